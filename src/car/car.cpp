@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "car/sender.h"
-#include "car/watch.h"
+#include "car/receiving/watch.h"
+#include "car/sending/sender.h"
 
 namespace sidelink::car {
 

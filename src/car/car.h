@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/random.h"
-#include "car/config.h"
-#include "car/counter.h"
+#include "car/common/config.h"
+#include "car/common/counter.h"
 
 namespace sidelink::car {
 

@@ -1,4 +1,4 @@
-#include "car/assembler.h"
+#include "car/loss/assembler.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // The budget against a brute-force reading of its three rules, with a spender that takes all it is allowed.
-#include "car/budget.h"
+#include "car/sending/budget.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // What the sender takes a request to be worth.
-#include "car/buyer.h"
+#include "car/sending/buyer.h"
 
 #include <gtest/gtest.h>
 

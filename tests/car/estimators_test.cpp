@@ -2,11 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "car/frame_clock.h"
-#include "car/link_model.h"
-#include "car/market.h"
-#include "car/pricing.h"
-#include "car/round_trip.h"
+#include "car/common/pricing.h"
+#include "car/loss/frame_clock.h"
+#include "car/loss/link_model.h"
+#include "car/path/round_trip.h"
+#include "car/sending/market.h"
 
 namespace sidelink::car {
 namespace {

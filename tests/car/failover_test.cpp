@@ -1,5 +1,5 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
-#include "car/thrift.h"
+#include "car/path/thrift.h"
 #include "support/trip_test.h"
 #include "wire/knock.h"
 

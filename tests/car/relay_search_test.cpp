@@ -1,4 +1,4 @@
-#include "car/relay_search.h"
+#include "car/path/relay_search.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // What the fuzzers have found, each cut down to its cause.
 #include <gtest/gtest.h>
 
-#include "car/frame_clock.h"
+#include "car/loss/frame_clock.h"
 
 namespace sidelink::car {
 namespace {

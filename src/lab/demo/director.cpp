@@ -1,6 +1,6 @@
 #include "lab/demo/director.h"
 
-#include "car/budget.h"
+#include "car/sending/budget.h"
 #include "lab/demo/ledger_view.h"
 #include "node/io/ask.h"
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "car/config.h"
+#include "car/common/config.h"
 #include "lab/scenario/scenario.h"
 #include "relay/config.h"
 #include "wire/fleet.h"

@@ -1,7 +1,7 @@
 // A car's config file. docs/configuration.md describes each key.
 #pragma once
 
-#include "car/config.h"
+#include "car/common/config.h"
 #include "media/vp8_encoder.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"

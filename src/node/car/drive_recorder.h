@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "car/config.h"
+#include "car/common/config.h"
 #include "node/car/traces.h"
 #include "node/io/port.h"
 

@@ -1,0 +1,42 @@
+// What all the parts of one car share.
+#pragma once
+
+#include "base/random.h"
+#include "car/common/config.h"
+#include "car/common/counter.h"
+#include "wire/cellular.h"
+
+namespace sidelink::car {
+
+struct Context {
+  Config config;
+  Entropy& entropy;
+  WallTime wall;
+  WriterId writer{};
+  wire::Trust trust;
+  std::optional<Pose> pose;
+  uint32_t offers_made = 0;
+  // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
+  std::vector<std::pair<StreamId, FrameNumber>> streams_left;
+  Output output;
+  Counters<Counter> counters;
+
+  CarId id() const { return CarId{config.identity.credential.id}; }
+  const Policy& policy() const { return config.policy; }
+
+  // What the carrier bills for a datagram with a body of that size.
+  size_t billed_up(size_t body_bytes) const {
+    return body_bytes + wire::kUplinkWrapBytes + policy().overhead_bytes;
+  }
+  size_t billed_down(size_t body_bytes) const {
+    return body_bytes + wire::kDownlinkWrapBytes + policy().overhead_bytes;
+  }
+
+  // Both legs of feedback or a notice.
+  size_t billed_carried(size_t sealed_bytes) const {
+    return billed_up(wire::kCarriedUpBytes + sealed_bytes) +
+           billed_down(wire::kCarriedDownBytes + sealed_bytes);
+  }
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,75 @@
+// Puts packets together into frames, and hands whole frames over in capture order, each at most once and
+// only after the frame that it refers to. It does not judge what is lost.
+#pragma once
+
+#include <deque>
+
+#include "car/common/context.h"
+#include "wire/seal.h"
+
+namespace sidelink::car {
+
+// A frame that has not been handed over or given up. One of which nothing has arrived has a count of zero
+// and a guessed capture time.
+struct OpenFrame {
+  FrameNumber number = 0;
+  wire::Stamp capture{};
+  uint16_t count = 0;
+  uint16_t reference_distance = 0;
+  uint16_t missing = 0;
+  bool repaired = false;
+  std::vector<bool> present;
+  Bytes bytes;
+
+  bool whole() const { return count != 0 && missing == 0; }
+};
+
+class Assembler {
+ public:
+  enum class Outcome : uint8_t { kNew, kUnwanted, kForged };
+
+  // Frames before `first` are ignored.
+  Assembler(Context& context, CarId sender, StreamId stream, Codec codec, FrameNumber first,
+            const wire::ClockBound& clock)
+      : context_(context), sender_(sender), stream_(stream), codec_(codec), clock_(clock), next_(first) {}
+
+  Outcome add(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key, bool repair);
+
+  // Holds a place for a frame that should have come by now.
+  void expect(FrameNumber number, wire::Stamp capture);
+  void forget_guesses_after(FrameNumber number);
+
+  // Hands over what is ready, gives up what is hopeless, and says when to look again.
+  Instant deliver(Duration decode_time, Instant now);
+
+  const OpenFrame* find(FrameNumber number) const;
+  Instant deadline(const OpenFrame& frame, Instant now) const;
+  bool could_be_shown(const OpenFrame& frame, Instant now) const;  // were its missing packets to come
+
+  void note_decode_failed();
+  bool key_wanted() const { return key_wanted_; }
+  std::optional<wire::Feedback::Decoded> decoded() const;
+  std::optional<wire::Stamp> last_shown_capture() const { return last_shown_capture_; }
+  FrameNumber next() const { return next_; }
+  uint64_t delivered_count() const { return delivered_count_; }
+
+ private:
+  OpenFrame* open(FrameNumber number, wire::Stamp capture);
+  bool has_reference(const OpenFrame& frame) const;
+  void hand_over(size_t position, Instant now);
+  void give_up(const OpenFrame& frame);
+
+  Context& context_;
+  CarId sender_;
+  StreamId stream_;
+  Codec codec_;
+  const wire::ClockBound& clock_;
+  FrameNumber next_;               // the oldest that can still be handed over
+  std::vector<OpenFrame> frames_;  // in order
+  std::deque<FrameNumber> decoded_;
+  bool key_wanted_ = true;
+  std::optional<wire::Stamp> last_shown_capture_;
+  uint64_t delivered_count_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,109 @@
+#include "car/loss/link_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sidelink::car {
+namespace {
+
+constexpr double kMemoryPackets = 4000;
+
+// A new link is taken to reorder heavily until it has shown otherwise.
+constexpr double kPriorChance = 0.05;
+constexpr double kPriorPackets = 30;
+constexpr Duration kPriorLateness = 9ms;
+
+// The latest packet seen is not the latest possible. Even a link in perfect order may swap neighbours.
+constexpr double kUnseenPackets = 0.2;
+constexpr double kUnseenFadeMs = 0.7;
+constexpr Duration kUnseenFrom = 1ms;
+
+constexpr double kFadesShared = 0.5;  // a guess: it only scales a small number
+
+}  // namespace
+
+void LinkModel::Lateness::observe(Duration lateness) {
+  if (lateness <= 0us) return;
+  const size_t bins = std::min<size_t>(lateness / kStep + 1, later_.size());
+  for (size_t bin = 0; bin < bins; ++bin) later_[bin] += 1;
+  used_ = std::max(used_, bins);
+}
+
+void LinkModel::Lateness::fade(double kept) {
+  while (used_ > 0 && later_[used_ - 1] < 0.05F) later_[--used_] = 0;
+  for (size_t bin = 0; bin < used_; ++bin) later_[bin] *= static_cast<float>(kept);
+}
+
+double LinkModel::Lateness::later_than(Duration waited) const {
+  const size_t bin = std::max(waited, 0us) / kStep;
+  return bin < used_ ? later_[bin] : 0;
+}
+
+void LinkModel::observe_spacing(Duration spacing) {
+  spacing_weight_ = std::min(spacing_weight_ + 1, 32.0);
+  spacing_ += (static_cast<double>(spacing.count()) - spacing_) / spacing_weight_;
+}
+
+void LinkModel::observe_frame(const std::vector<bool>& arrived) {
+  losses_.observe_frame(arrived);
+  const auto came = static_cast<double>(std::count(arrived.begin(), arrived.end(), true));
+  const double kept = std::exp(-static_cast<double>(arrived.size()) / kMemoryPackets);
+  overtaken_.fade(kept);
+  stalled_.fade(kept);
+  packets_ = packets_ * kept + came;
+  packets_ever_ += came;
+}
+
+double LinkModel::chance_overtaken(Duration waited) const {
+  if (waited >= kWaitMax) return 0;
+  const Duration beyond = waited - std::max(overtaken_.longest(), kUnseenFrom);
+  const double unseen = kUnseenPackets * (beyond > 0us ? std::exp(-to_ms(beyond) / kUnseenFadeMs) : 1);
+  const double prior = waited < kPriorLateness ? kPriorChance * std::exp(-packets_ever_ / kPriorPackets) : 0;
+  return std::min(1.0, (overtaken_.later_than(waited) + unseen) / (packets_ + 10) + prior);
+}
+
+// The wait for a frame's end begins when the last packet is due, and its first is then later by the rest.
+double LinkModel::chance_stalled(Run run, Duration waited) const {
+  if (!run.ends_frame) return 0;
+  return stalled_.later_than(waited + kEndMargin + (run.length - 1) * spacing()) / (packets_ + 10);
+}
+
+// Weighs every way to split the run: some packets at its start are only late, some at its end, and those
+// between are lost.
+LinkModel::Odds LinkModel::odds(Run run, Duration waited) const {
+  constexpr int kEdgeMax = 6;
+  const int length = run.length;
+  const int edge = std::min(length, kEdgeMax);
+  std::array<double, kEdgeMax + 1> head{1};
+  std::array<double, kEdgeMax + 1> tail{1};
+  std::array<double, 2 * kEdgeMax + 1> lost{};
+  for (int i = 0; i < edge; ++i) {
+    head[i + 1] = head[i] * chance_overtaken(waited + (length - 1 - i) * spacing());
+    tail[i + 1] = tail[i] * chance_overtaken(waited + i * spacing());
+  }
+  for (int late = 0; late <= 2 * edge && late < length; ++late)
+    lost[late] = losses_.chance_of_run(length - late);
+
+  Odds odds{.no_loss = (length <= kEdgeMax ? tail[length] : 0) + chance_stalled(run, waited)};
+  odds.late_packets = odds.no_loss * length;
+  for (int first = 0; first <= edge; ++first) {
+    for (int last = 0; last <= edge && first + last < length; ++last) {
+      const bool open = run.ends_frame && last == 0;  // the loss may have gone on past the frame
+      const double each = head[first] * tail[last] *
+                          (open ? losses_.chance_of_run_or_longer(length - first) : lost[first + last]);
+      odds.loss += each;
+      odds.late_packets += each * (first + last);
+    }
+  }
+  return odds;
+}
+
+double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions) const {
+  const Odds all = odds(run, waited);
+  if (all.late_packets <= 0) return 0;
+  if (companions == 0) return all.late_packets / all.loss;
+  const double late = std::min(1.0, chance_overtaken(waited) + chance_stalled(run, waited));
+  return all.late_packets * std::pow(late, companions) / (all.loss * kFadesShared);
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,200 @@
+#include "car/loss/loss_detector.h"
+
+#include <cmath>
+
+namespace sidelink::car {
+namespace {
+
+// What a needless packet costs, in frames. Several receivers use up the budget, which makes it dearer; but a
+// doubt that they all share rescues a frame for each.
+constexpr double kPacketWorthAlone = 0.22;
+constexpr double kPacketWorthInCompany = 0.5;
+constexpr double kPacketWorthDoubted = 0.15;
+
+constexpr double kWaitCostPerMs = 0.001;  // in frames: even with time to spare, sooner is better
+
+}  // namespace
+
+LossDetector::Track& LossDetector::track(FrameNumber number, Instant now) {
+  const auto found = std::ranges::find(tracks_, number, &Track::number);
+  return found != tracks_.end() ? *found : tracks_.emplace_back(Track{.number = number, .last_news = now});
+}
+
+bool LossDetector::awaits(const wire::PacketHeader& header) const {
+  const auto frame = std::ranges::find(tracks_, header.frame, &Track::number);
+  return frame != tracks_.end() && (header.index >= frame->arrived.size() || !frame->arrived[header.index]);
+}
+
+// When the last packet would have been passed, had there been another after it.
+Instant LossDetector::end_due(const Track& frame) const {
+  const int left = static_cast<int>(frame.arrived.size()) - 1 - frame.highest;
+  return frame.highest_at + left * model_.spacing() + LinkModel::kEndMargin;
+}
+
+void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived) {
+  Track& frame = track(header.frame, arrived);
+  const int index = header.index;
+  if (frame.highest < 0) {
+    // The frame is only late, so what has not been asked for is judged afresh.
+    const std::vector<bool> none(header.count);
+    frame = {.number = header.frame,
+             .first = index,
+             .first_at = arrived,
+             .arrived = none,
+             .lost = none,
+             .doubted = none,
+             .passed_at = std::vector(header.count, kNever),
+             .plans = std::vector<Plan>(header.count)};
+  }
+  // A copy of a packet looks new to the assembler once that has given its frame up.
+  if (frame.arrived.size() != header.count || frame.arrived[index]) return;
+  frame.arrived[index] = true;
+  while (frame.first_missing < header.count && frame.arrived[frame.first_missing]) ++frame.first_missing;
+  frame.last_news = arrived;
+  wakeup_ = kLongAgo;
+  if (index < frame.highest) return model_.observe_late(arrived - frame.passed_at[index]);
+
+  // The last packet is short, and has none behind it to show whether it was overtaken.
+  if (frame.highest >= 0 && index + 1 < header.count) {
+    model_.observe_stall(arrived - frame.highest_at - (index - frame.highest) * model_.spacing());
+    if (index + 2 == header.count) model_.observe_spacing((arrived - frame.first_at) / (index - frame.first));
+  }
+  std::fill(frame.passed_at.begin() + frame.highest + 1, frame.passed_at.begin() + index, arrived);
+  frame.highest = index;
+  frame.highest_at = arrived;
+  if (index + 1 == header.count) frame_clock_.observe_end(header.capture, arrived);
+}
+
+// A frame teaches the model once it is whole, or once no original can be expected any more.
+void LossDetector::retire(Instant now) {
+  std::erase_if(tracks_, [&](Track& frame) {
+    const bool whole = frame.highest >= 0 && frame.first_missing == static_cast<int>(frame.arrived.size());
+    const OpenFrame* open = assembler_.find(frame.number);
+    const Instant quiet_since =
+        frame.highest >= 0 ? std::max(frame.last_news, end_due(frame)) : frame.last_news;
+    // A frame that was guessed at, and then dropped before its time, never existed.
+    const bool imagined =
+        frame.highest < 0 && open == nullptr && wire::ahead(frame.number, frame_clock_.newest_known()) > 0;
+    if (!frame.counted && !imagined && (whole || now - quiet_since > LinkModel::kWaitMax * 3 / 4)) {
+      frame.counted = true;
+      model_.observe_frame(frame.arrived);
+    }
+    return whole || imagined || (open == nullptr && now - quiet_since > LinkModel::kWaitMax);
+  });
+}
+
+bool LossDetector::judge(const Journey& journey, bool eager, Instant now) {
+  while (const std::optional<FrameClock::Guess> guess = frame_clock_.take_overdue(now)) {
+    assembler_.expect(guess->number, guess->capture);
+    Track& frame = track(guess->number, now);
+    frame.overdue = frame.has_untold = frame.highest < 0;
+  }
+  wakeup_ = frame_clock_.next_overdue(now);
+  retire(now);
+
+  bool found = false;
+  for (Track& frame : tracks_) {
+    const OpenFrame* open = assembler_.find(frame.number);
+    if (open == nullptr) continue;
+    const bool settled = judge_frame(frame, *open, journey, now);
+    // In a burst more losses are on their way, and half a frame is worth nothing.
+    const bool more_coming = !settled && model_.loss_now() > 0 && !eager;
+    if (!frame.has_untold || more_coming) continue;
+    frame.has_untold = false;
+    frame.told = found = true;
+  }
+  return found;
+}
+
+// True if every packet of the frame is now either here or lost.
+bool LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now) {
+  const int count = static_cast<int>(frame.arrived.size());
+  bool settled = true;
+  for (int begin = frame.first_missing; begin < count; ++begin) {
+    if (frame.arrived[begin]) continue;
+    int end = begin > frame.highest ? count : begin;
+    while (end < count && !frame.arrived[end]) ++end;
+    bool undecided = false;
+    for (int index = begin; index < end && !undecided; ++index)
+      undecided = !(frame.lost[index] || open.present[index]);
+    if (undecided && !judge_run(frame, begin, end, {journey, assembler_.deadline(open, now)}, now))
+      settled = false;
+    begin = end;
+  }
+  return settled;
+}
+
+// True if it is lost.
+bool LossDetector::judge_run(Track& frame, int begin, int end, const Race& race, Instant now) {
+  const Run run{end - begin, end > frame.highest};
+  const Instant since = run.ends_frame ? end_due(frame) : frame.passed_at[end - 1];
+  if (now < since) {
+    wakeup_ = std::min(wakeup_, since);
+    return false;
+  }
+  Plan& plan = frame.plans[begin];
+  if (plan.end != end) {
+    plan = {end, best_time_to_ask(run, since, 0, race, now),
+            companions_ > 0 ? best_time_to_ask(run, since, companions_, race, now) : kNever};
+  }
+  if (plan.ask_at <= now) {
+    std::fill(frame.lost.begin() + begin, frame.lost.begin() + end, true);
+    frame.has_untold = true;
+    return true;
+  }
+  if (plan.doubt_at <= now) {
+    plan.doubt_at = kNever;
+    const std::ranges::subrange doubted(frame.doubted.begin() + begin, frame.doubted.begin() + end);
+    if (std::count(doubted.begin(), doubted.end(), true) < run.length) frame.has_untold = true;
+    std::fill(doubted.begin(), doubted.end(), true);
+  }
+  wakeup_ = std::min({wakeup_, plan.ask_at, plan.doubt_at});
+  return false;
+}
+
+// Waiting saves packets that turn up after all, and makes the repair likelier to be late. This finds the
+// moment at which the two together cost least, if it takes that many other receivers' word as well.
+Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
+                                       Instant now) const {
+  const double packet_worth = seconders > 0     ? kPacketWorthDoubted
+                              : companions_ > 0 ? kPacketWorthInCompany
+                                                : kPacketWorthAlone;
+  Instant best = now;
+  double cost_best = INFINITY;
+  for (Instant when = now; when < suspect_since + LinkModel::kWaitMax + LinkModel::kStep;
+       when += LinkModel::kStep) {
+    const double wait_cost =
+        kWaitCostPerMs * to_ms(when - now) - chance_in_time(race.journey, race.deadline - when);
+    if (wait_cost >= cost_best) break;
+    const double cost =
+        wait_cost + packet_worth * model_.late_packets_per_loss(run, when - suspect_since, seconders);
+    if (cost < cost_best) {
+      best = when;
+      cost_best = cost;
+    }
+  }
+  return best;
+}
+
+std::vector<wire::Request> LossDetector::requests(Duration journey_min, Instant now) const {
+  std::vector<wire::Request> requests;
+  for (const Track& frame : tracks_) {
+    const OpenFrame* open = assembler_.find(frame.number);
+    if (!frame.told || open == nullptr || now + journey_min >= assembler_.deadline(*open, now)) continue;
+    if (!assembler_.could_be_shown(*open, now)) continue;
+    wire::Request request{.frame = frame.number, .whole = open->count == 0, .in_burst = loss_now() > 0};
+    for (uint16_t index = 0; index < open->count; ++index) {
+      if (open->present[index]) continue;
+      const bool lost = frame.overdue || frame.lost[index];
+      if (lost || frame.doubted[index]) request.packets.push_back(index);
+      if (!lost && frame.doubted[index]) request.doubtful.push_back(index);
+    }
+    if (request.whole || !request.packets.empty()) requests.push_back(std::move(request));
+  }
+  // The older ones have been asked for already, and may only be waiting for their repairs.
+  if (requests.size() > wire::kRequestsMax)
+    requests.erase(requests.begin(), requests.end() - wire::kRequestsMax);
+  return requests;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,87 @@
+// Decides when packets that have not arrived on the direct link count as lost.
+//
+// A run of missing packets becomes suspect when a later packet passes it or, at the end of a frame, when the
+// pace of the frame says that it should be over. It is asked for when more waiting would lose more frames to
+// lateness than the needless packets that it saves are worth. So a long run is asked for at once, and a lone
+// packet only when reordering has been ruled out.
+//
+// Until then the run is only doubted. If every receiver doubts the same packets, the sender knows at once.
+#pragma once
+
+#include "car/common/pricing.h"
+#include "car/loss/assembler.h"
+#include "car/loss/frame_clock.h"
+#include "car/loss/link_model.h"
+
+namespace sidelink::car {
+
+class LossDetector {
+ public:
+  LossDetector(Assembler& assembler, FrameClock& frame_clock)
+      : assembler_(assembler), frame_clock_(frame_clock) {}
+
+  // Whether that original is news, even if a repair has filled its place.
+  bool awaits(const wire::PacketHeader& header) const;
+  void on_original(const wire::PacketHeader& header, Instant arrived);
+
+  // Judges what has come due, given how long a request and its repair take. True if there is something new to
+  // ask for. `eager`: in a burst, do not wait to see what the whole frame will cost.
+  bool judge(const Journey& journey, bool eager, Instant now);
+  Instant next_wakeup() const { return wakeup_; }
+
+  // All that is lost of the frames that could still be shown if a repair took `journey_min`.
+  std::vector<wire::Request> requests(Duration journey_min, Instant now) const;
+
+  // How many other cars watch the stream.
+  void set_companions(int count) { companions_ = count; }
+
+  double loss_now() const { return model_.loss_now(); }
+  double overtaken_share() const { return model_.chance_overtaken(0us); }
+
+ private:
+  struct Race {
+    Journey journey;
+    Instant deadline;
+  };
+  // For the run that begins at some packet.
+  struct Plan {
+    int end = 0;
+    Instant ask_at;
+    Instant doubt_at;
+  };
+  struct Track {
+    FrameNumber number = 0;
+    Instant last_news;
+    bool overdue = false;     // by the frame clock, before anything of it had come
+    bool has_untold = false;  // there is something new to ask for
+    bool told = false;
+    bool counted = false;  // by the model
+    int first = -1;        // the first packet to arrive
+    Instant first_at;
+    int first_missing = 0;
+    int highest = -1;
+    Instant highest_at;
+    std::vector<bool> arrived;
+    std::vector<bool> lost;
+    std::vector<bool> doubted;
+    std::vector<Instant> passed_at;
+    std::vector<Plan> plans;
+  };
+
+  Track& track(FrameNumber number, Instant now);
+  Instant end_due(const Track& frame) const;
+  void retire(Instant now);
+  bool judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
+  bool judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
+  Instant best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
+                           Instant now) const;
+
+  Assembler& assembler_;
+  FrameClock& frame_clock_;
+  LinkModel model_;
+  std::vector<Track> tracks_;
+  int companions_ = 0;
+  Instant wakeup_ = kNever;
+};
+
+}  // namespace sidelink::car

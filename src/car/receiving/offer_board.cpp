@@ -1,0 +1,93 @@
+#include "car/receiving/offer_board.h"
+
+namespace sidelink::car {
+namespace {
+
+constexpr size_t kEntriesMax = 512;
+constexpr size_t kEarlierRunsKept = 8;
+constexpr Duration kListedFor = 1500ms;
+
+// A sender signs anew sooner than this, so the same bytes after it are a replay.
+constexpr Duration kRepeatMax = 5s;
+
+}  // namespace
+
+std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived) {
+  const std::optional<wire::Offer> offer = wire::parse_offer(datagram);
+  if (!offer) {
+    context_.counters.add(Counter::kMalformed);
+    return {};
+  }
+  const CarId car{offer->credential.id};
+  if (car == context_.id()) return {};
+  const auto known = entries_.find(car);
+  bool replayed = false;
+  if (known != entries_.end()) {
+    Entry& entry = known->second;
+    if (std::ranges::equal(datagram, entry.datagram) && arrived - entry.first_heard <= kRepeatMax) {
+      entry.last_heard = arrived;
+      compare_records(*offer, arrived);
+      return car;
+    }
+    // An earlier run is believed again once the later one falls silent, in case that one was the replay.
+    replayed = offer->writer == entry.offer.writer
+                   ? offer->number <= entry.offer.number
+                   : std::ranges::count(entry.earlier_runs, offer->writer) != 0 &&
+                         arrived - entry.first_heard <= kRepeatMax;
+  }
+  if (replayed || offer->credential.role != wire::Role::kCar ||
+      !context_.trust.accepts(offer->credential, context_.wall) || !wire::is_signed(*offer, datagram)) {
+    context_.counters.add(Counter::kUnauthentic);
+    // It may be genuine, under a fleet key that we have yet to hear of.
+    if (offer->credential.issuer != context_.trust.keys().back().number &&
+        offer->revocation_version > context_.trust.revocation_version())
+      compare_records(*offer, arrived);
+    return {};
+  }
+  compare_records(*offer, arrived);
+
+  std::vector<WriterId> earlier_runs;
+  if (known != entries_.end()) {
+    earlier_runs = std::move(known->second.earlier_runs);
+    std::erase(earlier_runs, offer->writer);
+    if (offer->writer != known->second.offer.writer) earlier_runs.push_back(known->second.offer.writer);
+    if (earlier_runs.size() > kEarlierRunsKept) earlier_runs.erase(earlier_runs.begin());
+  } else if (entries_.size() == kEntriesMax) {
+    entries_.erase(
+        std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.last_heard; }));
+  }
+  entries_[car] = {*offer, Bytes(datagram.begin(), datagram.end()), arrived, arrived,
+                   std::move(earlier_runs)};
+  return car;
+}
+
+void OfferBoard::compare_records(const wire::Offer& offer, Instant now) {
+  send(exchange_.begin(context_.trust, offer.stream, CarId{offer.credential.id}, offer.revocation_version,
+                       now));
+}
+
+void OfferBoard::send(std::optional<Bytes> datagram) {
+  if (datagram) context_.output.direct.push_back(std::move(*datagram));
+}
+
+const OfferBoard::Entry* OfferBoard::find(CarId car) const {
+  const auto found = entries_.find(car);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+std::vector<Offer> OfferBoard::list(Instant now) const {
+  std::vector<Offer> offers;
+  for (const auto& [car, entry] : entries_) {
+    if (now - entry.last_heard > kListedFor) continue;
+    offers.push_back({car, entry.offer.stream, entry.offer.codec, entry.offer.pose, entry.offer.full});
+  }
+  return offers;
+}
+
+void OfferBoard::drop_invalid() {
+  std::erase_if(entries_, [&](const auto& each) {
+    return !context_.trust.still_valid(each.second.offer.credential, context_.wall);
+  });
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,41 @@
+// The cars in range that offer video, as far as their signatures show.
+#pragma once
+
+#include <map>
+
+#include "car/common/context.h"
+#include "wire/joining.h"
+#include "wire/record_exchange.h"
+
+namespace sidelink::car {
+
+class OfferBoard {
+ public:
+  struct Entry {
+    wire::Offer offer;
+    Bytes datagram;  // a sender repeats the same bytes for a while, which need no second check
+    Instant first_heard;
+    Instant last_heard;
+    std::vector<WriterId> earlier_runs;
+  };
+
+  explicit OfferBoard(Context& context) : context_(context), exchange_(context.id()) {}
+
+  // The car that made it, if the offer is genuine and current.
+  std::optional<CarId> on_offer(ByteView datagram, Instant arrived);
+  void on_records(ByteView datagram) { send(exchange_.on_datagram(context_.trust, datagram)); }
+
+  const Entry* find(CarId car) const;
+  std::vector<Offer> list(Instant now) const;
+  void drop_invalid();
+
+ private:
+  void compare_records(const wire::Offer& offer, Instant now);
+  void send(std::optional<Bytes> datagram);
+
+  Context& context_;
+  wire::RecordExchange exchange_;
+  std::map<CarId, Entry> entries_;
+};
+
+}  // namespace sidelink::car

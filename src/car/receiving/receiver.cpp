@@ -1,0 +1,267 @@
+#include "car/receiving/receiver.h"
+
+namespace sidelink::car {
+namespace {
+
+constexpr Duration kFeedbackGap = 100ms;
+constexpr Duration kFeedbackGapYoung = 20ms;  // until the clock bound is tight and credit has come
+constexpr Duration kYouth = 300ms;
+constexpr Duration kDirectTrip = 2500us;
+
+// A handshake and a binding, after which the sender can renew credit.
+constexpr int64_t kProbeCreditKept = 500;
+constexpr Duration kProbeUnsentGap = 20ms;
+
+constexpr size_t kStreamsLeftKept = 16;
+
+bool is_genuine(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key) {
+  std::array<uint8_t, wire::kPayloadBytesMax> plain{};
+  return key.open(packet, wire::kPacketHeaderBytes, wire::nonce_of(header), plain.data());
+}
+
+FrameNumber first_frame(const Context& context, StreamId stream, FrameNumber newest) {
+  FrameNumber first = newest - 1;
+  for (const auto& [left, next] : context.streams_left) {
+    if (left == stream && wire::ahead(next, first) > 0) first = next;
+  }
+  return first;
+}
+
+}  // namespace
+
+Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId stream,
+                   const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now)
+    : context_(context),
+      link_(link),
+      sender_(sender),
+      stream_(stream),
+      acknowledges_(welcome.codec == Codec::kVp8),
+      channel_(keys),
+      key_(welcome.stream_key),
+      assembler_(context, sender, stream, welcome.codec, first_frame(context, stream, welcome.timing.newest),
+                 clock_),
+      frame_clock_(welcome.timing.newest, welcome.timing.capture),
+      joined_at_(now),
+      last_direct_(now),
+      last_notice_(now),
+      last_direct_notice_(now),
+      feedback_at_(now),
+      prober_(context.id(), link.disturbances(), now + kYouth) {
+  clock_.observe(welcome.timing.clock);
+  credit_.renew(welcome.credit, now);
+  link_.join(stream_, sender_, credit_, now);
+}
+
+void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
+  channel_ = wire::Channel(keys);
+  key_ = wire::Sealer(welcome.stream_key);
+  credit_ = {};
+  credit_.renew(welcome.credit, now);
+  clock_.observe(welcome.timing.clock);
+  prober_.restart();
+  joined_at_ = last_notice_ = feedback_at_ = wakeup_ = now;
+}
+
+void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
+  const std::optional<wire::PacketHeader> header = wire::parse_packet(packet);
+  if (!header) return context_.counters.add(Counter::kMalformed);
+  if (kind == wire::Kind::kResend) router_.note_resend();
+  const Assembler::Outcome outcome = assembler_.add(*header, packet, key_, kind != wire::Kind::kVideo);
+  if (outcome == Assembler::Outcome::kForged) context_.counters.add(Counter::kUnauthentic);
+  const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
+                             detector_.awaits(*header) && is_genuine(*header, packet, key_);
+  if (outcome != Assembler::Outcome::kNew && !late_original) return;
+  observe_frame(header->frame, header->capture);
+  if (kind != wire::Kind::kRepair) last_direct_ = arrived;
+  credit_.note_heard(arrived);
+  if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
+  wakeup_ = kLongAgo;
+}
+
+void Receiver::observe_frame(FrameNumber number, wire::Stamp capture) {
+  if (frame_clock_.observe_capture(number, capture)) assembler_.forget_guesses_after(number);
+}
+
+void Receiver::on_notice(ByteView sealed, bool direct, Instant arrived) {
+  const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
+  if (!notice || !channel_.open(sealed, notice->counter)) return context_.counters.add(Counter::kUnauthentic);
+  wakeup_ = kLongAgo;
+  credit_.renew(notice->credit, arrived);
+  if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
+  last_notice_ = notice->rejoin ? kLongAgo : arrived;
+  if (direct) last_direct_ = last_direct_notice_ = arrived;
+  if (!direct && notice->answer && prober_.note_answer(notice->echo)) link_.note_peer_heard(stream_);
+  prober_.note_called();
+  if (notice->timing) {
+    clock_.observe(notice->timing->clock);
+    // On the direct link a notice follows the frames that it counts, so a frame that it does not count and
+    // that is overdue was never captured.
+    const bool stalled = direct && notice->timing->newest == frame_clock_.newest_known() &&
+                         assembler_.find(notice->timing->newest + 1) != nullptr;
+    if (stalled) {
+      assembler_.forget_guesses_after(notice->timing->newest);
+      frame_clock_.suspend(arrived + kCaptureGapMax);
+    } else if (wire::ahead(notice->timing->newest, frame_clock_.newest_known()) > 2) {
+      frame_clock_.observe_capture(notice->timing->newest, notice->timing->capture);
+    }
+  }
+  if (notice->counter != channel_.newest()) return;
+  holding_ = notice->holding;
+  // Doubts are only worth telling where that is free.
+  detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
+  link_.set_peer_site(stream_, notice->site, arrived);
+  prober_.observe_sender(notice->disturbances);
+}
+
+void Receiver::note_decode_time(Duration spent) { decode_time_ += (spent - decode_time_) / 8; }
+
+void Receiver::note_decode_failed() {
+  assembler_.note_decode_failed();
+  wakeup_ = kLongAgo;
+}
+
+void Receiver::tick(Instant now) {
+  const bool disturbed = prober_.observe_own(link_.disturbances());
+  if (!disturbed && now < wakeup_) return;
+  const Instant deliver_at = assembler_.deliver(decode_time_, now);
+  if (ended()) {
+    wakeup_ = std::min(deliver_at, over_at_);
+    return;
+  }
+  const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
+  if (fresh || now >= router_.repeat_at()) ask(fresh, now);
+
+  const bool news = (acknowledges_ && assembler_.delivered_count() != delivered_told_) ||
+                    (assembler_.key_wanted() && !key_wanted_told_);
+  if (news || now >= feedback_at_) send_direct(compose(now), now);
+  key_wanted_told_ = assembler_.key_wanted();
+
+  const Instant probe_at = probe(now);
+  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.repeat_at(), feedback_at_, probe_at});
+}
+
+int64_t Receiver::kept_from_probe(Instant now) const {
+  // The first probe on a new path is the likeliest to bring credit. Others leave some for heartbeats.
+  return std::max(kProbeCreditKept, credit_.reserve(now) * (prober_.disturbed() ? 1 : 2));
+}
+
+Instant Receiver::probe(Instant now) {
+  if (!context_.policy().repair) return kNever;
+  if (const Instant due = prober_.due(last_direct_notice_, now); now < due) return due;
+  wire::Feedback feedback = compose(now);
+  feedback.notice_wanted = true;
+  if (prober_.first_overdue()) link_.check_relay(now);
+  if (prober_.sender_silent()) link_.note_peer_silent(stream_, now);
+  if (link_.in_doubt(now) || !link_.usable(stream_, now)) return now + kProbeUnsentGap;
+  if (!send_cellular(std::move(feedback), kept_from_probe(now), now)) {
+    if (credit_.reserve(now) == 0) return now + kProbeUnsentGap;
+    prober_.note_withheld(now);
+  }
+  return prober_.due(last_direct_notice_, now);
+}
+
+Journey Receiver::journey() const {
+  const RoundTrip& trip = link_.round_trip();
+  return {kDirectTrip + decode_time_ + trip.mean(), trip.deviation()};
+}
+
+void Receiver::ask(bool fresh, Instant now) {
+  router_.cancel_repeat();
+  const Policy& policy = context_.policy();
+  if (!policy.repair && !policy.direct_resend) return;
+  wire::Feedback feedback = compose(now);
+  // No repair is quicker than a request and a resend on the direct link, or than the quickest round trip.
+  const Duration journey_min =
+      policy.direct_resend || !link_.round_trip().known() ? 4ms : link_.round_trip().mean() / 2;
+  feedback.requests = detector_.requests(journey_min + decode_time_, now);
+  if (feedback.requests.empty()) return;
+  feedback.decode_time = decode_time_;
+  feedback.down_delay = link_.round_trip().down(now);
+  const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
+  feedback.since_shown =
+      shown ? assembler_.find(feedback.requests.back().frame)->capture - *shown : now - joined_at_;
+
+  const auto only_doubts = [](const wire::Request& request) {
+    return !request.whole && request.doubtful == request.packets;
+  };
+  if (std::ranges::all_of(feedback.requests, only_doubts)) {
+    for (int left = router_.copies_least(); left > 0; --left) send_direct(feedback, now);
+    return;
+  }
+  const RequestRouter::Heard sender{last_direct_, holding_};
+  if (fresh) {
+    router_.note_fresh_loss();
+    context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
+    // With several probes unanswered, the credit is better kept for finding the sender.
+    if (prober_.unanswered() <= 2 && router_.worth_cellular(feedback, sender, now)) {
+      wire::Feedback paid = feedback;
+      const int64_t kept = now - last_direct_ > kBlindAfter ? 2 * kCreditKept : kCreditKept;
+      paid.notice_wanted = credit_.available(now) < kept + 600 && !prober_.waiting();
+      if (send_cellular(std::move(paid), kept, now)) context_.counters.add(Counter::kRequestsOverCellular);
+    }
+  }
+  if (!policy.request_copy && !policy.direct_resend) return;
+  for (int left = router_.take_copies(feedback, sender, now); left > 0; --left) send_direct(feedback, now);
+}
+
+wire::Feedback Receiver::compose(Instant now) const {
+  return {.sent = wire::stamp(now),
+          .key_wanted = assembler_.key_wanted(),
+          .unreachable = !link_.usable(stream_, now),
+          .searching = link_.searching(),
+          .decoded = acknowledges_ ? assembler_.decoded() : std::nullopt};
+}
+
+void Receiver::send_direct(wire::Feedback feedback, Instant now) {
+  if (now >= feedback_at_) {
+    // Airtime is not free, so on a settled link every second one is answered.
+    const Duration since_notice = now - last_direct_notice_;
+    feedback.notice_wanted = since_notice > kFeedbackGap || now - joined_at_ < kYouth || feedback.searching;
+    const bool unanswered = since_notice > kFeedbackGap * 5 / 2;
+    feedback_at_ = now + (now - joined_at_ < kYouth ? kFeedbackGapYoung
+                          : unanswered              ? kFeedbackGap / 3
+                                                    : kFeedbackGap);
+  }
+  feedback.counter = channel_.counter();
+  feedback.spent = credit_.spent();
+  delivered_told_ = assembler_.delivered_count();
+  Bytes& datagram =
+      context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id()));
+  const size_t start = datagram.size();
+  ByteWriter out(datagram);
+  wire::put_feedback(out, feedback);
+  channel_.seal(datagram, start);
+}
+
+bool Receiver::send_cellular(wire::Feedback feedback, int64_t credit_kept, Instant now) {
+  if (!link_.usable(stream_, now)) return false;
+  feedback.counter = channel_.counter();
+  feedback.spent = credit_.spent();
+  Bytes sealed;
+  ByteWriter out(sealed);
+  wire::put_feedback(out, feedback);
+  const auto cost = static_cast<int64_t>(context_.billed_carried(sealed.size() + wire::kTagBytes));
+  if (credit_.available(now) < credit_kept + cost) return false;
+  credit_.spend(cost);
+  channel_.seal(sealed);
+  link_.carry(wire::Kind::kFeedbackUp, stream_, sender_, sealed, now);
+  if (!feedback.notice_wanted) return true;
+  if (!prober_.waiting()) link_.expect_answer(now);
+  prober_.note_sent(static_cast<uint16_t>(feedback.counter), now);
+  return true;
+}
+
+void Receiver::leave(Instant now) {
+  if (context_.streams_left.size() == kStreamsLeftKept)
+    context_.streams_left.erase(context_.streams_left.begin());
+  context_.streams_left.emplace_back(stream_, assembler_.next());
+  if (!ended()) {
+    wire::Feedback farewell = compose(now);
+    farewell.leaving = true;
+    send_direct(farewell, now);
+    send_direct(farewell, now);
+  }
+  link_.leave(stream_, now);
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,76 @@
+// One stream, from one receiver's side, once it has been let in: it takes in packets from both links, asks
+// for what is lost, and keeps the sender told.
+//
+// Its one timer sends feedback every 100 ms on the direct link, for the clock bound and for credit. The
+// assembler, the loss detector, the request router and the prober have their own.
+#pragma once
+
+#include "car/path/prober.h"
+#include "car/path/relay_link.h"
+#include "car/receiving/request_router.h"
+#include "wire/joining.h"
+
+namespace sidelink::car {
+
+class Receiver {
+ public:
+  Receiver(Context& context, RelayLink& link, CarId sender, StreamId stream, const wire::SessionKeys& keys,
+           const wire::Welcome& welcome, Instant now);
+
+  // The sender has let us in again, with new keys and no credit. What was shown stays shown.
+  void readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now);
+
+  void on_packet(wire::Kind kind, ByteView packet, Instant arrived);
+  void on_notice(ByteView sealed, bool direct, Instant arrived);
+  void note_decode_time(Duration spent);
+  void note_decode_failed();
+
+  void tick(Instant now);
+  Instant next_wakeup() const { return wakeup_; }
+  void leave(Instant now);
+
+  StreamId stream() const { return stream_; }
+  bool ended() const { return over_at_ != kNever; }
+  Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
+  Instant last_heard() const { return std::max(last_direct_, last_notice_); }
+  Instant last_notice() const { return last_notice_; }
+
+ private:
+  void observe_frame(FrameNumber number, wire::Stamp capture);
+  Journey journey() const;
+  void ask(bool fresh, Instant now);
+  int64_t kept_from_probe(Instant now) const;
+  Instant probe(Instant now);  // if one is due; gives when to look again
+  wire::Feedback compose(Instant now) const;
+  void send_direct(wire::Feedback feedback, Instant now);
+  bool send_cellular(wire::Feedback feedback, int64_t credit_kept, Instant now);
+
+  Context& context_;
+  RelayLink& link_;
+  CarId sender_;
+  StreamId stream_;
+  bool acknowledges_;  // the encoder picks its references by what has been decoded
+  wire::Channel channel_;
+  wire::Sealer key_;
+  wire::ClockBound clock_;  // from the sender's to ours
+  Credit credit_;
+  Assembler assembler_;
+  FrameClock frame_clock_;
+  LossDetector detector_{assembler_, frame_clock_};
+  RequestRouter router_{context_, assembler_, frame_clock_, detector_};
+
+  Instant over_at_ = kNever;
+  bool holding_ = false;
+  bool key_wanted_told_ = true;
+  uint64_t delivered_told_ = 0;
+  Duration decode_time_{};
+  Instant joined_at_;
+  Instant last_direct_;
+  Instant last_notice_;
+  Instant last_direct_notice_;
+  Instant feedback_at_;
+  Instant wakeup_ = kLongAgo;
+  Prober prober_;
+};
+
+}  // namespace sidelink::car

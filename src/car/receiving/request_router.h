@@ -1,0 +1,52 @@
+// How a receiver's request travels: whether over cellular, where it is paid for, and in how many copies on
+// the direct link, where each may be lost too. It neither chooses the packets nor sends anything.
+#pragma once
+
+#include "car/loss/loss_detector.h"
+
+namespace sidelink::car {
+
+class RequestRouter {
+ public:
+  // What was last heard of the sender.
+  struct Heard {
+    Instant last_direct;
+    bool holding = false;
+  };
+
+  RequestRouter(const Context& context, const Assembler& assembler, const FrameClock& frame_clock,
+                const LossDetector& detector)
+      : context_(context), assembler_(assembler), frame_clock_(frame_clock), detector_(detector) {}
+
+  // Whether the sender is likely to answer on the direct link, which makes repeats worth their airtime.
+  bool expects_resend() const {
+    return context_.policy().direct_resend && losses_unresent_ < kLossesUnresentMax;
+  }
+  void note_resend() { losses_unresent_ = 0; }
+
+  void note_fresh_loss();
+  bool worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const;
+
+  // On a link that reorders heavily, one copy alone is often held back.
+  int copies_least() const;
+
+  // How many copies to send now. It sets repeat_at() if more should follow.
+  int take_copies(const wire::Feedback& request, const Heard& sender, Instant now);
+  Instant repeat_at() const { return repeat_at_; }
+  void cancel_repeat() { repeat_at_ = kNever; }
+
+ private:
+  static constexpr int kLossesUnresentMax = 6;
+
+  size_t missing_at_end(const wire::Request& request) const;
+
+  const Context& context_;
+  const Assembler& assembler_;
+  const FrameClock& frame_clock_;
+  const LossDetector& detector_;
+  Instant repeat_at_ = kNever;
+  int repeats_ = 0;
+  int losses_unresent_ = 0;  // in a row
+};
+
+}  // namespace sidelink::car

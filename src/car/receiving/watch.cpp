@@ -1,0 +1,128 @@
+#include "car/receiving/watch.h"
+
+namespace sidelink::car {
+namespace {
+
+constexpr Duration kJoinRetryGap = 12ms;
+constexpr Duration kJoinRetryGapSlow = 30ms;
+constexpr Duration kJoinHurry = 200ms;
+constexpr Duration kJoinLife = 1s;  // its stamp gives the first clock bound, which must not be too loose
+constexpr Duration kRefusedGap = 1s;
+constexpr size_t kEarlyPacketsMax = 128;
+
+constexpr Duration kOfferLife = 3s;
+
+// A sender that is heard, but has not answered for this long, has forgotten us.
+constexpr Duration kForgottenAfter = 2s;
+constexpr Duration kSilenceMax = kCreditLease;
+
+}  // namespace
+
+WatchState Watch::state() const {
+  if (refused_at_ != kLongAgo) return WatchState::kRefusedFull;
+  if (receiver_) return WatchState::kWatching;
+  return join_ ? WatchState::kJoining : WatchState::kWaiting;
+}
+
+bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Instant now) {
+  const bool joining = join_ && join_->stream == datagram.stream;
+  const bool watching = receiver_ && receiver_->stream() == datagram.stream;
+  if (datagram.kind == wire::Kind::kWelcome) {
+    if (joining) on_welcome(datagram.body, arrived, now);
+  } else if (datagram.kind == wire::Kind::kNotice) {
+    if (watching) receiver_->on_notice(datagram.body, true, arrived);
+    if (watching && receiver_->last_notice() == kLongAgo) wakeup_ = now;
+  } else if (watching) {
+    // After a long pause the clock bound is too old to trust, and tick() is about to drop the receiver.
+    if (now - receiver_->last_heard() < 2 * kSilenceMax)
+      receiver_->on_packet(datagram.kind, datagram.body, arrived);
+  } else if (datagram.kind == wire::Kind::kVideo &&
+             (joining || (!join_ && (!receiver_ || receiver_->ended())))) {
+    if (early_.size() == kEarlyPacketsMax) early_.pop_front();
+    early_.push_back({datagram.stream, arrived, Bytes(datagram.body.begin(), datagram.body.end())});
+  }
+  return joining || watching;
+}
+
+void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
+  const std::optional<wire::Finished> finished = join_->initiator.read_second(message);
+  const std::optional<wire::Welcome> welcome =
+      finished ? wire::parse_welcome(finished->payload) : std::nullopt;
+  if (!welcome) return context_.counters.add(Counter::kUnauthentic);
+  const Join join = *std::exchange(join_, std::nullopt);
+  wakeup_ = now;
+  if (now - join.began > 2 * kJoinLife) return;
+  refused_at_ = welcome->full ? arrived : kLongAgo;
+  if (welcome->full) return stop(now);
+
+  credential_ = join.credential;
+  if (receiver_ && receiver_->stream() == join.stream)
+    return receiver_->readmit(finished->keys, *welcome, now);
+  stop(now);
+  receiver_ =
+      std::make_unique<Receiver>(context_, link_, sender_, join.stream, finished->keys, *welcome, now);
+  for (const Early& each : std::exchange(early_, {})) {
+    if (each.stream == join.stream) receiver_->on_packet(wire::Kind::kVideo, each.packet, each.arrived);
+  }
+}
+
+void Watch::stop(Instant now) {
+  if (!receiver_) return;
+  if (receiver_->ended()) ended_ = receiver_->stream();
+  receiver_->leave(now);
+  receiver_.reset();
+}
+
+void Watch::start_over(Instant now) {
+  stop(now);
+  join_.reset();
+  early_.clear();
+  wakeup_ = now;
+}
+
+void Watch::drop_invalid(Instant now) {
+  if (join_ && !context_.trust.still_valid(join_->credential, context_.wall)) join_.reset();
+  if (receiver_ && !context_.trust.still_valid(credential_, context_.wall)) stop(now);
+}
+
+void Watch::tick(Instant now) {
+  if (receiver_ && now - receiver_->last_heard() > kSilenceMax) stop(now);
+  if (receiver_) receiver_->tick(now);
+  if (receiver_ && now >= receiver_->over_at()) stop(now);
+  if (now >= wakeup_) wakeup_ = keep_joining(now);
+}
+
+Instant Watch::keep_joining(Instant now) {
+  const OfferBoard::Entry* entry = offers_.find(sender_);
+  const bool offered =
+      entry != nullptr && now - entry->last_heard < kOfferLife && entry->offer.stream != ended_;
+  const bool settled = offered && receiver_ && receiver_->stream() == entry->offer.stream &&
+                       entry->last_heard - receiver_->last_notice() < kForgottenAfter;
+  if (!offered || settled) {
+    join_.reset();
+    if (!offered) refused_at_ = kLongAgo;
+    return kNever;
+  }
+  if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
+  if (!join_ || join_->stream != entry->offer.stream || now - join_->began > kJoinLife)
+    begin_join(entry->offer, now);
+  if (now >= join_->due) {
+    context_.output.direct.push_back(join_->datagram);
+    join_->due = now + (now - join_->began < kJoinHurry ? kJoinRetryGap : kJoinRetryGapSlow);
+  }
+  return join_->due;
+}
+
+void Watch::begin_join(const wire::Offer& offer, Instant now) {
+  join_.emplace(Join{offer.stream,
+                     offer.credential,
+                     {context_.config.identity, offer.credential.exchange_key, context_.entropy},
+                     wire::begin_direct(wire::Kind::kJoin, offer.stream, context_.id()),
+                     now,
+                     now});
+  Bytes payload;
+  ByteWriter(payload).put(wire::stamp(now));
+  join_->initiator.write_first(join_->datagram, payload, join_->datagram);
+}
+
+}  // namespace sidelink::car

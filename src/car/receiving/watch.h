@@ -1,0 +1,63 @@
+// The wish to watch one car: it joins whatever stream that car offers, and again whenever it must.
+#pragma once
+
+#include "car/receiving/offer_board.h"
+#include "car/receiving/receiver.h"
+
+namespace sidelink::car {
+
+class Watch {
+ public:
+  Watch(Context& context, RelayLink& link, const OfferBoard& offers, CarId sender)
+      : context_(context), link_(link), offers_(offers), sender_(sender) {}
+
+  void note_offer() { wakeup_ = kLongAgo; }
+
+  // False if the datagram belongs to none of this watch's streams.
+  bool on_direct(const wire::DirectDatagram& datagram, Instant arrived, Instant now);
+
+  void tick(Instant now);
+  Instant next_wakeup() const { return receiver_ ? std::min(wakeup_, receiver_->next_wakeup()) : wakeup_; }
+
+  void stop(Instant now);
+  void start_over(Instant now);
+  void drop_invalid(Instant now);
+
+  CarId sender() const { return sender_; }
+  Receiver* receiver() { return receiver_.get(); }
+  WatchState state() const;
+
+ private:
+  struct Join {
+    StreamId stream{};
+    wire::Credential credential;
+    wire::Initiator initiator;
+    Bytes datagram;
+    Instant began;
+    Instant due;
+  };
+  // Video that came before its key, or even before its offer. A stream's first frame nearly always does.
+  struct Early {
+    StreamId stream{};
+    Instant arrived;
+    Bytes packet;
+  };
+
+  Instant keep_joining(Instant now);
+  void begin_join(const wire::Offer& offer, Instant now);
+  void on_welcome(ByteView message, Instant arrived, Instant now);
+
+  Context& context_;
+  RelayLink& link_;
+  const OfferBoard& offers_;
+  CarId sender_;
+  std::optional<Join> join_;
+  std::deque<Early> early_;
+  std::unique_ptr<Receiver> receiver_;
+  wire::Credential credential_;  // of the receiver's sender
+  std::optional<StreamId> ended_;
+  Instant refused_at_ = kLongAgo;
+  Instant wakeup_ = kLongAgo;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,240 @@
+#include "car/sending/audience.h"
+
+namespace sidelink::car {
+namespace {
+
+constexpr size_t kPendingMax = 8;
+constexpr size_t kKeyHoldersMax = 256;  // past this the key is changed, so that they can be forgotten
+constexpr size_t kJoinsRemembered = 256;
+constexpr Duration kPendingLife = 6s;
+constexpr Duration kSilenceMax = 15s;
+
+// A receiver this quiet gives up its place to a car that wants it. A collision burst is shorter.
+constexpr Duration kSilenceYields = 6s;
+
+// A notice can be this long on its way, and the lease runs from its arrival.
+constexpr Duration kLeaseSlack = 2s;
+constexpr Duration kLeavingLease = 3s;
+
+constexpr int64_t kCreditWelcome = 1400;  // a few knocks, a handshake, a binding and a probe
+constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
+constexpr int64_t kCreditUsual = kCreditKept + 1200;
+constexpr int64_t kCreditSearching = 2 * kCreditUsual;
+constexpr int64_t kSenderKeeps = 1200;          // for its own failover, and for answering probes
+constexpr Duration kReceiversFirstFor = 200ms;  // after a welcome, it keeps none
+constexpr double kRenewalShare = 0.12;          // of the stream's income, for each receiver
+constexpr double kRenewalMin = 2600;            // bytes a second: what a search for a relay takes
+constexpr double kUpkeepBytesPerCar = 600;
+
+}  // namespace
+
+bool Audience::has_room_for(CarId car, Instant now) const {
+  return watchers_.size() < kReceiversMax || std::ranges::any_of(watchers_, [&](const Watcher& watcher) {
+           return watcher.car == car || now - watcher.last_heard > kSilenceYields;
+         });
+}
+
+double Audience::upkeep_bytes_per_s() const {
+  return kUpkeepBytesPerCar * static_cast<double>(1 + watchers_.size());
+}
+
+Watcher* Audience::find(CarId car) {
+  const auto found = std::ranges::find(watchers_, car, &Watcher::car);
+  return found == watchers_.end() ? nullptr : &*found;
+}
+
+std::vector<Watcher*> Audience::unproved(Instant now) {
+  std::vector<Watcher*> newest;
+  for (auto each = pending_.rbegin(); each != pending_.rend(); ++each) {
+    const CarId car = each->watcher.car;
+    if (find(car) == nullptr && has_room_for(car, now) && std::ranges::count(newest, car, &Watcher::car) == 0)
+      newest.push_back(&each->watcher);
+  }
+  return newest;
+}
+
+void Audience::on_join(const wire::DirectDatagram& join, wire::Welcome welcome, Instant arrived,
+                       Instant now) {
+  const uint64_t name = wire::handshake_name(join.body);
+  if (std::ranges::count(joins_done_, name) != 0) return;
+  const auto known =
+      std::ranges::find(pending_, name, [](const Pending& each) { return each.watcher.join_name; });
+  if (known != pending_.end()) {
+    if (join.receiver == known->watcher.car && join.body.size() >= wire::kFirstOverheadBytes) {
+      context_.output.direct.push_back(known->welcome);
+      known->watcher.last_notice = now;
+    }
+    return;
+  }
+
+  const std::optional<wire::Responder> responder = wire::Responder::read_first(
+      context_.config.identity, context_.trust, context_.wall, join.header, join.body);
+  if (!responder || responder->peer().role != wire::Role::kCar ||
+      CarId{responder->peer().id} != join.receiver) {
+    return context_.counters.add(Counter::kUnauthentic);
+  }
+  welcome.timing.clock = {ByteReader(responder->payload()).get<wire::Stamp>(), wire::stamp(arrived)};
+  if (!has_room_for(join.receiver, now)) {
+    context_.counters.add(Counter::kJoinsRefused);
+    welcome = {.full = true};
+  } else if (context_.policy().repair) {
+    // Others may be about to join.
+    const int64_t share =
+        std::min({budget_.earned() / int64_t{kReceiversMax}, budget_.available(now), left_for_unproved()});
+    welcome.credit = std::clamp<int64_t>(share, 0, kCreditWelcome);
+  }
+  Bytes datagram = wire::begin_direct(wire::Kind::kWelcome, stream_, join.receiver);
+  const wire::SessionKeys keys = responder->write_second(wire::encode(welcome), context_.entropy, datagram);
+  context_.output.direct.push_back(datagram);
+  if (welcome.full) return;
+
+  if (std::ranges::count(key_holders_, responder->peer()) == 0) key_holders_.push_back(responder->peer());
+  Watcher watcher{join.receiver, wire::Channel(keys), {}, name, arrived, arrived, arrived};
+  watcher.clock.observe(welcome.timing.clock);
+  watcher.credit = static_cast<int64_t>(welcome.credit);
+  budget_.lend(watcher.credit);
+  watcher.welcomed = watcher.last_notice = now;
+  watcher.renewable = kCreditUsual;
+  watcher.renewed_at = now;
+  if (pending_.size() == kPendingMax) drop_oldest_pending(now);
+  pending_.push_back({std::move(watcher), std::move(datagram)});
+}
+
+Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant now) {
+  const auto proved = std::ranges::find_if(pending_, [&](Pending& each) {
+    return each.watcher.car == car && each.watcher.channel.open(sealed, counter);
+  });
+  // One that lost a race for the last place hears no notice, asks again, and is refused with the reason.
+  if (proved == pending_.end() || !has_room_for(car, now)) return nullptr;
+  remove(car, now);
+  if (watchers_.size() == kReceiversMax)
+    remove(std::ranges::min_element(watchers_, {}, &Watcher::last_heard)->car, now);
+  if (joins_done_.size() == kJoinsRemembered) joins_done_.erase(joins_done_.begin());
+  joins_done_.push_back(proved->watcher.join_name);
+  proved->watcher.proved = true;
+  watchers_.push_back(std::move(proved->watcher));
+  pending_.erase(proved);
+  return &watchers_.back();
+}
+
+Watcher* Audience::open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived,
+                        Instant now) {
+  Watcher* watcher = find(car);
+  if (watcher == nullptr || !watcher->channel.open(sealed, feedback.counter)) {
+    watcher = admit(car, sealed, feedback.counter, now);
+  }
+  if (watcher == nullptr) {
+    context_.counters.add(Counter::kUnauthentic);
+    return nullptr;
+  }
+  take_in(*watcher, feedback, arrived);
+  return watcher;
+}
+
+void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived) {
+  watcher.last_heard = std::max(watcher.last_heard, arrived);
+  watcher.clock.observe({feedback.sent, wire::stamp(arrived)});
+  const auto spent = static_cast<int64_t>(std::min<uint64_t>(feedback.spent, watcher.credit));
+  if (spent > watcher.spent) budget_.settle(spent - std::exchange(watcher.spent, spent));
+  if (feedback.counter != watcher.channel.newest()) return;
+
+  watcher.state = feedback;
+  watcher.state.requests.clear();
+  if (feedback.decoded) watcher.decoded = feedback.decoded;
+  watcher.key_wanted_at = feedback.key_wanted ? arrived : kLongAgo;
+}
+
+// What each would hold if all that can be lent were shared out evenly, with none holding more than `target`.
+// The sender keeps a little, except just after a welcome: a receiver that then loses the direct link has only
+// what it was given, while the sender goes on earning.
+int64_t Audience::fair_share(const Watcher& watcher, int64_t target, Instant now) const {
+  const int64_t spare =
+      budget_.available(now) - (now - watcher.welcomed < kReceiversFirstFor ? 0 : kSenderKeeps);
+  int64_t pool = spare;
+  for (const Watcher& each : watchers_) pool += std::min(each.held(), target);
+  for (const Pending& each : pending_) pool += std::min(each.watcher.held(), target);
+  const auto count = static_cast<int64_t>(watchers_.size() + pending_.size());
+  return std::min(pool / count, watcher.held() + spare);
+}
+
+int64_t Audience::left_for_unproved() const {
+  int64_t left = kCreditUnprovedMax;
+  for (const Pending& each : pending_) left -= each.watcher.held();
+  for (const Debt& debt : debts_) left -= debt.proved ? 0 : debt.bytes;
+  return left;
+}
+
+void Audience::renew_credit(Watcher& watcher, Instant now) {
+  if (!context_.policy().repair) return;
+  const double rate = std::max(kRenewalMin, kRenewalShare * budget_.income_per_s());
+  watcher.renewable =
+      std::min<double>(kCreditSearching, watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
+  watcher.renewed_at = now;
+
+  // Without the direct link, a receiver that runs dry away from a relay cannot be given more, and one that is
+  // not heard at all has spent more than it has told.
+  const int64_t kept = kCreditKept * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
+  const int64_t usual =
+      std::max(kept + kCreditUsual - kCreditKept, watcher.state.searching ? kCreditSearching : 0);
+  // A young stream has earned little, and repairs need their part of that.
+  const int64_t earned_share = budget_.earned() / (watcher.blind(now) ? 4 : 7);
+  const int64_t held = watcher.held();
+  const int64_t target = watcher.proved ? std::clamp(earned_share, kCreditKept, usual)
+                                        : std::min(kCreditKept, held + left_for_unproved());
+  if (held > target - 300) return;
+  // What goes beyond upkeep buys requests, and those are no use without the means to repair.
+  const int64_t for_upkeep = std::min(kept, fair_share(watcher, target, now)) - held;
+  const int64_t for_requests = budget_.available_for_repairs(upkeep_bytes_per_s(), now);
+  const int64_t more =
+      std::min({target - held, std::max(for_upkeep, for_requests), static_cast<int64_t>(watcher.renewable)});
+  if (more <= 0) return;
+  budget_.lend(more);
+  watcher.credit += more;
+  watcher.renewable -= static_cast<double>(more);
+}
+
+void Audience::remove(CarId car, Instant now) {
+  const auto watcher = std::ranges::find(watchers_, car, &Watcher::car);
+  if (watcher == watchers_.end()) return;
+  write_off(*watcher, now);
+  watchers_.erase(watcher);
+}
+
+void Audience::drop_oldest_pending(Instant now) {
+  write_off(pending_.front().watcher, now);
+  pending_.erase(pending_.begin());
+}
+
+void Audience::write_off(const Watcher& watcher, Instant now) {
+  const Instant lapses =
+      watcher.state.leaving ? now + kLeavingLease : watcher.last_notice + kCreditLease + kLeaseSlack;
+  if (watcher.held() > 0) debts_.push_back({watcher.held(), lapses, watcher.proved});
+}
+
+void Audience::remove_all(Instant now) {
+  while (!watchers_.empty()) remove(watchers_.back().car, now);
+  while (!pending_.empty()) drop_oldest_pending(now);
+  key_holders_.clear();
+}
+
+bool Audience::has_invalid() const {
+  return std::ranges::any_of(key_holders_,
+                             [&](const wire::Credential& holder) {
+                               return !context_.trust.still_valid(holder, context_.wall);
+                             }) ||
+         key_holders_.size() > kKeyHoldersMax;
+}
+
+void Audience::expire(Instant now) {
+  while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
+    drop_oldest_pending(now);
+  const auto silent = std::ranges::find_if(
+      watchers_, [&](const Watcher& watcher) { return now - watcher.last_heard > kSilenceMax; });
+  if (silent != watchers_.end()) remove(silent->car, now);
+  std::erase_if(debts_, [&](const Debt& debt) {
+    if (now >= debt.lapses) budget_.settle(debt.bytes);
+    return now >= debt.lapses;
+  });
+}
+
+}  // namespace sidelink::car

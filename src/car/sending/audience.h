@@ -1,0 +1,99 @@
+// A sender's receivers: letting them in, what they last said, and the credit that each holds. It does not
+// know about packets or repairs.
+//
+// A join can be replayed, so it takes no place until feedback under its keys proves it, and all that are
+// unproved share a little credit.
+#pragma once
+
+#include "car/common/context.h"
+#include "car/sending/budget.h"
+#include "wire/channel.h"
+#include "wire/joining.h"
+
+namespace sidelink::car {
+
+struct Watcher {
+  CarId car{};
+  wire::Channel channel;
+  wire::ClockBound clock;  // from ours to its
+  uint64_t join_name = 0;
+  Instant last_heard;
+  Instant last_direct;
+  Instant last_cellular;
+  Instant welcomed;
+  bool proved = false;
+  Instant last_notice = kLongAgo;
+  Instant last_reminder = kLongAgo;
+
+  wire::Feedback state;  // the newest, without its requests
+  std::optional<wire::Feedback::Decoded> decoded;
+  Instant key_wanted_at = kLongAgo;
+
+  int64_t credit = 0;  // granted in all
+  int64_t spent = 0;
+  double renewable = 0;  // how much more may be granted now: a bad link must not drain the others' share
+  Instant renewed_at;
+
+  bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
+  bool unheard(Instant now) const { return now - last_heard > 500ms; }  // it probes more often than that
+  int64_t held() const { return credit - spent; }
+  bool lacks_first_credit() const { return credit < kCreditKept - 300; }
+  bool stranded(Instant now) const { return unheard(now) || now - last_cellular > 1s; }
+};
+
+class Audience {
+ public:
+  Audience(Context& context, StreamId stream, Budget& budget)
+      : context_(context), stream_(stream), budget_(budget) {}
+
+  // `welcome` lacks only the clock sample, the credit and whether there is room.
+  void on_join(const wire::DirectDatagram& join, wire::Welcome welcome, Instant arrived, Instant now);
+
+  // The watcher that sealed it, unless it is forged or a copy. Takes in its news, but not its requests.
+  Watcher* open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived, Instant now);
+
+  void renew_credit(Watcher& watcher, Instant now);
+  void remove(CarId car, Instant now);
+  void remove_all(Instant now);
+  void expire(Instant now);
+  bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
+
+  bool anyone_welcomed() const { return !key_holders_.empty(); }
+  Watcher* find(CarId car);
+  std::vector<Watcher>& watchers() { return watchers_; }
+  const std::vector<Watcher>& watchers() const { return watchers_; }
+  // Cars that were welcomed and still have room, but have not been heard since, each by its newest join.
+  std::vector<Watcher*> unproved(Instant now);
+  bool has_room_for(CarId car, Instant now) const;
+  double upkeep_bytes_per_s() const;
+
+ private:
+  struct Pending {
+    Watcher watcher;
+    Bytes welcome;
+  };
+  // Credit whose holder is gone, but may still spend it.
+  struct Debt {
+    int64_t bytes = 0;
+    Instant lapses;
+    bool proved = false;
+  };
+
+  Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
+  int64_t fair_share(const Watcher& watcher, int64_t target, Instant now) const;
+  int64_t left_for_unproved() const;
+  void drop_oldest_pending(Instant now);
+  void write_off(const Watcher& watcher, Instant now);
+  void take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived);
+
+  Context& context_;
+  StreamId stream_;
+  Budget& budget_;
+  std::vector<Watcher> watchers_;
+  std::vector<Pending> pending_;
+  std::vector<uint64_t> joins_done_;
+  std::vector<wire::Credential> key_holders_;
+  std::vector<Debt> debts_;
+};
+
+}  // namespace sidelink::car

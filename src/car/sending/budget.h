@@ -1,0 +1,65 @@
+// A stream's cellular budget: how much can be spent now without breaking the cap in any window that is
+// open, or over the stream's life so far. It does not know what the bytes are for.
+#pragma once
+
+#include <deque>
+
+#include "car/common/purse.h"
+
+namespace sidelink::car {
+
+inline constexpr Duration kBudgetWindow = 10s;
+
+class Budget final : public Purse {
+ public:
+  Budget(double share, double floor_bytes_per_s) : share_(share), floor_(floor_bytes_per_s) {}
+
+  void on_frame(Instant capture, size_t bytes, Instant now);
+
+  // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
+  int64_t available(Instant now) const override;
+  void spend(int64_t bytes) override { spent_ += bytes; }
+
+  // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
+  int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
+
+  // A forecast, not a promise: what repairs could take between now and then, if the video keeps its rate.
+  int64_t available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const;
+
+  // Credit may be spent at any moment, so it counts against every window until it is settled: reported as
+  // spent, or lapsed. Then it counts as spent at that moment, which is never earlier than the truth.
+  void lend(int64_t bytes) { lent_ += bytes; }
+  void settle(int64_t bytes) {
+    lent_ -= bytes;
+    spent_ += bytes;
+  }
+
+  // What the stream earns at its present rate.
+  double income_per_s() const { return share_ * rate_; }
+  double stream_bytes_per_s() const { return rate_; }
+  int64_t earned() const { return static_cast<int64_t>(share_ * static_cast<double>(streamed_)); }
+  bool below_floor() const;
+
+ private:
+  // The tightest windows are those that begin just after a capture, so there is one mark for each frame.
+  struct Mark {
+    Instant capture;
+    Instant handed_over;
+    int64_t streamed = 0;        // this frame included
+    int64_t spent = 0;           // when it was handed over
+    int64_t spent_and_gone = 0;  // of that, what had surely left the relay by its capture
+  };
+
+  int64_t room(double future_bytes_per_s, Instant now) const;
+
+  double share_;
+  double floor_;
+  double rate_ = 0;
+  int64_t streamed_ = 0;
+  int64_t spent_ = 0;
+  int64_t lent_ = 0;
+  double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
+  std::deque<Mark> marks_;
+};
+
+}  // namespace sidelink::car

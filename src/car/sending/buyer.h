@@ -1,0 +1,56 @@
+// Chooses which requests are worth their bytes. It grants and spends nothing.
+//
+// Of the receivers that miss parts of a frame, it picks the set that gains most at the market's price. They
+// share the uploads, so a frame too dear for one may be worth it for three; and what is already granted is
+// not counted again, so a frame half bought is finished first.
+#pragma once
+
+#include "car/common/pricing.h"
+#include "car/path/relay_link.h"
+#include "car/sending/budget.h"
+#include "car/sending/market.h"
+#include "car/sending/sent_frame.h"
+
+namespace sidelink::car {
+
+class Buyer {
+ public:
+  Buyer(Context& context, const Budget& budget, const RelayLink& link)
+      : context_(context), budget_(budget), link_(link) {}
+
+  // The others are refused, each with its reason.
+  Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
+
+  // The frame is over. What it would have cost is one more price seen.
+  void learn_from(const SentFrame& frame, Instant now);
+
+  // Whether a request for a whole frame like this one would be refused, and so is not worth paying for.
+  bool holding(const SentFrame& frame, double upkeep_bytes_per_s, Instant now) const;
+
+ private:
+  struct Deal {
+    Asks asks;
+    double value = 0;   // in frames
+    double chance = 0;  // of being in time, on average
+    int64_t bytes = 0;
+
+    double waste() const { return static_cast<double>(bytes) * (1 - chance); }  // expected
+  };
+  struct Limits {
+    int64_t available = 0;
+    double waste_price = 0;
+  };
+
+  double chance(const SentFrame& frame, const Ask& ask, Instant now) const;
+  std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, const Limits& limits) const;
+  double draw(const SentFrame& frame) const;
+
+  Context& context_;
+  const Budget& budget_;
+  const RelayLink& link_;
+  Market market_;
+  Market waste_market_;  // the same, for the bytes that are expected to come late
+  double waste_left_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,125 @@
+#include "car/sending/granter.h"
+
+namespace sidelink::car {
+namespace {
+
+// By then a frame's first packet has reached a receiver, even as read through our bound on its clock.
+constexpr Duration kFirstPacketSeen = 6ms;
+
+}  // namespace
+
+void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now) {
+  for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
+    buyer_.learn_from(frames_.front(), now);
+    resender_.learn_from(frames_.front(), audience_.watchers().size());
+  }
+  const Duration took = now - frame.capture;
+  const Duration usual = encode_time_.value_or(took);
+  encode_time_ = usual + (took - usual) / 8;
+  const Duration gap = frame.capture - std::exchange(last_capture_, frame.capture);
+  const Duration lateness = took - usual + std::max(gap - std::exchange(last_gap_, gap), 0us);
+  frames_.push_back({.number = frame.number,
+                     .deadline = frame.capture + kFrameDeadline,
+                     .sealed = std::move(sealed),
+                     .packets = std::move(packets),
+                     .dependants = chain_ ? chain_->dependants(!frame.reference) : 0,
+                     .unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen)});
+  resender_.earn(frame.bytes.size(), budget_.stream_bytes_per_s());
+}
+
+void Granter::on_request(const Watcher& watcher, const wire::Feedback& feedback, const wire::Request& request,
+                         bool direct) {
+  const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
+  if (frame == frames_.end()) return;
+  // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
+  if (request.whole && feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us)
+    return context_.counters.add(Counter::kRefusedPremature);
+  frame->take(watcher.car, feedback, request, direct);
+}
+
+void Granter::decide(Instant now) {
+  for (SentFrame& frame : frames_) {
+    if (!std::exchange(frame.has_news, false)) continue;
+    frame.settle_doubts(audience_.watchers().size());
+    Asks asks;
+    for (Ask& ask : frame.asks) {
+      if (ask.wanted.empty() || resender_.try_first(frame, ask, now) || !context_.policy().repair) continue;
+      if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
+        ask.refuse(*reason, context_.counters);
+      } else if (asks.size() < kReceiversMax) {
+        asks.push_back(&ask);
+      }
+    }
+    const Asks chosen = buyer_.choose(frame, asks, audience_.upkeep_bytes_per_s(), now);
+    if (!chosen.empty()) grant(frame, chosen, now);
+  }
+}
+
+std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
+  if (budget_.below_floor()) return Counter::kRefusedFloor;
+  if (ask.unreachable || !link_.usable(stream_, now)) return Counter::kRefusedNoPath;
+  if (frame.deadline - now <= link_.round_trip().least()) return Counter::kRefusedLate;
+  return {};
+}
+
+bool Granter::chain_broken() const {
+  const auto forsaken = [](const Ask& ask) { return ask.refused && !ask.wanted.empty(); };
+  return chain_ && !frames_.empty() && std::ranges::any_of(frames_.back().asks, forsaken);
+}
+
+bool Granter::holding(Instant now) const {
+  return frames_.empty() || !context_.policy().repair ||
+         buyer_.holding(frames_.back(), audience_.upkeep_bytes_per_s(), now);
+}
+
+void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
+  // Ours is early by a real round trip, and the relay's by a real way down, which its clock bound cannot
+  // see past. So nothing goes out on either leg that could not arrive in time.
+  const Instant send_by = frame.deadline - link_.round_trip().least();
+  const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
+  wire::Grant grant{link_.to_relay_clock(now), link_.to_relay_clock(frame.deadline - decode_time)};
+  std::vector<wire::Release> releases;
+  size_t bytes = 0;
+  Bytes body;
+  ByteWriter out(body);
+  const auto send = [&](wire::Kind kind) {
+    bytes += context_.billed_up(body.size());
+    link_.send(kind, stream_, body, now, send_by);
+    body.clear();
+  };
+
+  for (uint16_t index = 0; index < static_cast<uint16_t>(frame.packets.size()); ++index) {
+    SentPacket& packet = frame.packets[index];
+    grant.receivers.clear();
+    for (Ask* ask : asks) {
+      if (!ask->wants(index)) continue;
+      SIDELINK_ASSERT(!ask->granted[index]);
+      ask->granted[index] = true;
+      grant.receivers.push_back(ask->car);
+    }
+    if (grant.receivers.empty()) continue;
+    bytes += grant.receivers.size() * context_.billed_down(packet.bytes.size());
+    context_.counters.add(Counter::kPacketsGranted, grant.receivers.size());
+    if (packet.uploaded_to == kNoSite) {
+      packet.uploaded_to = *link_.site();
+      context_.counters.add(Counter::kPacketsUploaded);
+      wire::put_upload(out, grant, packet.bytes);
+      send(wire::Kind::kUpload);
+      continue;
+    }
+    auto release = std::ranges::find_if(releases, [&](const wire::Release& each) {
+      return each.cache_site == packet.uploaded_to && each.grant.receivers == grant.receivers;
+    });
+    if (release == releases.end())
+      release = releases.insert(release, {grant, packet.uploaded_to, frame.number});
+    release->packets.push_back(index);
+  }
+  for (const wire::Release& release : releases) {
+    wire::put_release(out, release);
+    send(wire::Kind::kRelease);
+  }
+  budget_.spend(static_cast<int64_t>(bytes));
+  for (Ask* ask : asks) ask->wanted.clear();
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,60 @@
+// The one authority over a stream's repairs. It keeps the frames that are still in time, lets the buyer
+// choose among their requests, and grants each (packet, receiver) at most once, paying for both legs.
+#pragma once
+
+#include <deque>
+
+#include "car/sending/audience.h"
+#include "car/sending/buyer.h"
+#include "car/sending/resender.h"
+
+namespace sidelink::car {
+
+class Granter {
+ public:
+  Granter(Context& context, StreamId stream, bool chained, Budget& budget, RelayLink& link,
+          const Audience& audience)
+      : context_(context),
+        stream_(stream),
+        budget_(budget),
+        link_(link),
+        audience_(audience),
+        chain_(chained ? std::optional(Chain{}) : std::nullopt),
+        buyer_(context, budget, link),
+        resender_(context, stream) {}
+
+  void keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now);
+  void forget_all() { frames_.clear(); }
+
+  void on_request(const Watcher& watcher, const wire::Feedback& feedback, const wire::Request& request,
+                  bool direct);
+
+  // Acts on the requests that came since the last call. Those that came together are judged together.
+  void decide(Instant now);
+  bool has_news() const { return std::ranges::any_of(frames_, &SentFrame::has_news); }
+
+  // Whether a receiver has been refused the newest frame of a chain, and so can make nothing of the next.
+  bool chain_broken() const;
+
+  // Whether a request for a whole frame would be refused, and so is not worth paying for.
+  bool holding(Instant now) const;
+
+ private:
+  std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
+  void grant(SentFrame& frame, const Asks& asks, Instant now);
+
+  Context& context_;
+  StreamId stream_;
+  Budget& budget_;
+  RelayLink& link_;
+  const Audience& audience_;
+  std::optional<Chain> chain_;
+  Buyer buyer_;
+  Resender resender_;
+  std::deque<SentFrame> frames_;
+  std::optional<Duration> encode_time_;  // from capture to sending, smoothed
+  Instant last_capture_ = kLongAgo;
+  Duration last_gap_{};
+};
+
+}  // namespace sidelink::car

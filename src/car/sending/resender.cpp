@@ -1,0 +1,60 @@
+#include "car/sending/resender.h"
+
+namespace sidelink::car {
+namespace {
+
+// A request that comes sooner than this after a resend has crossed it.
+constexpr Duration kResendWait = 7ms;
+constexpr Duration kTimeLeftMin = 3ms;
+constexpr double kSavedSeconds = 3;
+
+// On a crowded channel resends cause more loss than they mend. A burst passes, so it counts for less.
+constexpr double kDamagedShareMax = 0.3;
+constexpr double kDamageMemoryFrames = 150;
+constexpr double kBurstDamage = 0.4;
+
+}  // namespace
+
+void Resender::earn(size_t frame_bytes, double stream_bytes_per_s) {
+  const double share = context_.policy().resend_airtime_share;
+  bytes_left_ = std::min(bytes_left_ + share * static_cast<double>(frame_bytes),
+                         share * kSavedSeconds * stream_bytes_per_s);
+}
+
+void Resender::learn_from(const SentFrame& frame, size_t receivers) {
+  double damaged = 0;
+  for (const Ask& ask : frame.asks) {
+    if (std::count(ask.lost.begin(), ask.lost.end(), true) > 0) damaged += ask.in_burst ? kBurstDamage : 1;
+  }
+  damaged_share_ +=
+      (damaged / static_cast<double>(std::max<size_t>(receivers, 1)) - damaged_share_) / kDamageMemoryFrames;
+}
+
+bool Resender::try_first(SentFrame& frame, const Ask& ask, Instant now) {
+  if (!context_.policy().direct_resend || !ask.direct || frame.time_left(ask, now) < kTimeLeftMin)
+    return false;
+  if (damaged_share_ > kDamagedShareMax) return false;
+  std::vector<SentPacket*> due;
+  double bytes = 0;
+  bool tried_before = false;
+  for (const uint16_t index : ask.wanted) {
+    SentPacket& packet = frame.packets[index];
+    const bool crossed = now - packet.resent_at < kResendWait;
+    if (!crossed && packet.resent_at != kLongAgo) packet.resend_failed = true;
+    tried_before = tried_before || packet.resend_failed;
+    if (crossed) continue;
+    due.push_back(&packet);
+    bytes += static_cast<double>(packet.bytes.size());
+  }
+  if (bytes > bytes_left_) return false;
+  bytes_left_ -= bytes;
+  for (SentPacket* packet : due) {
+    packet->resent_at = now;
+    Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kResend, stream_));
+    ByteWriter(datagram).put_bytes(packet->bytes);
+    context_.counters.add(Counter::kPacketsResent);
+  }
+  return !tried_before;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,29 @@
+// The optional resend of requested packets on the direct link, within a cap on its airtime, and only
+// while the channel does not seem crowded.
+#pragma once
+
+#include "car/sending/sent_frame.h"
+
+namespace sidelink::car {
+
+class Resender {
+ public:
+  Resender(Context& context, StreamId stream) : context_(context), stream_(stream) {}
+
+  // Video earns the airtime, and a few seconds' worth can be saved up.
+  void earn(size_t frame_bytes, double stream_bytes_per_s);
+
+  // The frame is over. How many receivers asked for part of it is a sign of how crowded the channel is.
+  void learn_from(const SentFrame& frame, size_t receivers);
+
+  // True if the direct link is having its first try at this request, so that cellular should wait.
+  bool try_first(SentFrame& frame, const Ask& ask, Instant now);
+
+ private:
+  Context& context_;
+  StreamId stream_;
+  double bytes_left_ = 0;
+  double damaged_share_ = 0;  // of recent frames
+};
+
+}  // namespace sidelink::car

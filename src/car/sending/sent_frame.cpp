@@ -1,0 +1,89 @@
+#include "car/sending/sent_frame.h"
+
+#include <numeric>
+
+namespace sidelink::car {
+namespace {
+
+constexpr size_t kAsksMax = 8;
+
+// A receiver's idea of the deadline is early by its quickest message's delay, which no one can measure.
+constexpr Duration kClockDoubt = 2ms;
+
+}  // namespace
+
+void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct) {
+  auto ask = std::ranges::find(asks, car, &Ask::car);
+  if (ask == asks.end()) {
+    if (asks.size() == kAsksMax) return;
+    const std::vector<bool> none(packets.size());
+    ask = asks.insert(ask, {car, none, none});
+  } else if (feedback.counter < ask->counter) {
+    return;
+  }
+
+  std::vector<uint16_t> named = request.packets;
+  if (request.whole) {
+    named.resize(packets.size());
+    std::iota(named.begin(), named.end(), 0);
+  }
+  ask->wanted.clear();
+  ask->doubtful.clear();
+  for (const uint16_t index : named) {
+    if (index >= packets.size() || ask->granted[index]) continue;
+    if (!std::ranges::binary_search(request.doubtful, index)) ask->lost[index] = true;
+    (ask->lost[index] ? ask->wanted : ask->doubtful).push_back(index);
+  }
+  ask->counter = feedback.counter;
+  ask->direct = direct;
+  ask->in_burst = request.in_burst;
+  ask->unreachable = feedback.unreachable;
+  ask->decode_time = feedback.decode_time;
+  ask->down_delay = feedback.down_delay;
+  ask->since_shown = feedback.since_shown;
+  has_news = has_news || !ask->wanted.empty() || !ask->doubtful.empty();
+}
+
+void SentFrame::settle_doubts(size_t receivers) {
+  for (Ask& ask : asks) {
+    for (const uint16_t index : ask.doubtful) {
+      const size_t missing = std::ranges::count_if(asks, [&](const Ask& each) {
+        return each.lost[index] || std::ranges::binary_search(each.doubtful, index);
+      });
+      if (missing < std::max<size_t>(receivers, 2)) continue;
+      ask.lost[index] = true;
+      ask.wanted.insert(std::ranges::lower_bound(ask.wanted, index), index);
+    }
+    std::erase_if(ask.doubtful, [&](uint16_t index) { return ask.lost[index]; });
+  }
+}
+
+Duration SentFrame::time_left(const Ask& ask, Instant now) const {
+  return deadline - ask.decode_time - kClockDoubt - now;
+}
+
+size_t SentFrame::upload_count(const Asks& chosen) const {
+  size_t count = 0;
+  for (uint16_t index = 0; index < static_cast<uint16_t>(packets.size()); ++index) {
+    const bool wanted = std::ranges::any_of(chosen, [&](const Ask* ask) { return ask->wants(index); });
+    if (wanted && packets[index].uploaded_to == kNoSite) ++count;
+  }
+  return count;
+}
+
+int64_t SentFrame::cost(const Asks& chosen, const Context& context) const {
+  size_t bytes = 0;
+  for (uint16_t index = 0; index < static_cast<uint16_t>(packets.size()); ++index) {
+    const size_t receivers = std::ranges::count_if(chosen, [&](const Ask* ask) { return ask->wants(index); });
+    if (receivers == 0) continue;
+    const SentPacket& packet = packets[index];
+    // At worst each cached packet takes a release of its own.
+    const size_t carried =
+        packet.uploaded_to == kNoSite ? packet.bytes.size() : wire::kReleaseBytesMax + packets.size() / 8;
+    bytes += context.billed_up(wire::grant_bytes(receivers) + carried) +
+             receivers * context.billed_down(packet.bytes.size());
+  }
+  return static_cast<int64_t>(bytes);
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,72 @@
+// A frame that has been sent and is still in time, with what each receiver has asked of it.
+#pragma once
+
+#include <vector>
+
+#include "car/common/context.h"
+
+namespace sidelink::car {
+
+struct SentPacket {
+  ByteView bytes;  // in its frame's `sealed`
+  SiteId uploaded_to = kNoSite;
+  Instant resent_at = kLongAgo;
+  bool resend_failed = false;  // for some receiver
+};
+
+// What one receiver has asked of one frame.
+struct Ask {
+  CarId car{};
+  std::vector<bool> lost;  // at any time
+  std::vector<bool> granted;
+  std::vector<uint16_t> wanted;    // lost, still missing and not granted; ascending
+  std::vector<uint16_t> doubtful;  // wanted only if every receiver misses them
+
+  uint32_t counter = 0;  // of the feedback that last changed it
+  bool direct = false;   // that feedback came on the direct link
+  bool in_burst = false;
+  bool unreachable = false;
+  Duration decode_time{};
+  Duration down_delay{};
+  Duration since_shown{};
+
+  // When it was first priced.
+  double value = 0;  // in frames
+  double chance = 0;
+  bool refused = false;
+
+  bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
+
+  // Counted once, however often the receiver asks again.
+  void refuse(Counter reason, Counters<Counter>& counters) {
+    if (!std::exchange(refused, true)) counters.add(reason);
+  }
+};
+
+using Asks = absl::InlinedVector<Ask*, kReceiversMax>;
+
+struct SentFrame {
+  FrameNumber number = 0;
+  Instant deadline;
+  Bytes sealed;  // the packets, end to end
+  std::vector<SentPacket> packets;
+  double dependants = 0;  // later frames that are lost with it
+  absl::InlinedVector<Ask, kReceiversMax> asks;
+  bool has_news = false;
+  Instant unseen_until;  // if it left later than usual, a request for all of it made before this is premature
+
+  void take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct);
+
+  // A doubt that all the stream's receivers share is a loss.
+  void settle_doubts(size_t receivers);
+
+  // Until a repair must be at that receiver.
+  Duration time_left(const Ask& ask, Instant now) const;
+
+  size_t upload_count(const Asks& chosen) const;
+
+  // Of granting all that they want. It is never less than what is then spent.
+  int64_t cost(const Asks& chosen, const Context& context) const;
+};
+
+}  // namespace sidelink::car
