@@ -87,34 +87,34 @@ TEST(Layout, TheFirstByteHoldsVersionAndKind) {
                   parse_backhaul(datagram).has_value(),
               1);
   }
-  EXPECT_EQ(bytes, hex("21 22 23 24 25 26 27 2e  28 29 2a 2b 2c 2d  30 31 32 33 34  38 39 3a"));
+  EXPECT_EQ(bytes, hex("41 42 43 44 45 46 47 4e  48 49 4a 4b 4c 4d  50 51 52 53 54  58 59 5a"));
   EXPECT_FALSE(kind_of({}));
-  EXPECT_FALSE(kind_of(hex("44")));
-  EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, 0x24)));
-  EXPECT_FALSE(kind_of(Bytes(kDatagramBytesMax + 1, 0x24)));
+  EXPECT_FALSE(kind_of(hex("24")));
+  EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, 0x44)));
+  EXPECT_FALSE(kind_of(Bytes(kDatagramBytesMax + 1, 0x44)));
 }
 
 TEST(Layout, Headers) {
   const auto direct = [](const DirectDatagram& each) {
     return begin_direct(each.kind, each.stream, each.receiver);
   };
-  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct, hex("24 0102030405060708"));
+  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct, hex("44 0102030405060708"));
   expect_layout(DirectDatagram{Kind::kNotice, kStream, kCar}, direct, parse_direct,
-                hex("27 0102030405060708 0a0b0c0d"));
+                hex("47 0102030405060708 0a0b0c0d"));
 
   const Bytes rest = hex("99") + tag();
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
   expect_layout(CellularDatagram{Kind::kAttach, kStream, kSite}, cellular, parse_cellular,
-                hex("28 0102030405060708 0e0f") + rest, 12);
+                hex("48 0102030405060708 0e0f") + rest, 12);
   expect_layout(CellularDatagram{Kind::kUpload, kStream, kNoSite, 5, 6}, cellular, parse_cellular,
-                hex("2a 0102030405060708 00000005 00000006") + rest);
+                hex("4a 0102030405060708 00000005 00000006") + rest);
   expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6}, cellular, parse_cellular,
-                hex("32 0102030405060708 0e0f 00000006") + rest);
+                hex("52 0102030405060708 0e0f 00000006") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
-  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("38 0e0f") + rest);
+  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("58 0e0f") + rest);
   expect_layout(BackhaulDatagram{Kind::kBackhaul, kSite, 5, 6}, backhaul, parse_backhaul,
-                hex("3a 0e0f 0005 00000006") + rest);
+                hex("5a 0e0f 0005 00000006") + rest);
 }
 
 TEST(Layout, Packet) {
@@ -185,8 +185,8 @@ TEST(Layout, AKnockAndItsAnswer) {
     if (!datagram) return std::optional<Knock>();
     return datagram->kind == Kind::kKnock ? parse_knock(*datagram, fleet) : parse_knock_answer(*datagram);
   };
-  const Bytes golden = hex("2f 0102030405060708 0e0f 0506 5cdc8e87");
-  const Bytes answer = hex("35 0102030405060708 0e0f 0506");
+  const Bytes golden = hex("4f 0102030405060708 0e0f 0506 5cdc8e87");
+  const Bytes answer = hex("55 0102030405060708 0e0f 0506");
   const auto write = [&](const Knock& each) { return write_knock(each, fleet); };
   expect_layout(knock, write, read, golden);
   expect_layout(knock, write_knock_answer, read, answer);
@@ -198,7 +198,7 @@ TEST(Layout, Offer) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
   const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90}, 6};
-  Bytes golden = hex("21 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 00000006") +
+  Bytes golden = hex("41 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 00000006") +
                  written(put_credential, identity.credential);
   const Signature signature = identity.sign(golden);
   golden.insert(golden.end(), signature.begin(), signature.end());
