@@ -1,5 +1,5 @@
 // A relay's disk as the replica sees it: work is handed over, and its outcome collected later, so that
-// repairs never wait for it. Drivers only make a store and pass it to a Station.
+// repairs never wait for it. Drivers only make a store and pass it to a RelayWithLedger.
 #pragma once
 
 #include <functional>

@@ -10,7 +10,7 @@ constexpr SiteId kFirst{0};
 constexpr SiteId kSecond{1};
 
 struct Relays : TripTest {
-  uint64_t count(SiteId site, Counter counter) { return trip->station(site).relay().counters()[counter]; }
+  uint64_t count(SiteId site, Counter counter) { return trip->core(site).relay().counters()[counter]; }
 
   void run_until_sent(Kind kind) {
     const size_t before = trip->sent[kind];
@@ -85,7 +85,7 @@ TEST_F(Relays, ASecondReceiverIsServedFromTheCache) {
   EXPECT_EQ(trip->run_counting_missed(200ms), 0);
   EXPECT_EQ(trip->sent[Kind::kUpload], 3);
   EXPECT_EQ(count(kFirst, Counter::kCacheHits), 3);
-  EXPECT_EQ(trip->station(kFirst).relay().load(trip->now()).cache_bytes, 0);
+  EXPECT_EQ(trip->core(kFirst).relay().load(trip->now()).cache_bytes, 0);
 }
 
 TEST_F(Relays, AReleaseFollowsTheSendersHandoffBackToTheOldCache) {
@@ -220,8 +220,8 @@ TEST_F(Relays, ThreeHundredCarsAreAllServedInOneMoment) {
 TEST_F(Relays, ADrainingRelayEmptiesWithoutCostingAFrame) {
   begin();
   lose_a_packet_of_every(3);
-  trip->station(kFirst).relay().drain(trip->now());
-  EXPECT_FALSE(trip->station(kFirst).relay().drained(trip->now()));
+  trip->core(kFirst).relay().drain(trip->now());
+  EXPECT_FALSE(trip->core(kFirst).relay().drained(trip->now()));
   EXPECT_EQ(trip->run_counting_missed(3s), 0);
   EXPECT_EQ(trip->car(kSender).relay(), kSecond);
   EXPECT_EQ(trip->car(kNear).relay(), kSecond);

@@ -94,7 +94,7 @@ TEST_F(Member, OnlyARelayCanSpeakForItsSite) {
     street.publish();
     street.start_relay(SiteId{1});
     street.run(1s);
-    EXPECT_FALSE(street.station(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
+    EXPECT_FALSE(street.core(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
   }
 }
 
@@ -132,7 +132,7 @@ TEST_F(Member, OnlyTheSenderCanGrantRepairs) {
   wire::put_packet_header(writer, {.count = 1});
   packet.resize(500);
   const wire::Grant grant{wire::stamp(street.now()), wire::stamp(street.now() + 20ms), {kNear}};
-  const relay::Relay& relay = street.station(SiteId{0}).relay();
+  const relay::Relay& relay = street.core(SiteId{0}).relay();
   const uint64_t uploads = relay.counters()[relay::Counter::kUploads];
   EXPECT_TRUE(
       caller.send(Kind::kUpload, [&](ByteWriter& out) { wire::put_upload(out, grant, packet); }).empty());
@@ -214,16 +214,16 @@ TEST_F(Member, ARevokedRelayIsShunnedAndComesBackWithNewKeys) {
   street.fleet.revoke(Role::kRelay, 1);
   street.publish();
   street.run(4s);
-  EXPECT_FALSE(street.station(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
+  EXPECT_FALSE(street.core(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
   EXPECT_EQ(street.car(kFar).relay(), SiteId{0});
 
   const wire::Identity next = issue(Role::kRelay, 1);
-  street.station(SiteId{1}).relay().set_identity(next);
+  street.core(SiteId{1}).relay().set_identity(next);
   street.city.sites[1].key = next.credential.exchange_key;
   street.city.sites[1].key_serial = next.credential.serial;
   street.publish();
   street.run(2s);
-  EXPECT_TRUE(street.station(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
+  EXPECT_TRUE(street.core(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
 }
 
 TEST_F(Member, AnExpiredCarIsShutOutUntilItIsRenewed) {
@@ -252,7 +252,7 @@ TEST_F(Member, CarsWithAStaleCityKeepTheirRepairsThroughARelayKeyRotation) {
   for (wire::Site& site : street.city.sites) {
     wire::Identity next = issue(Role::kRelay, raw(site.id));
     next.previous_exchange = street.relay_identities[raw(site.id)].exchange_keys();
-    street.station(site.id).relay().set_identity(next);
+    street.core(site.id).relay().set_identity(next);
     site.key = next.credential.exchange_key;
     site.key_serial = next.credential.serial;
   }
@@ -276,7 +276,7 @@ TEST_F(Member, CarsWithAStaleCityLearnANewFleetKeyFromTheirRelays) {
   for (const wire::Site& site : street.city.sites) {
     wire::Identity& identity = street.relay_identities[raw(site.id)];
     identity.credential = street.fleet.renew(identity.credential, wire::kExpiryMax);
-    street.station(site.id).relay().set_identity(identity);
+    street.core(site.id).relay().set_identity(identity);
   }
   EXPECT_GT(shown_in_two_seconds(kFar), 45);
   street.fleet.retire_old_keys();

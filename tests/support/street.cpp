@@ -55,12 +55,12 @@ Street::Street(const Plan& plan)
 
 void Street::start_relay(SiteId site) {
   RelayHost& host = relays_.at(raw(site));
-  host.station.reset();
+  host.core.reset();
   host.store = std::make_unique<ledger::MemoryStore>(host.disk);
   relay::Config config{site, relay_identities[raw(site)], std::make_shared<wire::City>(city)};
   config.cache_bytes_max = plan_.cache_bytes_max;
-  host.station =
-      ledger::Station::start(config, *host.store, new_entropy(), wall, clock(host.machine)).value();
+  host.core =
+      ledger::RelayWithLedger::start(config, *host.store, new_entropy(), wall, clock(host.machine)).value();
 }
 
 void Street::start_car(const wire::Identity& identity) {
@@ -101,13 +101,13 @@ void Street::publish() {
   city.trust = fleet.trust();
   ++city.version;
   for (RelayHost& host : relays_)
-    SIDELINK_ASSERT(host.station->set_city(std::make_shared<wire::City>(city), clock(host.machine)));
+    SIDELINK_ASSERT(host.core->set_city(std::make_shared<wire::City>(city), clock(host.machine)));
 }
 
 void Street::run(Duration span) {
   for (auto& [id, host] : cars_) host.car->set_wall_time(wall);
   for (RelayHost& host : relays_) {
-    if (host.station) host.station->relay().set_wall_time(wall);
+    if (host.core) host.core->relay().set_wall_time(wall);
   }
   for (const Instant end = now_ + span; now_ < end;) {
     now_ += plan_.step;
@@ -156,8 +156,7 @@ void Street::deliver(const Datagram& datagram) {
   if (datagram.path == Path::kToRelay) {
     for (const wire::Site& site : city.sites) {
       RelayHost& host = relays_.at(raw(site.id));
-      if (datagram.to == site.address && host.station)
-        host.backlog.emplace_back(clock(host.machine), datagram);
+      if (datagram.to == site.address && host.core) host.backlog.emplace_back(clock(host.machine), datagram);
     }
     return read_backlogs();
   }
@@ -179,9 +178,9 @@ void Street::read_backlogs() {
     std::vector<ByteView> batch;
     batch.reserve(host.backlog.size());
     for (const auto& [arrived, datagram] : host.backlog) batch.emplace_back(datagram.bytes);
-    host.station->relay().expect(batch);
+    host.core->relay().expect(batch);
     for (const auto& [arrived, datagram] : std::exchange(host.backlog, {}))
-      host.station->on_datagram(datagram.from, datagram.bytes, arrived, clock(host.machine));
+      host.core->on_datagram(datagram.from, datagram.bytes, arrived, clock(host.machine));
   }
   for (auto& [id, host] : cars_) {
     if (host.backlog.empty() || host.machine.paused) continue;
@@ -203,9 +202,9 @@ void Street::settle() {
   }
   for (const wire::Site& site : city.sites) {
     const RelayHost& host = relays_.at(raw(site.id));
-    if (!host.station || host.machine.paused) continue;
-    tick_until_idle(*host.station, clock(host.machine));
-    for (relay::Send& send : std::exchange(host.station->sends(), {}))
+    if (!host.core || host.machine.paused) continue;
+    tick_until_idle(*host.core, clock(host.machine));
+    for (relay::Send& send : std::exchange(host.core->sends(), {}))
       transmit({send.peer == kNoSite ? Path::kToCar : Path::kToRelay, site.address, send.to,
                 std::move(send.bytes)});
   }

@@ -10,7 +10,7 @@
 
 #include "car/car.h"
 #include "ledger/memory_store.h"
-#include "ledger/station/station.h"
+#include "ledger/relay/relay_with_ledger.h"
 #include "wire/fleet.h"
 #include "wire/format.h"
 
@@ -94,7 +94,7 @@ class Street {
   // Each starts that party, or starts it again with nothing but its disk.
   void start_relay(SiteId site);
   void start_car(const wire::Identity& identity);
-  void stop_relay(SiteId site) { relays_.at(raw(site)).station.reset(); }
+  void stop_relay(SiteId site) { relays_.at(raw(site)).core.reset(); }
   // A car that is its own sender streams. Only the cars of one sender hear each other.
   void add_car(CarId id, CarId sender, SiteId site);
   void change_port(CarId id);  // what is on its way to the old one is lost
@@ -105,7 +105,7 @@ class Street {
   Outcome outcome() const;
   size_t frames_shown(CarId car) const;
   car::Car& car(CarId id) { return *cars_.at(id).car; }
-  ledger::Station& station(SiteId site) { return *relays_.at(raw(site)).station; }
+  ledger::RelayWithLedger& core(SiteId site) { return *relays_.at(raw(site)).core; }
   Machine& machine(CarId id) { return cars_.at(id).machine; }
   Machine& machine(SiteId site) { return relays_.at(raw(site)).machine; }
   Instant now() const { return now_; }
@@ -152,7 +152,7 @@ class Street {
   struct RelayHost : Host {
     ledger::MemoryDisk disk;
     std::unique_ptr<ledger::MemoryStore> store;
-    std::unique_ptr<ledger::Station> station;
+    std::unique_ptr<ledger::RelayWithLedger> core;
   };
 
   void capture();

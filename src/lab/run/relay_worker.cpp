@@ -42,12 +42,11 @@ class RelayWorker final : public Worker {
     if (!process) return fail(process.error());
     process_ = std::move(*process);
 
-    auto queries = ledger::QueryServer::start({.listen = config.city->find(site_)->query,
-                                               .identity = config.identity,
-                                               .trust = config.city->trust,
-                                               .answer = [this](const ledger::Question& question) {
-                                                 return process_->station().answer(question);
-                                               }});
+    auto queries = ledger::QueryServer::start(
+        {.listen = config.city->find(site_)->query,
+         .identity = config.identity,
+         .trust = config.city->trust,
+         .answer = [this](const ledger::Question& question) { return process_->core().answer(question); }});
     if (!queries) return fail(queries.error());
     queries_ = std::move(*queries);
     run_promptly();
@@ -81,8 +80,8 @@ class RelayWorker final : public Worker {
 
   // All the time, because the process may be killed without warning.
   Instant report() {
-    const relay::Relay& relay = process_->station().relay();
-    const ledger::Counters ledger = process_->station().ledger_status().counters;
+    const relay::Relay& relay = process_->core().relay();
+    const ledger::Counters ledger = process_->core().ledger_status().counters;
     const node::PortCounters port = socket_->counters();
     Tally tally = tally_of(relay.counters());
     add_to(tally, {{"backhaul_bytes", port_->bytes()},

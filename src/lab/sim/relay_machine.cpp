@@ -31,7 +31,7 @@ bool RelayMachine::suffers(Fault fault, RunTime now) const {
 
 void RelayMachine::kill(const Event& event) {
   if (store_ && event.disk == DiskFate::kKept) store_->flush();
-  station_.reset();
+  core_.reset();
   store_.reset();
   backlog_.take();
   if (event.disk == DiskFate::kEmpty) disk_ = {};
@@ -44,15 +44,15 @@ void RelayMachine::start(RunTime now) {
   // The machine may have rebooted.
   uptime_at_zero_ = Duration(dice.of("uptime").below(Duration(24h).count()));
   store_ = std::make_unique<ledger::MemoryStore>(disk_);
-  auto started = ledger::Station::start(product_.relay_config(site_), *store_, entropy_, wall_time(now),
-                                        read_clock(now));
-  if (started) station_ = std::move(*started);
+  auto started = ledger::RelayWithLedger::start(product_.relay_config(site_), *store_, entropy_,
+                                                wall_time(now), read_clock(now));
+  if (started) core_ = std::move(*started);
   if (!started) error_ = started.error();
 }
 
 void RelayMachine::review(RunTime now) {
-  if (!station_ && !suffers(Fault::kKill, now)) start(now);
-  if (!station_) return;
+  if (!core_ && !suffers(Fault::kKill, now)) start(now);
+  if (!core_) return;
   double sync_extra_ms = 0;
   for (const Event* event : faults_) {
     if (event->fault == Fault::kSlowDisk && event->covers(now)) sync_extra_ms += event->ms;
@@ -62,7 +62,7 @@ void RelayMachine::review(RunTime now) {
   paused_ = suffers(Fault::kPause, now);
   if (paused_) return;
   for (const auto& waiting : backlog_.take())
-    station_->on_datagram(waiting.origin, waiting.bytes, read_clock(waiting.arrival), read_clock(now));
+    core_->on_datagram(waiting.origin, waiting.bytes, read_clock(waiting.arrival), read_clock(now));
 }
 
 void RelayMachine::revive(RunTime now) {
@@ -71,9 +71,9 @@ void RelayMachine::revive(RunTime now) {
 }
 
 void RelayMachine::receive(RunTime now, const Address& from, ByteView datagram) {
-  if (!station_) return;
+  if (!core_) return;
   if (paused_) return backlog_.add(now, from, datagram);
-  station_->on_datagram(from, datagram, read_clock(now), read_clock(now));
+  core_->on_datagram(from, datagram, read_clock(now), read_clock(now));
   wake_ = now;
 }
 
@@ -86,24 +86,24 @@ std::vector<relay::Send>& RelayMachine::advance(RunTime now) {
   }
   sends_.clear();
   wake_ = kEndOfTime;
-  if (!station_ || paused_) return sends_;
+  if (!core_ || paused_) return sends_;
 
-  if (now - wall_set_ >= 1s) station_->relay().set_wall_time(wall_time(wall_set_ = now));
+  if (now - wall_set_ >= 1s) core_->relay().set_wall_time(wall_time(wall_set_ = now));
   const Instant reading = read_clock(now);
-  station_->tick(reading);
-  std::swap(sends_, station_->sends());
+  core_->tick(reading);
+  std::swap(sends_, core_->sends());
   std::erase_if(sends_, [&](const relay::Send& send) {
-    if (reading > send.send_by) station_->relay().note_unsent(send);
+    if (reading > send.send_by) core_->relay().note_unsent(send);
     return reading > send.send_by;
   });
-  if (const Instant wake = station_->next_wakeup(); wake < kNever)
+  if (const Instant wake = core_->next_wakeup(); wake < kNever)
     wake_ = std::max(now + 1us, wake.time_since_epoch() - uptime_at_zero_);
   return sends_;
 }
 
 Result<ledger::Answer> RelayMachine::answer(const ledger::Question& question) const {
-  if (!station_ || paused_) return fail("site {} does not answer", raw(site_));
-  return station_->answer(question);
+  if (!core_ || paused_) return fail("site {} does not answer", raw(site_));
+  return core_->answer(question);
 }
 
 }  // namespace sidelink::lab::sim

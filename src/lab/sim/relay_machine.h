@@ -1,4 +1,5 @@
-// One site's relay in virtual time: the product's ledger::Station, its disk, and the faults that strike them.
+// One site's relay in virtual time: the product's ledger::RelayWithLedger, its disk, and the faults that
+// strike them.
 #pragma once
 
 #include <map>
@@ -7,7 +8,7 @@
 #include "lab/world/backlog.h"
 #include "lab/world/product.h"
 #include "ledger/memory_store.h"
-#include "ledger/station/station.h"
+#include "ledger/relay/relay_with_ledger.h"
 
 namespace sidelink::lab::sim {
 
@@ -24,7 +25,7 @@ class RelayMachine {
   void revive(RunTime now);
 
   Result<ledger::Answer> answer(const ledger::Question& question) const;
-  const ledger::Station* station() const { return station_.get(); }  // none while it is dead
+  const ledger::RelayWithLedger* core() const { return core_.get(); }  // none while it is dead
   const std::optional<Error>& error() const { return error_; }
 
  private:
@@ -49,7 +50,7 @@ class RelayMachine {
   SeededEntropy entropy_{0};
   Duration uptime_at_zero_{};
   std::unique_ptr<ledger::MemoryStore> store_;
-  std::unique_ptr<ledger::Station> station_;
+  std::unique_ptr<ledger::RelayWithLedger> core_;
   bool paused_ = false;
   Backlog<Address> backlog_;
   RunTime wake_ = kEndOfTime;

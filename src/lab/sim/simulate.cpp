@@ -147,8 +147,8 @@ class Simulation {
   void finish(Outcome& outcome) {
     for (const auto& site : sites_) {
       site->record_figures();
-      if (const ledger::Station* station = site->machine().station())
-        add_counters("relay", station->relay().counters(), outcome.counters);
+      if (const ledger::RelayWithLedger* core = site->machine().core())
+        add_counters("relay", core->relay().counters(), outcome.counters);
     }
     for (const auto& road : roads_) {
       for (Vehicle& vehicle : road->vehicles()) {

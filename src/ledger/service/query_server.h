@@ -15,7 +15,7 @@ class QueryServer {
     Address listen;  // port 0 picks a free one
     wire::Identity identity;
     wire::Trust trust;
-    std::function<Result<Answer>(const Question&)> answer;  // Station::answer
+    std::function<Result<Answer>(const Question&)> answer;  // RelayWithLedger::answer
     std::function<std::string()> status;                    // what QueryClient::status() gets; optional
   };
 

@@ -13,7 +13,8 @@ namespace sidelink::ledger {
 struct SqliteOptions {
   std::filesystem::path folder;  // made if it is missing
   std::string vfs;               // the SQLite file system to use; empty for the system's
-  // Called on the store's thread when poll() has something new. The driver then wakes, and ticks its Station.
+  // Called on the store's thread when poll() has something new. The driver then wakes, and ticks its
+  // RelayWithLedger.
   std::function<void()> on_ready;
 };
 

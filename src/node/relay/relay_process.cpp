@@ -23,21 +23,21 @@ RelayProcess::RelayProcess(EventLoop& loop, const Clock& clock, Port& port)
 Result<std::unique_ptr<RelayProcess>> RelayProcess::start(EventLoop& loop, const Clock& clock, Port& port,
                                                           relay::Config config, ledger::Store& store) {
   std::unique_ptr<RelayProcess> process(new RelayProcess(loop, clock, port));
-  auto station =
-      ledger::Station::start(std::move(config), store, process->entropy_, clock.wall(), process->now_);
-  if (!station) return fail(station.error());
-  process->station_ = std::move(*station);
+  auto core = ledger::RelayWithLedger::start(std::move(config), store, process->entropy_, clock.wall(),
+                                             process->now_);
+  if (!core) return fail(core.error());
+  process->core_ = std::move(*core);
   return process;
 }
 
 Result<> RelayProcess::set_city(const std::shared_ptr<const wire::City>& city) {
   wake();
-  return station_->set_city(city, now_ = clock_.now());
+  return core_->set_city(city, now_ = clock_.now());
 }
 
 void RelayProcess::hand_over(std::function<void(bool)> done) {
   if (handing_over()) return;
-  station_->relay().drain(now_ = clock_.now());
+  core_->relay().drain(now_ = clock_.now());
   hand_over_by_ = now_ + kHandOverMax;
   on_handed_over_ = std::move(done);
   wake();
@@ -47,18 +47,18 @@ Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
   const bool drained = take_in();
   if (now_ >= wall_next_) {
-    station_->relay().set_wall_time(clock_.wall());
+    core_->relay().set_wall_time(clock_.wall());
     wall_next_ = now_ + kWallEvery;
   }
-  station_->tick_relay(now_);
+  core_->tick_relay(now_);
   transmit();
-  station_->tick_ledger(now_);
+  core_->tick_ledger(now_);
   transmit();
-  const Instant next = std::min({station_->next_wakeup(), wall_next_, follow_hand_over()});
+  const Instant next = std::min({core_->next_wakeup(), wall_next_, follow_hand_over()});
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 
-// While it reads by the clock, the station's timers wait for the next read too, unless they have work left.
+// While it reads by the clock, the core's timers wait for the next read too, unless they have work left.
 Instant RelayProcess::pace(Instant wanted) {
   const Instant now = system_now();
   const Instant read = pacer_.next_read(std::exchange(reads_, 0), std::exchange(began_, kNever), now);
@@ -81,7 +81,7 @@ bool RelayProcess::take_in() {
     for (const Arrival& arrival : batch.arrivals) {
       arrived = clock_.from_system(arrival.at);
       now_ = std::max(now_, arrived);
-      station_->on_datagram(arrival.from, arrival.bytes, arrived, now_);
+      core_->on_datagram(arrival.from, arrival.bytes, arrived, now_);
     }
     if (batch.drained || now_ - arrived < kBacklogAge || batches == kBatchesMax) return batch.drained;
     transmit();
@@ -92,29 +92,29 @@ void RelayProcess::look_ahead(const Batch& batch) {
   if (batch.arrivals.size() < 2) return;
   expected_.clear();
   for (const Arrival& arrival : batch.arrivals) expected_.push_back(arrival.bytes);
-  station_->relay().expect(expected_);
+  core_->relay().expect(expected_);
 }
 
 void RelayProcess::transmit() {
-  std::vector<relay::Send>& sends = station_->sends();
+  std::vector<relay::Send>& sends = core_->sends();
   if (sends.empty()) return;
   gather_by_address(sends);
   for (const relay::Send& send : sends)
     port_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by));
   port_.flush();
   for (const size_t place : port_.unsent()) {
-    station_->relay().note_unsent(sends[place]);
+    core_->relay().note_unsent(sends[place]);
     sends[place].arrived = kNever;
   }
   const Instant sent = clock_.now();
   for (const relay::Send& send : sends)
     if (send.arrived != kNever) hold_.add(sent - send.arrived);
-  station_->relay().clear_sends();
+  core_->relay().clear_sends();
 }
 
 Instant RelayProcess::follow_hand_over() {
   if (!on_handed_over_) return kNever;
-  const bool complete = station_->relay().drained(now_);
+  const bool complete = core_->relay().drained(now_);
   if (complete || now_ >= hand_over_by_) std::exchange(on_handed_over_, nullptr)(complete);
   return now_ + kHandOverPoll;
 }

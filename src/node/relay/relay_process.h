@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "ledger/station/station.h"
+#include "ledger/relay/relay_with_ledger.h"
 #include "node/io/clock.h"
 #include "node/io/event_loop.h"
 #include "node/io/histogram.h"
@@ -26,14 +26,14 @@ class RelayProcess {
   void wake() { task_.wake(); }
 
   Result<> set_city(const std::shared_ptr<const wire::City>& city);
-  void set_identity(const wire::Identity& identity) { station_->relay().set_identity(identity); }
+  void set_identity(const wire::Identity& identity) { core_->relay().set_identity(identity); }
 
   // Sends its cars elsewhere and saves its entries, serving all the while. `done` is told, within
   // kHandOverMax, whether all of that succeeded.
   void hand_over(std::function<void(bool complete)> done);
   bool handing_over() const { return hand_over_by_ != kNever; }
 
-  const ledger::Station& station() const { return *station_; }
+  const ledger::RelayWithLedger& core() const { return *core_; }
   // From a datagram's arrival at the machine to the end of the send that it caused.
   const Histogram& hold() const { return hold_; }
 
@@ -50,7 +50,7 @@ class RelayProcess {
   const Clock& clock_;
   Port& port_;
   SystemEntropy entropy_;
-  std::unique_ptr<ledger::Station> station_;
+  std::unique_ptr<ledger::RelayWithLedger> core_;
   Instant now_;
   Instant wall_next_ = kLongAgo;
   Pacer pacer_;

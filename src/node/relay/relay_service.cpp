@@ -108,7 +108,7 @@ Result<> RelayService::start_servers() {
       {.listen = config_.query_listen.value_or(site().query),
        .identity = membership_.identity,
        .trust = membership_.city->trust,
-       .answer = [this](const ledger::Question& question) { return process_->station().answer(question); },
+       .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
        .status = tell_status});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
@@ -160,7 +160,7 @@ Result<> RelayService::adopt(const Membership& membership) {
 RelayService::Sample RelayService::sample() const {
   const PortCounters counters = socket_->counters();
   return {system_now(), counters.datagrams_in + counters.datagrams_out,
-          process_->station().ledger_status().counters.store_failures, process_cpu_s(), process_->hold()};
+          process_->core().ledger_status().counters.store_failures, process_cpu_s(), process_->hold()};
 }
 
 Instant RelayService::keep_sample() {
@@ -169,7 +169,7 @@ Instant RelayService::keep_sample() {
 }
 
 Result<> RelayService::readiness() const {
-  const ledger::LedgerStatus ledger = process_->station().ledger_status();
+  const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->handing_over()) return fail("handing its cars over");
   if (!membership_.city->trust.still_valid(membership_.identity.credential, clock_.wall()))
     return fail("its credential has expired");
@@ -183,8 +183,8 @@ RelayStatus RelayService::status() const {
   const Sample now = sample();
   const Sample& before = samples_[0];
   const double seconds = std::max(to_seconds(now.at - before.at), 1e-3);
-  const relay::Load load = process_->station().relay().load(now.at);
-  const ledger::LedgerStatus ledger = process_->station().ledger_status();
+  const relay::Load load = process_->core().relay().load(now.at);
+  const ledger::LedgerStatus ledger = process_->core().ledger_status();
   const Result<> ready = readiness();
   return {.trouble = ready ? "" : ready.error().message,
           .city_version = membership_.city->version,
@@ -204,7 +204,7 @@ RelayStatus RelayService::status() const {
 }
 
 Metrics RelayService::metrics() const {
-  const relay::Relay& relay = process_->station().relay();
+  const relay::Relay& relay = process_->core().relay();
   const relay::Load load = relay.load(clock_.now());
   Metrics out("sidelink_relay_");
   out.catalogue(relay.counters());
@@ -216,7 +216,7 @@ Metrics RelayService::metrics() const {
   out.gauge("streams", "Streams with a car attached", load.streams);
   out.gauge("cache_bytes", "Packets held for other receivers", load.cache_bytes);
   out.gauge("cell_room_ratio", "The share of large repairs that the cell has room for", load.room);
-  add_ledger_metrics(out, process_->station().ledger_status());
+  add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }
 

@@ -1,26 +1,28 @@
-#include "ledger/station/station.h"
+#include "ledger/relay/relay_with_ledger.h"
 
 namespace sidelink::ledger {
 
 static_assert(kMessageBytesMax <= relay::kLedgerMessageBytesMax);
 
-Result<std::unique_ptr<Station>> Station::start(relay::Config config, Store& store, Entropy& entropy,
-                                                WallTime wall, Instant now) {
+Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config config, Store& store,
+                                                                Entropy& entropy, WallTime wall,
+                                                                Instant now) {
   auto replica = Replica::start(config.site, layout_of(*config.city), store, entropy);
   if (!replica) return fail(replica.error());
-  return std::unique_ptr<Station>(new Station(std::move(*replica), std::move(config), entropy, wall, now));
+  return std::unique_ptr<RelayWithLedger>(
+      new RelayWithLedger(std::move(*replica), std::move(config), entropy, wall, now));
 }
 
-Result<> Station::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {
+Result<> RelayWithLedger::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {
   return replica_->set_layout(layout_of(*city)).map([&] { relay_.set_city(city, now); });
 }
 
-void Station::tick(Instant now) {
+void RelayWithLedger::tick(Instant now) {
   tick_relay(now);
   tick_ledger(now);
 }
 
-void Station::tick_ledger(Instant now) {
+void RelayWithLedger::tick_ledger(Instant now) {
   relay::Output& output = relay_.output();
   for (const auto& [ticket, entries] : output.submissions) replica_->submit(ticket, entries);
   output.submissions.clear();
@@ -32,6 +34,6 @@ void Station::tick_ledger(Instant now) {
   for (const auto& [to, bytes] : replica_->take_messages()) relay_.send_ledger(to, bytes, now);
 }
 
-Instant Station::next_wakeup() const { return std::min(relay_.next_wakeup(), replica_->next_wake()); }
+Instant RelayWithLedger::next_wakeup() const { return std::min(relay_.next_wakeup(), replica_->next_wake()); }
 
 }  // namespace sidelink::ledger

@@ -7,11 +7,11 @@
 
 namespace sidelink::ledger {
 
-class Station {
+class RelayWithLedger {
  public:
   // `store` and `entropy` must outlive it. It refuses a city that would strand the store's entries.
-  static Result<std::unique_ptr<Station>> start(relay::Config config, Store& store, Entropy& entropy,
-                                                WallTime wall, Instant now);
+  static Result<std::unique_ptr<RelayWithLedger>> start(relay::Config config, Store& store, Entropy& entropy,
+                                                        WallTime wall, Instant now);
   // The same for a city file read again. After an error the old city stays in force.
   Result<> set_city(const std::shared_ptr<const wire::City>& city, Instant now);
 
@@ -39,8 +39,8 @@ class Station {
   Result<Answer> answer(const Question& question) const { return replica_->answer(question); }
 
  private:
-  Station(std::unique_ptr<Replica> replica, relay::Config config, Entropy& entropy, WallTime wall,
-          Instant now)
+  RelayWithLedger(std::unique_ptr<Replica> replica, relay::Config config, Entropy& entropy, WallTime wall,
+                  Instant now)
       : replica_(std::move(replica)), relay_(std::move(config), entropy, wall, now) {}
 
   std::unique_ptr<Replica> replica_;
