@@ -1,0 +1,59 @@
+// sidelink ledger backup, and restore.
+#include "cli/ledger_options.h"
+#include "ledger/sqlite/backup.h"
+#include "wire/city_file.h"
+
+namespace sidelink::cli {
+namespace {
+
+using namespace ledger;
+
+Result<int> back_up(const LedgerOptions& options, const std::string& out) {
+  const Result<Filter> filter = filter_of(options);
+  if (!filter) return fail(filter.error());
+  const Result<QueryClient> client = client_of(options);
+  if (!client) return fail(client.error());
+  Result<> read;
+  const Result<size_t> count =
+      write_backup(out, [&](const RowSink& take) { return read = client->rows(*filter, take); });
+  if (!read) return unsure(read.error());
+  if (!count) return fail(count.error());
+  fmt::print("{}: {} entries\n", out, *count);
+  return kExitOk;
+}
+
+Result<int> restore(const LedgerOptions& options, const std::string& data) {
+  const Result<wire::City> city = wire::load_city(options.city);
+  if (!city) return fail(city.error());
+  const SiteId site{options.site.value()};
+  if (city->find(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
+  return restore_backup(options.backup, layout_of(*city).shards_of(site), data).map([&](size_t count) {
+    fmt::print("{}: merged the {} entries that are at home on site {}\n", data, count, raw(site));
+    return kExitOk;
+  });
+}
+
+}  // namespace
+
+LedgerAction add_backup(CLI::App& parent, LedgerOptions& options) {
+  const auto out = std::make_shared<std::string>();
+  CLI::App* app = add_action(parent, "backup", "Copy the whole city's ledger into one file, while it runs",
+                             "ledger-2027-01.db --month 2027-01");
+  app->add_option("file", *out, "The backup to make")->required();
+  add_query(*app, options);
+  app->excludes(parent.get_option("--backup"));
+  return {app, [out, &options] { return back_up(options, *out); }};
+}
+
+LedgerAction add_restore(CLI::App& parent, LedgerOptions& options) {
+  const auto data = std::make_shared<std::string>();
+  CLI::App* app = add_action(parent, "restore", "Merge a backup into the folder of a relay that is stopped",
+                             "ledger-2027-01.db --site 0 --data data/relay-0");
+  app->add_option("file", options.backup, "The backup")->required()->check(CLI::ExistingFile);
+  app->add_option("--site", options.site, "The relay's site")->required();
+  app->add_option("--data", *data, "The relay's folder")->required();
+  add_city(*app, options);
+  return {app, [data, &options] { return restore(options, *data); }};
+}
+
+}  // namespace sidelink::cli

@@ -1,0 +1,45 @@
+// What `sidelink ledger` and its subcommands share: their common options, and reading and printing a bill.
+#pragma once
+
+#include "cli/command.h"
+#include "ledger/billing/sheet.h"
+#include "ledger/service/query_client.h"
+
+namespace sidelink::cli {
+
+// These may stand before the subcommand's name or after it.
+struct LedgerOptions {
+  std::string city = "city.toml";
+  std::string identity = "operator-1.key";
+  std::string backup;
+  std::string period, from, to;
+  std::optional<uint32_t> car;
+  std::string stream;
+  std::optional<uint16_t> site;
+  std::string format = "table";
+};
+
+// A subcommand, and what it does if it was given. `options` outlives both.
+struct LedgerAction {
+  CLI::App* app = nullptr;
+  Action run;
+};
+LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& options);
+LedgerAction add_backup(CLI::App& parent, LedgerOptions& options);
+LedgerAction add_restore(CLI::App& parent, LedgerOptions& options);
+
+CLI::App* add_action(CLI::App& app, const char* name, const char* summary, const char* example);
+void add_city(CLI::App& app, LedgerOptions& options);
+void add_query(CLI::App& app, LedgerOptions& options);   // the city, the identity and the period
+void add_report(CLI::App& app, LedgerOptions& options);  // those, a backup to read, and the format
+CLI::Validator between(double low, double high);
+
+Result<ledger::Filter> filter_of(const LedgerOptions& options);
+Result<ledger::QueryClient> client_of(const LedgerOptions& options);
+// Prints why the ledger cannot be sure, and gives the exit code for that.
+int unsure(const Error& error);
+Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping,
+                      const std::function<Result<int>(const std::vector<ledger::BillLine>&)>& use);
+Result<> print(const ledger::Sheet& sheet, const std::string& format);
+
+}  // namespace sidelink::cli

@@ -1,0 +1,65 @@
+// sidelink ledger reconcile: the ledger against a carrier's file.
+#include "cli/ledger_options.h"
+#include "ledger/billing/reconcile.h"
+
+namespace sidelink::cli {
+namespace {
+
+using namespace ledger;
+
+struct Options {
+  std::string usage, sims;
+  CarrierColumns columns;
+  uint64_t tolerance_bytes = 1024;
+  double tolerance_percent = 0.5;
+};
+
+Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& options) {
+  const Result<SimMap> sims = CsvFile::load(options.sims, "sim").and_then(read_sim_map);
+  if (!sims) return fail(sims.error());
+  const Result<CarrierUsage> usage =
+      CsvFile::load(options.usage, options.columns.sim).and_then([&](const CsvFile& file) {
+        return read_carrier_usage(file, options.columns);
+      });
+  if (!usage) return fail(usage.error());
+  return with_bill(
+      shared, {.stream = false, .site = false, .day = false}, [&](const std::vector<BillLine>& lines) {
+        const auto [differences, agreeing] =
+            reconcile(lines, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100});
+        const size_t count = differences.rows.size();
+        fmt::print(stderr, "cars that agree: {}; differences: {}\n", agreeing, count);
+        return print(differences, shared.format).map([&] { return count == 0 ? kExitOk : kExitFailed; });
+      });
+}
+
+}  // namespace
+
+LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
+  const auto owned = std::make_shared<Options>();
+  Options& options = *owned;
+  CLI::App* app = add_action(parent, "reconcile",
+                             "List where a carrier's usage differs from the ledger; exits 1 if it does",
+                             "usage.csv --sims sims.csv --month 2027-01");
+  app->add_option("usage", options.usage, "The carrier's CSV for the same period")->required();
+  app->add_option("--sims", options.sims, "A CSV with the columns car and sim")->required();
+  app->add_option("--sim-column", options.columns.sim, "The carrier's column of SIMs")->capture_default_str();
+  app->add_option("--usage-columns", options.columns.usage,
+                  "The carrier's columns of usage, which are summed")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->capture_default_str();
+  app->add_option("--unit-bytes", options.columns.unit_bytes, "Bytes in one unit of that usage")
+      ->check(between(1, 1e12))
+      ->capture_default_str();
+  app->add_option("--tolerance-bytes", options.tolerance_bytes,
+                  "The rounding allowed for each of the carrier's rows")
+      ->check(between(0, 1e12))
+      ->capture_default_str();
+  app->add_option("--tolerance-percent", options.tolerance_percent, "Allowed on top of that")
+      ->check(between(0, 100))
+      ->capture_default_str();
+  add_report(*app, shared);
+  return {app, [owned, &shared] { return compare_with_carrier(shared, *owned); }};
+}
+
+}  // namespace sidelink::cli
