@@ -13,6 +13,7 @@ namespace sidelink {
 inline constexpr Duration kFrameDeadline = 50ms;   // capture to display
 inline constexpr Duration kCaptureGapMax = 200ms;  // a longer gap in capture ends the stream
 inline constexpr size_t kFrameBytesMax = 1'000'000;
+inline constexpr size_t kSmallestFrameBytes = 1120;  // the most video that a frame of one packet holds
 inline constexpr size_t kReceiversMax = 3;
 
 // Counts a source's frames, one by one, and wraps.
@@ -25,6 +26,8 @@ struct SourceInfo {
   Codec codec = Codec::kGenerated;
   double floor_bytes_per_s = 0;  // the rate that it promises to keep; the budget counts on it
   bool chained = false;          // each frame needs the one before it, so one loss spoils the next frames
+  // Its full rate, if it obeys ReferenceState::bytes_wanted. With 0 it is never asked for a size.
+  double nominal_bytes_per_s = 0;
 };
 
 struct SourceFrame {
@@ -39,6 +42,10 @@ struct ReferenceState {
   bool key_wanted = true;  // a stream is beginning, or a receiver has nothing to build on
   FrameNumber newest = 0;  // the last frame sent
   uint64_t decoded = 0;    // bit i: every live receiver has decoded frame newest - i
+  // 0: the usual size. Else the size to come as near to as it can, without going over if that can be helped:
+  // from one packet, up to a little over the usual size.
+  size_t bytes_wanted = 0;
+  bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
 };
 
 // A whole frame whose reference was handed over before it. Frames of a stream come in capture order.

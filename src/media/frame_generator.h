@@ -1,7 +1,9 @@
 // Stand-in frames for load: the sizes and references of video, at the cost of a memory copy.
 // A frame's content is a function of the seed, the car and its number. So is its size, requested key frames
-// aside.
+// and sizes aside.
 #pragma once
+
+#include <deque>
 
 #include "media/frame_source.h"
 
@@ -27,7 +29,9 @@ class FrameGenerator final : public FrameSource {
   Result<SourceFrame> next(Instant capture, const ReferenceState& receivers) override;  // never fails
 
  private:
-  size_t size_of(uint64_t draw, bool key) const;
+  double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }
+  double size_of(uint64_t draw, bool key, size_t wanted) const;
+  double left_of_second(Instant capture);
 
   GeneratorSettings settings_;
   uint64_t identity_;
@@ -35,6 +39,8 @@ class FrameGenerator final : public FrameSource {
   uint32_t place_in_group_ = 0;
   Instant capture_last_ = kLongAgo;
   Instant key_last_ = kLongAgo;
+  Instant grown_last_ = kLongAgo;                  // when a frame was last wanted larger than usual
+  std::deque<std::pair<Instant, size_t>> second_;  // the last second's captures and sizes
 };
 
 }  // namespace sidelink::media

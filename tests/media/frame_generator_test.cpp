@@ -35,6 +35,22 @@ TEST(FrameGenerator, KeepsTheRateAndFillsTheSpread) {
   for (const SourceFrame& frame : frames) EXPECT_FALSE(frame.reference);
 }
 
+TEST(FrameGenerator, MakesTheSizeWantedButNeverLessThanAPacket) {
+  const auto size_when = [](size_t wanted) {
+    return generate({{}, 1, CarId{7}}, 1, {.bytes_wanted = wanted, .small = true})[0].bytes.size();
+  };
+  EXPECT_EQ(size_when(5000), 5000);
+  EXPECT_EQ(size_when(10), kSmallestFrameBytes);
+}
+
+TEST(FrameGenerator, TakesNoSecondPastATenthOverItsRateWhateverIsWanted) {
+  const auto frames = generate({{}, 1, CarId{7}}, 300, {.bytes_wanted = 20'000});
+  for (auto first = frames.begin(); frames.end() - first >= 31; ++first) {
+    EXPECT_LE(mean_size({first, first + 31}) * 31, 550'000);
+  }
+  EXPECT_GT(mean_size(frames), 17'000);
+}
+
 TEST(FrameGenerator, ContentDependsOnSeedCarAndNumberAlone) {
   const auto frames = generate({{}, 1, CarId{7}}, 20);
   EXPECT_EQ(generate({{}, 1, CarId{7}, 19}, 1, {.key_wanted = true})[0].bytes, frames[19].bytes);

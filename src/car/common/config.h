@@ -13,6 +13,7 @@ namespace sidelink::car {
 
 struct Policy {
   bool repair = true;                 // false: the car never touches cellular
+  bool adaptive = true;               // frames may shrink in trouble, if their source declares a nominal rate
   bool request_copy = true;           // requests also go on the direct link
   bool direct_resend = false;         // a requested packet is first sent again on the direct link
   double resend_airtime_share = 0.1;  // the cap on those resends, as a share of video bytes

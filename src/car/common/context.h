@@ -15,6 +15,7 @@ struct Context {
   WriterId writer{};
   wire::Trust trust;
   std::optional<Pose> pose;
+  size_t radio_queue_bytes = 0;  // as the driver last said
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;

@@ -14,6 +14,7 @@ constexpr std::string_view kGroup = "[ff02::5344]:7401";
 void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.interface = table.text("interface", "");
   config.radio_mbps = table.number("rate_mbps", config.radio_mbps, 1, 1000);
+  config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
   config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
   config.policy.resend_airtime_share =
       table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;
