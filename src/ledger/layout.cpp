@@ -57,6 +57,27 @@ std::string list(const std::vector<SiteId>& sites) {
 
 }  // namespace
 
+Bytes encode_details(const Membership& membership) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  for (const auto* homes : {&membership.current_homes, &membership.previous_homes}) {
+    out.put(static_cast<uint16_t>(homes->size()));
+    for (const SiteId site : *homes) out.put(site);
+  }
+  for (const Witness& witness : membership.incarnations) {
+    out.put(witness.site);
+    out.put(witness.incarnation);
+  }
+  return bytes;
+}
+
+void decode_details(ByteReader& in, Membership& membership) {
+  for (auto* homes : {&membership.current_homes, &membership.previous_homes}) {
+    for (auto count = in.get<uint16_t>(); count > 0; --count) homes->push_back(in.get<SiteId>());
+  }
+  while (in.remaining() > 0) membership.incarnations.push_back({in.get<SiteId>(), in.get<Incarnation>()});
+}
+
 Result<Membership> change_membership(const Membership& known, const Layout& next) {
   if (known.current.empty()) return Membership{next.sites(), {}};
   if (next.sites() == known.current) return known;

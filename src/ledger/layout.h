@@ -7,9 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/result.h"
+#include "ledger/incarnation.h"
 #include "wire/city.h"
 
 namespace sidelink::ledger {
@@ -50,9 +52,17 @@ Layout layout_of(const wire::City& city);
 struct Membership {
   std::vector<SiteId> current;   // empty on a new disk
   std::vector<SiteId> previous;  // empty once every site has caught up under `current`
+  // Each shard's homes in turn, where failure domains moved any. Empty if the list of sites gives them.
+  std::vector<SiteId> current_homes;
+  std::vector<SiteId> previous_homes;
+  std::vector<Witness> incarnations;  // its own site's too, by site
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };
+
+// All of a membership but its two lists of sites, which are stored apart.
+Bytes encode_details(const Membership& membership);
+void decode_details(ByteReader& in, Membership& membership);
 
 // The membership after taking `next` on, or why that is unsafe: sites change one at a time, and a change
 // must finish, or be undone, before the next begins.

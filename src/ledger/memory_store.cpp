@@ -28,6 +28,11 @@ std::optional<StoreOutcome> MemoryStore::poll(Instant now) {
   return outcome;
 }
 
+Result<> MemoryStore::save(std::vector<Row> rows) {
+  if (!perform({.rows = std::move(rows)}).ok) return fail("its disk is full");
+  return {};
+}
+
 void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }

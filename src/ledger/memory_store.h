@@ -30,6 +30,7 @@ class MemoryStore final : public Store {
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wake() const override { return queue_.empty() ? kNever : queue_.front().done; }
+  Result<> save(std::vector<Row> rows) override;  // at once; only one thread at a time
   Membership membership() const override { return disk_.membership; }
   uint64_t generation() const override { return 0; }
   Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override;

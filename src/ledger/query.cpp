@@ -1,5 +1,6 @@
 // The client's side of a query. One home sends billed lines and the others only digests, car-day by car-day.
-// Entries travel only for the car-days on which they differ, which are those still being written.
+// Entries travel only for the car-days on which they differ, which are those still being written. What
+// is not on all of them is written back before it is given out.
 #include "ledger/query.h"
 
 #include <atomic>
@@ -12,34 +13,78 @@
 namespace sidelink::ledger {
 namespace {
 
-// The first answer is to the question as given. If that wants lines, the others are only digests.
+struct Reply {
+  SiteId home{};
+  Result<Answer> answer;
+  bool as_given = false;  // it answers the question itself, and not the lesser one
+};
+
+// A process that was replaced and has woken may not know it. But its successor caught up from a majority of
+// the other homes, so any majority with the old process in it has a home that names the successor.
+void discard_superseded(std::vector<Reply>& replies) {
+  std::vector<Witness> lives;
+  for (const Reply& reply : replies) {
+    if (reply.answer) lives.insert(lives.end(), reply.answer->lives.begin(), reply.answer->lives.end());
+  }
+  for (Reply& reply : replies) {
+    if (!reply.answer) continue;
+    const auto own = std::ranges::find(reply.answer->lives, reply.home, &Witness::site);
+    if (own != reply.answer->lives.end() && names_a_later_life(lives, *own))
+      reply.answer = fail("another process has run in its place, and it has not caught up since");
+  }
+}
+
+// The first answer is to the question as given. If that wants lines, the others may be only digests.
 Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const Ask& ask,
                                          std::launch launch = std::launch::deferred) {
   const std::span<const SiteId> homes = layout.homes(question.shard);
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
+  const bool wants_lines = question.want == Question::Want::kLines;
   Question lesser = question;
-  if (question.want == Question::Want::kLines) lesser.want = Question::Want::kDigests;
-  // These are one short of a majority, so some other home always gets the question as given.
+  if (wants_lines) lesser.want = Question::Want::kDigests;
   std::vector<std::future<Result<Answer>>> early(layout.majority());
   for (size_t i = 1; i < early.size(); ++i)
     early[i] = std::async(launch, std::cref(ask), home(i), std::cref(lesser));
 
-  std::vector<Answer> answers;
-  std::string reasons;
-  bool answered_as_given = false;
-  for (size_t i = 0; i < homes.size(); ++i) {
+  std::vector<Reply> replies;
+  const auto stands = [](const Reply& reply) { return reply.answer.has_value(); };
+  const auto leads = [](const Reply& reply) { return reply.answer && reply.as_given; };
+  const auto count = [&] { return static_cast<size_t>(std::ranges::count_if(replies, stands)); };
+  for (size_t i = 0; i < homes.size() && count() < layout.majority(); ++i) {
+    // The early ones are one short of a majority, so whichever home completes one can be asked for lines.
     const bool asked = i < early.size() && early[i].valid();
-    Result<Answer> answer = asked ? early[i].get() : ask(home(i), answered_as_given ? lesser : question);
-    if (!answer) {
-      reasons += fmt::format("; site {}: {}", raw(home(i)), answer.error().message);
-      continue;
-    }
-    const bool first = !asked && !std::exchange(answered_as_given, true);
-    answers.insert(first ? answers.begin() : answers.end(), std::move(*answer));
-    if (answers.size() == layout.majority()) return answers;
+    const bool as_given = !asked && std::ranges::none_of(replies, leads);
+    replies.push_back({home(i), asked ? early[i].get() : ask(home(i), as_given ? question : lesser),
+                       as_given || !wants_lines});
+    discard_superseded(replies);
   }
-  return fail("the ledger cannot be sure: shard {} needs {} of its {} homes, and {} answered{}",
-              question.shard, layout.majority(), homes.size(), answers.size(), reasons);
+  if (count() < layout.majority()) {
+    std::string reasons;
+    for (const Reply& reply : replies) {
+      if (!reply.answer)
+        reasons += fmt::format("; site {}: {}", raw(reply.home), reply.answer.error().message);
+    }
+    return fail("the ledger cannot be sure: shard {} needs {} of its {} homes, and {} answered{}",
+                question.shard, layout.majority(), homes.size(), count(), reasons);
+  }
+  std::vector<Answer> answers;
+  for (Reply& reply : replies) {
+    if (reply.answer)
+      answers.insert(reply.as_given ? answers.begin() : answers.end(), std::move(*reply.answer));
+  }
+  return answers;
+}
+
+// Of the merged rows, those that some answer lacks, or has with lower totals. All are in key order.
+std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vector<Answer>& answers) {
+  std::vector<Row> rows;
+  std::ranges::copy_if(merged, std::back_inserter(rows), [&](const Row& row) {
+    return std::ranges::any_of(answers, [&](const Answer& answer) {
+      const auto held = std::ranges::lower_bound(answer.rows, row.key, std::less{}, &Row::key);
+      return held == answer.rows.end() || *held != row;
+    });
+  });
+  return rows;
 }
 
 Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
@@ -54,6 +99,8 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Key
     std::vector<Row> rows;
     for (const Answer& answer : *answers) rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
     normalize(rows);
+    if (Result<> held = write_rows(layout, question.shard, not_held_by_all(rows, *answers), ask); !held)
+      return held;
     if (Result<> taken = take(rows); !taken) return taken;
   }
   return {};
@@ -104,6 +151,23 @@ std::vector<Shard> shards_matching(const Filter& filter) {
 }
 
 }  // namespace
+
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask) {
+  return read_shard(layout, question, ask, std::launch::deferred);
+}
+
+Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask) {
+  while (!rows.empty()) {
+    const std::span<const Row> batch = rows.first(rows_fitting(rows, kWriteBytesMax));
+    rows = rows.subspan(batch.size());
+    const Question write{.layout = layout.fingerprint(),
+                         .shard = shard,
+                         .want = Question::Want::kWrite,
+                         .rows = {batch.begin(), batch.end()}};
+    if (const auto answers = ask_majority(layout, write, ask); !answers) return fail(answers.error());
+  }
+  return {};
+}
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const Ask& ask, size_t threads) {

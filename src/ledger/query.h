@@ -49,7 +49,9 @@ struct BillLine {
   friend bool operator==(const BillLine&, const BillLine&) = default;
 };
 
-inline constexpr size_t kCarDaysMax = 256;  // in one question
+// In one question.
+inline constexpr size_t kCarDaysMax = 256;
+inline constexpr size_t kWriteBytesMax = 256 << 10;
 
 // What one home is asked about one shard.
 struct Question {
@@ -57,8 +59,9 @@ struct Question {
   Shard shard = 0;
   Filter filter;
   Grouping grouping;
-  enum class Want : uint8_t { kDigests, kLines, kRows } want = Want::kLines;
+  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite } want = Want::kLines;
   std::vector<Key> car_days;  // if any, only these branches, ascending
+  std::vector<Row> rows;      // for kWrite: the home merges and syncs them before it answers
 };
 
 struct Answer {
@@ -68,6 +71,7 @@ struct Answer {
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
   std::vector<Row> rows;         // for kRows
+  std::vector<Witness> lives;    // of the shard's homes, this one too, as it knew them once it had the answer
 };
 
 // Reads a store. The caller vouches that it has caught up.
@@ -76,10 +80,14 @@ Result<Answer> answer_from(const RowSource& store, const Question& question);
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
 using Ask = std::function<Result<Answer>(SiteId, const Question&)>;
 
-// Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). An error means
-// that the total cannot be sure, and says why. With more than one thread, `ask` is called from all of them.
+// Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). A majority
+// holds all of it by the time that it returns, so no later answer is lower. An error means that the total
+// cannot be sure, and says why. With more than one thread, `ask` is called from all of them.
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const Ask& ask, size_t threads = 1);
+
+// The same for the one shard that the question names.
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask);
 
 // The same, as the writers' own entries.
 Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const Ask& ask);
@@ -88,5 +96,8 @@ using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 
 // The same in batches of bounded size, in key order. It stops at the first error that `take` returns.
 Result<> read_rows(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take);
+
+// Once it has succeeded, these rows of one shard are as safe as an acknowledged entry.
+Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask);
 
 }  // namespace sidelink::ledger

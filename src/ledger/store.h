@@ -65,6 +65,10 @@ class Store : public RowSource {
   // When poll() will next have something, as far as the store knows.
   virtual Instant next_wake() const = 0;
 
+  // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
+  // may call it.
+  virtual Result<> save(std::vector<Row> rows) = 0;
+
   // As it was when the store was opened.
   virtual Membership membership() const = 0;
   // Rises before the store throws a damaged file away and carries on empty. Any thread may read it.

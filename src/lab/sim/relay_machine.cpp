@@ -103,6 +103,7 @@ std::vector<relay::Send>& RelayMachine::advance(RunTime now) {
 
 Result<ledger::Answer> RelayMachine::answer(const ledger::Question& question) const {
   if (!core_ || paused_) return fail("site {} does not answer", raw(site_));
+  const std::scoped_lock lock(query_mutex_);
   return core_->answer(question);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "lab/world/agenda.h"
 #include "lab/world/backlog.h"
@@ -57,6 +58,7 @@ class RelayMachine {
   RunTime wall_set_{};
   std::vector<relay::Send> sends_;
   std::optional<Error> error_;
+  mutable std::mutex query_mutex_;  // the last query has several threads, and may write
 };
 
 }  // namespace sidelink::lab::sim

@@ -13,9 +13,6 @@ namespace sidelink::ledger {
 inline constexpr size_t kMessageBytesMax = 1180;
 inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or witnesses
 
-// Names one life of one replica: from a start, or from the loss of its file, to the next.
-using Incarnation = WriterId;
-
 struct Hello {
   uint64_t challenge = 0;
   uint64_t echo = 0;    // the receiver's challenge, as last heard
@@ -33,10 +30,6 @@ struct Write {
   std::vector<Row> rows;
 };
 
-struct Witness {
-  SiteId site{};
-  Incarnation incarnation{};
-};
 inline constexpr size_t kWitnessesMax = (kPayloadBytesMax - kShards / 8) / 10;
 
 // The write is synced here.

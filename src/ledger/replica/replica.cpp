@@ -181,7 +181,9 @@ Result<Answer> Replica::answer(const Question& question) const {
   lock.unlock();
   if (question.layout != standing.layout) return fail("its city file lists other sites than this one");
   if (!standing.caught_up[question.shard]) return fail("still catching up");
-  Result<Answer> answer = answer_from(store_, question);
+  Result<Answer> answer = question.want == Question::Want::kWrite
+                              ? store_.save(question.rows).map([] { return Answer{}; })
+                              : answer_from(store_, question);
   if (store_.generation() != standing.generation) return fail("its file was damaged, and is being rebuilt");
   return answer;
 }

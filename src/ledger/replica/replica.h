@@ -66,7 +66,7 @@ class Replica {
   void keep_membership();
   void publish();
 
-  const Store& store_;
+  Store& store_;
   Context context_;
   Roster roster_;
   Acceptor acceptor_;

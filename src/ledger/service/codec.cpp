@@ -60,6 +60,7 @@ std::string encode(const Question& question) {
   const Grouping& by = question.grouping;
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
     out.put(static_cast<uint8_t>(field));
+  if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
   for (const Key& key : question.car_days) put_key(out, key, {}, Level::kCar);
   return {bytes.begin(), bytes.end()};
 }
@@ -71,13 +72,16 @@ Result<Question> decode_question(std::string_view body) {
                      get_optional<SiteId>(in)};
   Grouping& by = question.grouping;
   for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month}) *field = in.get<uint8_t>() != 0;
+  if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
+  if (std::ranges::any_of(question.rows, [&](const Row& row) { return row.key.shard() != question.shard; }))
+    in.reject();
   while (in.remaining() > 0) {
     const Key key = get_key(in, {}, Level::kCar);
     if (key.shard() != question.shard || (!question.car_days.empty() && !(question.car_days.back() < key)))
       in.reject();
     question.car_days.push_back(key);
   }
-  if (!in.finished() || question.want > Question::Want::kRows || question.car_days.size() > kCarDaysMax)
+  if (!in.finished() || question.want > Question::Want::kWrite || question.car_days.size() > kCarDaysMax)
     return fail("the question is malformed");
   if (question.want == Question::Want::kRows && question.car_days.empty())
     return fail("a question for entries must name their cars and days");
@@ -87,6 +91,11 @@ Result<Question> decode_question(std::string_view body) {
 std::string encode(const Answer& answer) {
   Bytes bytes;
   ByteWriter out(bytes);
+  out.put(static_cast<uint8_t>(answer.lives.size()));
+  for (const Witness& witness : answer.lives) {
+    out.put(witness.site);
+    out.put(witness.incarnation);
+  }
   out.put_varint(answer.car_days.size());
   Key before;
   for (const auto& [summary, lines] : answer.car_days) {
@@ -105,6 +114,8 @@ std::string encode(const Answer& answer) {
 Result<Answer> decode_answer(std::string_view body) {
   ByteReader in(bytes_of(body));
   Answer answer;
+  for (auto lives = in.get<uint8_t>(); lives > 0; --lives)
+    answer.lives.push_back({in.get<SiteId>(), in.get<Incarnation>()});
   Key key;
   for (uint64_t car_days = in.get_varint(); car_days > 0 && in.ok(); --car_days) {
     key = get_key(in, key, Level::kCar);

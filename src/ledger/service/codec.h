@@ -6,10 +6,10 @@
 namespace sidelink::ledger {
 
 // The paths carry the format's version.
-inline constexpr const char* kQuestionPath = "/v1/ledger";
+inline constexpr const char* kQuestionPath = "/v2/ledger";
 inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kBodyType = "application/octet-stream";
-inline constexpr size_t kQuestionBytesMax = 64 + kCarDaysMax * kKeyBytes;
+inline constexpr size_t kQuestionBytesMax = 4096 + std::max(kCarDaysMax * kKeyBytes, kWriteBytesMax);
 
 std::string encode(const Question& question);
 std::string encode(const Answer& answer);

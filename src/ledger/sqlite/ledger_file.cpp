@@ -215,10 +215,15 @@ void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row
 
 Membership LedgerFile::membership() {
   Membership membership;
-  Statement(database_, "SELECT * FROM membership").each([&](const Statement& result) {
+  Statement(database_, "SELECT * FROM membership WHERE id = 0").each([&](const Statement& result) {
     ByteReader in = checked_blob(result);
     for (auto count = in.get<uint16_t>(); count > 0; --count) membership.current.push_back(in.get<SiteId>());
     while (in.remaining() > 0) membership.previous.push_back(in.get<SiteId>());
+    return false;
+  });
+  Statement(database_, "SELECT * FROM membership WHERE id = 1").each([&](const Statement& result) {
+    ByteReader in = checked_blob(result);
+    decode_details(in, membership);
     return false;
   });
   return membership;
@@ -231,6 +236,8 @@ void LedgerFile::set_membership(const Membership& membership) {
   for (const SiteId site : membership.current) out.put(site);
   for (const SiteId site : membership.previous) out.put(site);
   Statement(database_, "REPLACE INTO membership VALUES (0, ?, ?)").run(bytes, checksum(bytes));
+  bytes = encode_details(membership);
+  Statement(database_, "REPLACE INTO membership VALUES (1, ?, ?)").run(bytes, checksum(bytes));
 }
 
 }  // namespace sidelink::ledger

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <shared_mutex>
 #include <thread>
 
@@ -32,6 +33,7 @@ class SqliteStore final : public Store {
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wake() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
+  Result<> save(std::vector<Row> rows) override;
   Membership membership() const override { return membership_; }
   uint64_t generation() const override { return generation_; }
   Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override {
@@ -69,6 +71,7 @@ class SqliteStore final : public Store {
   std::mutex mutex_;  // never held across I/O
   std::condition_variable work_;
   std::vector<StoreJob> jobs_;
+  std::vector<std::packaged_task<void()>> saves_;  // each has a query's thread waiting
   std::deque<StoreOutcome> outcomes_;
   std::atomic<size_t> outcomes_waiting_ = 0;
   bool stopping_ = false;
@@ -105,6 +108,19 @@ void SqliteStore::submit(StoreJob job, Instant /*now*/) {
   if (first) work_.notify_one();
 }
 
+Result<> SqliteStore::save(std::vector<Row> rows) {
+  const StoreJob job{.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)};
+  bool ok = false;
+  std::unique_lock lock(mutex_);
+  const auto work = [&] { attempt([&](Writer& writer) { ok = writer.perform({&job, 1}).front().ok; }); };
+  const std::future<void> done = saves_.emplace_back(work).get_future();
+  lock.unlock();
+  work_.notify_one();
+  done.wait();
+  if (!ok) return fail("its disk cannot be written");
+  return {};
+}
+
 std::optional<StoreOutcome> SqliteStore::poll(Instant /*now*/) {
   if (outcomes_waiting_ == 0) return std::nullopt;
   const std::scoped_lock lock(mutex_);
@@ -118,7 +134,8 @@ void SqliteStore::run() {
   run_in_background("ledger-store", kNiceness);
   for (bool last = false; !last;) {
     std::unique_lock lock(mutex_);
-    work_.wait_for(lock, kIdleInterval, [&] { return stopping_ || !jobs_.empty(); });
+    work_.wait_for(lock, kIdleInterval, [&] { return stopping_ || !jobs_.empty() || !saves_.empty(); });
+    std::vector<std::packaged_task<void()>> saves = std::exchange(saves_, {});
     const std::vector<StoreJob> jobs = std::exchange(jobs_, {});
     last = stopping_;
     lock.unlock();
@@ -130,6 +147,7 @@ void SqliteStore::run() {
     if (!outcomes.empty() && outcomes.front().ok) failure_.clear();
     if (last) break;
     deliver(std::move(outcomes));
+    for (std::packaged_task<void()>& save : saves) save();
     attempt([](Writer& writer) { writer.maintain(); });
     if (!jobs.empty() &&
         std::ranges::all_of(jobs, [](const StoreJob& job) { return job.kind == StoreJob::Kind::kSave; }))
