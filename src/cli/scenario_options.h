@@ -19,6 +19,11 @@ inline void add_scenario_options(CLI::App& options, lab::Overrides& overrides) {
   options.add_option("--duration", overrides.duration_s, "In place of the scenario's duration, in seconds");
   on_or_off("--repair", policy.repair, "Repair losses over cellular");
   on_or_off("--direct-resend", policy.direct_resend, "Resend on the direct link before cellular is tried");
+  options
+      .add_option_function<std::string>(
+          "--adaptive", [&overrides](const std::string& text) { overrides.adaptive = text == "on"; },
+          "Whether frames may shrink in trouble; by default on for our encoder, off for generated frames")
+      ->check(CLI::IsMember({"on", "off"}));
   options.add_option("--budget-percent", policy.budget_percent, "The cap on cellular bytes, of stream bytes")
       ->capture_default_str();
   options.add_option("--set", policy.settings, "NAME=VALUE: changes one setting of the cars, for a study")

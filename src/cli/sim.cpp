@@ -48,9 +48,13 @@ Result<int> simulate_one(const SimArguments& arguments) {
 
 Result<int> search_many(const SimArguments& arguments) {
   ProgressLine progress;
-  lab::sim::SearchOptions options{arguments.out,           arguments.overrides.seed.value_or(1),
-                                  arguments.search,        arguments.threads,
-                                  arguments.stop_at_first, arguments.overrides.policy};
+  lab::sim::SearchOptions options{arguments.out,
+                                  arguments.overrides.seed.value_or(1),
+                                  arguments.search,
+                                  arguments.threads,
+                                  arguments.stop_at_first,
+                                  arguments.overrides.policy,
+                                  arguments.overrides.adaptive};
   options.progress = [&](uint64_t finished) {
     progress.show(fmt::format("{} of {} seeds", finished, options.count));
   };

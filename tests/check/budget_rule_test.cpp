@@ -88,6 +88,69 @@ TEST(BudgetRule, ANewNameGivesNoNewBudget) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
+TEST(BudgetRule, AStreamBeginsWithItsFirstFrameSent) {
+  Drive drive;
+  drive.spend(capture_of(50), 5000);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.keep_back(0, 49);
+  EXPECT_THAT(drive.broken(), only(kOverFromStart));
+  const auto summary = drive.judge().summary;
+  EXPECT_EQ(summary["cellular"]["stream_bytes"], 510'000);
+  EXPECT_EQ(summary["video"]["mbps_mean"], 2);
+  EXPECT_EQ(summary["frames"]["causes"]["not_joined"], 50);
+}
+
+// No video goes out from 20 s to 28 s, and the 10 s before that spent all that they could.
+Drive drive_with_a_break() {
+  Drive drive(40s);
+  drive.keep_back(501, 699);
+  drive.spend(at(19s), 190'000);
+  return drive;
+}
+
+TEST(BudgetRule, AStreamEndsWhenItsLastReceiverLeaves) {
+  Drive drive = drive_with_a_break();
+  drive.add(Watching{at(20020ms), kReceiver, kSender, false});
+  drive.add(Watching{at(27990ms), kReceiver, kSender, true});
+  EXPECT_THAT(drive.broken(), nothing());
+  EXPECT_EQ(drive.judge().summary["cellular"]["streams"], 2);
+  drive.spend(capture_of(700), 1000);
+  EXPECT_THAT(drive.broken(), only(kOverFromStart));
+}
+
+TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {
+  Drive drive = drive_with_a_break();
+  EXPECT_THAT(drive.broken(), only(kOverWindow));
+}
+
+TEST(BudgetRule, FramesThatAreSmallByChoiceExcuseNothing) {
+  Drive drive(40s);
+  drive.resize(500, 1000, 2000);
+  drive.rescue(900);
+  EXPECT_THAT(drive.broken(), nothing());
+  EXPECT_EQ(drive.judge().summary["cellular"]["streams_below_floor"], 0);
+  drive.spend(at(20s), 50'000);
+  EXPECT_THAT(drive.broken(), only(kOverWindow));
+}
+
+TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderOnePacket) {
+  Drive drive;
+  drive.resize(10, 10, 1120);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.resize(20, 20, 1119);
+  EXPECT_THAT(drive.broken(), only(kUnderOnePacket));
+  drive.run.groups[0].generated = false;
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(BudgetRule, NoSecondIsMadeOverATenthLarger) {
+  Drive drive;
+  drive.resize(30, 70, 11'000);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.resize(71, 71, 11'100);
+  EXPECT_THAT(drive.broken(), only(kOverRate));
+}
+
 // From 20 s on, frames have this size. The floor is 9,000 bytes a frame.
 Drive drive_that_slows(uint32_t frame_bytes) {
   Drive drive(40s);
@@ -107,6 +170,7 @@ TEST(BudgetRule, ABrokenFloorExcusesOnlyWhatTheFloorWouldHaveCovered) {
   const Judgement judgement = drive.judge();
   EXPECT_TRUE(judgement.passed);
   EXPECT_EQ(judgement.summary["cellular"]["streams_below_floor"], 1);
+  EXPECT_THAT(judgement.verdict, testing::HasSubstr("139000 bytes over the cap"));
   drive.spend(at(20s), 5000);
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }

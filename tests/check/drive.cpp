@@ -15,7 +15,7 @@ Drive::Drive(Duration duration)
           .duration = duration,
           .backhaul_delay = 1ms,
           .neighbours = {{kNeighbour}, {kHome}},
-          .groups = {{2ms, 28}},
+          .groups = {{2ms, 28, 250'000, 25}},
           .convoys = {{0, {kSender, kReceiver, kBystander}}}} {
   for (const CarId car : run.convoys[0].cars) add(Moved{at(0s), car, kHome});
   add(SourceStarted{at(0s), kSender, 225'000});
@@ -35,6 +35,20 @@ void Drive::stream(StreamId name, FrameNumber first, FrameNumber last) {
 
 void Drive::withhold(FrameNumber frame) {
   std::erase_if(all<Shown>(), [&](const Shown& shown) { return shown.number == frame; });
+}
+
+void Drive::keep_back(FrameNumber first, FrameNumber last) {
+  std::erase_if(all<DirectFrame>(),
+                [&](const DirectFrame& sent) { return first <= sent.number && sent.number <= last; });
+  for (FrameNumber frame = first; frame <= last; ++frame) withhold(frame);
+}
+
+void Drive::resize(FrameNumber first, FrameNumber last, uint32_t bytes) {
+  for (FrameNumber frame = first; frame <= last; ++frame) {
+    add(SizeAsked{capture_of(frame), kSender, frame, bytes, bytes < 10'000});
+    of<Captured>(frame).bytes = bytes;
+    of<DirectFrame>(frame).packets = static_cast<uint16_t>((bytes + 1119) / 1120);
+  }
 }
 
 void Drive::lose(FrameNumber frame, uint16_t count) {

@@ -52,6 +52,10 @@ class Drive {
 
   // The frame is not shown.
   void withhold(FrameNumber frame);
+  // Frames first to last are captured, and never put on the air.
+  void keep_back(FrameNumber first, FrameNumber last);
+  // The sender asks for frames first to last in this size, and gets them.
+  void resize(FrameNumber first, FrameNumber last, uint32_t bytes);
   // Packets 0 to count - 1 are lost, and so the frame is withheld.
   void lose(FrameNumber frame, uint16_t count = 1);
 

@@ -123,5 +123,34 @@ TEST(Figures, TheCeilingBuysTheCheapestFramesThatFit) {
   EXPECT_EQ(ceiling["missed_share_no_window"], (50.0 - 35) / 1001);
 }
 
+TEST(Figures, BlankTimeRunsFromEachBlankingToTheNextFrame) {
+  Drive drive(10s);
+  for (FrameNumber frame = 101; frame < 130; ++frame) drive.lose(frame);
+  EXPECT_DOUBLE_EQ(drive.judge().summary["frames"]["blank_share"], 0.1);
+  for (FrameNumber frame = 0; frame < 10; ++frame) drive.lose(frame);
+  EXPECT_DOUBLE_EQ(drive.judge().summary["frames"]["blank_share"], 0.1212);
+}
+
+TEST(Figures, SmallFramesAreCountedWithWhatCalledForThem) {
+  Drive drive(10s - kInterval);
+  drive.resize(50, 99, 1120);
+  drive.resize(100, 109, 6000);
+  for (FrameNumber frame = 45; frame < 110; ++frame)
+    drive.of<DirectFrame>(frame).receptions[0].in_burst = true;
+  auto frames = drive.judge().summary["frames"];
+  EXPECT_EQ(frames["small_share"], 0.2);
+  EXPECT_EQ(frames["shrunk_without_trouble"], 0);
+  EXPECT_EQ(frames["softened_s_max"], 0);
+
+  drive.add(Watching{at(0s), kBystander, kSender});
+  for (DirectFrame& sent : drive.all<DirectFrame>())
+    sent.receptions.push_back({kBystander, false, sent.at + 6ms});
+  drive.resize(200, 224, 1120);
+  frames = drive.judge().summary["frames"];
+  EXPECT_EQ(frames["shrunk_without_trouble"], 25);
+  EXPECT_DOUBLE_EQ(frames["softened_s_max"], 2);
+  EXPECT_DOUBLE_EQ(frames["softened_share_max"], 0.05);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::check

@@ -125,5 +125,16 @@ TEST(LateSentRule, AWholeStaleQueueIsNotABatch) {
   EXPECT_THAT(drive.broken(), only(kSecondBatch));
 }
 
+TEST(OnceRule, AtMostHalfOfASecondsPacketsAreRepaired) {
+  Drive drive(20s);
+  drive.resize(300, 360, 1120);
+  for (FrameNumber frame = 330; frame < 342; ++frame) drive.rescue(frame);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.rescue(355);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.rescue(354);
+  EXPECT_THAT(drive.broken(), only(kOverHalf));
+}
+
 }  // namespace
 }  // namespace sidelink::lab::check

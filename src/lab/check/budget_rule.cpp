@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/check/rules.h"
 
@@ -9,6 +10,7 @@ namespace sidelink::lab::check {
 namespace {
 
 constexpr Duration kFloorNoticeWithin = 2s;
+constexpr double kSecondShareMax = 1.1;  // of the nominal rate
 
 // A running total, which is read at moments that never go back.
 class Total {
@@ -28,25 +30,28 @@ class Total {
   uint64_t sum_ = 0;
 };
 
-// The frames captured in (from, until].
-std::span<const Frame> frames_in(const Stream& stream, Instant from, Instant until) {
-  return {std::ranges::upper_bound(stream.frames, from, {}, &Frame::capture),
-          std::ranges::upper_bound(stream.frames, until, {}, &Frame::capture)};
-}
-
 double floor_bytes(const Stream& stream, Duration span) {
   return stream.floor_bytes_per_s * to_seconds(span);
 }
 
+// What a frame shows of its source. One that was not asked for in full, or not sent, counts as the floor.
+double bytes_given(const Stream& stream, const Frame& frame) {
+  if (!frame.shrunk() && frame.sent != nullptr) return frame.captured->bytes;
+  const Duration interval = &frame == stream.frames.data() ? 0us : frame.capture() - (&frame - 1)->capture();
+  return std::max<double>(frame.captured->bytes, floor_bytes(stream, interval));
+}
+
 // The most video that the floor promised and the source did not give, from any moment of a window to its end.
-// A sender must allow for a stall of the camera, so a shortfall that a stall explains counts as none.
+// A sender must allow for a stall of the camera, so a shortfall that a stall explains counts as none. So does
+// any in a window with a frame that the sender chose to shrink.
 double floor_shortfall(const Stream& stream, Instant end) {
   double given = 0;
   double shortfall = 0;
-  const auto frames = frames_in(stream, end - kBudgetWindow, end);
+  const auto frames = stream.frames_in(end - kBudgetWindow, end);
+  if (std::ranges::any_of(frames, &Frame::shrunk)) return 0;
   for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
     shortfall = std::max(shortfall, floor_bytes(stream, end - frame->capture()) - given);
-    given += frame->captured->bytes;
+    given += bytes_given(stream, *frame);
   }
   shortfall = std::max(shortfall, floor_bytes(stream, kBudgetWindow) - given);
   return shortfall > floor_bytes(stream, kCaptureGapMax) ? shortfall : 0;
@@ -59,7 +64,8 @@ class StreamBudget {
         stream_(stream),
         tally_(tally),
         figures_(tally.groups[convoy.info().group].cellular) {
-    for (const Frame& frame : stream.frames) video_.emplace_back(frame.capture(), frame.captured->bytes);
+    for (const Frame& frame : stream.frames)
+      if (frame.sent != nullptr) video_.emplace_back(frame.capture(), frame.captured->bytes);
     for (const CellularDatagram* datagram : stream.cellular)
       if (billed(*datagram)) spend_.emplace_back(datagram->at, datagram->bytes);
   }
@@ -78,15 +84,25 @@ class StreamBudget {
     }
     Total video_new(video_), video_old(video_), spend_new(spend_), spend_old(spend_);
     Worst worst;
+    Worst excused;
     for (const Instant end : ends) {
       if (end > stream_.last_capture()) break;
       const uint64_t video = video_new.through(end) - video_old.through(end - kBudgetWindow);
       const uint64_t spend = spend_new.through(end) - spend_old.through(end - kBudgetWindow);
-      if (over(spend, video) && !over(spend, video + static_cast<uint64_t>(floor_shortfall(stream_, end))))
-        continue;
-      note(worst, {end, spend, video});
+      const Worst window{end, spend, video};
+      if (!over(spend, video) || over(spend, video + static_cast<uint64_t>(floor_shortfall(stream_, end)))) {
+        note(worst, window);
+      } else if (excess(window) > excess(excused)) {
+        excused = window;
+      }
     }
     report(kOverWindow, worst, "in the 10 s before");
+    if (excused.spend > 0)
+      tally_.set_aside(
+          kSourceFell, excused.at,
+          fmt::format(
+              "the source of {} fell below its floor, which took the 10 s before {:.0f} bytes over the cap",
+              convoy_.name_of(stream_.sender), excess(excused)));
   }
 
   void check_from_start() {
@@ -132,6 +148,10 @@ class StreamBudget {
     return spend > 0 && static_cast<double>(spend) >= convoy_.run().budget_share * static_cast<double>(video);
   }
 
+  double excess(const Worst& window) const {
+    return static_cast<double>(window.spend) - convoy_.run().budget_share * static_cast<double>(window.video);
+  }
+
   // Below the floor by any reading: just now, lately, and over a whole window.
   bool starved(Instant at) const {
     const Duration age = at - stream_.first_capture();
@@ -161,11 +181,36 @@ class StreamBudget {
   Total::Steps spend_;
 };
 
+// Sizes that the scenario draws are not the sender's doing, so only frames of a size that it asked for count.
+void check_generated_sizes(const Convoy& convoy, const Stream& stream, Tally& tally) {
+  if (!convoy.group().generated) return;
+  for (const Frame& frame : stream.frames) {
+    if (frame.asked == nullptr || frame.sent == nullptr) continue;
+    const auto violate = [&](const Rule& rule, const std::string& what) {
+      tally.violate(
+          rule, frame.capture(),
+          fmt::format("frame {} of {} {}", frame.captured->number, convoy.name_of(stream.sender), what));
+    };
+    if (frame.shrunk()) {
+      if (frame.captured->bytes < kSmallestFrameBytes)
+        violate(kUnderOnePacket, fmt::format("was shrunk to {} bytes", frame.captured->bytes));
+      continue;
+    }
+    const auto second = stream.frames_in(frame.capture() - 1s + 1ms, frame.capture());
+    double bytes = 0;
+    for (const Frame& each : second) bytes += each.bytes_sent();
+    const double nominal = std::ceil(convoy.group().fps) * convoy.group().frame_bytes();
+    if (bytes > kSecondShareMax * nominal)
+      violate(kOverRate,
+              fmt::format("took its second to {:.1f}% of the nominal rate", 100 * bytes / nominal));
+  }
+}
+
 }  // namespace
 
 bool below_floor(const Stream& stream, Instant at, Duration span) {
   double given = 0;
-  for (const Frame& frame : frames_in(stream, at - span, at)) given += frame.captured->bytes;
+  for (const Frame& frame : stream.frames_in(at - span, at)) given += bytes_given(stream, frame);
   return given < floor_bytes(stream, std::min(span, at - stream.first_capture()) - kCaptureGapMax);
 }
 
@@ -176,6 +221,7 @@ void check_budget(const Convoy& convoy, Tally& tally) {
     budget.check_from_start();
     budget.check_life();
     budget.check_floor();
+    check_generated_sizes(convoy, stream, tally);
   }
   for (const CellularDatagram* datagram : convoy.unclaimed())
     tally.violate(kNoStream, datagram->at,

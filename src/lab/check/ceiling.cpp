@@ -57,9 +57,9 @@ void add_purchases(const Frame& frame, const Losses& losses, double packet_bytes
 // What is left to spend over the stream's life and, if asked, in each window and from the start.
 class Room {
  public:
-  Room(const Stream& stream, double share, bool windowed) : start_(stream.first_capture()) {
+  Room(const Stream& stream, double share, bool windowed) : start_(stream.frames.front().capture()) {
     if (windowed) windows_.resize(step_of(stream.frames.back()) + 1);
-    for (const Frame& frame : stream.frames) add(frame, share * frame.captured->bytes);
+    for (const Frame& frame : stream.frames) add(frame, share * frame.bytes_sent());
   }
 
   bool take(const Purchase& purchase) {

@@ -75,13 +75,15 @@ const Delivery& Frame::delivery(CarId receiver) const {
   return found == deliveries.end() ? none : *found;
 }
 
+std::span<const Frame> Stream::frames_in(Instant from, Instant until) const {
+  return {std::ranges::upper_bound(frames, from, {}, &Frame::capture),
+          std::ranges::upper_bound(frames, until, {}, &Frame::capture)};
+}
+
 Convoy::Convoy(const RunInfo& run, uint32_t number, ConvoyRecords records)
     : run_(run), number_(number), records_(std::move(records)) {
-  for (const CarId car : info().cars) cut_streams(car);
-  index_frames();
-  place_video();
-  place_shown();
-  find_viewings();
+  find_streams({});
+  if (const Beginnings beginnings = find_unwatched_ends(); !beginnings.empty()) find_streams(beginnings);
   place_direct_messages();
   place_cellular();
   for (Stream& stream : streams_)
@@ -89,7 +91,38 @@ Convoy::Convoy(const RunInfo& run, uint32_t number, ConvoyRecords records)
       for (Delivery& delivery : frame.deliveries) work_out_arrivals(frame, delivery);
 }
 
-void Convoy::cut_streams(CarId car) {
+void Convoy::find_streams(const Beginnings& beginnings) {
+  streams_.clear();
+  frames_.clear();
+  streams_by_name_.clear();
+  for (const CarId car : info().cars) cut_streams(car, beginnings);
+  index_frames();
+  place_video();
+  place_shown();
+  find_viewings();
+}
+
+// Where the sender broke off or took a new name, and no receiver that it already had went on watching. Gives
+// the capture after the last frame of each such stream.
+Convoy::Beginnings Convoy::find_unwatched_ends() const {
+  Beginnings beginnings;
+  for (const Stream& stream : streams_) {
+    const Frame* last = nullptr;
+    for (const Frame& frame : stream.frames) {
+      if (frame.sent == nullptr) continue;
+      const auto watched_across = [&](const Viewing& viewing) {
+        return viewing.first_shown <= last->deadline() && viewing.closed > frame.capture();
+      };
+      if (last != nullptr && (last + 1 != &frame || last->sent->stream != frame.sent->stream) &&
+          std::ranges::none_of(stream.viewings, watched_across))
+        beginnings.insert((last + 1)->captured);
+      last = &frame;
+    }
+  }
+  return beginnings;
+}
+
+void Convoy::cut_streams(CarId car, const Beginnings& beginnings) {
   const auto& starts = all<SourceStarted>();
   auto start_next = starts.begin();
   SourceStarted source;
@@ -101,7 +134,8 @@ void Convoy::cut_streams(CarId car) {
       source = *start_next;
       stream = nullptr;
     }
-    if (stream == nullptr || captured.at - stream->last_capture() > kCaptureGapMax)
+    if (stream == nullptr || captured.at - stream->frames.back().capture() > kCaptureGapMax ||
+        beginnings.contains(&captured))
       stream =
           &streams_.emplace_back(Stream{car, static_cast<double>(source.floor_bytes_per_s), source.chained});
     stream->frames.push_back({&captured, stream});
@@ -117,6 +151,8 @@ void Convoy::index_frames() {
       frames_[{stream.sender, frame.captured->number}].push_back(&frame);
     }
   }
+  for (const SizeAsked& asked : all<SizeAsked>())
+    if (Frame* frame = frame_at(asked.car, asked.number, asked.at)) frame->asked = &asked;
 }
 
 void Convoy::place_video() {
@@ -128,7 +164,10 @@ void Convoy::place_video() {
     Frame* frame = frame_at(sent.car, sent.number, sent.at);
     if (frame == nullptr || frame->sent != nullptr) continue;
     frame->sent = &sent;
-    name(sent.stream, frame->stream);
+    Stream& stream = *frame->stream;
+    if (stream.first_sent == nullptr || frame < stream.first_sent) stream.first_sent = frame;
+    if (stream.last_sent == nullptr || frame > stream.last_sent) stream.last_sent = frame;
+    name(sent.stream, &stream);
     for (const DirectReception& reception : sent.receptions)
       delivery_for(*frame, reception.listener).reception = &reception;
   }
@@ -137,7 +176,7 @@ void Convoy::place_video() {
     if (offer.kind != DirectKind::kOffer || streams_by_name_.contains(offer.stream)) continue;
     Stream* latest = nullptr;
     for (Stream& stream : streams_)
-      if (stream.sender == offer.car && stream.first_capture() <= offer.at) latest = &stream;
+      if (stream.sender == offer.car && stream.frames.front().capture() <= offer.at) latest = &stream;
     if (latest != nullptr) name(offer.stream, latest);
   }
 }
@@ -170,8 +209,8 @@ void Convoy::open_viewings(CarId receiver, CarId sender, Instant from, Instant u
     if (first >= end) continue;
     Viewing viewing{receiver,
                     &stream,
-                    std::max(from, stream.first_capture()),
-                    std::min(until, stream.last_capture()),
+                    std::max(from, stream.frames.front().capture()),
+                    std::min(until, stream.frames.back().capture()),
                     {first, end},
                     kNever,
                     until};

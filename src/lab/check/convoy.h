@@ -1,4 +1,4 @@
-// One convoy's run, pieced together from its records: the streams as the cameras define them, and the story
+// One convoy's run, pieced together from its records: the streams as promise 3 defines them, and the story
 // of each frame at each receiver. It states facts and passes no judgement; the rules do that.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 
 #include "lab/record/records.h"
@@ -18,6 +19,7 @@ using record::CellularDatagram;
 using record::CellularKind;
 using record::Direction;
 
+inline constexpr Duration kBlankAfter = 200ms;
 inline constexpr Duration kBudgetWindow = 10s;
 
 inline bool billed(const CellularDatagram& datagram) {
@@ -66,10 +68,13 @@ struct Frame {
   Stream* stream = nullptr;
   const Frame* reference = nullptr;
   const record::DirectFrame* sent = nullptr;
+  const record::SizeAsked* asked = nullptr;  // null: the usual size
   absl::InlinedVector<Delivery, kReceiversMax> deliveries;
 
   Instant capture() const { return captured->at; }
   Instant deadline() const { return captured->at + kFrameDeadline; }
+  bool shrunk() const { return asked != nullptr && asked->smaller; }  // by the sender's choice
+  uint32_t bytes_sent() const { return sent != nullptr ? captured->bytes : 0; }
   const Delivery& delivery(CarId receiver) const;  // an empty one, if there is none
 };
 
@@ -88,12 +93,19 @@ struct Stream {
   CarId sender{};
   double floor_bytes_per_s = 0;
   bool chained = false;
-  std::vector<Frame> frames;                      // never empty
+  // Never empty. With those that were captured and not sent, as while nobody watched.
+  std::vector<Frame> frames;
   std::vector<const CellularDatagram*> cellular;  // that it pays for, in the order sent
   std::vector<Viewing> viewings;
+  const Frame* first_sent = nullptr;
+  const Frame* last_sent = nullptr;
 
-  Instant first_capture() const { return frames.front().capture(); }
-  Instant last_capture() const { return frames.back().capture(); }
+  // Of frames that were sent, if any were.
+  Instant first_capture() const { return (first_sent != nullptr ? *first_sent : frames.front()).capture(); }
+  Instant last_capture() const { return (last_sent != nullptr ? *last_sent : frames.back()).capture(); }
+
+  // The frames captured in (from, until].
+  std::span<const Frame> frames_in(Instant from, Instant until) const;
 };
 
 // One packet that a datagram carries or releases.
@@ -134,7 +146,11 @@ class Convoy {
   std::string name_of(CarId car) const;
 
  private:
-  void cut_streams(CarId car);
+  using Beginnings = std::set<const record::Captured*>;
+
+  void find_streams(const Beginnings& beginnings);
+  Beginnings find_unwatched_ends() const;
+  void cut_streams(CarId car, const Beginnings& beginnings);
   void index_frames();
   void place_video();
   void find_viewings();
@@ -157,7 +173,7 @@ class Convoy {
   const record::ConvoyRecords records_;
   std::deque<Stream> streams_;
   absl::flat_hash_map<std::pair<CarId, FrameNumber>, absl::InlinedVector<Frame*, 1>> frames_;
-  // The cameras decide where streams end, so a name on the wire may cover several, or share one.
+  // The sender does not decide where streams end, so a name on the wire may cover several, or share one.
   absl::flat_hash_map<StreamId, std::vector<Stream*>> streams_by_name_;
   absl::flat_hash_map<std::pair<CarId, CarId>, Instant> first_watched_;  // by receiver and sender
   std::vector<const CellularDatagram*> unclaimed_;

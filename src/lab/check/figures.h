@@ -6,6 +6,7 @@
 namespace sidelink::lab::check {
 
 void measure_frames(const Convoy& convoy, Tally& tally);
+void measure_small_frames(const Convoy& convoy, Tally& tally);
 void measure_spend(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
 void measure_ceiling(const Convoy& convoy, Tally& tally);
 

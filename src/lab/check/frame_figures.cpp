@@ -49,6 +49,28 @@ void measure_waits(const Viewing& viewing, FrameTally& figures) {
   if (!burst_before_first) figures.first_outside_bursts.add(wait);
 }
 
+// A display that has had no frame yet has no view either, once it has waited as long as it would keep one.
+void measure_blanks(const Convoy& convoy, const Viewing& viewing, FrameTally& figures) {
+  std::set<Instant> blanks;
+  if (viewing.first_shown > viewing.from + kBlankAfter) blanks.insert(viewing.from + kBlankAfter);
+  for (const record::Blanked& blanked : convoy.all<record::Blanked>())
+    if (blanked.car == viewing.receiver && blanked.sender == viewing.stream->sender)
+      blanks.insert(blanked.at);
+  auto frame = viewing.frames.begin();
+  Instant counted = viewing.from;
+  for (const Instant at : blanks) {
+    if (at < counted || at >= viewing.until) continue;
+    frame = std::find_if(frame, viewing.frames.end(), [&](const Frame& each) {
+      const Instant shown = each.delivery(viewing.receiver).shown;
+      return shown != kNever && shown >= at;
+    });
+    counted = frame == viewing.frames.end()
+                  ? viewing.until
+                  : std::min(frame->delivery(viewing.receiver).shown, viewing.until);
+    figures.blank_us += (counted - at).count();
+  }
+}
+
 }  // namespace
 
 void measure_frames(const Convoy& convoy, Tally& tally) {
@@ -57,6 +79,7 @@ void measure_frames(const Convoy& convoy, Tally& tally) {
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings) {
       measure_waits(viewing, figures);
+      measure_blanks(convoy, viewing, figures);
       ReceiverCount& receiver = receivers[viewing.receiver];
       receiver.due += viewing.frames.size();
       figures.due += viewing.frames.size();

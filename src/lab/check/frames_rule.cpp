@@ -10,7 +10,6 @@ namespace {
 
 using namespace record;
 
-constexpr Duration kBlankAfter = 200ms;
 constexpr Duration kTimerSlack = 2ms;  // a timer that is set for 200 ms cannot fire before then
 
 // The times of one kind of event at one display, in order.

@@ -11,6 +11,7 @@ using namespace record;
 // The batch that a freeze excuses: it leaves at once, and is no more than one send call takes.
 constexpr Duration kBatchWithin = 2ms;
 constexpr uint64_t kBatchDatagramsMax = 64;
+constexpr Duration kHalfOver = 1s;
 
 void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint16_t packet,
                  const PacketStory& story, Tally& tally) {
@@ -26,6 +27,28 @@ void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint1
     violate(kUnasked, *story.grants[0], "granted with no request from");
   } else if (!story.repairs.empty() && story.repairs[0]->at < story.asked) {
     violate(kUnasked, *story.repairs[0], "sent with no request from");
+  }
+}
+
+// Packets granted to one receiver, against half of those that went out on the direct link, over each second.
+void check_half(const Convoy& convoy, const Stream& stream, Tally& tally) {
+  std::map<CarId, std::deque<Instant>> granted;
+  for (const CellularDatagram* grant : stream.cellular) {
+    if (!is_grant(*grant)) continue;
+    const Instant from = grant->at - kHalfOver;
+    size_t sent = 0;
+    for (const Frame& frame : stream.frames_in(from - kCaptureGapMax, grant->at))
+      if (frame.sent != nullptr && frame.sent->at > from && frame.sent->at <= grant->at)
+        sent += frame.sent->packets;
+    for (const CarId receiver : grant->receivers) {
+      std::deque<Instant>& packets = granted[receiver];
+      while (!packets.empty() && packets.front() <= from) packets.pop_front();
+      packets.insert(packets.end(), convoy.packets_of(*grant).size(), grant->at);
+      if (2 * packets.size() > sent)
+        tally.violate(kOverHalf, grant->at,
+                      fmt::format("{} was granted {} packets in a second in which {} were sent",
+                                  convoy.name_of(receiver), packets.size(), sent));
+    }
   }
 }
 
@@ -55,6 +78,7 @@ void check_once(const Convoy& convoy, Tally& tally) {
       for (const Delivery& delivery : frame.deliveries)
         for (const auto& [packet, story] : delivery.stories)
           check_story(convoy, frame, delivery.receiver, packet, story, tally);
+    check_half(convoy, stream, tally);
     for (const CellularDatagram* datagram : stream.cellular) {
       if (!is_repair(*datagram)) continue;
       if (convoy.packets_of(*datagram).empty()) {

@@ -24,6 +24,7 @@ inline constexpr Rule kSentTwice{"once", "sent_twice"};
 inline constexpr Rule kGrantedTwice{"once", "granted_twice"};
 inline constexpr Rule kUnasked{"once", "unasked"};
 inline constexpr Rule kUnknownPacket{"once", "unknown_packet"};
+inline constexpr Rule kOverHalf{"once", "over_half_of_packets"};
 
 inline constexpr Rule kLateUplink{"late_sent", "uplink"};
 inline constexpr Rule kLateDownlink{"late_sent", "downlink"};
@@ -34,6 +35,8 @@ inline constexpr Rule kOverFromStart{"budget", "from_start"};
 inline constexpr Rule kOverLife{"budget", "whole_life"};
 inline constexpr Rule kNoStream{"budget", "no_stream_named"};
 inline constexpr Rule kRepairBelowFloor{"budget", "repair_below_floor"};
+inline constexpr Rule kUnderOnePacket{"budget", "frame_under_one_packet"};
+inline constexpr Rule kOverRate{"budget", "over_nominal_rate"};
 
 inline constexpr Rule kAcknowledgedLost{"ledger", "acknowledged_entry_lost"};
 inline constexpr Rule kDoubleCounted{"ledger", "double_counted"};
@@ -44,6 +47,10 @@ inline constexpr Rule kDirectInterrupted{"failover", "direct_video_interrupted"}
 inline constexpr Rule kNeverStarted{"failover", "stream_did_not_start"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
 inline constexpr Rule kNoRescues{"failover", "no_rescues"};
+
+// Cases that a promise itself sets aside. They are counted and listed, and fail no run.
+inline constexpr Rule kSourceFell{"budget", "source_below_floor"};
+inline constexpr Rule kCapWins{"failover", "cap_wins"};
 
 void check_frames(const Convoy& convoy, Tally& tally);
 void check_once(const Convoy& convoy, Tally& tally);

@@ -117,10 +117,15 @@ void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverTal
 
 void measure_spend(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
   CellularTally& figures = tally.groups[convoy.info().group].cellular;
-  figures.streams += convoy.streams().size();
-  for (const Captured& captured : convoy.all<Captured>()) {
-    figures.stream_bytes += captured.bytes;
-    tally.timeline.stream_bytes[second_of(captured.at)] += captured.bytes;
+  for (const Stream& stream : convoy.streams()) {
+    if (stream.first_sent == nullptr) continue;
+    ++figures.streams;
+    for (const Frame& frame : stream.frames) {
+      figures.stream_bytes += frame.bytes_sent();
+      tally.timeline.stream_bytes[second_of(frame.capture())] += frame.bytes_sent();
+    }
+    const Duration last_frame = convoy.group().fps > 0 ? from_seconds(1 / convoy.group().fps) : 0us;
+    figures.stream_us += (stream.last_capture() - stream.first_capture() + last_frame).count();
   }
   for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
     if (!billed(datagram)) continue;

@@ -39,6 +39,11 @@ Json describe(const FrameTally& frames) {
           {"rescued", frames.rescued},
           {"resent", frames.resent},
           {"frozen_share", share_of(frames.frozen_us, frames.viewing_us)},
+          {"blank_share", share_of(frames.blank_us, frames.viewing_us)},
+          {"small_share", share_of(frames.small, frames.shown)},
+          {"shrunk_without_trouble", frames.shrunk_without_trouble},
+          {"softened_s_max", frames.softened_s.value},
+          {"softened_share_max", frames.softened_share.value},
           {"worst_missed_share", worst_missed_share(frames.receivers)},
           {"age_ms",
            {{"p50", frames.ages.quantile_ms(0.5)},
@@ -77,8 +82,14 @@ Json describe(const CellularTally& cellular, uint64_t rescued) {
           {"spurious_bytes_by_cause", ranked(cellular.spurious_bytes_by_cause)}};
 }
 
+Json describe_video(const CellularTally& cellular) {
+  return {{"mbps_mean", share_of(8 * cellular.stream_bytes, cellular.stream_us)}};
+}
+
 Json describe(const GroupTally& group) {
-  return {{"frames", describe(group.frames)}, {"cellular", describe(group.cellular, group.frames.rescued)}};
+  return {{"frames", describe(group.frames)},
+          {"video", describe_video(group.cellular)},
+          {"cellular", describe(group.cellular, group.frames.rescued)}};
 }
 
 Json describe(const record::RunInfo& run) {
@@ -92,7 +103,8 @@ Json describe(const record::RunInfo& run) {
           {"sites", run.neighbours.size()},
           {"budget_share", run.budget_share},
           {"repair", run.repair},
-          {"direct_resend", run.direct_resend}};
+          {"direct_resend", run.direct_resend},
+          {"adaptive", std::ranges::any_of(run.groups, &record::GroupInfo::adaptive)}};
 }
 
 Json describe(const LedgerTally& ledger) {
@@ -134,21 +146,28 @@ Json describe_busiest(const std::map<SiteId, RelayTally>& relays) {
           {"all_backhaul_bytes", backhaul_bytes}};
 }
 
-void add_violations(const Tally& tally, Json& counts, Json& details) {
+Json list_cases(const std::map<std::string, std::map<std::string, Breaches>>& cases) {
+  Json list = Json::array();
   for (const char* promise : kPromises) {
-    uint64_t count = 0;
-    if (const auto found = tally.violations.find(promise); found != tally.violations.end()) {
-      for (const auto& [clause, breaches] : found->second) {
-        count += breaches.count;
-        Json examples = Json::array();
-        for (const auto& [at, text] : breaches.examples)
-          examples.push_back({{"at_s", seconds_at(at)}, {"what", text}});
-        details.push_back(
-            {{"promise", promise}, {"clause", clause}, {"count", breaches.count}, {"examples", examples}});
-      }
+    if (!cases.contains(promise)) continue;
+    for (const auto& [clause, breaches] : cases.at(promise)) {
+      Json examples = Json::array();
+      for (const auto& [at, text] : breaches.examples)
+        examples.push_back({{"at_s", seconds_at(at)}, {"what", text}});
+      list.push_back(
+          {{"promise", promise}, {"clause", clause}, {"count", breaches.count}, {"examples", examples}});
     }
-    counts[promise] = count;
   }
+  return list;
+}
+
+Json count_violations(const Tally& tally) {
+  Counts counts;
+  for (const auto& [promise, clauses] : tally.violations)
+    for (const auto& [clause, breaches] : clauses) counts[promise] += breaches.count;
+  Json in_order;
+  for (const char* promise : kPromises) in_order[promise] = counts[promise];
+  return in_order;
 }
 
 template <typename T, typename Read>
@@ -164,9 +183,6 @@ Json series(const std::map<uint32_t, T>& values, uint32_t seconds, Read read) {
 }  // namespace
 
 Json summarise(const record::RunInfo& run, const Tally& tally) {
-  Json counts;
-  Json details = Json::array();
-  add_violations(tally, counts, details);
   GroupTally all;
   Json groups = Json::array();
   for (uint32_t number = 0; number < run.groups.size(); ++number) {
@@ -177,10 +193,12 @@ Json summarise(const record::RunInfo& run, const Tally& tally) {
   return {{"version", kSummaryVersion},
           {"run", describe(run)},
           {"passed", tally.violations.empty()},
-          {"violations", counts},
-          {"violation_details", details},
+          {"violations", count_violations(tally)},
+          {"violation_details", list_cases(tally.violations)},
+          {"set_aside", list_cases(tally.exemptions)},
           {"late_sent_excused", tally.late_sent_by_freeze},
           {"frames", describe(all.frames)},
+          {"video", describe_video(all.cellular)},
           {"cellular", describe(all.cellular, all.frames.rescued)},
           {"direct",
            {{"loss", share_of(tally.direct.lost, tally.direct.carried)},

@@ -22,6 +22,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Tally& tally)
   check_direct_video(convoy, faults, tally);
   check_repair_paths(convoy, faults, tally);
   measure_frames(convoy, tally);
+  measure_small_frames(convoy, tally);
   measure_spend(convoy, faults, tally);
   measure_ceiling(convoy, tally);
   for (const CarFault& fault : convoy.all<CarFault>())

@@ -72,6 +72,10 @@ void Tally::violate(const Rule& rule, Instant at, std::string detail) {
   Merger::add(violations[rule.promise][rule.clause], Breaches{1, {{at, std::move(detail)}}});
 }
 
+void Tally::set_aside(const Rule& rule, Instant at, std::string detail) {
+  Merger::add(exemptions[rule.promise][rule.clause], Breaches{1, {{at, std::move(detail)}}});
+}
+
 void merge(GroupTally& into, const GroupTally& from) { Merger::add(into, from); }
 void merge(Tally& into, const Tally& from) { Merger::add(into, from); }
 

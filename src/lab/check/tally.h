@@ -49,6 +49,11 @@ struct FrameTally {
   uint64_t due_in_burst = 0;
   uint64_t viewing_us = 0;
   uint64_t frozen_us = 0;
+  uint64_t blank_us = 0;
+  uint64_t small = 0;                   // shown, and under half the nominal size by choice
+  uint64_t shrunk_without_trouble = 0;  // frames sent, each counted once
+  Peak softened_s;                      // small frames for another receiver's sake: the longest stretch
+  Peak softened_share;                  // and the most of any minute
   Histogram ages;
   Histogram first;
   Histogram first_outside_bursts;
@@ -59,15 +64,17 @@ struct FrameTally {
   uint64_t missed_with_foresight = 0;
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, ages, first,
-                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
-                  missed_on_direct, missed_with_foresight, missed_with_foresight_no_window, receivers)
+  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small,
+                  shrunk_without_trouble, softened_s, softened_share, ages, first, first_outside_bursts,
+                  causes_in_burst, causes_outside_bursts, missed_by_packets_lost, missed_on_direct,
+                  missed_with_foresight, missed_with_foresight_no_window, receivers)
 };
 
 struct CellularTally {
   uint64_t streams = 0;
   uint64_t streams_below_floor = 0;
   uint64_t stream_bytes = 0;
+  uint64_t stream_us = 0;
   uint64_t bytes = 0;
   uint64_t datagrams = 0;
   uint64_t repair_bytes = 0;
@@ -77,8 +84,8 @@ struct CellularTally {
   Counts late_bytes_by_cause;
   Counts spurious_bytes_by_cause;
   Peak worst_window_share;
-  SIDELINK_FIELDS(streams, streams_below_floor, stream_bytes, bytes, datagrams, repair_bytes, late_bytes,
-                  spurious_bytes, bytes_by_use, late_bytes_by_cause, spurious_bytes_by_cause,
+  SIDELINK_FIELDS(streams, streams_below_floor, stream_bytes, stream_us, bytes, datagrams, repair_bytes,
+                  late_bytes, spurious_bytes, bytes_by_use, late_bytes_by_cause, spurious_bytes_by_cause,
                   worst_window_share)
 };
 
@@ -169,6 +176,7 @@ struct Breaches {
 struct Tally {
   std::vector<uint32_t> convoys;
   std::map<std::string, std::map<std::string, Breaches>> violations;  // by promise, then by clause
+  std::map<std::string, std::map<std::string, Breaches>> exemptions;
   std::map<uint32_t, GroupTally> groups;
   DirectTally direct;
   LedgerTally ledger;
@@ -178,10 +186,11 @@ struct Tally {
   Peak harness_lag_ms_p99;
   Timeline timeline;
   std::vector<FaultSpan> faults;
-  SIDELINK_FIELDS(convoys, violations, groups, direct, ledger, failover, late_sent_by_freeze, relays,
-                  harness_lag_ms_p99, timeline, faults)
+  SIDELINK_FIELDS(convoys, violations, exemptions, groups, direct, ledger, failover, late_sent_by_freeze,
+                  relays, harness_lag_ms_p99, timeline, faults)
 
   void violate(const Rule& rule, Instant at, std::string detail);
+  void set_aside(const Rule& rule, Instant at, std::string detail);  // a case that the promise exempts
 };
 
 void merge(GroupTally& into, const GroupTally& from);

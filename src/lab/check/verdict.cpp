@@ -67,6 +67,11 @@ std::string write_verdict(const Json& summary) {
         out += fmt::format("    {} x {}; first at {:.3f} s: {}\n", number(detail["count"]),
                            text(detail["clause"]), number(detail["examples"][0]["at_s"]),
                            text(detail["examples"][0]["what"]));
+    for (const Json& detail : summary["set_aside"])
+      if (detail["promise"] == promise)
+        out += fmt::format("    set aside: {} x {}; first at {:.3f} s: {}\n", number(detail["count"]),
+                           text(detail["clause"]), number(detail["examples"][0]["at_s"]),
+                           text(detail["examples"][0]["what"]));
   }
   out += describe_misses(summary["frames"]);
   if (const double lag = number(summary["harness_lag_ms_p99"]); lag > kHarnessLagMsMax)

@@ -111,8 +111,8 @@ Result<std::vector<BlockPlace>> list_blocks(const std::filesystem::path& path) {
   const auto file_header = read_at<kFileHeaderBytes>(file, 0);
   ByteReader start(file_header);
   if (start.get<uint32_t>() != kMagic) return fail("{}: not a record file", path.string());
-  if (const auto version = start.get<uint32_t>(); version != kFormatVersion)
-    return fail("{}: records of version {}, and this program reads {}", path.string(), version,
+  if (const auto version = start.get<uint32_t>(); version < 1 || version > kFormatVersion)
+    return fail("{}: records of version {}, and this program reads 1 to {}", path.string(), version,
                 kFormatVersion);
 
   for (uint64_t offset = kFileHeaderBytes; offset + kBlockHeaderBytes <= size;) {

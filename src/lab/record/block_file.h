@@ -14,7 +14,8 @@
 
 namespace sidelink::lab::record {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Each version only adds kinds of record, so every earlier one is read too.
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint32_t kWholeRun = 0xffffffff;  // in place of a convoy, for records of sites and machines
 inline constexpr const char* kRecordsFolder = "records";
 inline constexpr const char* kRecordsExtension = ".slr";

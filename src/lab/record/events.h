@@ -38,6 +38,17 @@ struct Captured {
   SIDELINK_FIELDS(at, car, number, reference, bytes, hash)
 };
 
+// The car asked its source for a frame of other than the usual size.
+struct SizeAsked {
+  Instant at;  // of the frame's capture
+  CarId car{};
+  FrameNumber number = 0;
+  uint32_t bytes = 0;
+  bool smaller = false;    // than the usual size
+  Duration radio_queue{};  // how long the car's radio then needed for what it had not yet sent
+  SIDELINK_FIELDS(at, car, number, bytes, smaller, radio_queue)
+};
+
 // A receiver asks to watch a sender, or stops (also when it is killed). Frames are due in between.
 struct Watching {
   Instant at;
@@ -71,6 +82,16 @@ struct Moved {
   SiteId site{};
   Duration outage{};  // it has no cellular for this long
   SIDELINK_FIELDS(at, car, site, outage)
+};
+
+// The least delays of a car's cellular leg over the kLegSlot that begins here, whether or not it was used.
+inline constexpr Duration kLegSlot = 250ms;
+struct LegDelays {
+  Instant at;
+  CarId car{};
+  Duration up{};
+  Duration down{};
+  SIDELINK_FIELDS(at, car, up, down)
 };
 
 enum class CarTrouble : uint8_t {

@@ -3,117 +3,76 @@
 #include <algorithm>
 
 #include "lab/record/meter.h"
-#include "lab/record/record_writer.h"
 
 namespace sidelink::lab::record {
-namespace {
 
-class FileRecorder final : public Recorder {
- public:
-  FileRecorder(RecordWriter writer, const RunInfo& run) : writer_(std::move(writer)) {
-    for (const ConvoyInfo& convoy : run.convoys)
-      overhead_by_convoy_.push_back(run.groups[convoy.group].overhead_bytes);
+Recorder::Recorder(RecordWriter writer, const RunInfo& run) : writer_(std::move(writer)) {
+  for (const ConvoyInfo& convoy : run.convoys)
+    overhead_by_convoy_.push_back(run.groups[convoy.group].overhead_bytes);
+}
+
+void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates) {
+  Radio& radio = radios_[from];
+  radio.totals.carried += fates.size();
+  for (const DirectFate& fate : fates) {
+    radio.totals.lost += fate.arrival == kNever ? 1 : 0;
+    radio.totals.delay_min = std::min(radio.totals.delay_min, fate.arrival - sent);
   }
-  ~FileRecorder() override { (void)close(); }
-
-  void add(const SourceStarted& event) override { writer_.add(event); }
-  void add(const Captured& event) override { writer_.add(event); }
-  void add(const Watching& event) override { writer_.add(event); }
-  void add(const Shown& event) override { writer_.add(event); }
-  void add(const Blanked& event) override { writer_.add(event); }
-  void add(const Moved& event) override { writer_.add(event); }
-  void add(const CarFault& event) override { writer_.add(event); }
-  void add(const SiteFault& event) override { writer_.add(event); }
-  void add(const LedgerAnswer& event) override { writer_.add(event); }
-  void add(const HeldEntry& event) override { writer_.add(event); }
-  void add(const RelayFigures& event) override { writer_.add(event); }
-  void add(const HarnessLag& event) override { writer_.add(event); }
-
-  void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates) override {
-    Radio& radio = radios_[from];
-    radio.totals.carried += fates.size();
-    for (const DirectFate& fate : fates) {
-      radio.totals.lost += fate.arrival == kNever ? 1 : 0;
-      radio.totals.delay_min = std::min(radio.totals.delay_min, fate.arrival - sent);
-    }
-    DirectReading reading = read_direct(datagram);
-    if (reading.video) {
-      const VideoPacket& packet = *reading.video;
-      const FrameFold::Place place = radio.fold.place_of(packet);
-      if (place == FrameFold::Place::kNewFrame) {
-        finish_frame(radio);
-        radio.fold.begin(sent, from, packet);
-      }
-      if (place != FrameFold::Place::kSentBefore) {
-        radio.fold.add(packet, fates);
-        radio.totals.video_bytes += datagram.size();
-        return;
-      }
-      reading.kind = DirectKind::kResend;
-      reading.packets.push_back({packet.frame, packet.index, packet.index});
-    }
-    radio.totals.other_bytes += datagram.size();
-    if (reading.kind)
-      writer_.add(DirectMessage{sent,
-                                from,
-                                *reading.kind,
-                                reading.stream,
-                                std::move(reading.packets),
-                                {fates.begin(), fates.end()}});
-  }
-
-  void cellular(const CellularLeg& leg, ByteView datagram) override {
-    CellularDatagram record{
-        leg.sent,
-        leg.car,
-        leg.relay,
-        leg.direction,
-        leg.fate,
-        leg.fate == CellularFate::kDelivered ? leg.arrival : kNever,
-        leg.in_spike,
-        static_cast<uint32_t>(datagram.size() + overhead_by_convoy_[writer_.convoy_of(leg.car)])};
-    read_cellular(datagram, record);
-    writer_.add(record);
-  }
-
-  void flush() override { writer_.flush(); }
-
-  Result<> close() override {
-    std::vector<CarId> cars;
-    for (const auto& [car, radio] : radios_) cars.push_back(car);
-    std::ranges::sort(cars);
-    for (const CarId car : cars) {
-      Radio& radio = radios_[car];
+  DirectReading reading = read_direct(datagram);
+  if (reading.video) {
+    const VideoPacket& packet = *reading.video;
+    const FrameFold::Place place = radio.fold.place_of(packet);
+    if (place == FrameFold::Place::kNewFrame) {
       finish_frame(radio);
-      radio.totals.car = car;
-      writer_.add(radio.totals);
+      radio.fold.begin(sent, from, packet);
     }
-    radios_.clear();
-    return writer_.close();
+    if (place != FrameFold::Place::kSentBefore) {
+      radio.fold.add(packet, fates);
+      radio.totals.video_bytes += datagram.size();
+      return;
+    }
+    reading.kind = DirectKind::kResend;
+    reading.packets.push_back({packet.frame, packet.index, packet.index});
   }
+  radio.totals.other_bytes += datagram.size();
+  if (reading.kind)
+    writer_.add(DirectMessage{
+        sent, from, *reading.kind, reading.stream, std::move(reading.packets), {fates.begin(), fates.end()}});
+}
 
- private:
-  struct Radio {
-    FrameFold fold;
-    DirectTotals totals;
-  };
+void Recorder::cellular(const CellularLeg& leg, ByteView datagram) {
+  CellularDatagram record{
+      leg.sent,     leg.car,
+      leg.relay,    leg.direction,
+      leg.fate,     leg.fate == CellularFate::kDelivered ? leg.arrival : kNever,
+      leg.in_spike, static_cast<uint32_t>(datagram.size() + overhead_by_convoy_[writer_.convoy_of(leg.car)])};
+  read_cellular(datagram, record);
+  writer_.add(record);
+}
 
-  void finish_frame(Radio& radio) {
-    if (const DirectFrame* frame = radio.fold.finish()) writer_.add(*frame);
+Result<> Recorder::close() {
+  std::vector<CarId> cars;
+  for (const auto& [car, radio] : radios_) cars.push_back(car);
+  std::ranges::sort(cars);
+  for (const CarId car : cars) {
+    Radio& radio = radios_[car];
+    finish_frame(radio);
+    radio.totals.car = car;
+    writer_.add(radio.totals);
   }
+  radios_.clear();
+  return writer_.close();
+}
 
-  RecordWriter writer_;
-  std::vector<uint32_t> overhead_by_convoy_;
-  absl::flat_hash_map<CarId, Radio> radios_;
-};
-
-}  // namespace
+void Recorder::finish_frame(Radio& radio) {
+  if (const DirectFrame* frame = radio.fold.finish()) writer_.add(*frame);
+}
 
 Result<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& folder, const std::string& name,
                                                  const RunInfo& run) {
   auto writer = RecordWriter::create(folder, name, run);
   if (!writer) return fail(writer.error());
-  return std::make_unique<FileRecorder>(std::move(*writer), run);
+  return std::make_unique<Recorder>(std::move(*writer), run);
 }
 
 }  // namespace sidelink::lab::record

@@ -11,9 +11,8 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "lab/record/events.h"
-#include "lab/record/metered.h"
-#include "lab/record/run_info.h"
+#include "lab/record/frame_fold.h"
+#include "lab/record/record_writer.h"
 
 namespace sidelink::lab::record {
 
@@ -33,31 +32,39 @@ class Recorder {
   // Creates FOLDER/records/NAME.slr, which must not exist: a restarted process takes a new name.
   static Result<std::unique_ptr<Recorder>> open(const std::filesystem::path& folder, const std::string& name,
                                                 const RunInfo& run);
-  virtual ~Recorder() = default;
+  Recorder(RecordWriter writer, const RunInfo& run);
+  Recorder(const Recorder&) = delete;
+  Recorder& operator=(const Recorder&) = delete;
+  ~Recorder() { (void)close(); }
 
-  virtual void add(const SourceStarted& event) = 0;
-  virtual void add(const Captured& event) = 0;
-  virtual void add(const Watching& event) = 0;
-  virtual void add(const Shown& event) = 0;
-  virtual void add(const Blanked& event) = 0;
-  virtual void add(const Moved& event) = 0;
-  virtual void add(const CarFault& event) = 0;
-  virtual void add(const SiteFault& event) = 0;
-  virtual void add(const LedgerAnswer& event) = 0;
-  virtual void add(const HeldEntry& event) = 0;
-  virtual void add(const RelayFigures& event) = 0;
-  virtual void add(const HarnessLag& event) = 0;
+  // Any record of events.h.
+  template <typename Kind>
+  void add(const Kind& event) {
+    writer_.add(event);
+  }
 
   // The meter. It reads the clear headers of whole UDP payloads, and has no keys.
-  virtual void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates) = 0;
-  virtual void cellular(const CellularLeg& leg, ByteView datagram) = 0;
+  void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates);
+  void cellular(const CellularLeg& leg, ByteView datagram);
 
   // Hands what is buffered to the kernel, frames still being folded aside. A process that may be killed
   // calls this after each event.
-  virtual void flush() = 0;
+  void flush() { writer_.flush(); }
 
   // Writes the rest, and reports the first write that failed, if any did.
-  virtual Result<> close() = 0;
+  Result<> close();
+
+ private:
+  struct Radio {
+    FrameFold fold;
+    DirectTotals totals;
+  };
+
+  void finish_frame(Radio& radio);
+
+  RecordWriter writer_;
+  std::vector<uint32_t> overhead_by_convoy_;
+  absl::flat_hash_map<CarId, Radio> radios_;
 };
 
 }  // namespace sidelink::lab::record

@@ -1,4 +1,5 @@
 // Every kind of record, gathered by kind. A kind's position in its list is its tag in the file.
+// Earlier releases' files must stay readable, so a list only grows at its end, and a kind keeps its fields.
 #pragma once
 
 #include <tuple>
@@ -42,7 +43,7 @@ class RecordSet {
 
 using ConvoyRecords =
     RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
-              DirectFrame, DirectMessage, DirectTotals, CellularDatagram>;
+              DirectFrame, DirectMessage, DirectTotals, CellularDatagram, SizeAsked, LegDelays>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag>;
 
 }  // namespace sidelink::lab::record

@@ -15,8 +15,12 @@ using nlohmann::json;
 json describe(const RunInfo& run) {
   json groups = json::array();
   for (const GroupInfo& group : run.groups)
-    groups.push_back(
-        {{"leg_delay_min_us", group.leg_delay_min.count()}, {"overhead_bytes", group.overhead_bytes}});
+    groups.push_back({{"leg_delay_min_us", group.leg_delay_min.count()},
+                      {"overhead_bytes", group.overhead_bytes},
+                      {"video_bytes_per_s", group.video_bytes_per_s},
+                      {"fps", group.fps},
+                      {"generated", group.generated},
+                      {"adaptive", group.adaptive}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
     convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}});
@@ -29,6 +33,7 @@ json describe(const RunInfo& run) {
           {"repair", run.repair},
           {"direct_resend", run.direct_resend},
           {"backhaul_delay_us", run.backhaul_delay.count()},
+          {"cell_uplink_mbps", run.cell_uplink_mbps},
           {"neighbours", run.neighbours},
           {"groups", groups},
           {"convoys", convoys}};
@@ -41,8 +46,11 @@ RunInfo interpret(const json& in) {
       in.at("budget_share"), in.at("repair"),   in.at("direct_resend"), span(in.at("backhaul_delay_us")),
       in.at("neighbours")};
   for (const json& group : in.at("groups"))
-    run.groups.push_back({span(group.at("leg_delay_min_us")), group.at("overhead_bytes")});
+    run.groups.push_back({span(group.at("leg_delay_min_us")), group.at("overhead_bytes"),
+                          group.value("video_bytes_per_s", 0.0), group.value("fps", 0.0),
+                          group.value("generated", true), group.value("adaptive", false)});
   for (const json& convoy : in.at("convoys")) run.convoys.push_back({convoy.at("group"), convoy.at("cars")});
+  run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   return run;
 }
 
@@ -91,8 +99,8 @@ Result<RunInfo> read_run_info(const fs::path& folder) {
     return fail("{}: cannot read it; give the --out folder of `sidelink run` or `sim`", path.string());
   try {
     const json in = json::parse(file);
-    if (in.at("version") != kFormatVersion)
-      return fail("{}: records of version {}, and this program reads {}", path.string(),
+    if (in.at("version") < 1 || in.at("version") > kFormatVersion)
+      return fail("{}: records of version {}, and this program reads 1 to {}", path.string(),
                   in.at("version").dump(), kFormatVersion);
     RunInfo run = interpret(in);
     if (const auto valid = validate(run); !valid) return fail("{}: {}", path.string(), valid.error().message);

@@ -19,6 +19,14 @@ inline constexpr const char* kReportFile = "report.html";
 struct GroupInfo {
   Duration leg_delay_min{};  // the least delay of one cellular leg; with traces, the least in any of them
   uint32_t overhead_bytes = 28;
+  // The video's nominal rate. Version 1 does not have it, and its runs are not held to the rules that need
+  // it.
+  double video_bytes_per_s = 0;
+  double fps = 0;
+  bool generated = true;
+  bool adaptive = false;
+
+  double frame_bytes() const { return fps > 0 ? video_bytes_per_s / fps : 0; }
 };
 
 struct ConvoyInfo {
@@ -38,6 +46,7 @@ struct RunInfo {
   std::vector<std::vector<SiteId>> neighbours;  // one list a site
   std::vector<GroupInfo> groups;
   std::vector<ConvoyInfo> convoys;  // of the whole run, on every machine
+  double cell_uplink_mbps = 200;
 };
 
 // Starts a run's records: makes the folder, removes any earlier run's records and verdict, and writes

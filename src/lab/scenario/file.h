@@ -14,6 +14,7 @@ struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<double> duration_s;
   Policy policy;
+  std::optional<bool> adaptive;
 };
 
 // Reads the file and its traces. An error names the file, the line and the key.

@@ -55,6 +55,7 @@ void reject_any(const TomlTable& table, std::initializer_list<const char*> keys,
 
 void read_video(const TomlTable& table, VideoSpec& video) {
   visit_video(video, KeyReader(table));
+  if (table.has("adaptive")) video.adaptive = table.boolean("adaptive", false);
   if (video.width % 2 != 0 || video.height % 2 != 0)
     reject_any(table, {video.width % 2 != 0 ? "width" : "height"}, "must be even");
   if (table.text("file", "") == kDrawnRoad) {
@@ -68,8 +69,7 @@ void read_video(const TomlTable& table, VideoSpec& video) {
   }
   const double every = std::max<uint32_t>(video.keyframe_every, 1);
   const double peak = std::max(video.keyframe_ratio, 1.0) * every / (video.keyframe_ratio + every - 1);
-  const double largest =
-      video.bitrate_mbps * 1e6 / 8 / video.fps * (1 + video.size_spread) * (every > 1 ? peak : 1);
+  const double largest = video.bytes_per_s() / video.fps * (1 + video.size_spread) * (every > 1 ? peak : 1);
   if (largest > kFrameBytesMax) {
     reject_any(table, {"bitrate_mbps", "fps", "keyframe_ratio", "keyframe_every", "size_spread"},
                fmt::format("gives frames of {:.0f} bytes; the limit is {}", largest, kFrameBytesMax));
@@ -193,6 +193,8 @@ Result<> apply(const Overrides& overrides, Scenario& scenario) {
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scenario.duration_s = overrides.duration_s.value_or(scenario.duration_s);
   scenario.policy = overrides.policy;
+  if (overrides.adaptive)
+    for (Group& group : scenario.groups) group.video.adaptive = overrides.adaptive;
   if (!kDuration.allow(scenario.duration_s))
     return fail("--duration must be from {} to {} seconds", kDuration.min, kDuration.max);
   if (!Limits{0.001, 1000}.allow(scenario.policy.budget_percent))

@@ -58,9 +58,10 @@ struct VideoSpec {
   std::filesystem::path file;  // absolute, or kDrawnRoad; empty for generated frames
   uint32_t width = 1280;       // a larger clip is shrunk to fit
   uint32_t height = 720;
+  std::optional<bool> adaptive;
 
-  // The rate that the source declares that it will keep.
-  double floor_bytes_per_s() const { return bitrate_mbps * 1e6 / 8 * (file.empty() ? 0.9 : 0.25); }
+  bool adapts() const { return adaptive.value_or(!file.empty()); }  // whether frames may shrink
+  double bytes_per_s() const { return bitrate_mbps * 1e6 / 8; }
 };
 
 struct CitySpec {

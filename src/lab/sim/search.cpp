@@ -31,9 +31,10 @@ enum ExitCode : uint8_t { kPassed = 0, kFailed = 20, kCouldNotRun = 21 };
 
 // Gives the cause of its failure, or nothing. The scenario goes through its file, so that the file repeats
 // the run.
-Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Policy& policy) {
+Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   std::ofstream(folder / kScenarioFile) << to_toml(random_scenario(seed));
-  const Result<Scenario> scenario = load_scenario(folder / kScenarioFile, {.policy = policy});
+  const Result<Scenario> scenario =
+      load_scenario(folder / kScenarioFile, {.policy = options.policy, .adaptive = options.adaptive});
   if (!scenario) return fail(scenario.error());
   const Result<Outcome> outcome = simulate(*scenario, {.folder = folder, .threads = 1});
   if (!outcome) return fail(outcome.error());
@@ -42,20 +43,20 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Policy
   if (!judgement->passed) return judgement->verdict;
   if (outcome->unsettled) return "healed: " + outcome->unsettled->message;
   std::string cause;
-  if (!policy.repair) return cause;
+  if (!options.policy.repair) return cause;
   const auto stalls = find_stalls(*scenario, folder);
   if (!stalls) return fail(stalls.error());
   for (const std::string& stall : *stalls) cause += stall + "\n";
   return cause;
 }
 
-[[noreturn]] void run_child(uint64_t seed, const fs::path& folder, const Policy& policy) {
+[[noreturn]] void run_child(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   const rlimit limit{kCpuSecondsMax, kCpuSecondsMax + 1};
   setrlimit(RLIMIT_CPU, &limit);
   // A failed assertion or a sanitizer writes its message there too.
   if (std::freopen((folder / kCauseFile).c_str(), "w", stderr) == nullptr) _exit(kCouldNotRun);
   std::setvbuf(stderr, nullptr, _IONBF, 0);
-  const Result<std::string> cause = try_seed(seed, folder, policy);
+  const Result<std::string> cause = try_seed(seed, folder, options);
   fmt::print(stderr, "{}", cause ? *cause : cause.error().message);
   if (!cause) _exit(kCouldNotRun);
   _exit(cause->empty() ? kPassed : kFailed);
@@ -86,7 +87,7 @@ class Search {
     fs::create_directories(folder_of(seed), error);
     std::fflush(nullptr);
     const pid_t child = error ? -1 : fork();
-    if (child == 0) run_child(seed, folder_of(seed), options_.policy);
+    if (child == 0) run_child(seed, folder_of(seed), options_);
     if (child > 0) {
       running_[child] = seed;
     } else {

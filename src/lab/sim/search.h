@@ -23,6 +23,7 @@ struct SearchOptions {
   unsigned processes = 0;  // 0: one for each core
   bool stop_at_first = false;
   Policy policy;
+  std::optional<bool> adaptive;  // in place of what each seed draws
   std::function<void(uint64_t finished)> progress;
   std::function<void(const Finding&)> found;
 };

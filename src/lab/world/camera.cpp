@@ -84,8 +84,12 @@ Result<> Camera::capture(RunTime now) {
                                             static_cast<uint64_t>(info.floor_bytes_per_s), info.chained});
   }
   const Instant instant = rig_.plan.clock.read(time);
-  Result<SourceFrame> frame = source_->next(instant, car_.references(instant));
+  const ReferenceState wanted = car_.references(instant);
+  Result<SourceFrame> frame = source_->next(instant, wanted);
   if (!frame) return fail(frame.error());
+  if (wanted.bytes_wanted != 0)
+    rig_.recorder.add(record::SizeAsked{recorded(time), rig_.plan.id, frame->number,
+                                        static_cast<uint32_t>(wanted.bytes_wanted), wanted.small});
   encoded_.push_back({time, std::move(*frame)});
   return {};
 }

@@ -79,7 +79,9 @@ wire::Identity Product::identity(wire::Role role, uint32_t id) const {
 
 car::Config Product::car_config(CarId car) const {
   car::Config config{.identity = identity(wire::Role::kCar, raw(car)), .city = city_, .policy = car_policy_};
-  config.policy.overhead_bytes = scenario_->groups[place_of(*scenario_, car).group].cellular.overhead_bytes;
+  const Group& group = scenario_->groups[place_of(*scenario_, car).group];
+  config.policy.overhead_bytes = group.cellular.overhead_bytes;
+  config.policy.adaptive = group.video.adapts();
   return config;
 }
 

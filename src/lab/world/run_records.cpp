@@ -13,11 +13,14 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
                        .budget_share = scenario.policy.budget_percent / 100,
                        .repair = scenario.policy.repair,
                        .direct_resend = scenario.policy.direct_resend,
-                       .backhaul_delay = scenario.city.backhaul_delay()};
+                       .backhaul_delay = scenario.city.backhaul_delay(),
+                       .cell_uplink_mbps = scenario.city.cell_uplink_mbps};
   for (uint32_t site = 0; site < scenario.city.sites; ++site)
     info.neighbours.push_back(scenario.city.neighbours(static_cast<SiteId>(site)));
   for (const Group& group : scenario.groups)
-    info.groups.push_back({group.cellular.leg_delay_min(), group.cellular.overhead_bytes});
+    info.groups.push_back({group.cellular.leg_delay_min(), group.cellular.overhead_bytes,
+                           group.video.bytes_per_s(), group.video.fps, group.video.file.empty(),
+                           group.video.adapts()});
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     record::ConvoyInfo& added = info.convoys.emplace_back(record::ConvoyInfo{group_of(scenario, convoy)});
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)

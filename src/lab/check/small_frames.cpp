@@ -1,0 +1,81 @@
+// What small frames cost: how many were shown, whether any trouble called for them, and for how long one
+// receiver's trouble softened another's picture.
+#include <algorithm>
+
+#include "lab/check/figures.h"
+
+namespace sidelink::lab::check {
+namespace {
+
+// A sender learns late that trouble has ended, so it counts for this much longer.
+constexpr Duration kTroubleLasts = 1s;
+constexpr size_t kTroubleLosesOneIn = 4;      // of a frame's packets, which is more than a usual fade takes
+constexpr Duration kRadioQueueTrouble = 1ms;  // a radio that keeps up is idle at the next capture
+constexpr Duration kStretchBreak = 500ms;     // a shorter return to full size does not end a stretch
+constexpr Duration kMinute = 60s;
+
+bool is_small(const Convoy& convoy, const Frame& frame) {
+  return frame.shrunk() && frame.captured->bytes < convoy.group().frame_bytes() / 2;
+}
+
+bool in_trouble(const Convoy& convoy, const Frame& frame, CarId receiver) {
+  if (frame.sent == nullptr) return false;
+  const Delivery& delivery = frame.delivery(receiver);
+  return delivery.in_burst() || (frame.asked != nullptr && frame.asked->radio_queue >= kRadioQueueTrouble) ||
+         delivery.missing_at(frame.deadline()).size() * kTroubleLosesOneIn >= frame.sent->packets ||
+         convoy.halt_of(receiver, frame.capture(), frame.deadline()) != nullptr;
+}
+
+// Takes a receiver's softened frames, in order.
+class Softening {
+ public:
+  Softening(Duration interval, FrameTally& figures) : interval_(interval), figures_(figures) {}
+
+  void add(Instant at) {
+    if (minute_.empty() || at - minute_.back() > kStretchBreak) stretch_from_ = at;
+    minute_.push_back(at);
+    while (minute_.front() <= at - kMinute) minute_.pop_front();
+    figures_.softened_s.raise(to_seconds(at - stretch_from_ + interval_));
+    figures_.softened_share.raise(static_cast<double>(minute_.size()) * to_seconds(interval_) /
+                                  to_seconds(kMinute));
+  }
+
+ private:
+  Duration interval_;
+  FrameTally& figures_;
+  Instant stretch_from_;
+  std::deque<Instant> minute_;
+};
+
+void measure_stream(const Convoy& convoy, const Stream& stream, FrameTally& figures) {
+  std::map<CarId, Instant> troubled;  // when each receiver last was
+  std::map<CarId, Softening> softenings;
+  for (const Frame& frame : stream.frames) {
+    bool any_trouble = false;
+    for (const Viewing& viewing : stream.viewings) {
+      // A sender may not yet know that a receiver has gone.
+      if (frame.capture() < viewing.from || frame.capture() > viewing.until + kTroubleLasts) continue;
+      Instant& last = troubled.try_emplace(viewing.receiver, kLongAgo).first->second;
+      if (frame.capture() > viewing.until || in_trouble(convoy, frame, viewing.receiver))
+        last = frame.capture();
+      const bool own_trouble = frame.capture() - kTroubleLasts <= last;
+      any_trouble = any_trouble || own_trouble;
+      if (!is_small(convoy, frame) || frame.capture() > viewing.until) continue;
+      if (frame.delivery(viewing.receiver).shown != kNever) ++figures.small;
+      if (own_trouble) continue;
+      softenings.try_emplace(viewing.receiver, from_seconds(1 / convoy.group().fps), figures)
+          .first->second.add(frame.capture());
+    }
+    if (frame.shrunk() && frame.sent != nullptr && !any_trouble) ++figures.shrunk_without_trouble;
+  }
+}
+
+}  // namespace
+
+void measure_small_frames(const Convoy& convoy, Tally& tally) {
+  for (const Stream& stream : convoy.streams())
+    if (std::ranges::any_of(stream.frames, &Frame::shrunk))
+      measure_stream(convoy, stream, tally.groups[convoy.info().group].frames);
+}
+
+}  // namespace sidelink::lab::check
