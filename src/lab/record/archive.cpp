@@ -12,8 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 template <typename Records>
-bool decode_block(ByteView payload, Records& records) {
-  Decoder in(payload);
+bool decode_block(ByteView payload, uint32_t version, Records& records) {
+  Decoder in(payload, version == 1);
   while (!in.empty()) {
     uint8_t tag = 0;
     in.get(tag);
@@ -87,7 +87,7 @@ Result<Records> Archive::read(uint32_t convoy) const {
   for (const auto& [file, place] : found->second) {
     const auto payload = reader.read(files_[file], place);
     if (!payload) return fail(payload.error());
-    if (!decode_block(*payload, records))
+    if (!decode_block(*payload, place.version, records))
       return fail("{}: the block at byte {} holds an unknown record", files_[file].string(), place.offset);
   }
   records.for_each_list([](auto& list) { sort_by_time(list); });

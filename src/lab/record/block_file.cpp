@@ -111,7 +111,8 @@ Result<std::vector<BlockPlace>> list_blocks(const std::filesystem::path& path) {
   const auto file_header = read_at<kFileHeaderBytes>(file, 0);
   ByteReader start(file_header);
   if (start.get<uint32_t>() != kMagic) return fail("{}: not a record file", path.string());
-  if (const auto version = start.get<uint32_t>(); version < 1 || version > kFormatVersion)
+  const auto version = start.get<uint32_t>();
+  if (version < 1 || version > kFormatVersion)
     return fail("{}: records of version {}, and this program reads 1 to {}", path.string(), version,
                 kFormatVersion);
 
@@ -119,7 +120,7 @@ Result<std::vector<BlockPlace>> list_blocks(const std::filesystem::path& path) {
     const auto header = read_at<kBlockHeaderBytes>(file, offset);
     ByteReader in(header);
     const BlockPlace place{in.get<uint32_t>(), in.get<uint32_t>(), in.get<uint32_t>(),
-                           offset + kBlockHeaderBytes};
+                           offset + kBlockHeaderBytes, version};
     if (in.get<uint32_t>() != checksum_of(ByteView(header).first(kBlockHeaderBytes - 4)))
       return fail("{}: the block header at byte {} is damaged", path.string(), offset);
     offset = place.offset + place.size;

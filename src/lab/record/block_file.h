@@ -14,7 +14,7 @@
 
 namespace sidelink::lab::record {
 
-// Each version only adds kinds of record, so every earlier one is read too.
+// Version 2 only adds kinds of record and fields, so version 1 is read too.
 inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint32_t kWholeRun = 0xffffffff;  // in place of a convoy, for records of sites and machines
 inline constexpr const char* kRecordsFolder = "records";
@@ -50,6 +50,7 @@ struct BlockPlace {
   uint32_t size = 0;
   uint32_t checksum = 0;
   uint64_t offset = 0;  // of the payload
+  uint32_t version = kFormatVersion;
 };
 
 // A last block that is cut short is left out: its writer was killed.

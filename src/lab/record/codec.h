@@ -79,7 +79,7 @@ class Encoder {
 // Bad bytes clear ok() and give zeros from then on.
 class Decoder {
  public:
-  explicit Decoder(ByteView bytes) : reader_(bytes) {}
+  explicit Decoder(ByteView bytes, bool version_1 = false) : reader_(bytes), version_1_(version_1) {}
 
   template <WireScalar T>
   void get(T& value) {
@@ -118,9 +118,19 @@ class Decoder {
     }
   }
 
+  // A record that has gained fields at its end says how many it had in version 1. The rest keep their
+  // defaults.
   template <HasFields T>
   void get(T& value) {
-    std::apply([this](auto&... field) { (this->get(field), ...); }, value.fields());
+    size_t left = SIZE_MAX;
+    if constexpr (requires { T::kFieldsInVersion1; })
+      if (version_1_) left = T::kFieldsInVersion1;
+    const auto get_stored = [&](auto& field) {
+      if (left == 0) return;
+      --left;
+      get(field);
+    };
+    std::apply([&](auto&... field) { (get_stored(field), ...); }, value.fields());
   }
 
   bool ok() const { return reader_.ok(); }
@@ -138,6 +148,7 @@ class Decoder {
   }
 
   ByteReader reader_;
+  bool version_1_;
   Instant previous_;
 };
 
