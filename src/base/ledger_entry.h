@@ -8,8 +8,8 @@
 
 namespace sidelink {
 
-// Which end of the cellular leg did the counting. The third is the part of a relay's count that it sent while
-// the car had no service.
+// Which end of the cellular leg did the counting. Only release 0.1.0 wrote the third: the part of a relay's
+// count that it sent while the car had no service. It is shown, and takes nothing off the bill.
 enum class Side : uint8_t { kCar, kRelay, kUnbilled };
 
 struct EntryKey {

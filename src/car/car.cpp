@@ -9,7 +9,8 @@ namespace sidelink::car {
 
 struct Car::Parts {
   Context context;
-  RelayLink link{context};
+  UsageLog usage{context};
+  RelayLink link{context, usage};
   OfferBoard offers{context};
   std::optional<SourceInfo> source;
   std::optional<Sender> sender;
@@ -70,7 +71,6 @@ void Car::set_identity(const wire::Identity& identity) {
 void Car::set_site(SiteId site, Instant now) { parts_->link.set_home(site, now); }
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
 void Car::set_modem_up(bool up, Instant now) { parts_->link.set_modem_up(up, now); }
-void Car::set_in_service(bool in_service, Instant since) { parts_->link.set_in_service(in_service, since); }
 
 void Car::note_clock_broken(Instant now) {
   parts_->end_stream(now);
@@ -216,7 +216,7 @@ std::optional<StreamId> Car::own_stream() const {
 size_t Car::receiver_count() const { return parts_->sender ? parts_->sender->receiver_count() : 0; }
 bool Car::below_floor() const { return parts_->sender && parts_->sender->below_floor(); }
 std::optional<SiteId> Car::relay() const { return parts_->link.site(); }
-std::vector<LedgerEntry> Car::held_entries() const { return parts_->link.tally().held(); }
+std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
 bool Car::closed() const { return parts_->link.closed(); }
 std::optional<RoundTripSample> Car::last_round_trip() const { return parts_->link.round_trip().last(); }
 WriterId Car::writer() const { return parts_->context.writer; }

@@ -24,9 +24,6 @@ class Car {
   void set_site(SiteId site, Instant now);
   void set_pose(const Pose& pose);
   void set_modem_up(bool up, Instant now);  // while it is down, nothing is sent over cellular or counted
-  // Without service the carrier bills nothing, so what relays send meanwhile is taken off the ledger. The gap
-  // in a handoff is no loss of service. Saying the same again changes nothing.
-  void set_in_service(bool in_service, Instant since);
 
   // The clock has lost or gained an unknown time, so no deadline can be translated to another car's any more.
   // The car's stream ends, and it joins those that it watches anew.

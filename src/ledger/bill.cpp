@@ -26,19 +26,14 @@ void Bill::add(const Row& row) {
   if (leg_ && std::tie(leg_->car, leg_->stream, leg_->site) != std::tie(key.car, key.stream, key.site))
     close_leg();
   if (!leg_) leg_ = BillLine{key.car, key.stream, key.site, day_of(key.stream)};
-  if (key.side == Side::kUnbilled) {
-    leg_unbilled_ += row.down;
-  } else {
+  if (key.side != Side::kUnbilled)
     add_to(key.side == Side::kCar ? leg_->by_cars : leg_->by_relays, {row.up, row.down});
-  }
 }
 
 void Bill::close_leg() {
   const Traffic cars = leg_->by_cars;
   const Traffic relays = leg_->by_relays;
-  const uint64_t unbilled = std::min(std::exchange(leg_unbilled_, 0), relays.down);
-  leg_->billed = {std::max(cars.up, relays.up), std::max(cars.down, relays.down - unbilled)};
-  // Only the car vouches for an outage, so none explains a dispute away.
+  leg_->billed = {std::max(cars.up, relays.up), std::max(cars.down, relays.down)};
   leg_->disputed = far_apart(cars.up, relays.up) || far_apart(cars.down, relays.down) ? 1 : 0;
   add(*leg_);
   leg_.reset();

@@ -28,7 +28,6 @@ class Bill {
 
   Grouping grouping_;
   std::optional<BillLine> leg_;  // the (car, stream, site) whose writers are being summed
-  uint64_t leg_unbilled_ = 0;
   absl::btree_map<std::tuple<CarId, std::chrono::sys_days, StreamId, SiteId>, BillLine> lines_;
 };
 

@@ -15,22 +15,30 @@ constexpr Duration kPeriodMax = 1s;
 constexpr Duration kPeriodMaxDraining = 200ms;
 constexpr Duration kEntryGap = 5ms;
 
-constexpr uint32_t kUnbilledSession = 0;  // no real session has this number
-
 // Lets a few accounts come due together, so that a busy relay does not wake for each.
 constexpr Duration kRoundSlack = 2ms;
 
 }  // namespace
 
-void Accounts::open(const Key& key, uint64_t handshake_name, Instant now) {
-  if (accounts_.try_emplace(key, Account{WriterId{handshake_name}}).second) rounds_.emplace_back(now, key);
+void Accounts::count_handshake(uint64_t name, CarId car, StreamId stream, HandshakeBytes bytes,
+                               wire::DayMark /*day*/, Instant now) {
+  count({car, stream, name}, context_.billed(bytes.up), context_.billed(bytes.down), now);
+}
+
+void Accounts::count_sent(CarId car, StreamId stream, size_t datagram_bytes, Instant now) {
+  count({car, stream}, 0, context_.billed(datagram_bytes), now);
+}
+
+void Accounts::count_received(CarId car, StreamId stream, size_t datagram_bytes, wire::DayMark /*day*/,
+                              Instant now) {
+  count({car, stream}, context_.billed(datagram_bytes), 0, now);
 }
 
 void Accounts::count(const Key& key, uint64_t up, uint64_t down, Instant now) {
   const auto [found, is_new] = accounts_.try_emplace(key);
   Account& account = found->second;
   if (is_new) {
-    account.writer = WriterId{context_.entropy.next()};
+    account.writer = WriterId{key.handshake != 0 ? key.handshake : context_.entropy.next()};
     rounds_.emplace_back(now, found->first);
   }
   account.up += up;
@@ -40,16 +48,20 @@ void Accounts::count(const Key& key, uint64_t up, uint64_t down, Instant now) {
   account.last_counted = now;
 }
 
-void Accounts::take_back(const Key& key, uint64_t down) {
-  const auto found = accounts_.find(key);
-  if (found != accounts_.end()) found->second.down -= std::min(down, found->second.down);
+void Accounts::take_back(CarId car, StreamId stream, size_t datagram_bytes) {
+  const auto found = accounts_.find(Key{car, stream});
+  if (found != accounts_.end())
+    found->second.down -= std::min(context_.billed(datagram_bytes), found->second.down);
 }
 
-void Accounts::count_unbilled(CarId car, StreamId stream, uint64_t down, Instant now) {
-  count({car, kUnbilledSession, stream}, 0, down, now);
-}
-
-void Accounts::submit_report(std::vector<LedgerEntry> entries, const Receipt& receipt, Instant now) {
+void Accounts::submit_report(CarId car, WriterId writer, const wire::UsageReport& report,
+                             const Receipt& receipt, Instant now) {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(report.entries.size());
+  for (const wire::ReportEntry& entry : report.entries)
+    entries.push_back(
+        {{car, entry.stream, entry.site, Side::kCar, entry.writer.value_or(writer)}, entry.up, entry.down});
+  if (entries.empty()) return;
   if (!submit(std::move(entries), {.issued = now, .receipt = receipt})) {
     context_.counters.add(Counter::kReportsShed);
   }
@@ -93,8 +105,7 @@ void Accounts::tick(Instant now) {
     const uint64_t down = account.down - std::min(queued, account.down);
     const uint64_t total = account.up + down;
     if (total > account.saved) {
-      const Side side = key.session == kUnbilledSession ? Side::kUnbilled : Side::kRelay;
-      const EntryKey entry{key.car, key.stream, context_.config.site, side, account.writer};
+      const EntryKey entry{key.car, key.stream, context_.config.site, Side::kRelay, account.writer};
       spare_from_ = std::clamp(spare_from_ + kEntryGap, now - kPeriodMin, now + kPeriodMax);
       submit({{entry, account.up, down}}, {now, std::nullopt, key, account.writer, total});
     } else if (now - account.last_counted > kIdleMax) {

@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "relay/context.h"
+#include "wire/usage.h"
 
 namespace sidelink::relay {
 
@@ -15,7 +16,7 @@ class Accounts {
   // Whom to tell once a car's report is saved.
   struct Receipt {
     uint32_t session = 0;
-    uint16_t report = 0;
+    wire::ReportNumber report = 0;
     StreamId stream{};
     std::optional<uint16_t> closing_echo;  // the heartbeat whose reply is waiting for this
     Instant arrived;
@@ -23,29 +24,31 @@ class Accounts {
 
   explicit Accounts(Context& context) : context_(context) {}
 
-  // One session's bytes for one stream.
-  struct Key {
-    CarId car{};
-    uint32_t session = 0;
-    StreamId stream{};
+  // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
+  wire::DayMark day_mark() const { return wire::DayMark::kUndated; }
+  void count_sent(CarId car, StreamId stream, size_t datagram_bytes, Instant now);
+  void count_received(CarId car, StreamId stream, size_t datagram_bytes, wire::DayMark day, Instant now);
+  void take_back(CarId car, StreamId stream, size_t datagram_bytes);  // it was counted, but not sent
+  void prefetch(CarId car, StreamId stream) const { prefetch_entry(accounts_, Key{car, stream}); }
 
-    friend bool operator==(const Key&, const Key&) = default;
-    template <typename Hash>
-    friend Hash AbslHashValue(Hash hash, const Key& key) {
-      return Hash::combine(std::move(hash), key.session, key.stream);
-    }
+  // A handshake brings the car's clocks, and its answer carries time(). `name` is the same for every replay
+  // of a handshake, which is billed only once. One is proved when a fresh datagram comes under its keys.
+  struct HandshakeBytes {
+    size_t up = 0;
+    size_t down = 0;
   };
+  void note_car_clocks(CarId /*car*/, const wire::CarClocks& /*clocks*/, Instant /*now*/) {}
+  WallTime time() const { return context_.wall; }
+  void count_handshake(uint64_t name, CarId car, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
+                       Instant now);
+  void note_handshake_proved(uint64_t /*name*/) {}
 
-  // A session's first account is written under its handshake's name. A replay of that handshake, even to a
-  // later run of this relay, then yields the same entry with totals no larger, and so changes nothing in the
-  // ledger.
-  void open(const Key& key, uint64_t handshake_name, Instant now);
-  void count(const Key& key, uint64_t up, uint64_t down, Instant now);
-  void prefetch(const Key& key) const { prefetch_entry(accounts_, key); }
-  void take_back(const Key& key, uint64_t down);
-  void count_unbilled(CarId car, StreamId stream, uint64_t down, Instant now);
+  // What another relay's own clock read just now.
+  void note_relay_clock(SiteId /*site*/, WallTime /*reading*/, Instant /*now*/) {}
 
-  void submit_report(std::vector<LedgerEntry> entries, const Receipt& receipt, Instant now);
+  // `writer` is the car's present run.
+  void submit_report(CarId car, WriterId writer, const wire::UsageReport& report, const Receipt& receipt,
+                     Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
   void tick(Instant now);
@@ -53,6 +56,18 @@ class Accounts {
   size_t unsaved_count() const;
 
  private:
+  struct Key {
+    CarId car{};
+    StreamId stream{};
+    uint64_t handshake = 0;
+
+    friend bool operator==(const Key&, const Key&) = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const Key& key) {
+      return Hash::combine(std::move(hash), key.car, key.stream, key.handshake);
+    }
+  };
+
   struct Account {
     // Its own, so that an account can be forgotten and begun again from zero without hiding the first.
     WriterId writer{};
@@ -73,6 +88,7 @@ class Accounts {
     uint64_t total = 0;
   };
 
+  void count(const Key& key, uint64_t up, uint64_t down, Instant now);
   bool submit(std::vector<LedgerEntry> entries, const Ticket& ticket);
   Instant round_due() const;
 

@@ -20,8 +20,7 @@
   X(kAttachesShed, "attaches_shed", "Handshakes dropped under load") \
   X(kGrantsShed, "grants_shed", "Uploads and releases dropped because the relay's core could not keep up") \
   X(kReportsShed, "reports_shed", "Ledger reports dropped because too many were waiting") \
-  X(kUnbilledBytes, "unbilled_bytes", "Bytes taken off the bill because their car had no service") \
-  X(kLimitReached, "limit_reached", "Sessions, bindings or outage reports refused at a size limit") \
+  X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")

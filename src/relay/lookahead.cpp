@@ -30,11 +30,10 @@ void Lookahead::fetch() {
   }
   for (const End& end : ends_) {
     if (end.session == nullptr) continue;
-    accounts_.prefetch({end.session->car, end.session->id, end.stream});
+    accounts_.prefetch(end.session->car, end.stream);
     if (end.from != 0) end.session->channel.prefetch_to_open();
     if (end.from != 0 && !end.answered) continue;
     end.session->channel.prefetch_to_seal();
-    outages_.prefetch(end.session->car);
   }
   ends_.clear();
   session_last_ = 0;

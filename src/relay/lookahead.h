@@ -13,8 +13,8 @@ namespace sidelink::relay {
 
 class Lookahead {
  public:
-  Lookahead(Sessions& sessions, const Accounts& accounts, const Outages& outages, const Directory& directory)
-      : sessions_(sessions), accounts_(accounts), outages_(outages), directory_(directory) {}
+  Lookahead(Sessions& sessions, const Accounts& accounts, const Directory& directory)
+      : sessions_(sessions), accounts_(accounts), directory_(directory) {}
 
   // It need not be genuine.
   void add(const wire::CellularDatagram& datagram);
@@ -32,7 +32,6 @@ class Lookahead {
 
   Sessions& sessions_;
   const Accounts& accounts_;
-  const Outages& outages_;
   const Directory& directory_;
   std::vector<End> ends_;
   uint32_t session_last_ = 0;

@@ -29,11 +29,10 @@ struct Relay::Parts {
   Backhaul backhaul;
   Door door{context};
   Accounts accounts{context};
-  Outages outages{context, accounts, backhaul};
-  Sessions sessions{context, accounts, outages, backhaul};
+  Sessions sessions{context, accounts, backhaul};
   Directory directory{context, backhaul};
   Forwarder forwarder{context, sessions, directory, backhaul};
-  Lookahead lookahead{sessions, accounts, outages, directory};
+  Lookahead lookahead{sessions, accounts, directory};
 
   Parts(Config config, Entropy& entropy, WallTime wall, Instant now)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}}, backhaul(context, now) {}
@@ -43,8 +42,6 @@ struct Relay::Parts {
   bool shed(const wire::CellularDatagram& datagram);
   bool on_backhaul(ByteView datagram, Moment moment);
   bool on_heartbeat(Session& session, const wire::CellularDatagram& datagram, Moment moment);
-  void submit(const Session& session, const wire::Heartbeat::Report& report, const Accounts::Receipt& receipt,
-              Instant now);
   void reply(Session& session, StreamId stream, wire::Reply reply, Instant arrived, Instant now);
 };
 
@@ -91,8 +88,9 @@ bool Relay::Parts::on_heartbeat(Session& session, const wire::CellularDatagram& 
   const auto echo = static_cast<uint16_t>(datagram.counter);
   if (heartbeat->report) {
     const auto closing_echo = heartbeat->closing ? std::optional(echo) : std::nullopt;
-    submit(session, *heartbeat->report,
-           {session.id, heartbeat->report->number, stream, closing_echo, moment.arrived}, moment.now);
+    accounts.submit_report(session.car, session.writer, *heartbeat->report,
+                           {session.id, heartbeat->report->number, stream, closing_echo, moment.arrived},
+                           moment.now);
   }
   if (heartbeat->closing) {
     directory.unbind(stream, session.car);
@@ -114,19 +112,6 @@ bool Relay::Parts::on_heartbeat(Session& session, const wire::CellularDatagram& 
   if (record) answer.revocations = *record;
   reply(session, stream, answer, moment.arrived, moment.now);
   return true;
-}
-
-void Relay::Parts::submit(const Session& session, const wire::Heartbeat::Report& report,
-                          const Accounts::Receipt& receipt, Instant now) {
-  std::vector<LedgerEntry> entries;
-  entries.reserve(report.entries.size());
-  for (const wire::ReportEntry& entry : report.entries) {
-    const EntryKey key{session.car, entry.stream, entry.site, Side::kCar,
-                       entry.writer.value_or(session.writer)};
-    entries.push_back({key, entry.up, entry.down});
-  }
-  for (const wire::Outage& outage : report.outages) outages.on_reported(session.car, outage, now);
-  if (!entries.empty()) accounts.submit_report(std::move(entries), receipt, now);
 }
 
 void Relay::Parts::reply(Session& session, StreamId stream, wire::Reply reply, Instant arrived, Instant now) {
@@ -153,8 +138,6 @@ bool Relay::Parts::on_backhaul(ByteView datagram, Moment moment) {
       if (moment.now - moment.arrived <= kWaitMax)
         directory.on_whereabouts(message->from, message->body, moment.now);
       return true;
-    case wire::Topic::kOutage:
-      return outages.on_passed_on(message->body, moment.now);
     case wire::Topic::kLedger:
       context.output.ledger_messages.push_back(
           {message->from, Bytes(message->body.begin(), message->body.end())});
@@ -208,7 +191,6 @@ void Relay::tick(Instant now) {
   parts_->backhaul.tick(now);
   parts_->directory.tick(now);
   parts_->sessions.tick(now);
-  parts_->outages.tick(now);
   parts_->accounts.tick(now);
 }
 

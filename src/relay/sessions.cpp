@@ -32,20 +32,23 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
   if (!attach || responder->peer().role != wire::Role::kCar)
     return context_.counters.add(Counter::kUnauthentic);
   remember(name);
+  const CarId car{responder->peer().id};
+  accounts_.note_car_clocks(car, attach->clocks, now);
 
   uint32_t id = 0;
   while (id == 0 || sessions_.contains(id)) id = static_cast<uint32_t>(context_.entropy.next());
   const wire::RelayStatus status{context_.draining, backhaul_.isolated(now),
                                  attach->peer_site != kNoSite && !backhaul_.reaches(attach->peer_site, now)};
   Bytes datagram = wire::begin_cellular({wire::Kind::kAttached, parsed.stream, context_.config.site});
-  const wire::SessionKeys keys = responder->write_second(
-      wire::encode(wire::Attached{id, wire::stamp(now), status, trust.revocation_version()}),
-      context_.entropy, datagram);
-  const Accounts::Key account{CarId{responder->peer().id}, id, parsed.stream};
-  accounts_.open(account, name, now);
-  accounts_.count(account, context_.billed(waiting.datagram.size()), context_.billed(datagram.size()), now);
-  sessions_.emplace(id, Session{id, account.car, attach->writer, responder->peer(), wire::Channel(keys),
-                                waiting.from, now});
+  const wire::SessionKeys keys =
+      responder->write_second(wire::encode(wire::Attached{id, wire::stamp(now), status,
+                                                          trust.revocation_version(), accounts_.time()}),
+                              context_.entropy, datagram);
+  accounts_.count_handshake(name, car, parsed.stream, {waiting.datagram.size(), datagram.size()},
+                            attach->clocks.day, now);
+  sessions_.emplace(
+      id,
+      Session{id, car, attach->writer, responder->peer(), wire::Channel(keys), waiting.from, now, {}, name});
   rounds_.emplace_back(now + kRoundPeriod, id);
   context_.send({.to = waiting.from, .bytes = std::move(datagram)});
 }
@@ -69,12 +72,13 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
   if (!session->proved) prove(*session);
   if (parsed.counter == session->channel.newest()) session->address = from;
   session->last_heard = std::max(session->last_heard, arrived);
-  accounts_.count({session->car, session->id, parsed.stream}, context_.billed(datagram.size()), 0, now);
+  accounts_.count_received(session->car, parsed.stream, datagram.size(), parsed.day, now);
   return session;
 }
 
 void Sessions::prove(Session& session) {
   session.proved = true;
+  accounts_.note_handshake_proved(session.handshake_name);
   // One older session lingers, because datagrams sealed for it may still be on their way.
   if (Session* older = std::exchange(by_car_[session.car], &session)) {
     session.predecessor = older->id;
@@ -85,14 +89,14 @@ void Sessions::prove(Session& session) {
 }
 
 Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) const {
-  return wire::begin_cellular({kind, stream, context_.config.site, 0, session.channel.counter()},
-                              context_.buffers.take());
+  return wire::begin_cellular(
+      {kind, stream, context_.config.site, 0, session.channel.counter(), accounts_.day_mark()},
+      context_.buffers.take());
 }
 
 void Sessions::send(Session& session, StreamId stream, Send send, Instant now) {
   session.channel.seal(send.bytes);
-  accounts_.count({session.car, session.id, stream}, 0, context_.billed(send.bytes.size()), now);
-  outages_.note_sent(session.car, stream, context_.billed(send.bytes.size()), now);
+  accounts_.count_sent(session.car, stream, send.bytes.size(), now);
   send.to = session.address;
   send.session = session.id;
   context_.send(std::move(send));
@@ -102,8 +106,7 @@ void Sessions::note_unsent(const Send& send) {
   const Session* session = find(send.session);
   if (session == nullptr) return;
   const StreamId stream = wire::parse_cellular(send.bytes)->stream;
-  accounts_.take_back({session->car, session->id, stream}, context_.billed(send.bytes.size()));
-  outages_.note_unsent(session->car, stream, context_.billed(send.bytes.size()));
+  accounts_.take_back(session->car, stream, send.bytes.size());
 }
 
 Session* Sessions::find(uint32_t id) {

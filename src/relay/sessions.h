@@ -11,7 +11,8 @@
 
 #include <deque>
 
-#include "relay/outages.h"
+#include "relay/accounts.h"
+#include "relay/backhaul.h"
 
 namespace sidelink::relay {
 
@@ -23,16 +24,17 @@ struct Session {
   wire::Channel channel;
   Address address;
   Instant last_heard;
-  std::optional<uint16_t> saved_report;
+  std::optional<wire::ReportNumber> saved_report;
 
+  uint64_t handshake_name = 0;
   bool proved = false;
   uint32_t predecessor = 0;
 };
 
 class Sessions {
  public:
-  Sessions(Context& context, Accounts& accounts, Outages& outages, const Backhaul& backhaul)
-      : context_(context), accounts_(accounts), outages_(outages), backhaul_(backhaul) {}
+  Sessions(Context& context, Accounts& accounts, const Backhaul& backhaul)
+      : context_(context), accounts_(accounts), backhaul_(backhaul) {}
 
   // Handshakes are slow, so they queue, and tick() does one at a time between batches of repairs.
   void on_attach(const Address& from, ByteView datagram, Instant arrived);
@@ -67,7 +69,6 @@ class Sessions {
 
   Context& context_;
   Accounts& accounts_;
-  Outages& outages_;
   const Backhaul& backhaul_;
   absl::node_hash_map<uint32_t, Session> sessions_;
   absl::flat_hash_map<CarId, Session*> by_car_;      // proved sessions

@@ -17,14 +17,7 @@ std::optional<BackhaulDatagram> parse_backhaul(ByteView datagram);
 Bytes begin_backhaul(const BackhaulDatagram& header);
 
 // The first byte of a sealed body. An unknown one is ignored.
-enum class Topic : uint8_t {
-  kPing = 1,
-  kWhereabouts = 2,
-  kForward = 3,
-  kRelease = 4,
-  kLedger = 5,
-  kOutage = 6
-};
+enum class Topic : uint8_t { kPing = 1, kWhereabouts = 2, kForward = 3, kRelease = 4, kLedger = 5 };
 
 struct Ping {
   Stamp sent{};

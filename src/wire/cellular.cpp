@@ -13,8 +13,9 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
                   kTagBytes ==
               kDatagramBytesMax);
 
-// Far above any real total, and low enough that sums of totals cannot overflow.
-constexpr uint64_t kTotalMax = uint64_t{1} << 44;
+// The day's mark takes the top of the counter's word.
+constexpr int kCounterBits = 30;
+constexpr uint32_t kCounterMax = (uint32_t{1} << kCounterBits) - 1;
 
 bool is_handshake(Kind kind) {
   return kind == Kind::kAttach || kind == Kind::kAttached || kind == Kind::kKnock ||
@@ -28,27 +29,6 @@ void put_grant(ByteWriter& out, const Grant& grant) {
   out.put(grant.sent);
   out.put(grant.send_by);
   put_receivers(out, grant.receivers);
-}
-
-ReportEntry get_entry(ByteReader& in, StreamId stream) {
-  bool has_stream = false;
-  bool has_writer = false;
-  get_flags(in, has_stream, has_writer);
-  ReportEntry entry{.stream = has_stream ? in.get<StreamId>() : stream, .site = in.get<SiteId>()};
-  if (has_writer) entry.writer = in.get<WriterId>();
-  entry.up = in.get_varint();
-  entry.down = in.get_varint();
-  if (entry.up > kTotalMax || entry.down > kTotalMax) in.reject();
-  return entry;
-}
-
-void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
-  put_flags(out, entry.stream != stream, entry.writer.has_value());
-  if (entry.stream != stream) out.put(entry.stream);
-  out.put(entry.site);
-  if (entry.writer) out.put(*entry.writer);
-  out.put_varint(entry.up);
-  out.put_varint(entry.down);
 }
 
 template <typename Message>
@@ -69,7 +49,11 @@ std::optional<CellularDatagram> parse_cellular(ByteView datagram) {
   } else {
     parsed.site = in.get<SiteId>();
   }
-  if (!is_handshake(*kind)) parsed.counter = in.get<uint32_t>();
+  if (!is_handshake(*kind)) {
+    const auto word = in.get<uint32_t>();
+    parsed.counter = word & kCounterMax;
+    parsed.day = DayMark{static_cast<uint8_t>(word >> kCounterBits)};
+  }
   const size_t tag_bytes = is_handshake(*kind) ? 0 : kTagBytes;
   if (!in.ok() || in.remaining() <= tag_bytes) return {};
   parsed.header = datagram.first(datagram.size() - in.remaining());
@@ -87,7 +71,7 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes) {
   } else {
     out.put(header.site);
   }
-  if (!is_handshake(header.kind)) out.put(header.counter);
+  if (!is_handshake(header.kind)) out.put(header.counter | uint32_t{raw(header.day)} << kCounterBits);
   return bytes;
 }
 
@@ -96,12 +80,13 @@ Bytes encode(const Attach& attach) {
   ByteWriter out(bytes);
   out.put(attach.writer);
   out.put(attach.peer_site);
+  put_car_clocks(out, attach.clocks);
   return bytes;
 }
 
 std::optional<Attach> parse_attach(ByteView payload) {
   ByteReader in(payload);
-  Attach attach{in.get<WriterId>(), in.get<SiteId>()};
+  Attach attach{in.get<WriterId>(), in.get<SiteId>(), get_car_clocks(in)};
   return if_ok(in, attach);
 }
 
@@ -112,6 +97,7 @@ Bytes encode(const Attached& attached) {
   out.put(attached.sent);
   put_flags(out, attached.status.draining, attached.status.isolated, attached.status.peer_missing);
   out.put(attached.revocation_version);
+  put_wall_time(out, attached.time);
   return bytes;
 }
 
@@ -120,19 +106,8 @@ std::optional<Attached> parse_attached(ByteView payload) {
   Attached attached{.session = in.get<uint32_t>(), .sent = in.get<Stamp>()};
   get_flags(in, attached.status.draining, attached.status.isolated, attached.status.peer_missing);
   attached.revocation_version = in.get<uint32_t>();
+  attached.time = get_wall_time(in);
   return if_ok(in, attached);
-}
-
-Outage get_outage(ByteReader& in) {
-  Outage outage{in.get<SiteId>(), in.get<Stamp>(), Duration(in.get<uint32_t>())};
-  if (outage.length > kOutageLife) in.reject();
-  return outage;
-}
-
-void put_outage(ByteWriter& out, const Outage& outage) {
-  out.put(outage.site);
-  out.put(outage.from);
-  out.put(static_cast<uint32_t>(outage.length.count()));
 }
 
 std::optional<Heartbeat> parse_heartbeat(const CellularDatagram& datagram) {
@@ -142,40 +117,24 @@ std::optional<Heartbeat> parse_heartbeat(const CellularDatagram& datagram) {
   bool failover = false;
   bool has_report = false;
   bool wants_revocations = false;
-  bool has_outages = false;
-  get_flags(in, has_binding, failover, has_report, wants_revocations, heartbeat.closing, has_outages);
+  get_flags(in, has_binding, failover, has_report, wants_revocations, heartbeat.closing);
   if (has_binding) {
     heartbeat.binding = Heartbeat::Binding{in.get<CarId>(), static_cast<uint32_t>(in.get_varint()), failover};
   }
   if (wants_revocations) heartbeat.revocations_after = in.get<uint32_t>();
-  if (has_report) {
-    heartbeat.report = Heartbeat::Report{.number = in.get<uint16_t>()};
-    const auto count = in.get<uint8_t>();
-    if (count > kReportEntriesMax) return {};
-    for (int i = 0; i < count; ++i) heartbeat.report->entries.push_back(get_entry(in, datagram.stream));
-    const uint8_t outages = has_outages ? in.get<uint8_t>() : 0;
-    if (outages > kReportOutagesMax) return {};
-    for (int i = 0; i < outages; ++i) heartbeat.report->outages.push_back(get_outage(in));
-  }
+  if (has_report) heartbeat.report = get_usage_report(in, datagram.stream);
   return if_ok(in, heartbeat);
 }
 
 void put_heartbeat(ByteWriter& out, StreamId stream, const Heartbeat& heartbeat) {
-  const bool has_outages = heartbeat.report && !heartbeat.report->outages.empty();
   put_flags(out, heartbeat.binding.has_value(), heartbeat.binding && heartbeat.binding->failover,
-            heartbeat.report.has_value(), heartbeat.revocations_after.has_value(), heartbeat.closing,
-            has_outages);
+            heartbeat.report.has_value(), heartbeat.revocations_after.has_value(), heartbeat.closing);
   if (heartbeat.binding) {
     out.put(heartbeat.binding->sender);
     out.put_varint(heartbeat.binding->move);
   }
   if (heartbeat.revocations_after) out.put(*heartbeat.revocations_after);
-  if (!heartbeat.report) return;
-  out.put(heartbeat.report->number);
-  out.put(static_cast<uint8_t>(heartbeat.report->entries.size()));
-  for (const ReportEntry& entry : heartbeat.report->entries) put_entry(out, entry, stream);
-  if (has_outages) out.put(static_cast<uint8_t>(heartbeat.report->outages.size()));
-  for (const Outage& outage : heartbeat.report->outages) put_outage(out, outage);
+  if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream);
 }
 
 double burst_share(Room room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }

@@ -9,6 +9,7 @@
 
 #include "base/ledger_entry.h"
 #include "wire/direct.h"
+#include "wire/usage.h"
 
 namespace sidelink::wire {
 
@@ -18,6 +19,7 @@ struct CellularDatagram {
   SiteId site = kNoSite;  // in an attach, and in everything from a relay
   uint32_t session = 0;   // from a car, once attached
   uint32_t counter = 0;   // in all but the handshake
+  DayMark day{};          // likewise
   ByteView header;
   ByteView body;  // without the tag. A repair's body is a packet
 };
@@ -41,41 +43,20 @@ struct RelayStatus {
 struct Attach {
   WriterId writer{};
   SiteId peer_site = kNoSite;  // a relay that this one must reach to be of use
+  CarClocks clocks;
 };
 struct Attached {
   uint32_t session = 0;
   Stamp sent{};
   RelayStatus status;
   uint32_t revocation_version = 0;
+  WallTime time{};
 };
-inline constexpr size_t kAttachedPayloadBytes = 13;
+inline constexpr size_t kAttachedPayloadBytes = 13 + kWallTimeBytes;
 Bytes encode(const Attach& attach);
 Bytes encode(const Attached& attached);
 std::optional<Attach> parse_attach(ByteView payload);
 std::optional<Attached> parse_attached(ByteView payload);
-
-// One of the car's own totals. The car is not named: it is the one that holds the session.
-struct ReportEntry {
-  StreamId stream{};
-  SiteId site{};
-  std::optional<WriterId> writer;  // none: the run that holds the session. Otherwise an earlier run
-  uint64_t up = 0;
-  uint64_t down = 0;
-};
-inline constexpr size_t kReportEntriesMax = 16;
-
-// A span in which the car had no service, on the clock of the relay that it was using when that began.
-struct Outage {
-  SiteId site{};
-  Stamp from{};
-  Duration length{};
-
-  friend bool operator==(const Outage&, const Outage&) = default;
-};
-inline constexpr size_t kReportOutagesMax = 4;
-inline constexpr Duration kOutageLife = 300s;  // from its start until both ends forget it
-Outage get_outage(ByteReader& in);
-void put_outage(ByteWriter& out, const Outage& outage);
 
 struct Heartbeat {
   // Tells the relay that the car's traffic for this stream now belongs here.
@@ -84,14 +65,9 @@ struct Heartbeat {
     uint32_t move = 0;      // counts the car's changes of relay, so that the newest binding wins
     bool failover = false;  // its peers may be anywhere, and its last relay cannot tell them
   };
-  struct Report {
-    uint16_t number = 0;
-    std::vector<ReportEntry> entries;
-    std::vector<Outage> outages;
-  };
 
   std::optional<Binding> binding;
-  std::optional<Report> report;
+  std::optional<UsageReport> report;
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
   bool closing = false;  // the car leaves the stream, and the reply waits until the report is saved
 };
@@ -111,8 +87,9 @@ struct Reply {
   Stamp sent{};
   RelayStatus status;
   Room room = kRoomFull;
-  bool bound = false;                    // the relay has this car's binding for the stream
-  std::optional<uint16_t> saved_report;  // the acknowledgement: that report of this session is in the ledger
+  bool bound = false;  // the relay has this car's binding for the stream
+  std::optional<ReportNumber>
+      saved_report;  // the acknowledgement: that report of this session is in the ledger
   ByteView revocations;
 };
 inline constexpr size_t kReplyBytesMax = 10;  // without revocations

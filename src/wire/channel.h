@@ -14,7 +14,7 @@ class Channel {
   uint32_t counter() const { return counter_; }
 
   // Its numbers are half used up, so it is time for a new handshake.
-  bool worn() const { return counter_ > UINT32_MAX / 2; }
+  bool worn() const { return counter_ > UINT32_MAX / 8; }
 
   // Seals out[start..]. All but its last `secret_bytes` stay readable.
   void seal(Bytes& out, size_t start = 0, size_t secret_bytes = 0) {

@@ -22,7 +22,8 @@ struct BuyerTest : testing::Test {
                   .entropy = entropy,
                   .trust = fleet.trust()};
   Budget budget{0.08, 250'000};
-  RelayLink link{context};
+  UsageLog usage{context};
+  RelayLink link{context, usage};
   Buyer buyer{context, budget, link};
   Instant now{1h};
 };

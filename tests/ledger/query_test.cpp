@@ -42,7 +42,7 @@ TEST(Bill, TakesTheLargerEndForEachSiteAndDirection) {
   EXPECT_EQ(lines[0].disputed, 1);
 }
 
-TEST(Bill, TakesUnbilledDownlinksOffTheRelaysCountButNeverOffTheCars) {
+TEST(Bill, TakesNothingOffForUnbilledEntries) {
   const std::vector<BillLine> lines =
       bill_of({written(Side::kCar, 1, 0, 5, 10), written(Side::kRelay, 2, 0, 5, 100),
                written(Side::kUnbilled, 3, 0, 0, 30), written(Side::kUnbilled, 4, 0, 0, 20),
@@ -50,8 +50,8 @@ TEST(Bill, TakesUnbilledDownlinksOffTheRelaysCountButNeverOffTheCars) {
                written(Side::kUnbilled, 6, 1, 0, 60'000), written(Side::kRelay, 7, 2, 5, 100)},
               {.site = true});
   ASSERT_EQ(lines.size(), 3);
-  EXPECT_EQ(lines[0].billed, (Traffic{5, 50}));
-  EXPECT_EQ(lines[1].billed, (Traffic{5, 10}));
+  EXPECT_EQ(lines[0].billed, (Traffic{5, 100}));
+  EXPECT_EQ(lines[1].billed, (Traffic{5, 50'000}));
   EXPECT_EQ(lines[1].by_relays, (Traffic{5, 50'000}));
   EXPECT_EQ(lines[1].disputed, 1);
   EXPECT_EQ(lines[2].billed, (Traffic{5, 100}));

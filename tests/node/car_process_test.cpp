@@ -170,19 +170,6 @@ TEST_F(SendingProcess, TellsOfANeedForAKeyFrameWithoutWaitingForTheNextFrame) {
   EXPECT_TRUE(told);
 }
 
-TEST(Service, AHandoffsGapIsNoLossAndALongerOneCountsFromItsStart) {
-  Service service;
-  const Instant start{1h};
-  for (const Instant gap : {start, start + 1s}) {
-    EXPECT_EQ(service.lost_since(false, gap), std::nullopt);
-    EXPECT_EQ(service.lost_since(false, gap + 200ms), std::nullopt);
-    EXPECT_EQ(service.lost_since(true, gap + 300ms), std::nullopt);
-  }
-  EXPECT_EQ(service.lost_since(false, start + 2s), std::nullopt);
-  EXPECT_EQ(service.lost_since(false, start + 2300ms), start + 2s);
-  EXPECT_EQ(service.lost_since(true, start + 3s), std::nullopt);
-}
-
 TEST(CarProcess, NeverTakesItsOwnStallForLoss) {
   for (const Duration stall : {5ms, 12ms, 20ms})
     EXPECT_EQ(Pair().stream(stall, false), 0U) << to_ms(stall) << " ms";

@@ -153,16 +153,6 @@ class Namespaces(FleetTest):
         self.shell(self.hub, "ip link set cell2 up; ip address replace fd53:2::1/64 dev cell2")
         receiver.await_more("frames_repaired_total", 3)
 
-    def test_what_is_sent_to_a_dead_modem_comes_off_the_bill(self) -> None:
-        self.build_city(ipv6=True)
-        sender, receiver = self.car(1, GENERATED), self.car(2, watching(1))
-        receiver.await_more("frames_repaired_total", 3)
-        self.shell(self.hub, "ip link set cell1 down")
-        until("the car knows", lambda: not sender.api("GET", "status")["modem_up"])
-        receiver.await_more("frames_received_total", 60)  # it probes its sender all the while
-        self.shell(self.hub, "ip link set cell1 up; ip address replace fd53:1::1/64 dev cell1")
-        until("a relay is told", lambda: any(relay.metric("unbilled_bytes_total") for relay in self.relays))
-
     def test_a_radio_and_a_modem_that_are_reset_come_back(self) -> None:
         self.build_city(ipv6=True)
         cars = [self.car(1, GENERATED), self.car(2, watching(1))]

@@ -19,7 +19,7 @@ struct NoteTaker final : CarPort {
   void receive_direct(RunTime, ByteView) override { note("direct"); }
   void receive_cellular(RunTime, SiteId, ByteView) override { note("cellular"); }
   void set_coverage(SiteId site, Modem modem) override {
-    note(fmt::format("site {} {}", raw(site), std::array{"up", "down", "without service"}.at(raw(modem))));
+    note(fmt::format("site {} {}", raw(site), std::array{"up", "down"}.at(raw(modem))));
   }
   void start() override { note("start"); }
   void kill() override { note("kill"); }
@@ -132,15 +132,14 @@ TEST_F(ConvoyTest, AHandoffLosesTheOldAddressAndBillsItsDownlinks) {
   EXPECT_THAT(fates(record::Direction::kDown), ElementsAre(kLost, kLost, kLost, kDelivered));
 }
 
-TEST_F(ConvoyTest, ACellOutageBillsNothing) {
+TEST_F(ConvoyTest, ACellOutageBillsDownlinksOnly) {
   scenario.events = {{.fault = Fault::kCellOutage, .at = 100ms, .until = 200ms, .sites = {SiteId{0}}}};
   begin();
   exchange_at(150ms, 0);
   run_until(1s);
-  EXPECT_THAT(cars[0].notes,
-              ElementsAre("0 start", "0 site 0 up", "100 site 0 without service", "200 site 0 up"));
+  EXPECT_THAT(cars[0].notes, ElementsAre("0 start", "0 site 0 up", "100 site 0 down", "200 site 0 up"));
   EXPECT_THAT(fates(record::Direction::kUp), ElementsAre(CellularFate::kUnbilled));
-  EXPECT_THAT(fates(record::Direction::kDown), ElementsAre(CellularFate::kUnbilled));
+  EXPECT_THAT(fates(record::Direction::kDown), ElementsAre(CellularFate::kLost));
 }
 
 TEST_F(ConvoyTest, ACopyThatTheNetworkMakesArrivesButIsNotBilled) {

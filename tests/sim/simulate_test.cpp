@@ -126,7 +126,7 @@ TEST_F(Simulate, StartsDeadRelaysAgainToReadTheLedger) {
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
 }
 
-TEST_F(Simulate, TheLedgerLeavesOutACellOutageAndKeepsTheGapsOfHandoffs) {
+TEST_F(Simulate, TheLedgerHasWhatWasSentIntoACellOutageAndTheGapsOfHandoffs) {
   const check::Judgement judgement = judge(parse(R"(
     duration_s = 12
     direct = {burst_loss = 0, fade_loss = 0}

@@ -107,14 +107,14 @@ TEST(Layout, Headers) {
   expect_layout(CellularDatagram{Kind::kAttach, kStream, kSite}, cellular, parse_cellular,
                 hex("48 0102030405060708 0e0f") + rest, 12);
   expect_layout(CellularDatagram{Kind::kUpload, kStream, kNoSite, 5, 6}, cellular, parse_cellular,
-                hex("4a 0102030405060708 00000005 00000006") + rest);
+                hex("4a 0102030405060708 00000005 00000006 00000007") + rest);
   expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6}, cellular, parse_cellular,
                 hex("52 0102030405060708 0e0f 00000006") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
   expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("58 0e0f") + rest);
   expect_layout(BackhaulDatagram{Kind::kBackhaul, kSite, 5, 6}, backhaul, parse_backhaul,
-                hex("5a 0e0f 0005 00000006") + rest);
+                hex("5a 0e0f 0005 00000006 00000007") + rest);
 }
 
 TEST(Layout, Packet) {
@@ -164,9 +164,10 @@ TEST(Layout, Notice) {
 
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
-  expect_layout(Attach{kWriter, kSite}, write, parse_attach, hex("1112131415161718 0e0f"));
-  expect_layout(Attached{5, kSent, {.draining = true, .peer_missing = true}, 6}, write, parse_attached,
-                hex("00000005 21222324 05 00000006"));
+  expect_layout(Attach{kWriter, kSite, {WallTime{7s}, WallTime{8s}, DayMark{2}}}, write, parse_attach,
+                hex("1112131415161718 0e0f 00000007 00000008 02"));
+  expect_layout(Attached{5, kSent, {.draining = true, .peer_missing = true}, 6, WallTime{7s}}, write,
+                parse_attached, hex("00000005 21222324 05 00000006 00000007"));
   EXPECT_EQ(encode(Attached{}).size(), kAttachedPayloadBytes);
   const Welcome welcome{.full = true,
                         .codec = Codec::kH264,
@@ -211,13 +212,10 @@ TEST(Layout, Heartbeat) {
   expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("10"));
   const Heartbeat full{
       Heartbeat::Binding{kCar, 300, true},
-      Heartbeat::Report{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}, 6};
+      UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}, 6};
   expect_layout(full, write_heartbeat, read_heartbeat,
                 hex("0f 0a0b0c0d ac02 00000006 0009 02  00 0e0f ac02 01  03 0000000000000002 0003 "
                     "1112131415161718 04 05"));
-  const Heartbeat after_outage{.report = Heartbeat::Report{9, {}, {{kSite, kSent, 1s}}}};
-  expect_layout(after_outage, write_heartbeat, read_heartbeat, hex("24 0009 00  01 0e0f 21222324 000f4240"));
-  EXPECT_FALSE(read_heartbeat(hex("24 0009 00  01 0e0f 21222324 ffffffff")));
 }
 
 TEST(Layout, Reply) {
@@ -252,7 +250,7 @@ TEST(Layout, Carried) {
 }
 
 TEST(Layout, BetweenRelays) {
-  expect_layout(Ping{kSent, 5, 6}, with(put_ping), parse_ping, hex("21222324 00000005 00000006"));
+  expect_layout(Ping{kSent, 5, 6}, with(put_ping), parse_ping, hex("21222324 00000005 00000006 00000007"));
   const auto parse = [](ByteView body) {
     ByteReader in(body);
     const Whereabouts whereabouts = get_whereabouts(in);
@@ -294,7 +292,7 @@ TEST(Limits, TheLargestOfEachMessageFitsInADatagram) {
   const Bytes sealed = written(put_feedback, feedback) + tag();
   const ReportEntry entry{StreamId{2}, kSite, kWriter, UINT64_MAX, UINT64_MAX};
   const Heartbeat heartbeat{Heartbeat::Binding{kCar, UINT32_MAX},
-                            Heartbeat::Report{9, std::vector(kReportEntriesMax, entry)}, 6};
+                            UsageReport{9, std::vector(kReportEntriesMax, entry)}, 6};
   EXPECT_EQ(parse_feedback(sealed).value().requests.back().packets, every_index());
   for (const size_t bytes : {
            kUplinkWrapBytes + written(put_upload, grant, largest).size(),
@@ -325,8 +323,8 @@ TEST(Limits, CountsPastTheirLimitsAreRefused) {
     EXPECT_FALSE(
         parse_release(written(put_release, Release{{kSent, kLater, receivers}, kSite, kFrame, {1}})));
   EXPECT_FALSE(read_heartbeat(
-      write_heartbeat({.report = Heartbeat::Report{9, std::vector<ReportEntry>(kReportEntriesMax + 1)}})));
-  EXPECT_FALSE(read_heartbeat(write_heartbeat({.report = Heartbeat::Report{9, {{.up = UINT64_MAX}}}})));
+      write_heartbeat({.report = UsageReport{9, std::vector<ReportEntry>(kReportEntriesMax + 1)}})));
+  EXPECT_FALSE(read_heartbeat(write_heartbeat({.report = UsageReport{9, {{.up = UINT64_MAX}}}})));
   EXPECT_FALSE(
       parse_carried({.kind = Kind::kFeedbackUp, .body = Bytes(kCarriedUpBytes + kPayloadBytesMax + 1)}));
 }

@@ -15,8 +15,7 @@ class Heartbeats {
     bool closing = false;
   };
 
-  Heartbeats(const Context& context, Tally& tally, RelaySessions& sessions)
-      : context_(context), tally_(tally), sessions_(sessions) {}
+  Heartbeats(UsageLog& usage, RelaySessions& sessions) : usage_(usage), sessions_(sessions) {}
 
   // Both need a current session. The first adds a report of up to `entries_max` entries, and gives the body.
   Bytes encode(StreamId stream, wire::Heartbeat& heartbeat, size_t entries_max, Instant now) const;
@@ -25,8 +24,7 @@ class Heartbeats {
   const Beat* find(const RelaySession& session, uint16_t echo) const;  // among the last few that were sent
 
  private:
-  const Context& context_;
-  Tally& tally_;
+  UsageLog& usage_;
   RelaySessions& sessions_;
   std::vector<Beat> beats_;
 };

@@ -37,13 +37,6 @@ void RelayLink::set_modem_up(bool up, Instant now) {
   wakeup_ = now;
 }
 
-void RelayLink::set_in_service(bool in_service, Instant since) {
-  const RelaySession* session = sessions_.current();
-  if (in_service) tally_.end_outage(since);
-  if (!in_service && session != nullptr)
-    tally_.begin_outage(session->site, session->likely_reading(since), since);
-}
-
 void RelayLink::drop_revoked_relay(Instant now) {
   if (!site()) return;
   const wire::Site* known = context_.config.city->find(*site());
@@ -106,8 +99,7 @@ void RelayLink::carry(wire::Kind kind, StreamId stream, CarId peer, ByteView sea
 }
 
 void RelayLink::note_unsent(const CellularSend& send) {
-  tally_.take_back(wire::parse_cellular(send.bytes)->stream, send.site,
-                   send.bytes.size() + context_.policy().overhead_bytes);
+  usage_.take_back(wire::parse_cellular(send.bytes)->stream, send.site, send.bytes.size());
 }
 
 Situation RelayLink::assess(Instant now) const {
@@ -258,7 +250,7 @@ bool RelayLink::beat(Member& member, Instant now) {
 Instant RelayLink::close_streams(Instant now) {
   if (closings_.empty()) return kNever;
   const Instant next = closings_.tick(modem_up_ && sessions_.current() != nullptr, now);
-  tally_.trim(bindings_.streams());
+  usage_.trim(bindings_.streams());
   return next;
 }
 
@@ -282,11 +274,11 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
 
   RelaySession* session = sessions_.open(*parsed, datagram, arrived);
   if (session == nullptr) return {};
+  usage_.count_received(parsed->stream, parsed->site, datagram.size(), parsed->day);
   if (parsed->kind == wire::Kind::kReply) {
     on_reply(*session, *parsed, arrived, now);
     return {};
   }
-  tally_.count(parsed->stream, parsed->site, 0, context_.billed_down(parsed->body.size()));
   if (parsed->kind == wire::Kind::kRepair) return Delivery{parsed->kind, parsed->stream, {}, parsed->body};
   const std::optional<wire::Carried> carried = wire::parse_carried(*parsed);
   if (!carried) return {};
@@ -305,10 +297,7 @@ void RelayLink::on_reply(RelaySession& session, const wire::CellularDatagram& pa
   if (!reply) return context_.counters.add(Counter::kMalformed);
   const Heartbeats::Beat* beat = heartbeats_.find(session, reply->echo);
   const bool closing = beat != nullptr && beat->closing;
-  // The reply to a closing report stays held, and rides on the next stream: counted ahead, it might never be
-  // sent.
-  tally_.count(parsed.stream, parsed.site, 0, context_.billed_down(parsed.body.size()));
-  if (reply->saved_report) tally_.note_saved(*reply->saved_report);
+  if (reply->saved_report) usage_.note_saved(*reply->saved_report);
   if (!reply->revocations.empty()) context_.trust.apply_revocations(reply->revocations);
   session.clock.observe({reply->sent, wire::stamp(arrived)});
   wakeup_ = now;
@@ -316,7 +305,6 @@ void RelayLink::on_reply(RelaySession& session, const wire::CellularDatagram& pa
   if (closing || beat == nullptr) return;
 
   round_trip_.observe({beat->sent, arrived - beat->sent});
-  session.clock_back.observe({wire::stamp(beat->sent), reply->sent});
   round_trip_.observe_down(session.clock.to_peer(wire::stamp(arrived)) - reply->sent, arrived);
   if (&session != sessions_.current()) return;
   if (arrived - silent_since_ > kFailoverWait) ++disturbances_;

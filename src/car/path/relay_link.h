@@ -24,11 +24,10 @@ class RelayLink {
     ByteView payload;
   };
 
-  explicit RelayLink(Context& context) : context_(context) {}
+  RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
   void set_home(SiteId site, Instant now);
   void set_modem_up(bool up, Instant now);
-  void set_in_service(bool in_service, Instant since);
   void drop_revoked_relay(Instant now);
 
   // `purse` must last until leave().
@@ -64,7 +63,6 @@ class RelayLink {
   uint8_t disturbances() const { return disturbances_; }  // changes whenever the path may have been down
   wire::Room room() const { return room_; }
   const RoundTrip& round_trip() const { return round_trip_; }
-  const Tally& tally() const { return tally_; }
 
  private:
   using Member = Bindings::Member;
@@ -86,11 +84,11 @@ class RelayLink {
   void on_reply(RelaySession& session, const wire::CellularDatagram& parsed, Instant arrived, Instant now);
 
   Context& context_;
-  Tally tally_{context_};
+  UsageLog& usage_;
   RoundTrip round_trip_;
-  RelaySessions sessions_{context_, tally_, round_trip_};
+  RelaySessions sessions_{context_, usage_, round_trip_};
   RelaySearch search_{context_};
-  Heartbeats heartbeats_{context_, tally_, sessions_};
+  Heartbeats heartbeats_{usage_, sessions_};
   Closings closings_{context_, heartbeats_};
   Thrift thrift_{sessions_.handshake_bytes() + closings_.try_bytes(), sessions_.knock_bytes()};
   Bindings bindings_{context_, sessions_};

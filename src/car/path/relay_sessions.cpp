@@ -7,7 +7,7 @@ constexpr Duration kDialLife = 800ms;
 constexpr size_t kSessionsKept = 4;  // a relay that was cut off may still send to one from several moves ago
 constexpr size_t kKnocksKept = 16;
 constexpr size_t kHandshakeHeaderBytes = 11;
-constexpr size_t kAttachPayloadBytes = 10;
+constexpr size_t kAttachPayloadBytes = 10 + wire::kCarClocksBytes;
 
 }  // namespace
 
@@ -22,7 +22,8 @@ void RelaySessions::dial(SiteId site, StreamId stream, SiteId peer_site, Instant
   Dial& dial =
       dials_.emplace_back(Dial{site, stream, {context_.config.identity, key, context_.entropy}, now});
   Bytes datagram = wire::begin_cellular({wire::Kind::kAttach, stream, site});
-  dial.initiator.write_first(datagram, wire::encode(wire::Attach{context_.writer, peer_site}), datagram);
+  dial.initiator.write_first(
+      datagram, wire::encode(wire::Attach{context_.writer, peer_site, usage_.clocks()}), datagram);
   SIDELINK_ASSERT(datagram.size() == kHandshakeHeaderBytes + wire::kFirstOverheadBytes + kAttachPayloadBytes);
   transmit(site, stream, std::move(datagram), kNever);
 }
@@ -37,7 +38,7 @@ std::optional<RelaySession> RelaySessions::on_attached(const wire::CellularDatag
         finished ? wire::parse_attached(finished->payload) : std::nullopt;
     if (!attached) continue;
 
-    tally_.count(parsed.stream, parsed.site, 0, datagram_bytes + context_.policy().overhead_bytes);
+    usage_.count_handshake_answer(parsed.stream, parsed.site, datagram_bytes, attached->time);
     const Instant sent = dial->sent;
     dials_.erase(dial);
     if (arrived - sent > kDialLife) return {};
@@ -46,7 +47,6 @@ std::optional<RelaySession> RelaySessions::on_attached(const wire::CellularDatag
                          {},          attached->status,  attached->revocation_version,
                          arrived};
     session.clock.observe({attached->sent, wire::stamp(arrived)});
-    session.clock_back.observe({wire::stamp(sent), attached->sent});
     return session;
   }
   context_.counters.add(Counter::kUnauthentic);
@@ -69,7 +69,7 @@ bool RelaySessions::on_knock_answer(const wire::CellularDatagram& parsed) {
     context_.counters.add(Counter::kUnauthentic);
     return false;
   }
-  tally_.count(parsed.stream, parsed.site, 0, wire::kKnockAnswerBytes + context_.policy().overhead_bytes);
+  usage_.count_received(parsed.stream, parsed.site, wire::kKnockAnswerBytes, usage_.day_mark());
   return true;
 }
 
@@ -85,7 +85,8 @@ void RelaySessions::clear() {
 
 void RelaySessions::send(wire::Kind kind, StreamId stream, ByteView body, Instant send_by) {
   RelaySession& session = sessions_.back();
-  Bytes datagram = wire::begin_cellular({kind, stream, kNoSite, session.id, session.channel.counter()});
+  Bytes datagram =
+      wire::begin_cellular({kind, stream, kNoSite, session.id, session.channel.counter(), usage_.day_mark()});
   ByteWriter(datagram).put_bytes(body);
   session.channel.seal(datagram);
   transmit(session.site, stream, std::move(datagram), send_by);
@@ -93,7 +94,7 @@ void RelaySessions::send(wire::Kind kind, StreamId stream, ByteView body, Instan
 
 void RelaySessions::transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by) {
   SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
-  tally_.count(stream, site, datagram.size() + context_.policy().overhead_bytes, 0);
+  usage_.count_sent(stream, site, datagram.size());
   context_.output.cellular.push_back({site, std::move(datagram), send_by});
 }
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "car/path/round_trip.h"
-#include "car/usage/tally.h"
+#include "car/usage/usage_log.h"
 #include "wire/channel.h"
 #include "wire/knock.h"
 
@@ -19,19 +19,12 @@ struct RelaySession {
   wire::RelayStatus status;
   uint32_t revocation_version = 0;
   Instant last_heard;
-  wire::ClockBound clock_back;  // from the relay's clock to ours
-
-  // What the relay's clock reads: midway between the two bounds, where a deadline takes the early one.
-  wire::Stamp likely_reading(Instant ours) const {
-    const wire::Stamp early = clock.to_peer(wire::stamp(ours));
-    return early + (wire::stamp(ours) - clock_back.to_peer(early)) / 2;
-  }
 };
 
 class RelaySessions {
  public:
-  RelaySessions(Context& context, Tally& tally, RoundTrip& round_trip)
-      : context_(context), tally_(tally), round_trip_(round_trip) {}
+  RelaySessions(Context& context, UsageLog& usage, RoundTrip& round_trip)
+      : context_(context), usage_(usage), round_trip_(round_trip) {}
 
   size_t handshake_bytes() const;  // both ways, as billed
   void dial(SiteId site, StreamId stream, SiteId peer_site, Instant now);
@@ -65,7 +58,7 @@ class RelaySessions {
   void transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by);
 
   Context& context_;
-  Tally& tally_;
+  UsageLog& usage_;
   RoundTrip& round_trip_;
   std::vector<Dial> dials_;
   std::vector<wire::Knock> knocks_;

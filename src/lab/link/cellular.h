@@ -30,7 +30,7 @@ class CellularLeg {
   bool lost(Way way, RunTime entered, uint32_t turn) const;
   bool duplicated(Way way, RunTime entered, uint32_t turn) const;
 
-  bool in_cell_outage(RunTime time) const;  // nothing is carried, and nothing billed
+  bool in_cell_outage(RunTime time) const;  // nothing is carried
   bool modem_up(RunTime time) const;        // in neither a cell outage nor a handoff's
 
   // Counts the car's source addresses from 0. Only the current one is live.

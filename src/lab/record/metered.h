@@ -83,7 +83,7 @@ enum class Direction : uint8_t { kUp, kDown };
 enum class CellularFate : uint8_t {
   kDelivered,  // to the far end's socket, whether or not a process was there to read it
   kLost,      // billed all the same: radio loss, a full queue, a cut, a dead address, a downlink in a handoff
-  kUnbilled,  // a cell outage, or an uplink while the modem is down
+  kUnbilled,  // an uplink while the modem is down
 };
 
 enum class CellularKind : uint8_t {

@@ -19,8 +19,7 @@ record::CarTrouble trouble_of(Fault fault) {
 }
 
 Modem modem_at(const CellularLeg& leg, RunTime time) {
-  if (leg.in_cell_outage(time)) return Modem::kNoService;
-  return leg.modem_up(time) ? Modem::kUp : Modem::kChangingCell;
+  return leg.modem_up(time) ? Modem::kUp : Modem::kDown;
 }
 
 constexpr Duration kCopyLag = 500us;  // of a copy that the cellular network makes
@@ -218,9 +217,8 @@ void Convoy::downlink(const CellDatagram& datagram, RunTime entered) {
   Seat& seat = seats_[position];
   record::CellularLeg metered{recorded(datagram.sent), datagram.car, datagram.relay, record::Direction::kDown,
                               record::CellularFate::kLost};
-  if (leg.in_cell_outage(datagram.sent)) {
-    metered.fate = record::CellularFate::kUnbilled;
-  } else if (entered != kEndOfTime) {
+  // The carrier counts at its gateway, so a downlink is billed even when its car has no service.
+  if (entered != kEndOfTime && !leg.in_cell_outage(datagram.sent)) {
     const uint32_t turn = next_turn(entered, seat.entered_last_down, seat.turn_down);
     const RunTime arrival = entered + leg.delay(Way::kDown, entered, turn);
     metered.in_spike = leg.in_spike(entered);

@@ -11,8 +11,8 @@
 
 namespace sidelink::lab {
 
-// What a modem tells its car. It sends nothing in the last two, and is billed nothing in the last.
-enum class Modem : uint8_t { kUp, kChangingCell, kNoService };
+// What a modem tells its car.
+enum class Modem : uint8_t { kUp, kDown };
 
 // What the emulator does to a car. `arrival` is when a datagram reached it, which may be before now.
 class CarPort {

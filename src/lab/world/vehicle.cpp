@@ -69,7 +69,6 @@ void Vehicle::set_coverage(SiteId site, Modem modem) {
   coverage_changed_ = paused_;
   if (paused_) return;
   const Instant now = rig_.clock_now();
-  car_->set_in_service(modem != Modem::kNoService, now);
   if (modem != Modem::kUp) car_->set_modem_up(false, now);
   car_->set_site(site, now);
   if (modem == Modem::kUp) car_->set_modem_up(true, now);

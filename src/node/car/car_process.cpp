@@ -95,8 +95,6 @@ void CarProcess::follow_suspend() {
 
 void CarProcess::follow_modem() {
   const bool up = links_.cellular.is_up();
-  const std::optional<Instant> lost = service_.lost_since(up, now_);
-  core_.set_in_service(!lost, lost.value_or(now_));
   if (up != modem_up_) core_.set_modem_up(modem_up_ = up, now_);
 }
 

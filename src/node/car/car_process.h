@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "car/car.h"
-#include "node/car/service.h"
 #include "node/io/clock.h"
 #include "node/io/event_loop.h"
 #include "node/io/port.h"
@@ -64,7 +63,6 @@ class CarProcess {
   Instant now_;
   Duration suspended_ = clock_.suspended();
   car::Car core_;
-  Service service_;
   bool modem_up_ = true;
   Instant backlog_since_ = kNever;
   std::vector<ReceivedFrame> frames_;

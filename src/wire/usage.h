@@ -1,0 +1,52 @@
+// What cars and relays tell each other about bytes used, and about the date that they are filed under.
+// docs/protocol.md has the layouts.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace sidelink::wire {
+
+// Two bits in a cellular datagram: the number, modulo 3, of the day under which its sender filed it. The
+// other end files it under the same day, so nothing is billed twice around midnight.
+enum class DayMark : uint8_t { kUndated = 3 };
+
+// What a car says of the date when it first reaches a relay.
+struct CarClocks {
+  WallTime own{};
+  std::optional<WallTime> witness;  // what another party's clock read at the same moment
+  DayMark day = DayMark::kUndated;  // of the datagram that carries this
+};
+inline constexpr size_t kCarClocksBytes = 9;
+CarClocks get_car_clocks(ByteReader& in);
+void put_car_clocks(ByteWriter& out, const CarClocks& clocks);
+
+inline constexpr size_t kWallTimeBytes = 4;
+WallTime get_wall_time(ByteReader& in);
+void put_wall_time(ByteWriter& out, WallTime time);
+
+// One of the car's own totals. The car is not named: it is the one that holds the session.
+struct ReportEntry {
+  StreamId stream{};
+  SiteId site{};
+  std::optional<WriterId> writer;  // none: the run that holds the session. Otherwise an earlier run
+  uint64_t up = 0;
+  uint64_t down = 0;
+};
+inline constexpr size_t kReportEntriesMax = 16;
+
+using ReportNumber = uint16_t;
+
+struct UsageReport {
+  ReportNumber number = 0;
+  std::vector<ReportEntry> entries;
+};
+// `stream` is that of the datagram that carries the report.
+UsageReport get_usage_report(ByteReader& in, StreamId stream);
+void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId stream);
+
+}  // namespace sidelink::wire
