@@ -10,7 +10,9 @@ namespace sidelink {
 enum class CarId : uint32_t {};
 enum class SiteId : uint16_t {};
 
-// The UTC day on which the stream began, in the top 16 bits, and 48 random bits.
+// A UTC day in the top 16 bits, and 48 random bits, which alone tell streams apart. On the wire the day is
+// the one on which the stream began, by its sender's clock. In the ledger it is the one on which the bytes
+// were sent.
 enum class StreamId : uint64_t {};
 
 // One run of one process, drawn at random when it starts. A relay's is also called its incarnation.
@@ -28,6 +30,10 @@ constexpr StreamId make_stream_id(std::chrono::sys_days day, uint64_t random) {
 
 constexpr std::chrono::sys_days day_of(StreamId stream) {
   return std::chrono::sys_days{std::chrono::days{raw(stream) >> 48}};
+}
+
+constexpr StreamId on_day(StreamId stream, std::chrono::sys_days day) {
+  return make_stream_id(day, raw(stream) << 16);
 }
 
 }  // namespace sidelink

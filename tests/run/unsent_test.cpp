@@ -11,18 +11,19 @@ TEST(UnsentRepairs, AreInNoEntryOfTheRelays) {
   SeededEntropy entropy(1);
   Context context{.entropy = entropy};
   Accounts accounts(context);
-  const Accounts::Key key{CarId{1}, 1, StreamId{1}};
+  const CarId car{1};
+  const StreamId stream{1};
   const auto down_entered = [&](Duration time) {
     accounts.tick(Instant{time});
     return std::exchange(context.output.submissions, {}).at(0).entries.at(0).down;
   };
-  accounts.count(key, 100, 100, Instant{});
+  accounts.count_sent(car, stream, 72, Instant{});
   accounts.tick(Instant{});
 
-  accounts.count(key, 0, 1200, Instant{1s});
-  accounts.count(key, 0, 700, Instant{1s});
+  accounts.count_sent(car, stream, 1172, Instant{1s});
+  accounts.count_sent(car, stream, 672, Instant{1s});
   EXPECT_EQ(down_entered(1s), 100);
-  accounts.take_back(key, 1200);
+  accounts.take_back(car, stream, 1172);
   EXPECT_EQ(down_entered(2s), 800);
 }
 

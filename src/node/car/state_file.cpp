@@ -18,7 +18,7 @@ std::string encode(const CarState& state) {
   ByteWriter out(body);
   out.put(kFormat);
   out.put_varint(state.entries.size());
-  for (const auto& [key, up, down] : state.entries) {
+  for (const auto& [key, up, down, video] : state.entries) {
     out.put(key.car);
     out.put(key.stream);
     out.put(key.site);
