@@ -107,14 +107,14 @@ TEST(Layout, Headers) {
   expect_layout(CellularDatagram{Kind::kAttach, kStream, kSite}, cellular, parse_cellular,
                 hex("48 0102030405060708 0e0f") + rest, 12);
   expect_layout(CellularDatagram{Kind::kUpload, kStream, kNoSite, 5, 6}, cellular, parse_cellular,
-                hex("4a 0102030405060708 00000005 00000006 00000007") + rest);
-  expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6}, cellular, parse_cellular,
-                hex("52 0102030405060708 0e0f 00000006") + rest);
+                hex("4a 0102030405060708 00000005 00000006") + rest);
+  expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6, DayMark{2}}, cellular, parse_cellular,
+                hex("52 0102030405060708 0e0f 80000006") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
   expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("58 0e0f") + rest);
   expect_layout(BackhaulDatagram{Kind::kBackhaul, kSite, 5, 6}, backhaul, parse_backhaul,
-                hex("5a 0e0f 0005 00000006 00000007") + rest);
+                hex("5a 0e0f 0005 00000006") + rest);
 }
 
 TEST(Layout, Packet) {
@@ -250,7 +250,7 @@ TEST(Layout, Carried) {
 }
 
 TEST(Layout, BetweenRelays) {
-  expect_layout(Ping{kSent, 5, 6}, with(put_ping), parse_ping, hex("21222324 00000005 00000006 00000007"));
+  expect_layout(Ping{kSent, 5, 6}, with(put_ping), parse_ping, hex("21222324 00000005 00000006"));
   const auto parse = [](ByteView body) {
     ByteReader in(body);
     const Whereabouts whereabouts = get_whereabouts(in);
