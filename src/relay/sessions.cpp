@@ -70,7 +70,11 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     return nullptr;
   }
   if (!session->proved) prove(*session);
-  if (parsed.counter == session->channel.newest()) session->address = from;
+  if (parsed.counter == session->channel.newest()) {
+    session->address = from;
+    // A held datagram can prove a session after its successor, so downlinks follow the one that is in use.
+    by_car_[session->car] = session;
+  }
   session->last_heard = std::max(session->last_heard, arrived);
   accounts_.count_received(session->car, parsed.stream, datagram.size(), parsed.day, now);
   return session;

@@ -138,6 +138,23 @@ TEST_F(Relays, ARestartedRelayHonoursNoGrantOfItsLastRun) {
   EXPECT_EQ(trip->run_counting_missed(1s), 0);
 }
 
+TEST_F(Relays, ASessionThatIsProvedAfterItsSuccessorDoesNotTakeTheRepairs) {
+  begin();
+  const Instant returns = trip->now() + 120ms;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    const bool held = trip->now() < returns && Street::car_at(datagram.from) == kFar &&
+                      datagram.to == Street::address_of(kFirst) && datagram.kind() != Kind::kAttach;
+    return held ? 160ms : 0ms;
+  };
+  for (const SiteId site : {kFirst, kSecond, kFirst}) {
+    trip->hand_off(kFar, site);
+    trip->run(60ms);
+  }
+  trip->run(2s);
+  lose_a_packet_of_every(5);
+  EXPECT_EQ(trip->run_counting_missed(25s), 0);
+}
+
 struct Pause : Relays, testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Site, Pause, testing::Values(0, 1), testing::PrintToStringParamName());
 
