@@ -57,15 +57,22 @@ TEST(LedgerRule, ARestartedCarsEntriesAddUpButNoneIsAddedToItself) {
   EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
 }
 
+// It overlaps the settled query, which is truthful and would otherwise be seen to fall.
+LedgerAnswer& high_answer(Drive& drive, uint64_t up) {
+  LedgerAnswer& high = answer(drive, at(3200ms), up);
+  high.answered = at(2h);
+  return high;
+}
+
 TEST(LedgerRule, OneByteMoreThanWasSentIsCountedTwice) {
   Drive drive = drive_with_report();
-  answer(drive, at(3200ms), 50'001);
+  high_answer(drive, 50'001);
   EXPECT_THAT(drive.broken(), only(kDoubleCounted));
 }
 
 TEST(LedgerRule, OneAcknowledgementMayBeCountedAhead) {
   Drive drive = drive_with_report();
-  uint64_t& down = answer(drive, at(3200ms), 50'000).rows[0].down;
+  uint64_t& down = high_answer(drive, 50'000).rows[0].down;
   down = 100;
   EXPECT_THAT(drive.broken(), nothing());
   down = 101;
@@ -74,7 +81,7 @@ TEST(LedgerRule, OneAcknowledgementMayBeCountedAhead) {
 
 TEST(LedgerRule, ARowGivenTwiceIsCountedTwice) {
   Drive drive = drive_with_report();
-  answer(drive, at(3200ms), 50'000).rows.push_back({kStream, kHome, 50'000, 0});
+  high_answer(drive, 50'000).rows.push_back({kStream, kHome, 50'000, 0});
   EXPECT_THAT(drive.broken(), only(kDoubleCounted));
 }
 

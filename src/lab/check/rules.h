@@ -40,6 +40,7 @@ inline constexpr Rule kOverRate{"budget", "over_nominal_rate"};
 
 inline constexpr Rule kAcknowledgedLost{"ledger", "acknowledged_entry_lost"};
 inline constexpr Rule kDoubleCounted{"ledger", "double_counted"};
+inline constexpr Rule kTotalFell{"ledger", "total_fell"};
 inline constexpr Rule kIncomplete{"ledger", "incomplete"};
 inline constexpr Rule kNoAnswer{"ledger", "no_settled_answer"};
 
@@ -57,6 +58,7 @@ void check_once(const Convoy& convoy, Tally& tally);
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
 void check_budget(const Convoy& convoy, Tally& tally);
 void check_ledger(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
+void check_answers(const Convoy& convoy, Tally& tally);
 void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
 void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
 

@@ -19,6 +19,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Tally& tally)
   check_late_sent(convoy, faults, tally);
   check_budget(convoy, tally);
   check_ledger(convoy, faults, tally);
+  check_answers(convoy, tally);
   check_direct_video(convoy, faults, tally);
   check_repair_paths(convoy, faults, tally);
   measure_frames(convoy, tally);

@@ -142,7 +142,8 @@ struct LedgerRow {
 };
 
 // What a public query that was sure said of one car. Record one for every car that the query covered, also
-// with no rows, and nothing for an answer that said it could not be sure.
+// with no rows, and nothing for an answer that said it could not be sure. A second record of the same query
+// gives what the car counted, in place of what is billed.
 struct LedgerAnswer {
   Instant at;  // when the query was asked
   CarId car{};

@@ -28,18 +28,20 @@ RelayKeeper::RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const 
 
 Result<> RelayKeeper::launch() {
   discard_waiting(*setup_.ports.traffic);
-  auto child = Child::start(loop_, {.name = fmt::format("relay-{}", raw(setup_.site)),
-                                    .orders = {{"role", "relay"},
-                                               {"stage", stage_},
-                                               {"site", setup_.site},
-                                               {"disk", path_to_message(setup_.disk)},
-                                               {"syncs_ignored", setup_.syncs_ignored}},
-                                    .descriptors = {setup_.ports.traffic->descriptor()},
-                                    .on_message = std::bind_front(&RelayKeeper::hear, this),
-                                    .on_end = [this](const Result<>& end) {
-                                      bury();
-                                      setup_.on_change(end);
-                                    }});
+  auto child =
+      Child::start(loop_, {.name = fmt::format("relay-{}", raw(setup_.site)),
+                           .orders = {{"role", "relay"},
+                                      {"stage", stage_},
+                                      {"site", setup_.site},
+                                      {"disk", path_to_message(second_turn_ ? second_disk() : setup_.disk)},
+                                      {"answers_queries", !second_turn_},
+                                      {"syncs_ignored", setup_.syncs_ignored}},
+                           .descriptors = {setup_.ports.traffic->descriptor()},
+                           .on_message = std::bind_front(&RelayKeeper::hear, this),
+                           .on_end = [this](const Result<>& end) {
+                             bury();
+                             setup_.on_change(end);
+                           }});
   if (!child) return fail(child.error());
   child_ = std::move(*child);
   if (clock_) child_->send({{"do", "start"}, {"clock", *clock_}});
@@ -59,6 +61,7 @@ void RelayKeeper::add(const Event& event) {
   if (event.fault == Fault::kKill && event.disk == DiskFate::kOld && event.at > kOldDiskAge)
     changes_.add(event.at - kOldDiskAge, {Change::Kind::kCopyDisk, kept});
   changes_.add(event.at, {Change::Kind::kBegin, kept});
+  for (const RunTime turn : event.turns()) changes_.add(turn, {Change::Kind::kEnd, kept});
   changes_.add(event.until, {Change::Kind::kEnd, kept});
   task_.wake();
 }
@@ -71,6 +74,7 @@ void RelayKeeper::heal() {
 
 void RelayKeeper::finish() {
   changes_ = {};
+  end_aside();
   if (finished()) return;
   child_->send({{"do", "finish"}});
   child_->thaw();
@@ -90,13 +94,38 @@ Result<> RelayKeeper::apply(const Change& change, RunTime time) {
   if (change.kind == Change::Kind::kBegin && change.event->fault == Fault::kKill) {
     child_.reset();
     bury();
+    end_aside();
     if (Result<> spoilt = spoil_disk(*change.event); !spoilt) return spoilt;
   }
   return match_faults(time);
 }
 
+// Both read the site's one socket. The first keeps the query port, so queries wait during the second's turns.
+void RelayKeeper::take_turns(RunTime time) {
+  const auto event = std::ranges::find_if(
+      events_, [&](const Event& each) { return each.runs_a_second_process() && each.covers(time); });
+  const bool second_turn = event != events_.end() && event->is_second_turn(time);
+  if (std::exchange(second_turn_, second_turn) != second_turn) {
+    if (child_) child_->freeze();
+    if (child_) child_->await_frozen();
+    std::swap(child_, aside_);
+    std::swap(figures_, figures_aside_);
+    frozen_ = child_ != nullptr;
+  }
+  if (event != events_.end()) return;
+  end_aside();
+  std::error_code absent;
+  fs::remove_all(second_disk(), absent);
+}
+
+void RelayKeeper::end_aside() {
+  aside_.reset();
+  record_figures(figures_aside_);
+}
+
 // Events may overlap, so the state follows from all that are in force.
 Result<> RelayKeeper::match_faults(RunTime time) {
+  take_turns(time);
   bool paused = false;
   bool full = false;
   double slow_ms = 0;
@@ -136,6 +165,7 @@ Result<> RelayKeeper::spoil_disk(const Event& event) {
   std::error_code error;
   if (event.disk == DiskFate::kKept || !fs::exists(setup_.disk, error)) return {};
   if (event.disk == DiskFate::kPowerLoss) return cut_power(setup_.disk);
+  fs::remove_all(second_disk(), error);
   fs::remove_all(setup_.disk, error);
   if (!error && fs::exists(old_disk(event), error)) fs::rename(old_disk(event), setup_.disk, error);
   return outcome_for(setup_.disk, error);
@@ -143,12 +173,16 @@ Result<> RelayKeeper::spoil_disk(const Event& event) {
 
 void RelayKeeper::bury() {
   ready_ = frozen_ = false;
-  if (figures_.is_null()) return;
-  recorder_.add(record::RelayFigures{setup_.site, figures_.at("datagrams"), span_in(figures_, "cpu"),
-                                     span_in(figures_, "hold_p99"), figures_.at("rss_bytes_max"),
-                                     figures_.at("tally").at("backhaul_bytes")});
-  tally_of_past_lives_ = tally();
-  figures_ = {};
+  record_figures(figures_);
+}
+
+void RelayKeeper::record_figures(Message& figures) {
+  if (figures.is_null()) return;
+  recorder_.add(record::RelayFigures{setup_.site, figures.at("datagrams"), span_in(figures, "cpu"),
+                                     span_in(figures, "hold_p99"), figures.at("rss_bytes_max"),
+                                     figures.at("tally").at("backhaul_bytes")});
+  add_to(tally_of_past_lives_, figures.at("tally"));
+  figures = {};
 }
 
 void RelayKeeper::hear(const Message& message) {

@@ -54,10 +54,14 @@ class RelayKeeper {
   Instant cycle();
   Result<> apply(const Change& change, RunTime time);
   Result<> match_faults(RunTime time);
+  void take_turns(RunTime time);
   Result<> copy_disk(const Event& event);
   Result<> spoil_disk(const Event& event);
   std::filesystem::path old_disk(const Event& event) const;
+  std::filesystem::path second_disk() const { return setup_.disk.string() + ".second"; }
+  void end_aside();
   void bury();
+  void record_figures(Message& figures);  // of a process that has ended
   void hear(const Message& message);
 
   node::EventLoop& loop_;
@@ -69,6 +73,10 @@ class RelayKeeper {
   std::deque<Event> events_;
   Agenda<Change> changes_;
   std::unique_ptr<Child> child_;
+  // While the site has two processes, a replacement or a twin, the one whose turn it is not. It is frozen.
+  std::unique_ptr<Child> aside_;
+  Message figures_aside_;
+  bool second_turn_ = false;
   bool ready_ = false;
   bool frozen_ = false;
   Message figures_;  // the last that this life of the process sent

@@ -42,13 +42,9 @@ class RelayWorker final : public Worker {
     if (!process) return fail(process.error());
     process_ = std::move(*process);
 
-    auto queries = ledger::QueryServer::start(
-        {.listen = config.city->find(site_)->query,
-         .identity = config.identity,
-         .trust = config.city->trust,
-         .answer = [this](const ledger::Question& question) { return process_->core().answer(question); }});
-    if (!queries) return fail(queries.error());
-    queries_ = std::move(*queries);
+    if (post_.orders.at("answers_queries")) {
+      if (Result<> serving = serve_queries(config); !serving) return serving;
+    }
     run_promptly();
     post_.parent.send({{"is", "ready"}});
     return {};
@@ -71,6 +67,15 @@ class RelayWorker final : public Worker {
   }
 
  private:
+  Result<> serve_queries(const relay::Config& config) {
+    const auto answer = [this](const ledger::Question& question) {
+      return process_->core().answer(question);
+    };
+    return ledger::QueryServer::start(
+               {config.city->find(site_)->query, config.identity, config.city->trust, answer})
+        .map([&](std::unique_ptr<ledger::QueryServer> server) { queries_ = std::move(server); });
+  }
+
   void report_stall(Instant from, Instant until) {
     if (!clock_) return;
     post_.parent.send({{"is", "stall"},

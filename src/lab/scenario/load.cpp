@@ -147,6 +147,8 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
       event.group = table.integer("group", 0, 0, static_cast<int64_t>(scenario.groups.size()) - 1);
   } else if (event.fault == Fault::kKill) {
     event.disk = static_cast<DiskFate>(table.choice("disk", 0, kDiskFateNames));
+  } else if (event.runs_a_second_process()) {
+    table.number("for_s", TomlTable::kRequired, 0, 86'400);
   } else if (event.fault == Fault::kSlowDisk) {
     event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
   } else if (event.fault == Fault::kCut) {

@@ -48,8 +48,8 @@ Duration CellularSpec::leg_delay_min() const {
 }
 
 const char* name_of(Fault fault) {
-  constexpr std::array kNames = {"blackout",  "cell_outage", "kill",       "pause",    "cut",
-                                 "slow_disk", "full_disk",   "clock_step", "kill_car", "pause_car"};
+  constexpr std::array kNames = {"blackout",  "cell_outage", "kill", "pause",      "cut",      "slow_disk",
+                                 "full_disk", "replace",     "twin", "clock_step", "kill_car", "pause_car"};
   return kNames.at(raw(fault));
 }
 
@@ -58,6 +58,13 @@ bool Event::names(SiteId site) const { return std::ranges::find(sites, site) != 
 bool Event::cuts_relay(SiteId other) const {
   if (from == CutFrom::kListed) return std::ranges::find(from_sites, other) != from_sites.end();
   return from != CutFrom::kCars;
+}
+
+std::vector<RunTime> Event::turns() const {
+  if (fault != Fault::kTwin) return fault == Fault::kReplace ? std::vector{at} : std::vector<RunTime>{};
+  std::vector<RunTime> times;
+  for (RunTime time = at; time < until; time += kTwinTurn) times.push_back(time);
+  return times;
 }
 
 uint32_t Scenario::convoy_count() const {

@@ -140,6 +140,8 @@ enum class Fault : uint8_t {
   kCut,
   kSlowDisk,
   kFullDisk,
+  kReplace,
+  kTwin,
   kClockStep,
   kKillCar,
   kPauseCar,
@@ -149,6 +151,8 @@ constexpr bool strikes_a_car(Fault fault) { return fault >= Fault::kClockStep; }
 
 enum class DiskFate : uint8_t { kKept, kPowerLoss, kEmpty, kOld };
 inline constexpr Duration kOldDiskAge = 10s;
+
+inline constexpr Duration kTwinTurn = 700ms;
 
 enum class CutFrom : uint8_t { kAll, kCars, kRelays, kListed };
 
@@ -172,6 +176,14 @@ struct Event {
   bool names(SiteId site) const;
   bool cuts_cars() const { return from == CutFrom::kAll || from == CutFrom::kCars; }
   bool cuts_relay(SiteId other) const;
+
+  // A second process, with the site's identity and an empty disk, has the site's address while the first is
+  // frozen: a replacement throughout, and a twin at every other turn. At the end it is gone, with its disk.
+  bool runs_a_second_process() const { return fault == Fault::kReplace || fault == Fault::kTwin; }
+  bool is_second_turn(RunTime time) const {
+    return fault == Fault::kReplace || (time - at) / kTwinTurn % 2 == 0;
+  }
+  std::vector<RunTime> turns() const;  // when the address changes hands, the event's end aside
 };
 
 // How the product is configured for the run. These come from the command line, not from the file.

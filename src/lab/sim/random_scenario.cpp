@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/scenario/draw.h"
+#include "lab/sim/ledger_stories.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -27,6 +28,7 @@ class Drawer {
       group.cellular.overhead_bytes = overhead_bytes;
     }
     for (uint32_t stories = pick({0U, 1U, 2U, 3U, 4U, 6U}); stories > 0; --stories) draw_story();
+    add_ledger_stories(scenario_, trouble_s_, fragile_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
   }

@@ -26,7 +26,7 @@ class RelayMachine {
   void revive(RunTime now);
 
   Result<ledger::Answer> answer(const ledger::Question& question) const;
-  const ledger::RelayWithLedger* core() const { return core_.get(); }  // none while it is dead
+  const ledger::RelayWithLedger* core() const { return host_->core.get(); }  // none while it is dead
   const std::optional<Error>& error() const { return error_; }
 
  private:
@@ -35,23 +35,31 @@ class RelayMachine {
     const Event* event = nullptr;
   };
 
+  // A process and its disk.
+  struct Host {
+    ledger::MemoryDisk disk;
+    SeededEntropy entropy{0};
+    Duration uptime_at_zero{};
+    std::unique_ptr<ledger::MemoryStore> store;
+    std::unique_ptr<ledger::RelayWithLedger> core;
+  };
+
   bool suffers(Fault fault, RunTime now) const;
   void kill(const Event& event);
   void start(RunTime now);
+  void take_turns(RunTime now);
   void review(RunTime now);
-  Instant read_clock(RunTime now) const { return Instant{now + uptime_at_zero_}; }
+  Instant read_clock(RunTime now) const { return Instant{now + host_->uptime_at_zero}; }
 
   const Scenario& scenario_;
   const Product& product_;
   SiteId site_;
   std::vector<const Event*> faults_;
   Agenda<Change> changes_;
-  ledger::MemoryDisk disk_;
   std::map<const Event*, ledger::MemoryDisk> disks_old_;
-  SeededEntropy entropy_{0};
-  Duration uptime_at_zero_{};
-  std::unique_ptr<ledger::MemoryStore> store_;
-  std::unique_ptr<ledger::RelayWithLedger> core_;
+  Host first_;
+  std::optional<Host> second_;  // a replacement or a twin
+  Host* host_ = &first_;        // the one that has the site's address; the other is frozen
   bool paused_ = false;
   Backlog<Address> backlog_;
   RunTime wake_ = kEndOfTime;

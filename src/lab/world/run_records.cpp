@@ -4,6 +4,26 @@
 #include "lab/world/seam.h"
 
 namespace sidelink::lab {
+namespace {
+
+// What cars see of a second process: each turn freezes the relay that they were using, and the second's last
+// turn ends in the loss of its disk.
+std::vector<Event> as_pauses_and_a_kill(const Event& event) {
+  std::vector<Event> parts;
+  RunTime second_ends = event.until;
+  for (const RunTime turn : event.turns()) {
+    parts.push_back({Fault::kPause, turn, turn + 1us, event.sites});
+    second_ends = event.is_second_turn(turn) ? event.until : turn;
+  }
+  parts.push_back({.fault = Fault::kKill,
+                   .at = second_ends,
+                   .until = second_ends + 1us,
+                   .sites = event.sites,
+                   .disk = DiskFate::kEmpty});
+  return parts;
+}
+
+}  // namespace
 
 record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
   record::RunInfo info{.mode = mode,
@@ -30,6 +50,10 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
 }
 
 void record_site_fault(const Scenario& scenario, const Event& event, record::Recorder& recorder) {
+  if (event.runs_a_second_process()) {
+    for (const Event& part : as_pauses_and_a_kill(event)) record_site_fault(scenario, part, recorder);
+    return;
+  }
   using record::SiteTrouble;
   constexpr std::array kTroubles = {SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
                                     SiteTrouble::kPaused,   SiteTrouble::kCut,        SiteTrouble::kSlowDisk,
