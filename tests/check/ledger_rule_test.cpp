@@ -28,7 +28,7 @@ TEST(LedgerRule, AnAcknowledgedEntryIsInEveryLaterAnswer) {
   Drive drive = drive_with_report();
   acknowledge(drive, at(3100ms), 4).fate = CellularFate::kLost;
   answer(drive, at(3095ms), 0);
-  answer(drive, at(3200ms), 50'000);
+  answer(drive, at(3200ms), 50'000).answered = at(2h);  // so that the next is not seen to fall
   EXPECT_THAT(drive.broken(), nothing());
   LedgerAnswer& low = answer(drive, at(3900ms), 49'999);
   EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
