@@ -7,6 +7,7 @@
 
 #include "base/frame.h"
 #include "wire/clock_bound.h"
+#include "wire/frame_tags.h"
 
 namespace sidelink::wire {
 
@@ -32,7 +33,14 @@ struct PacketHeader {
 };
 inline constexpr size_t kPacketHeaderBytes = 14;
 inline constexpr size_t kPayloadBytesMax = 1156;  // leaves room to wrap a packet in an upload
-inline constexpr size_t kPacketsMax = (kFrameBytesMax + kPayloadBytesMax - 1) / kPayloadBytesMax;
+inline constexpr size_t kOnePacketFrameBytes = kPayloadBytesMax - kFrameTagsBytes;
+static_assert(kOnePacketFrameBytes == kSmallestFrameBytes);
+
+// A frame's packets carry its video and then its receivers' tags.
+constexpr size_t packet_count(size_t video_bytes) {
+  return (video_bytes + kFrameTagsBytes + kPayloadBytesMax - 1) / kPayloadBytesMax;
+}
+inline constexpr size_t kPacketsMax = packet_count(kFrameBytesMax);
 
 std::optional<PacketHeader> parse_packet(ByteView packet);
 void put_packet_header(ByteWriter& out, const PacketHeader& header);

@@ -56,14 +56,30 @@ bool is_signed(const Offer& offer, ByteView datagram) {
   return verify(offer.credential, datagram.first(datagram.size() - sizeof(Signature)), signature);
 }
 
+Bytes encode(const Join& join) {
+  Bytes payload;
+  ByteWriter out(payload);
+  out.put(join.sent);
+  out.put(join.offer_number);
+  return payload;
+}
+
+std::optional<Join> parse_join(ByteView payload) {
+  ByteReader in(payload);
+  const Join join{in.get<Stamp>(), in.get<uint32_t>()};
+  return in.ok() ? std::optional(join) : std::nullopt;
+}
+
 Bytes encode(const Welcome& welcome) {
   Bytes payload;
   ByteWriter out(payload);
   put_flags(out, welcome.full);
   out.put(welcome.codec);
   out.put_bytes(welcome.stream_key);
+  out.put_bytes(welcome.tag_key);
   put_timing(out, welcome.timing);
   out.put_varint(welcome.credit);
+  for (const FrameTag& tag : welcome.tags) out.put_bytes(tag);
   return payload;
 }
 
@@ -73,8 +89,11 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   get_flags(in, welcome.full);
   welcome.codec = in.get<Codec>();
   welcome.stream_key = in.get_array<sizeof(Key)>();
+  welcome.tag_key = in.get_array<sizeof(Key)>();
   welcome.timing = get_timing(in);
   welcome.credit = in.get_varint();
+  while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
+    welcome.tags.push_back(in.get_array<kTagBytes>());
   if (!in.ok() || welcome.codec > Codec::kH264) return {};
   return welcome;
 }

@@ -22,13 +22,31 @@ Bytes sign_offer(const Offer& offer, const Identity& identity);
 std::optional<Offer> parse_offer(ByteView datagram);
 bool is_signed(const Offer& offer, ByteView datagram);  // by the holder of its credential
 
-// A join's payload is one stamp: when the receiver sent it.
+// A sender repeats one signed offer for this long at most.
+inline constexpr Duration kOfferSignedFor = 3s;
+
+// A receiver repeats one join for this long. A sender takes it only while the offer that it answers was on
+// the air lately, and only once, so a recorded join is worth nothing.
+inline constexpr Duration kJoinLife = 1s;
+inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
+
+struct Join {
+  Stamp sent{};
+  uint32_t offer_number = 0;
+};
+Bytes encode(const Join& join);
+std::optional<Join> parse_join(ByteView payload);
+
+inline constexpr size_t kWelcomeTagsMax = 2;
+
 struct Welcome {
   bool full = false;  // a refusal: nothing else means anything
   Codec codec = Codec::kGenerated;
   Key stream_key{};
+  Key tag_key{};
   Notice::Timing timing;
-  uint64_t credit = 0;  // enough to reach a relay, should the direct link fail at once
+  uint64_t credit = 0;         // enough to reach a relay, should the direct link fail at once
+  std::vector<FrameTag> tags;  // for the newest frames, which went out before the receiver was known
 };
 Bytes encode(const Welcome& welcome);
 std::optional<Welcome> parse_welcome(ByteView payload);

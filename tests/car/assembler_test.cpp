@@ -25,14 +25,18 @@ class AssemblerTest : public testing::Test {
   static Instant capture(uint32_t place) { return kBegin + place * 20ms; }
 
   static Bytes content(uint32_t place, uint16_t count) {
-    Bytes bytes(count * wire::kPayloadBytesMax - place % 3 * (wire::kPayloadBytesMax - 1) / 2);
+    Bytes bytes(count * wire::kPayloadBytesMax - wire::kFrameTagsBytes -
+                place % 3 * (wire::kOnePacketFrameBytes - 1) / 2);
     SeededEntropy(place).fill(bytes);
     return bytes;
   }
 
   Packet packet(uint32_t place, uint16_t index, uint16_t count, uint16_t reference_distance = 0) {
     Packet made{{kFirst + place, index, count, wire::stamp(capture(place)), reference_distance}};
-    const Bytes whole = content(place, count);
+    Bytes whole = content(place, count);
+    const wire::FrameTag tag =
+        tagger.tag({made.header.frame, made.header.capture, reference_distance}, whole);
+    for (size_t copy = 0; copy < kReceiversMax; ++copy) ByteWriter(whole).put_bytes(tag);
     const ByteView rest = ByteView(whole).subspan(index * wire::kPayloadBytesMax);
     ByteWriter out(made.bytes);
     wire::put_packet_header(out, made.header);
@@ -57,7 +61,8 @@ class AssemblerTest : public testing::Test {
   Context context{.entropy = entropy};
   wire::ClockBound clock;
   wire::Sealer key{wire::Key{7}};
-  Assembler assembler{context, CarId{1}, StreamId{1}, Codec::kGenerated, kFirst, clock};
+  wire::FrameTagger tagger{wire::Key{8}};
+  Assembler assembler{context, CarId{1}, StreamId{1}, {.tag_key = {8}}, kFirst, clock};
   std::vector<ReceivedFrame> frames;
   Instant look_again_at;
 };

@@ -165,18 +165,17 @@ TEST_F(Knocking, GetsNoAnswerIfDamagedMisdirectedOrForeign) {
 }
 
 TEST_F(Failover, AFrameThatCameTooLateGoesOutOnlyIfAnotherMayNeedIt) {
-  trip.emplace();
-  SeededEntropy entropy(1);
-  Instant now{1h};
-  car::Car car({trip->car_identities.at(kSender), std::make_shared<wire::City>(trip->city)}, entropy, kStart,
-               now);
-  car.start_streaming({});
+  begin();
+  const FrameNumber base = trip->run_to_next_frame();
+  Instant now = trip->now();
+  car::Car& car = trip->car(kSender);
   const auto sent_for = [&](FrameNumber number, Duration age, std::optional<FrameNumber> reference) {
     now += 100ms;
-    EXPECT_TRUE(car.send_frame({number, reference, now - age, Bytes(99)}, now));
+    if (reference) *reference += base;
+    EXPECT_TRUE(car.send_frame({base + number, reference, now - age, Bytes(99)}, now));
     std::vector<FrameNumber> frames;
     for (const Bytes& bytes : std::exchange(car.output().direct, {})) {
-      if (const auto header = packet_in({.bytes = bytes})) frames.push_back(header->frame);
+      if (const auto header = packet_in({.bytes = bytes})) frames.push_back(header->frame - base);
     }
     return frames;
   };

@@ -2,6 +2,7 @@
 // and are replaced while video is flowing.
 #include <gtest/gtest.h>
 
+#include "join_by_hand.h"
 #include "support/street.h"
 #include "wire/cellular.h"
 #include "wire/channel.h"
@@ -174,15 +175,7 @@ TEST_F(Member, ARevokedSenderLosesItsReceiversAtTheirNextAttach) {
 // A thief's software keeps the stream's key whatever it is told, so ending its session is not enough.
 TEST_F(Member, ARevokedReceiverCannotReadOnOnceTheSenderKnows) {
   const CarId thief{9};
-  wire::Initiator initiator(issue(Role::kCar, raw(thief)),
-                            street.car_identities.at(kSender).credential.exchange_key, street.entropy);
-  Bytes join = wire::begin_direct(Kind::kJoin, stream(), thief);
-  initiator.write_first(join, Bytes(sizeof(wire::Stamp)), join);
-  const Datagram welcome =
-      street.inject({Datagram::Path::kDirect, Street::address_of(thief), {}, join}).at(0);
-  const wire::Finished finished =
-      initiator.read_second(wire::parse_direct(welcome.bytes).value().body).value();
-  wire::Sealer stolen(wire::parse_welcome(finished.payload).value().stream_key);
+  wire::Sealer stolen(join_by_hand(street, thief).stream_key);
   size_t packets_read = 0;
   street.after_delivery = [&](const Datagram& datagram) {
     if (datagram.kind() != Kind::kVideo) return;

@@ -57,6 +57,7 @@ Assembler::Outcome Assembler::add(const wire::PacketHeader& header, ByteView pac
               header.reference_distance,
               header.count,
               false,
+              false,
               std::vector<bool>(header.count),
               Bytes(header.count * wire::kPayloadBytesMax)};
     std::memcpy(frame->bytes.data() + offset, first.data(), size);
@@ -64,8 +65,10 @@ Assembler::Outcome Assembler::add(const wire::PacketHeader& header, ByteView pac
   if (header.index + 1 == header.count) frame->bytes.resize(offset + size);
   frame->present[header.index] = true;
   frame->repaired = frame->repaired || repair;
-  --frame->missing;
-  return Outcome::kNew;
+  if (--frame->missing > 0) return Outcome::kNew;
+  frame->genuine =
+      tagger_.open({frame->number, frame->capture, frame->reference_distance}, frame->bytes, welcome_tags_);
+  return frame->genuine ? Outcome::kNew : Outcome::kForged;
 }
 
 void Assembler::expect(FrameNumber number, wire::Stamp capture) {
@@ -104,13 +107,13 @@ Instant Assembler::deliver(Duration decode_time, Instant now) {
         frame.count != 0 && !has_reference(frame) && find(frame.number - frame.reference_distance) == nullptr;
     const Instant kept_until = due + (frame.count == 0 ? 0us : kReferenceWait);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
-    if (frame.whole() && has_reference(frame)) {
+    if (frame.genuine && has_reference(frame)) {
       if (now < waits_until) return std::min(next, waits_until);
       hand_over(position, now);
       position = 0;
       next = kNever;
       earlier_hope = kLongAgo;
-    } else if (now >= kept_until || (orphaned && frame.whole())) {
+    } else if (now >= kept_until || (frame.whole() && (orphaned || !frame.genuine))) {
       give_up(frame);
       frames_.erase(frames_.begin() + static_cast<ptrdiff_t>(position));
     } else {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "car/common/context.h"
-#include "wire/seal.h"
+#include "wire/joining.h"
 
 namespace sidelink::car {
 
@@ -18,6 +18,7 @@ struct OpenFrame {
   uint16_t reference_distance = 0;
   uint16_t missing = 0;
   bool repaired = false;
+  bool genuine = false;  // it is whole, and has our tag
   std::vector<bool> present;
   Bytes bytes;
 
@@ -29,9 +30,16 @@ class Assembler {
   enum class Outcome : uint8_t { kNew, kUnwanted, kForged };
 
   // Frames before `first` are ignored.
-  Assembler(Context& context, CarId sender, StreamId stream, Codec codec, FrameNumber first,
+  Assembler(Context& context, CarId sender, StreamId stream, const wire::Welcome& welcome, FrameNumber first,
             const wire::ClockBound& clock)
-      : context_(context), sender_(sender), stream_(stream), codec_(codec), clock_(clock), next_(first) {}
+      : context_(context),
+        sender_(sender),
+        stream_(stream),
+        codec_(welcome.codec),
+        tagger_(welcome.tag_key),
+        welcome_tags_(welcome.tags),
+        clock_(clock),
+        next_(first) {}
 
   Outcome add(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key, bool repair);
 
@@ -63,6 +71,8 @@ class Assembler {
   CarId sender_;
   StreamId stream_;
   Codec codec_;
+  wire::FrameTagger tagger_;
+  std::vector<wire::FrameTag> welcome_tags_;
   const wire::ClockBound& clock_;
   FrameNumber next_;               // the oldest that can still be handed over
   std::vector<OpenFrame> frames_;  // in order

@@ -8,7 +8,7 @@ constexpr size_t kEarlierRunsKept = 8;
 constexpr Duration kListedFor = 1500ms;
 
 // A sender signs anew sooner than this, so the same bytes after it are a replay.
-constexpr Duration kRepeatMax = 5s;
+constexpr Duration kRepeatMax = wire::kOfferSignedFor + 2s;
 
 }  // namespace
 

@@ -38,7 +38,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       acknowledges_(welcome.codec == Codec::kVp8),
       channel_(keys),
       key_(welcome.stream_key),
-      assembler_(context, sender, stream, welcome.codec, first_frame(context, stream, welcome.timing.newest),
+      assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
       joined_at_(now),

@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kJoinRetryGap = 12ms;
 constexpr Duration kJoinRetryGapSlow = 30ms;
 constexpr Duration kJoinHurry = 200ms;
-constexpr Duration kJoinLife = 1s;  // its stamp gives the first clock bound, which must not be too loose
 constexpr Duration kRefusedGap = 1s;
 constexpr size_t kEarlyPacketsMax = 128;
 
@@ -51,7 +50,8 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   if (!welcome) return context_.counters.add(Counter::kUnauthentic);
   const Join join = *std::exchange(join_, std::nullopt);
   wakeup_ = now;
-  if (now - join.began > 2 * kJoinLife) return;
+  // The join's stamp gives the first clock bound, which must not be too loose.
+  if (now - join.began > 2 * wire::kJoinLife) return;
   refused_at_ = welcome->full ? arrived : kLongAgo;
   if (welcome->full) return stop(now);
 
@@ -104,8 +104,10 @@ Instant Watch::keep_joining(Instant now) {
     return kNever;
   }
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
-  if (!join_ || join_->stream != entry->offer.stream || now - join_->began > kJoinLife)
-    begin_join(entry->offer, now);
+  const bool current = join_ && join_->stream == entry->offer.stream &&
+                       now - join_->began <= wire::kJoinLife &&
+                       entry->last_heard - join_->offer_heard <= wire::kJoinLife;
+  if (!current) begin_join(*entry, now);
   if (now >= join_->due) {
     context_.output.direct.push_back(join_->datagram);
     join_->due = now + (now - join_->began < kJoinHurry ? kJoinRetryGap : kJoinRetryGapSlow);
@@ -113,15 +115,16 @@ Instant Watch::keep_joining(Instant now) {
   return join_->due;
 }
 
-void Watch::begin_join(const wire::Offer& offer, Instant now) {
+void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
+  const wire::Offer& offer = entry.offer;
   join_.emplace(Join{offer.stream,
                      offer.credential,
                      {context_.config.identity, offer.credential.exchange_key, context_.entropy},
                      wire::begin_direct(wire::Kind::kJoin, offer.stream, context_.id()),
+                     entry.last_heard,
                      now,
                      now});
-  Bytes payload;
-  ByteWriter(payload).put(wire::stamp(now));
+  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

@@ -33,6 +33,7 @@ class Watch {
     wire::Credential credential;
     wire::Initiator initiator;
     Bytes datagram;
+    Instant offer_heard;
     Instant began;
     Instant due;
   };
@@ -44,7 +45,7 @@ class Watch {
   };
 
   Instant keep_joining(Instant now);
-  void begin_join(const wire::Offer& offer, Instant now);
+  void begin_join(const OfferBoard::Entry& entry, Instant now);
   void on_welcome(ByteView message, Instant arrived, Instant now);
 
   Context& context_;

@@ -53,10 +53,18 @@ std::vector<Watcher*> Audience::unproved(Instant now) {
   return newest;
 }
 
-void Audience::on_join(const wire::DirectDatagram& join, wire::Welcome welcome, Instant arrived,
+std::vector<CarId> Audience::viewers(Instant now) {
+  std::vector<CarId> cars;
+  for (const Watcher& watcher : watchers_) cars.push_back(watcher.car);
+  const std::vector<Watcher*> waiting = unproved(now);
+  for (auto each = waiting.rbegin(); each != waiting.rend() && cars.size() < kReceiversMax; ++each)
+    cars.push_back((*each)->car);
+  return cars;
+}
+
+void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived,
                        Instant now) {
   const uint64_t name = wire::handshake_name(join.body);
-  if (std::ranges::count(joins_done_, name) != 0) return;
   const auto known =
       std::ranges::find(pending_, name, [](const Pending& each) { return each.watcher.join_name; });
   if (known != pending_.end()) {
@@ -66,30 +74,54 @@ void Audience::on_join(const wire::DirectDatagram& join, wire::Welcome welcome, 
     }
     return;
   }
+  const auto answered = std::ranges::find(answered_, name, &Answered::join_name);
+  const bool seen = answered != answered_.end();
+  if ((seen && !answered->refused) || applicants_.size() == kPendingMax ||
+      std::ranges::count(applicants_, name, &Applicant::join_name) != 0)
+    return;
 
-  const std::optional<wire::Responder> responder = wire::Responder::read_first(
+  std::optional<wire::Responder> handshake = wire::Responder::read_first(
       context_.config.identity, context_.trust, context_.wall, join.header, join.body);
-  if (!responder || responder->peer().role != wire::Role::kCar ||
-      CarId{responder->peer().id} != join.receiver) {
+  const std::optional<wire::Join> said = handshake ? wire::parse_join(handshake->payload()) : std::nullopt;
+  if (!said || handshake->peer().role != wire::Role::kCar || CarId{handshake->peer().id} != join.receiver ||
+      !advertiser.is_recent(said->offer_number, arrived)) {
     return context_.counters.add(Counter::kUnauthentic);
   }
-  welcome.timing.clock = {ByteReader(responder->payload()).get<wire::Stamp>(), wire::stamp(arrived)};
-  if (!has_room_for(join.receiver, now)) {
+  applicants_.push_back({std::move(*handshake), name, {said->sent, wire::stamp(arrived)}, arrived, seen});
+}
+
+void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now) {
+  for (const Applicant& applicant : std::exchange(applicants_, {}))
+    answer(applicant, welcome, packetizer, now);
+}
+
+void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer,
+                      Instant now) {
+  const wire::Credential& peer = applicant.handshake.peer();
+  const CarId car{peer.id};
+  if (!context_.trust.still_valid(peer, context_.wall)) return;
+  if (applicant.refused_before || !has_room_for(car, now)) {
     context_.counters.add(Counter::kJoinsRefused);
     welcome = {.full = true};
-  } else if (context_.policy().repair) {
+  } else {
+    welcome.timing.clock = applicant.clock;
+    packetizer.add_keys(car, welcome);
     // Others may be about to join.
     const int64_t share =
         std::min({budget_.earned() / int64_t{kReceiversMax}, budget_.available(now), left_for_unproved()});
-    welcome.credit = std::clamp<int64_t>(share, 0, kCreditWelcome);
+    welcome.credit = context_.policy().repair ? std::clamp<int64_t>(share, 0, kCreditWelcome) : 0;
   }
-  Bytes datagram = wire::begin_direct(wire::Kind::kWelcome, stream_, join.receiver);
-  const wire::SessionKeys keys = responder->write_second(wire::encode(welcome), context_.entropy, datagram);
+  Bytes datagram = wire::begin_direct(wire::Kind::kWelcome, stream_, car);
+  const wire::SessionKeys keys =
+      applicant.handshake.write_second(wire::encode(welcome), context_.entropy, datagram);
   context_.output.direct.push_back(datagram);
+  if (!applicant.refused_before) answered_.push_back({applicant.join_name, welcome.full});
+  if (answered_.size() > kJoinsRemembered) answered_.pop_front();
   if (welcome.full) return;
 
-  if (std::ranges::count(key_holders_, responder->peer()) == 0) key_holders_.push_back(responder->peer());
-  Watcher watcher{join.receiver, wire::Channel(keys), {}, name, arrived, arrived, arrived};
+  if (std::ranges::count(key_holders_, peer) == 0) key_holders_.push_back(peer);
+  const Instant arrived = applicant.arrived;
+  Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);
@@ -109,8 +141,6 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   remove(car, now);
   if (watchers_.size() == kReceiversMax)
     remove(std::ranges::min_element(watchers_, {}, &Watcher::last_heard)->car, now);
-  if (joins_done_.size() == kJoinsRemembered) joins_done_.erase(joins_done_.begin());
-  joins_done_.push_back(proved->watcher.join_name);
   proved->watcher.proved = true;
   watchers_.push_back(std::move(proved->watcher));
   pending_.erase(proved);
@@ -200,6 +230,17 @@ void Audience::remove(CarId car, Instant now) {
   watchers_.erase(watcher);
 }
 
+void Audience::leave(CarId car, Instant now) {
+  const Instant welcomed = find(car)->welcomed;
+  remove(car, now);
+  // Its earlier joins, whose welcomes it never had, must not keep the stream going.
+  std::erase_if(pending_, [&](const Pending& each) {
+    const bool abandoned = each.watcher.car == car && each.watcher.welcomed <= welcomed;
+    if (abandoned) write_off(each.watcher, now);
+    return abandoned;
+  });
+}
+
 void Audience::drop_oldest_pending(Instant now) {
   write_off(pending_.front().watcher, now);
   pending_.erase(pending_.begin());
@@ -226,6 +267,7 @@ bool Audience::has_invalid() const {
 }
 
 void Audience::expire(Instant now) {
+  std::erase_if(applicants_, [&](const Applicant& each) { return now - each.arrived > wire::kJoinLife; });
   while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
     drop_oldest_pending(now);
   const auto silent = std::ranges::find_if(

@@ -1,12 +1,14 @@
 // A sender's receivers: letting them in, what they last said, and the credit that each holds. It does not
 // know about packets or repairs.
 //
-// A join can be replayed, so it takes no place until feedback under its keys proves it, and all that are
-// unproved share a little credit.
+// A welcome may be lost, so a car takes no place until feedback under its keys proves that it has one, and
+// all that are unproved share a little credit.
 #pragma once
 
 #include "car/common/context.h"
+#include "car/sending/advertiser.h"
 #include "car/sending/budget.h"
+#include "car/sending/packetizer.h"
 #include "wire/channel.h"
 #include "wire/joining.h"
 
@@ -46,19 +48,23 @@ class Audience {
   Audience(Context& context, StreamId stream, Budget& budget)
       : context_(context), stream_(stream), budget_(budget) {}
 
-  // `welcome` lacks only the clock sample, the credit and whether there is room.
-  void on_join(const wire::DirectDatagram& join, wire::Welcome welcome, Instant arrived, Instant now);
+  // A genuine join waits for answer_joins(), because a welcome tells of a frame and lends from its earnings.
+  void on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived, Instant now);
+  // `welcome` has the stream's codec and its newest frame.
+  void answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now);
 
   // The watcher that sealed it, unless it is forged or a copy. Takes in its news, but not its requests.
   Watcher* open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived, Instant now);
 
   void renew_credit(Watcher& watcher, Instant now);
-  void remove(CarId car, Instant now);
+  void leave(CarId car, Instant now);
   void remove_all(Instant now);
   void expire(Instant now);
   bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
 
   bool anyone_welcomed() const { return !key_holders_.empty(); }
+  bool empty() const { return watchers_.empty() && pending_.empty() && applicants_.empty(); }
+  std::vector<CarId> viewers(Instant now);  // those that the next frame is for
   Watcher* find(CarId car);
   std::vector<Watcher>& watchers() { return watchers_; }
   const std::vector<Watcher>& watchers() const { return watchers_; }
@@ -68,6 +74,17 @@ class Audience {
   double upkeep_bytes_per_s() const;
 
  private:
+  struct Applicant {
+    wire::Responder handshake;
+    uint64_t join_name = 0;
+    wire::ClockSample clock;
+    Instant arrived;
+    bool refused_before = false;
+  };
+  struct Answered {
+    uint64_t join_name = 0;
+    bool refused = false;
+  };
   struct Pending {
     Watcher watcher;
     Bytes welcome;
@@ -79,9 +96,11 @@ class Audience {
     bool proved = false;
   };
 
+  void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   int64_t fair_share(const Watcher& watcher, int64_t target, Instant now) const;
   int64_t left_for_unproved() const;
+  void remove(CarId car, Instant now);
   void drop_oldest_pending(Instant now);
   void write_off(const Watcher& watcher, Instant now);
   void take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived);
@@ -91,7 +110,8 @@ class Audience {
   Budget& budget_;
   std::vector<Watcher> watchers_;
   std::vector<Pending> pending_;
-  std::vector<uint64_t> joins_done_;
+  std::vector<Applicant> applicants_;
+  std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;
 };

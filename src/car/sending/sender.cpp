@@ -3,12 +3,7 @@
 namespace sidelink::car {
 namespace {
 
-constexpr uint64_t kFramesWithOffers = 6;  // a new stream's receivers are waiting for one
-constexpr Duration kOfferGap = 95ms;
-constexpr Duration kOfferGapFull = 480ms;
-constexpr Duration kSignGapMin = 480ms;
-constexpr Duration kSignGapMax = 3s;
-
+constexpr Duration kRejoinWait = 6s;      // longer than a collision burst
 constexpr Duration kHoldingLife = 250ms;  // it takes a pass over the whole window to judge
 constexpr Duration kReminderGap = 500ms;
 constexpr Duration kReminderGapBlind = 250ms;
@@ -26,25 +21,19 @@ Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
       source_(source),
       stream_(make_stream_id(std::chrono::floor<std::chrono::days>(context.wall), context.entropy.next())),
       budget_(context.policy().budget_share, source.floor_bytes_per_s),
-      disturbances_told_(link.disturbances()) {
-  draw_key();
-}
-
-// Nonces are frame numbers, which only rise within a stream, so a key never outlives its stream.
-void Sender::draw_key() {
-  context_.entropy.fill(key_);
-  sealer_.emplace(key_);
-}
+      disturbances_told_(link.disturbances()) {}
 
 bool Sender::continues(Instant capture) const {
-  return !stopped_ && capture >= last_capture_ && capture - last_capture_ <= kCaptureGapMax;
+  return !stopped_ && (!begun() || (capture >= last_capture_ && capture - last_capture_ <= kCaptureGapMax));
 }
 
 bool Sender::follows(FrameNumber number) const {
-  return wire::ahead(number, newest_) > 0 && frame_count_ + (number - newest_) < INT32_MAX;
+  return !begun() || (wire::ahead(number, newest_) > 0 && frame_count_ + (number - newest_) < INT32_MAX);
 }
 
 Instant Sender::ends_at() const {
+  if (!begun()) return stopped_ ? kLongAgo : kNever;
+  if (!watched() && last_capture_ >= rejoins_until_) return kLongAgo;
   // A frame captured inside the gap may still be in the encoder, or have waited in the camera while we
   // stalled.
   if (!stopped_) return gap_seen_at_ == kNever ? kNever : gap_seen_at_ + kFrameDeadline;
@@ -55,78 +44,57 @@ Instant Sender::ends_at() const {
 
 Instant Sender::next_wakeup() const {
   if (granter_.has_news()) return kLongAgo;
-  return stopped_ || gap_seen_at_ != kNever ? ends_at() : last_capture_ + kCaptureGapMax;
+  const bool times_gap = begun() && !stopped_ && gap_seen_at_ == kNever;
+  return std::min(ends_at(), times_gap ? last_capture_ + kCaptureGapMax : kNever);
 }
 
 void Sender::send_frame(const SourceFrame& frame, Instant now) {
-  frame_count_ += frame_count_ == 0 ? 1 : frame.number - newest_;
-  newest_ = frame.number;
+  audience_.expire(now);
+  const std::optional<SourceFrame> held = std::exchange(held_, std::nullopt);
+  const bool stale = !frame.reference && now > frame.capture + kFrameDeadline;
+  if ((begun() || watched()) && !stale) {
+    if (held && held->number == frame.reference && follows(held->number)) transmit(*held, now);
+    transmit(frame, now);
+  } else if (!frame.reference) {
+    held_ = frame;
+  }
   last_capture_ = frame.capture;
   gap_seen_at_ = kNever;
+  // After the frame, so that it never delays one.
+  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), now);
+}
+
+void Sender::skip_frame(Instant now) {
+  held_.reset();
+  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), now);
+}
+
+void Sender::transmit(const SourceFrame& frame, Instant now) {
+  frame_count_ += frame_count_ == 0 ? 1 : frame.number - newest_;
+  newest_ = frame.number;
+  newest_capture_ = frame.capture;
   if (!frame.reference) last_key_capture_ = frame.capture;
   budget_.on_frame(frame.capture, frame.bytes.size(), now);
   context_.counters.add(Counter::kFramesSent);
   context_.counters.add(Counter::kStreamBytes, frame.bytes.size());
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
-  if (frame_count_ == 1) offer(now);
+  answer_joins(now);
 
-  if (!frame.reference) unsent_.clear();
-  const ByteView bytes = frame.bytes;
-  wire::PacketHeader header{
-      frame.number, 0,
-      static_cast<uint16_t>((bytes.size() + wire::kPayloadBytesMax - 1) / wire::kPayloadBytesMax),
-      wire::stamp(frame.capture),
-      static_cast<uint16_t>(frame.number - frame.reference.value_or(frame.number))};
-  Bytes sealed;  // reserved in full, because the packets point into it
-  sealed.reserve(bytes.size() + header.count * (wire::kPacketHeaderBytes + wire::kTagBytes));
-  std::vector<SentPacket> packets;
-  packets.reserve(header.count);
-  for (; header.index < header.count; ++header.index) {
-    const size_t start = sealed.size();
-    const ByteView rest = bytes.subspan(header.index * wire::kPayloadBytesMax);
-    ByteWriter out(sealed);
-    wire::put_packet_header(out, header);
-    out.put_bytes(rest.first(std::min(rest.size(), wire::kPayloadBytesMax)));
-    sealer_->seal(sealed, start, wire::kPacketHeaderBytes, wire::nonce_of(header));
-    packets.push_back({ByteView(sealed).subspan(start)});
-    Bytes& datagram = unsent_.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
-    ByteWriter(datagram).put_bytes(packets.back().bytes);
+  Packetizer::Packets made = packetizer_.seal(frame, audience_.viewers(now));
+  for (const SentPacket& packet : made.packets) {
+    Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
+    ByteWriter(datagram).put_bytes(packet.bytes);
   }
-  if (frame.reference || now <= frame.capture + kFrameDeadline) {
-    std::ranges::move(unsent_, std::back_inserter(context_.output.direct));
-    unsent_.clear();
-  }
-  granter_.keep(frame, std::move(sealed), std::move(packets), now);
+  granter_.keep(frame, std::move(made.sealed), std::move(made.packets), now);
 
-  audience_.expire(now);
   for (Watcher& watcher : audience_.watchers()) remind(watcher, now);
   for (Watcher* watcher : audience_.unproved(now)) {
     if (watcher->blind(now)) remind(*watcher, now);
   }
-  // After the frame, so that it never delays one.
-  if (frame_count_ <= kFramesWithOffers || now - offered_at_ >= (offer_.full ? kOfferGapFull : kOfferGap))
-    offer(now);
-}
-
-void Sender::offer(Instant now) {
-  const bool full = !audience_.has_room_for(context_.id(), now);
-  const bool changed = full != offer_.full || context_.pose != offer_.pose;
-  if (now - offer_signed_at_ >= (changed ? kSignGapMin : kSignGapMax)) {
-    offer_ = {stream_,
-              context_.writer,
-              ++context_.offers_made,
-              source_.codec,
-              full,
-              context_.pose,
-              context_.trust.revocation_version()};
-    offer_datagram_ = wire::sign_offer(offer_, context_.config.identity);
-    offer_signed_at_ = now;
-  }
-  context_.output.direct.push_back(offer_datagram_);
-  offered_at_ = now;
 }
 
 ReferenceState Sender::references(Instant capture) const {
+  if (!begun()) return {};
   ReferenceState state{.key_wanted = granter_.chain_broken(),
                        .newest = newest_,
                        .decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX};
@@ -140,8 +108,15 @@ ReferenceState Sender::references(Instant capture) const {
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
-  const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(last_capture_)};
-  audience_.on_join(join, {false, source_.codec, key_, timing}, arrived, now);
+  audience_.on_join(join, advertiser_, arrived, now);
+  if (begun()) return answer_joins(now);
+  if (watched() && held_ && now < held_->capture + kFrameDeadline / 2)
+    transmit(*std::exchange(held_, std::nullopt), now);
+}
+
+void Sender::answer_joins(Instant now) {
+  const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
+  audience_.answer_joins({.codec = source_.codec, .timing = timing}, packetizer_, now);
   if (audience_.anyone_welcomed()) link_.join(stream_, context_.id(), budget_, now);
 }
 
@@ -152,7 +127,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   const bool was_searching = known == nullptr || known->state.searching;
   Watcher* watcher = audience_.open(car, sealed, *feedback, arrived, now);
   if (watcher == nullptr) return;
-  if (feedback->leaving) return audience_.remove(car, now);
+  if (feedback->leaving) return audience_.leave(car, now);
   (direct ? watcher->last_direct : watcher->last_cellular) = arrived;
   if (watcher->state.searching && !was_searching) link_.check_relay(now);
 
@@ -181,7 +156,7 @@ void Sender::notify(Watcher& watcher, wire::Notice notice, bool direct, Instant 
   }
   notice.holding = holding_;
   if (direct || watcher.blind(now)) {
-    notice.timing = {*watcher.clock.best(), newest_, wire::stamp(last_capture_)};
+    notice.timing = {*watcher.clock.best(), newest_, wire::stamp(newest_capture_)};
   }
 
   Bytes datagram = direct ? wire::begin_direct(wire::Kind::kNotice, stream_, watcher.car) : Bytes{};
@@ -225,14 +200,15 @@ void Sender::end(Instant now) {
 void Sender::drop_invalid(Instant now) {
   if (!audience_.has_invalid()) return;
   // It knows the stream's key, so all must join again for a new one.
-  draw_key();
+  packetizer_.change_key();
+  rejoins_until_ = now + kRejoinWait;
   granter_.forget_all();
   for (Watcher& watcher : audience_.watchers()) notify(watcher, {.rejoin = true}, true, now);
   audience_.remove_all(now);
 }
 
 void Sender::tick(Instant now) {
-  if (now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
+  if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
   granter_.decide(now);
   if (link_.disturbances() == disturbances_told_ || !link_.usable(stream_, now)) return;
   disturbances_told_ = link_.disturbances();

@@ -1,7 +1,9 @@
 // One stream, from its sender's side: it seals and sends the frames, offers the stream, and answers its
 // receivers. Who may watch is the audience's business, and what to repair is the granter's.
 //
-// It has one timer, for the gap in capture that ends a stream. Offers and upkeep ride on the frames.
+// Until the first join it only offers. The stream begins with the first frame that is sent, and ends when its
+// last receiver has left. It has one timer, for the gap in capture that also ends it. Offers and upkeep ride
+// on the frames.
 #pragma once
 
 #include "car/sending/granter.h"
@@ -16,6 +18,7 @@ class Sender {
   bool continues(Instant capture) const;
   bool follows(FrameNumber number) const;
   void send_frame(const SourceFrame& frame, Instant now);
+  void skip_frame(Instant now);
   ReferenceState references(Instant capture) const;
   void stop() { stopped_ = true; }  // no frame will follow
   void end(Instant now);
@@ -31,12 +34,14 @@ class Sender {
   Instant ends_at() const;
 
   StreamId stream() const { return stream_; }
+  bool begun() const { return frame_count_ > 0; }
+  bool watched() const { return !audience_.empty(); }
   size_t receiver_count() const { return audience_.watchers().size(); }
   bool below_floor() const { return budget_.below_floor(); }
 
  private:
-  void draw_key();
-  void offer(Instant now);
+  void transmit(const SourceFrame& frame, Instant now);
+  void answer_joins(Instant now);
   void notify(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
   void remind(Watcher& watcher, Instant now);
   void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
@@ -45,29 +50,27 @@ class Sender {
   RelayLink& link_;
   SourceInfo source_;
   StreamId stream_;
-  wire::Key key_{};
-  std::optional<wire::Sealer> sealer_;
+  Advertiser advertiser_{context_, stream_, source_.codec};
+  Packetizer packetizer_{context_.entropy};
   Budget budget_;
   Audience audience_{context_, stream_, budget_};
   Granter granter_{context_, stream_, source_.chained, budget_, link_, audience_};
 
   uint64_t frame_count_ = 0;
   FrameNumber newest_ = 0;
-  Instant last_capture_;
+  Instant newest_capture_;
+  Instant last_capture_;          // of a frame that may not have been sent
   Instant gap_seen_at_ = kNever;  // when a tick first found no capture within kCaptureGapMax
   Instant last_key_capture_ = kLongAgo;
-  // A frame that was past its deadline when it came, as after a stall, would only hold up fresh ones. If it
-  // stands alone it waits here, and goes out only if the next refers to another.
-  std::vector<Bytes> unsent_;
+  // The last frame, if it stands alone and was not sent: nobody watched, or it came past its deadline and
+  // would only have held up fresh ones. It goes out if the next refers to it, or a first receiver is in time
+  // for it.
+  std::optional<SourceFrame> held_;
   uint8_t disturbances_told_;
   bool stopped_ = false;
   bool holding_ = false;
   Instant holding_judged_at_ = kLongAgo;
-
-  wire::Offer offer_;
-  Bytes offer_datagram_;
-  Instant offer_signed_at_ = kLongAgo;
-  Instant offered_at_ = kLongAgo;
+  Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
 };
 
 }  // namespace sidelink::car

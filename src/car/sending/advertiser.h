@@ -1,0 +1,40 @@
+// Tells the cars in range that a stream can be joined. Offers ride on the camera's pictures, so a car whose
+// camera has stopped makes none.
+#pragma once
+
+#include <deque>
+
+#include "car/common/context.h"
+#include "wire/joining.h"
+
+namespace sidelink::car {
+
+class Advertiser {
+ public:
+  Advertiser(Context& context, StreamId stream, Codec codec)
+      : context_(context), offer_{.stream = stream, .writer = context.writer, .codec = codec} {}
+
+  // Call it for each picture. It sends an offer if one is due.
+  void advertise(bool full, Instant now);
+
+  // Whether a join that answers the offer with that number can still be genuine, and not a recording.
+  bool is_recent(uint32_t number, Instant now) const;
+
+ private:
+  struct Replaced {
+    uint32_t number = 0;
+    Instant at;
+  };
+
+  void sign(bool full, Instant now);
+
+  Context& context_;
+  wire::Offer offer_;
+  Bytes datagram_;
+  std::deque<Replaced> replaced_;
+  Instant signed_at_ = kLongAgo;
+  Instant sent_at_ = kLongAgo;
+  int sent_count_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,61 @@
+// A car sends video only while someone watches it.
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+class OnDemand : public TripTest {
+ protected:
+  void leave(CarId car) { trip->car(car).unwatch(kSender, trip->now()); }
+
+  size_t video_datagrams_in(Duration span) {
+    const size_t before = trip->sent[Kind::kVideo];
+    trip->run(span);
+    return trip->sent[Kind::kVideo] - before;
+  }
+};
+
+TEST_F(OnDemand, VideoStopsWithTheLastReceiverAndOffersCostUnder20Kbps) {
+  begin();
+  trip->car(kSender).set_pose({59.3, 18.1, 90});
+  leave(kNear);
+  EXPECT_GT(video_datagrams_in(1s), 0);
+  leave(kFar);
+  trip->run(1s);
+  trip->sent.clear();
+  trip->bytes_sent.clear();
+  EXPECT_EQ(video_datagrams_in(10s), 0);
+  for (const auto& [kind, count] : trip->sent)
+    EXPECT_TRUE(count == 0 || kind == Kind::kOffer || wire::is_backhaul(kind));
+  constexpr size_t kIpv6HeaderBytes = 48;
+  EXPECT_LT((trip->bytes_sent[Kind::kOffer] + kIpv6HeaderBytes * trip->sent[Kind::kOffer]) * 8 / 10, 20'000);
+  EXPECT_EQ(trip->car(kNear).offers(trip->now()).size(), 1);
+}
+
+TEST_F(OnDemand, AFirstReceiverSeesAFrameWithinOneInterval) {
+  begin();
+  leave(kFar);
+  for (Duration phase = 0ms; phase < 33ms; phase += 3ms) {
+    leave(kNear);
+    trip->run(500ms + phase);
+    const size_t before = trip->frames_shown(kNear);
+    ASSERT_TRUE(trip->car(kNear).watch(kSender, trip->now()));
+    trip->run(25ms);
+    EXPECT_GT(trip->frames_shown(kNear), before);
+  }
+}
+
+TEST_F(OnDemand, VideoStopsWhenTheReceiversVanishAndStartsAgainWhenOneIsBack) {
+  begin();
+  trip->machine(kNear).paused = trip->machine(kFar).paused = true;
+  trip->hears = [](CarId, const Datagram&) { return false; };
+  trip->run(16s);
+  EXPECT_EQ(video_datagrams_in(1s), 0);
+  trip->hears = [](CarId, const Datagram&) { return true; };
+  trip->machine(kNear).paused = false;
+  trip->run(200ms);
+  EXPECT_EQ(trip->run_counting_missed(1s, {kNear}), 0);
+}
+
+}  // namespace
+}  // namespace sidelink::test
