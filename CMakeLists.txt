@@ -13,7 +13,7 @@ option(SIDELINK_BENCHMARKS "Build the benchmarks, which need packages/bench.txt"
 include(cmake/Targets.cmake)
 
 # Each layer may depend only on those before it.
-foreach(layer base wire car relay ledger media node lab cli)
+foreach(layer base http wire car relay ledger media node lab cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -1,7 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
 sidelink_library(service sidelink_io sidelink_wire nlohmann_json::nlohmann_json spdlog::spdlog
-  PkgConfig::httplib PkgConfig::prometheus)
+  sidelink_http PkgConfig::prometheus)

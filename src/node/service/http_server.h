@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
-#include "base/result.h"
+#include "http/server.h"
 
 namespace sidelink::node {
 
@@ -16,11 +15,7 @@ struct HttpRequest {
   std::string body;
 };
 
-struct HttpReply {
-  int status = 200;
-  std::string body;
-  std::string type = "application/json";
-};
+using HttpReply = http::Response;
 
 HttpReply error_reply(int status, const std::string& reason);
 
@@ -40,14 +35,12 @@ class HttpServer {
   static constexpr size_t kBodyBytesMax = 4096;
 
   static Result<std::unique_ptr<HttpServer>> open(const Address& listen, const std::vector<Route>& routes);
-  ~HttpServer();
 
-  Address address() const;
+  Address address() const { return server_->address(); }
 
  private:
-  struct State;
-  explicit HttpServer(std::unique_ptr<State> state);
-  std::unique_ptr<State> state_;
+  explicit HttpServer(std::unique_ptr<http::Server> server) : server_(std::move(server)) {}
+  std::unique_ptr<http::Server> server_;
 };
 
 }  // namespace sidelink::node

@@ -1,0 +1,62 @@
+// An HTTP/1.1 server, with or without TLS, that no client can hold up. One thread moves the bytes of all
+// connections, and only a request that has arrived whole takes one of the threads that answer. It knows
+// nothing of paths.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/address.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace sidelink::http {
+
+inline constexpr size_t kHeaderBytesMax = 8192;
+inline constexpr size_t kConnectionsMax = 256;  // one more ends the one that has waited longest for a request
+inline constexpr Duration kRequestTimeMax = 5s;  // from connecting, or the last answer, to a whole request
+inline constexpr Duration kAnswerTimeMax = 60s;  // for the client to take an answer
+
+struct Request {
+  std::string method;  // HEAD comes as GET
+  std::string path;    // without its query
+  std::string host;
+  std::string body;
+  Address peer;
+  const X509* certificate = nullptr;  // the client's
+};
+
+struct Response {
+  int status = 200;
+  std::string body;
+  std::string type = "application/json";
+};
+
+class Server {
+ public:
+  struct Options {
+    Address listen;
+    size_t body_bytes_max = 0;
+    size_t threads = 4;  // that call `answer`
+    std::function<Response(const Request&)> answer;
+    std::function<Response(int status, const std::string& reason)> refuse;  // words a refusal; must not block
+    std::function<void(SSL_CTX&)> set_up_tls;                               // none: plain HTTP
+    std::function<void()> on_thread_start;
+  };
+
+  static Result<std::unique_ptr<Server>> open(Options options);
+  // Waits only for the answers that are being made, and a moment for their clients to take them.
+  ~Server();
+
+  Address address() const;
+
+ private:
+  struct State;
+  explicit Server(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sidelink::http
