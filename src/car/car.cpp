@@ -87,6 +87,8 @@ void Car::stop_streaming(Instant now) {
   if (now >= parts_->sender->ends_at()) parts_->end_stream(now);
 }
 
+void Car::set_radio_queue(size_t bytes) { parts_->context.radio_queue_bytes = bytes; }
+
 ReferenceState Car::references(Instant capture) const {
   const std::optional<Sender>& sender = parts_->sender;
   return sender && sender->continues(capture) ? sender->references(capture) : ReferenceState{};
@@ -109,6 +111,14 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   if (!sender) sender.emplace(parts_->context, parts_->link, *parts_->source);
   sender->send_frame(frame, now);
   return {};
+}
+
+bool Car::watched() const { return parts_->sender && (parts_->sender->begun() || parts_->sender->watched()); }
+
+void Car::skip_frame(Instant now) {
+  if (!parts_->source) return;
+  if (!parts_->sender) parts_->sender.emplace(parts_->context, parts_->link, *parts_->source);
+  parts_->sender->skip_frame(now);
 }
 
 Result<> Car::watch(CarId sender, Instant /*now*/) {

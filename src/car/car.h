@@ -29,11 +29,17 @@ class Car {
   // The car's stream ends, and it joins those that it watches anew.
   void note_clock_broken(Instant now);
 
-  // A stream begins with the first frame, and again after a gap in capture or in the numbering.
+  // Frames are only offered until someone joins. A stream ends with its last receiver, or at a gap in capture
+  // or in the numbering, and the next one is offered.
   void start_streaming(const SourceInfo& source);
-  void stop_streaming(Instant now);                  // the stream ends once its last frame is past repair
+  void stop_streaming(Instant now);    // the stream ends once its last frame is past repair
+  void set_radio_queue(size_t bytes);  // still waiting for the direct radio; say it just before references()
   ReferenceState references(Instant capture) const;  // for the frame about to be encoded
   Result<> send_frame(const SourceFrame& frame, Instant now);
+  // While nobody watches, a picture need not be encoded. Call skip_frame() for it instead, so that offers go
+  // on.
+  bool watched() const;
+  void skip_frame(Instant now);
 
   // Follows that car through all its streams, until unwatch().
   Result<> watch(CarId sender, Instant now);
@@ -57,7 +63,7 @@ class Car {
 
   std::vector<Offer> offers(Instant now) const;
   std::optional<WatchState> watch_state(CarId sender) const;
-  std::optional<StreamId> own_stream() const;
+  std::optional<StreamId> own_stream() const;  // on offer, or being sent
   size_t receiver_count() const;
   bool below_floor() const;
   std::optional<SiteId> relay() const;  // the one in use

@@ -172,10 +172,15 @@ TEST(Layout, HandshakePayloads) {
   const Welcome welcome{.full = true,
                         .codec = Codec::kH264,
                         .stream_key = {0x99},
+                        .tag_key = {0x88},
                         .timing = {{kSent, kLater}, kFrame, Stamp{5}},
-                        .credit = 300};
+                        .credit = 300,
+                        .tags = {{0x77}}};
+  expect_layout(Join{kSent, 5}, write, parse_join, hex("21222324 00000005"));
   expect_layout(welcome, write, parse_welcome,
-                hex("01 02 99000000000000000000000000000000 21222324 31323334 41424344 00000005 ac02"));
+                hex("01 02 99000000000000000000000000000000 88000000000000000000000000000000 "
+                    "21222324 31323334 41424344 00000005 ac02 770000000000000000000000"),
+                kTagBytes);
 }
 
 TEST(Layout, AKnockAndItsAnswer) {
