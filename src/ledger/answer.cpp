@@ -5,12 +5,6 @@
 namespace sidelink::ledger {
 namespace {
 
-Key day_key(Shard shard, std::chrono::sys_days day, CarId car) {
-  Key key = to_key({.car = car, .stream = make_stream_id(day, 0)});
-  key.bytes[0] = shard;
-  return key;
-}
-
 Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& question) {
   std::vector<Range> ranges(question.car_days.size());
   std::ranges::transform(question.car_days, ranges.begin(),
@@ -18,20 +12,16 @@ Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& que
   if (!ranges.empty()) return ranges;
 
   const Filter& filter = question.filter;
-  auto first = std::max(filter.day_first, Filter{}.day_first);
-  auto last = std::min(filter.day_last, Filter{}.day_last);
-  if (filter.stream) {
-    first = std::max(first, day_of(*filter.stream));
-    last = std::min(last, day_of(*filter.stream));
-  }
+  const auto first = std::max(filter.day_first, Filter{}.day_first);
+  const auto last = std::min(filter.day_last, Filter{}.day_last);
   if (first > last) return ranges;
-  const Range period{branch(day_key(question.shard, first, {}), Level::kDay).first,
-                     branch(day_key(question.shard, last, {}), Level::kDay).last};
+  const auto key = [&](std::chrono::sys_days day) {
+    return car_day_key(question.shard, filter.section, day, filter.car.value_or(CarId{}));
+  };
+  const Range period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
   if (!filter.car) return std::vector{period};
   return store.days(period).map([&](const std::vector<Key>& days) {
-    for (const Key& day : days)
-      ranges.push_back(
-          branch(day_key(question.shard, day_of(to_entry_key(day).stream), *filter.car), Level::kCar));
+    for (const Key& day : days) ranges.push_back(branch(key(day.day()), Level::kCar));
     return ranges;
   });
 }
@@ -39,7 +29,7 @@ Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& que
 bool passes(const Filter& filter, const Row& row) {
   if (!filter.stream && !filter.site) return true;
   const EntryKey key = to_entry_key(row.key);
-  return filter.stream.value_or(key.stream) == key.stream && filter.site.value_or(key.site) == key.site;
+  return filter.admits(key.stream, key.site);
 }
 
 }  // namespace

@@ -19,15 +19,59 @@ std::chrono::sys_days first_of_month(std::chrono::sys_days day) {
   return date.year() / date.month() / 1;
 }
 
+// Everything in a line that adds up. Those that are seldom zero come first.
+template <typename Line>
+auto figures_of(Line& line) {
+  return std::array{&line.billed.up,     &line.billed.down,        &line.by_cars.up, &line.by_cars.down,
+                    &line.by_relays.up,  &line.by_relays.down,     &line.video.due,  &line.video.shown,
+                    &line.video.rescued, &line.video.stream_bytes, &line.disputed,   &line.unreported,
+                    &line.unbilled,      &line.adjustment,         &line.open};
+}
+
+// Its own inverse. What each end counted is close to what is billed, and so becomes a small number.
+void toggle_against_billed(BillLine& line) {
+  for (Traffic* end : {&line.by_cars, &line.by_relays})
+    *end = {end->up ^ line.billed.up, end->down ^ line.billed.down};
+}
+
 }  // namespace
+
+void put_figures(ByteWriter& out, BillLine line) {
+  toggle_against_billed(line);
+  const auto figures = figures_of(line);
+  uint64_t present = 0;
+  for (size_t i = 0; i < figures.size(); ++i) present |= uint64_t{*figures[i] != 0} << i;
+  out.put_varint(present);
+  for (const uint64_t* figure : figures) {
+    if (*figure != 0) out.put_varint(*figure);
+  }
+}
+
+void get_figures(ByteReader& in, BillLine& line) {
+  const uint64_t present = in.get_varint();
+  const auto figures = figures_of(line);
+  for (size_t i = 0; i < figures.size(); ++i) *figures[i] = (present >> i & 1) != 0 ? in.get_varint() : 0;
+  toggle_against_billed(line);
+}
+
+BillLine growth(const BillLine& before, BillLine after) {
+  const auto old = figures_of(before);
+  const auto figures = figures_of(after);
+  for (size_t i = 0; i < figures.size(); ++i) *figures[i] -= std::min(*figures[i], *old[i]);
+  return after;
+}
 
 void Bill::add(const Row& row) {
   const EntryKey key = to_entry_key(row.key);
   if (leg_ && std::tie(leg_->car, leg_->stream, leg_->site) != std::tie(key.car, key.stream, key.site))
     close_leg();
   if (!leg_) leg_ = BillLine{key.car, key.stream, key.site, day_of(key.stream)};
-  if (key.side != Side::kUnbilled)
+  if (key.side == Side::kUnbilled) {
+    leg_->unbilled += row.down;
+  } else {
     add_to(key.side == Side::kCar ? leg_->by_cars : leg_->by_relays, {row.up, row.down});
+  }
+  for (const auto count : kVideoCounts) leg_->video.*count += row.video.*count;
 }
 
 void Bill::close_leg() {
@@ -35,6 +79,9 @@ void Bill::close_leg() {
   const Traffic relays = leg_->by_relays;
   leg_->billed = {std::max(cars.up, relays.up), std::max(cars.down, relays.down)};
   leg_->disputed = far_apart(cars.up, relays.up) || far_apart(cars.down, relays.down) ? 1 : 0;
+  const bool silent = cars.total() == 0 && relays.total() > 0;
+  leg_->unreported = silent || relays.up > cars.up + kUnreportedBytes ? 1 : 0;
+  leg_->open = leg_->billed.total();
   add(*leg_);
   leg_.reset();
 }
@@ -47,10 +94,9 @@ void Bill::add(const BillLine& line) {
   if (grouping_.month) group.day = first_of_month(line.day);
   if (grouping_.day) group.day = line.day;
   BillLine& sum = lines_.try_emplace({group.car, group.day, group.stream, group.site}, group).first->second;
-  add_to(sum.billed, line.billed);
-  add_to(sum.by_cars, line.by_cars);
-  add_to(sum.by_relays, line.by_relays);
-  sum.disputed += line.disputed;
+  const auto sums = figures_of(sum);
+  const auto parts = figures_of(line);
+  for (size_t i = 0; i < sums.size(); ++i) *sums[i] += *parts[i];
 }
 
 std::vector<BillLine> Bill::take() {

@@ -14,6 +14,16 @@ namespace sidelink::ledger {
 inline constexpr double kDisputeShare = 0.1;
 inline constexpr uint64_t kDisputeBytes = 20'000;
 
+// A relay gets no more than the car sent. So if it has counted this much more, the car's report is missing.
+inline constexpr uint64_t kUnreportedBytes = 1000;
+
+// All of a line but its car, day, stream and site. Closed days are stored in this form.
+void put_figures(ByteWriter& out, BillLine line);
+void get_figures(ByteReader& in, BillLine& line);
+
+// `after`, with each figure lessened by what it was before.
+BillLine growth(const BillLine& before, BillLine after);
+
 class Bill {
  public:
   explicit Bill(const Grouping& grouping) : grouping_(grouping) {}

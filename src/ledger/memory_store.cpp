@@ -7,7 +7,7 @@ template <typename Visitor>
 void visit_range(const MemoryDisk& disk, const Range& range, Visitor visit) {
   for (auto it = disk.totals.lower_bound(range.first); it != disk.totals.end() && !(range.last < it->first);
        ++it) {
-    if (!visit(Row{it->first, it->second.first, it->second.second})) return;
+    if (!visit(it->second)) return;
   }
 }
 
@@ -45,11 +45,7 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   }
   if (full_) return {false};
   if (job.kind == StoreJob::Kind::kRemember) disk_.membership = job.membership;
-  for (const Row& row : job.rows) {
-    auto& [up, down] = disk_.totals[row.key];
-    up = std::max(up, row.up);
-    down = std::max(down, row.down);
-  }
+  for (const Row& row : job.rows) merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
   return {true};
 }
 

@@ -14,7 +14,7 @@ namespace sidelink::ledger {
 
 // What has been synced. It outlives the stores that use it, and may be copied.
 struct MemoryDisk {
-  absl::btree_map<Key, std::pair<uint64_t, uint64_t>> totals;  // up, down
+  absl::btree_map<Key, Row> totals;
   Membership membership;
 };
 

@@ -17,6 +17,12 @@ struct Filter {
   std::optional<CarId> car;
   std::optional<StreamId> stream;
   std::optional<SiteId> site;
+  Section section = Section::kEntries;
+
+  // A stream is filed under each day on which it ran, so the day in its id does not count.
+  bool admits(StreamId of, SiteId at) const {
+    return raw(stream.value_or(of)) << 16 == raw(of) << 16 && site.value_or(at) == at;
+  }
 };
 
 // Which fields tell lines apart. The others are summed over, and left zero.
@@ -44,7 +50,12 @@ struct BillLine {
   Traffic billed;  // for each (car, stream, site) and direction, the larger of the next two
   Traffic by_cars;
   Traffic by_relays;
-  uint64_t disputed = 0;  // how many (car, stream, site) in this line have ends that disagree widely
+  uint64_t disputed = 0;    // how many (car, stream, site) in this line have ends that disagree widely
+  uint64_t unreported = 0;  // and how many lack the car's last report
+  uint64_t unbilled = 0;    // see Side::kUnbilled
+  uint64_t adjustment = 0;  // of the billed bytes, those that came too late for an earlier day
+  uint64_t open = 0;        // of the billed bytes, those in days that are not closed
+  Video video{};
 
   friend bool operator==(const BillLine&, const BillLine&) = default;
 };

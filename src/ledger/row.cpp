@@ -5,25 +5,38 @@
 #include <algorithm>
 #include <bit>
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 namespace sidelink::ledger {
 namespace {
 
-uint64_t word(const Key& key, size_t index) {
-  uint64_t value = 0;
-  std::memcpy(&value, &key.bytes[8 * index], 8);
-  return be64toh(value);
+// A key without its section is three words. Format 1 had no sections, and its digests still hold.
+using Words = std::array<uint64_t, 3>;
+
+Words words_of(const Key& key) {
+  Words words{};
+  std::memcpy(words.data(), &key.bytes[1], sizeof words);
+  for (uint64_t& word : words) word = be64toh(word);
+  words[0] = words[0] << 8 >> 8 | uint64_t{key.shard()} << 56;
+  return words;
 }
 
-void set_word(Key& key, size_t index, uint64_t value) {
-  value = htobe64(value);
-  std::memcpy(&key.bytes[8 * index], &value, 8);
-}
+bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
 
 size_t shared_bytes(const Key& a, const Key& b) {
   return std::ranges::mismatch(a.bytes, b.bytes).in1 - a.bytes.begin();
 }
 
 size_t varint_bytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+size_t extra_bytes(const Row& row) {
+  if (!has_extra(row)) return 0;
+  if (!row.payload.empty()) return varint_bytes(row.payload.size()) + row.payload.size();
+  size_t size = 0;
+  for (const auto count : kVideoCounts) size += varint_bytes(row.video.*count);
+  return size;
+}
 
 constexpr uint64_t kStreamRest = (uint64_t{1} << 48) - 1;
 
@@ -52,55 +65,73 @@ std::optional<Key> key_after(const Key& key, Level level) {
   return std::nullopt;
 }
 
-Key to_key(const EntryKey& key) {
+Key to_key(const EntryKey& key, Section section) {
   const uint64_t day = raw(key.stream) >> 48;
   const uint64_t rest = raw(key.stream) & kStreamRest;
-  Key packed;
-  set_word(packed, 0,
-           uint64_t{shard_of(key.car)} << 56 | day << 40 | uint64_t{raw(key.car)} << 8 | rest >> 40);
-  set_word(packed, 1, rest << 24 | uint64_t{raw(key.site)} << 8 | raw(key.side));
-  set_word(packed, 2, raw(key.writer));
+  const Words words{
+      htobe64(uint64_t{raw(section)} << 56 | day << 40 | uint64_t{raw(key.car)} << 8 | rest >> 40),
+      htobe64(rest << 24 | uint64_t{raw(key.site)} << 8 | raw(key.side)), htobe64(raw(key.writer))};
+  Key packed{{shard_of(key.car)}};
+  std::memcpy(&packed.bytes[1], words.data(), sizeof words);
   return packed;
 }
 
+Key car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car) {
+  Key key = to_key({.car = car, .stream = make_stream_id(day, 0)}, section);
+  key.bytes[0] = shard;
+  return key;
+}
+
 EntryKey to_entry_key(const Key& key) {
-  const uint64_t high = word(key, 0);
-  const uint64_t middle = word(key, 1);
+  const auto [high, middle, low] = words_of(key);
   return {.car = static_cast<CarId>(static_cast<uint32_t>(high >> 8)),
           .stream = StreamId{(high >> 40) << 48 | (high & 0xff) << 40 | middle >> 24},
           .site = static_cast<SiteId>(static_cast<uint16_t>(middle >> 8)),
           .side = static_cast<Side>(static_cast<uint8_t>(middle)),
-          .writer = WriterId{word(key, 2)}};
+          .writer = WriterId{low}};
 }
 
 Row to_row(const LedgerEntry& entry) {
-  return {to_key(entry.key), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
+  Row row{to_key(entry.key), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
+  for (const auto count : kVideoCounts) row.video.*count = std::min(entry.video.*count, kTotalMax);
+  return row;
 }
 
-LedgerEntry to_entry(const Row& row) { return {to_entry_key(row.key), row.up, row.down}; }
+LedgerEntry to_entry(const Row& row) { return {to_entry_key(row.key), row.up, row.down, row.video}; }
 
 uint64_t digest(const Row& row) {
-  uint64_t value = 0;
-  for (const uint64_t part : {word(row.key, 0), word(row.key, 1), word(row.key, 2), row.up, row.down})
-    value = mix(value ^ part);
-  return value;
+  const auto [high, middle, low] = words_of(row.key);
+  uint64_t value = raw(row.key.section());
+  for (const uint64_t part : {high, middle, low, row.up, row.down}) value = mix(value ^ part);
+  if (row.video != Video{}) {
+    for (const auto count : kVideoCounts) value = mix(value ^ row.video.*count);
+  }
+  return row.payload.empty() ? value : XXH3_64bits_withSeed(row.payload.data(), row.payload.size(), value);
 }
 
 bool merge(Row& into, const Row& copy) {
-  const bool grows = copy.up > into.up || copy.down > into.down;
-  into.up = std::max(into.up, copy.up);
-  into.down = std::max(into.down, copy.down);
-  return grows;
+  bool grows = false;
+  const auto raise = [&](uint64_t& total, uint64_t other) {
+    grows |= other > total;
+    total = std::max(total, other);
+  };
+  raise(into.up, copy.up);
+  raise(into.down, copy.down);
+  for (const auto count : kVideoCounts) raise(into.video.*count, copy.video.*count);
+  if (into.payload >= copy.payload) return grows;
+  into.payload = copy.payload;
+  return true;
 }
 
 void normalize(std::vector<Row>& rows) {
-  std::sort(rows.begin(), rows.end(), [](const Row& a, const Row& b) { return a.key < b.key; });
+  const auto before = [](const Row& a, const Row& b) { return a.key < b.key; };
+  if (!std::is_sorted(rows.begin(), rows.end(), before)) std::sort(rows.begin(), rows.end(), before);
   size_t kept = 0;
-  for (const Row& row : rows) {
+  for (Row& row : rows) {
     if (kept > 0 && rows[kept - 1].key == row.key) {
       merge(rows[kept - 1], row);
-    } else {
-      rows[kept++] = row;
+    } else if (Row& place = rows[kept++]; &place != &row) {
+      place = std::move(row);
     }
   }
   rows.resize(kept);
@@ -123,29 +154,51 @@ Key get_key(ByteReader& in, const Key& before, Level level) {
   return key;
 }
 
+void put_extra(ByteWriter& out, const Row& row) {
+  if (!row.payload.empty()) {
+    out.put_varint(row.payload.size());
+    out.put_bytes(row.payload);
+  } else if (has_extra(row)) {
+    for (const auto count : kVideoCounts) out.put_varint(row.video.*count);
+  }
+}
+
+void get_extra(ByteReader& in, Row& row) {
+  if (row.key.section() == Section::kEntries) {
+    for (const auto count : kVideoCounts) {
+      if ((row.video.*count = in.get_varint()) > kTotalMax) in.reject();
+    }
+  } else {
+    const ByteView payload = in.get_bytes(in.get_varint());
+    row.payload.assign(payload.begin(), payload.end());
+    if (payload.size() > kRowPayloadBytesMax) in.reject();
+  }
+}
+
 void put_rows(ByteWriter& out, std::span<const Row> rows) {
   Key before;
   for (const Row& row : rows) {
     put_key(out, row.key, before, Level::kEntry);
-    out.put_varint(row.up);
+    out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
     out.put_varint(row.down);
+    put_extra(out, row);
     before = row.key;
   }
 }
 
 std::vector<Row> get_rows(ByteReader& in) {
   std::vector<Row> rows;
-  rows.reserve(in.remaining() / 16);
-  Row row;
-  while (in.remaining() > 0) {
-    row.key = get_key(in, row.key, Level::kEntry);
-    row.up = in.get_varint();
+  for (Key before; in.remaining() > 0; before = rows.back().key) {
+    Row& row = rows.emplace_back(Row{get_key(in, before, Level::kEntry)});
+    const uint64_t up_and_extra = in.get_varint();
+    row.up = up_and_extra / 2;
     row.down = in.get_varint();
+    if (up_and_extra % 2 == 1) get_extra(in, row);
     const EntryKey key = to_entry_key(row.key);
-    if (shard_of(key.car) != row.key.shard() || key.side > Side::kUnbilled ||
+    const bool at_home = row.key.section() == Section::kClosings || shard_of(key.car) == row.key.shard();
+    if (!at_home || row.key.section() > Section::kDetails || key.side > Side::kUnbilled ||
         std::max(row.up, row.down) > kTotalMax)
       in.reject();
-    rows.push_back(row);
   }
   return rows;
 }
@@ -154,8 +207,8 @@ size_t rows_fitting(std::span<const Row> rows, size_t bytes) {
   size_t count = 0;
   Key before;
   for (const Row& row : rows) {
-    const size_t size =
-        1 + kKeyBytes - shared_bytes(row.key, before) + varint_bytes(row.up) + varint_bytes(row.down);
+    const size_t size = 1 + kKeyBytes - shared_bytes(row.key, before) + varint_bytes(2 * row.up) +
+                        varint_bytes(row.down) + extra_bytes(row);
     if (size > bytes) break;
     bytes -= size;
     before = row.key;

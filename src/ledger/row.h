@@ -1,9 +1,10 @@
 // An entry in the form in which it is stored and copied. Its key is a byte string, so that the keys form a
 // tree:
 //
-//   shard (1) | day (2) | car (4) | rest of the stream (6) | site (2), side (1), writer (8)
+//   shard (1) | section (1) | day (2) | car (4) | rest of the stream (6) | site (2), side (1), writer (8)
 //
 // One car's day is contiguous for queries, and two homes can compare a whole branch by one digest.
+// What closing a day makes is kept in rows too, in sections of its own, and so is as safe as an entry.
 #pragma once
 
 #include <array>
@@ -16,15 +17,29 @@
 
 namespace sidelink::ledger {
 
-inline constexpr size_t kKeyBytes = 24;
+inline constexpr size_t kKeyBytes = 25;
 
 // 280 TB. Totals are capped here, so that no report can make a sum wrap.
 inline constexpr uint64_t kTotalMax = (uint64_t{1} << 48) - 1;
+
+// Two rows with this much fit in a datagram, and SQLite keeps one on its page.
+inline constexpr size_t kRowPayloadBytesMax = 530;
+
+enum class Section : uint8_t {
+  kEntries,
+  kClosings,    // the ballots by which a day is closed
+  kStatements,  // the lines of closed days, packed
+  kDetails,     // the entries from which those were made, packed
+};
 
 struct Key {
   std::array<uint8_t, kKeyBytes> bytes{};
 
   Shard shard() const { return bytes[0]; }
+  Section section() const { return Section{bytes[1]}; }
+  std::chrono::sys_days day() const {
+    return std::chrono::sys_days{std::chrono::days{bytes[2] << 8 | bytes[3]}};
+  }
   friend bool operator==(const Key&, const Key&) = default;
   friend bool operator<(const Key& a, const Key& b) {
     return std::memcmp(a.bytes.data(), b.bytes.data(), kKeyBytes) < 0;
@@ -32,7 +47,7 @@ struct Key {
 };
 
 // A depth in the tree. Its value is the length of the prefix that names a branch there.
-enum class Level : uint8_t { kShard = 1, kDay = 3, kCar = 7, kStream = 13, kEntry = kKeyBytes };
+enum class Level : uint8_t { kShard = 1, kSection = 2, kDay = 4, kCar = 8, kStream = 14, kEntry = kKeyBytes };
 
 Level below(Level level);
 
@@ -48,10 +63,14 @@ Range shard_range(Shard shard);
 // The first key past the branch, or none at the end of all keys.
 std::optional<Key> key_after(const Key& key, Level level);
 
+inline constexpr std::array kVideoCounts{&Video::due, &Video::shown, &Video::rescued, &Video::stream_bytes};
+
 struct Row {
   Key key;
   uint64_t up = 0;
   uint64_t down = 0;
+  Video video{};    // only in entries
+  Bytes payload{};  // only in the other sections. A key is never written with two payloads
 
   friend bool operator==(const Row&, const Row&) = default;
 };
@@ -64,13 +83,15 @@ struct Summary {
   friend bool operator==(const Summary&, const Summary&) = default;
 };
 
-Key to_key(const EntryKey& key);
+Key to_key(const EntryKey& key, Section section = Section::kEntries);
+// The first key of a car's day. The shard is given, so that the car may be any.
+Key car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {});
 EntryKey to_entry_key(const Key& key);
 Row to_row(const LedgerEntry& entry);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
 
-// Takes the larger total in each direction, and says whether `into` grew.
+// Takes the larger of each total, and says whether `into` grew.
 bool merge(Row& into, const Row& copy);
 // Sorts by key, and merges copies of one entry.
 void normalize(std::vector<Row>& rows);
@@ -80,6 +101,9 @@ void put_key(ByteWriter& out, const Key& key, const Key& before, Level level);
 Key get_key(ByteReader& in, const Key& before, Level level);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 std::vector<Row> get_rows(ByteReader& in);  // to the end of the input; an impossible row rejects it
+// A row's video or payload, which takes no bytes if it has neither.
+void put_extra(ByteWriter& out, const Row& row);
+void get_extra(ByteReader& in, Row& row);
 // How many of the first rows put_rows() fits into that many bytes.
 size_t rows_fitting(std::span<const Row> rows, size_t bytes);
 

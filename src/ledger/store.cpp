@@ -4,9 +4,12 @@ namespace sidelink::ledger {
 
 bool PageBuilder::add(const Row& row) {
   if (listing_.level != Level::kEntry) return add(Summary{row.key, digest(row)});
-  page_.more = page_.rows.size() == listing_.limit;
-  if (!page_.more) page_.rows.push_back(row);
-  return !page_.more;
+  constexpr size_t kEntryBytesUsual = 14;
+  page_.more = weight_ >= listing_.limit;
+  if (page_.more) return false;
+  page_.rows.push_back(row);
+  weight_ += 1 + row.payload.size() / kEntryBytesUsual;
+  return true;
 }
 
 bool PageBuilder::add(const Summary& part) {

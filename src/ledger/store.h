@@ -88,6 +88,7 @@ class PageBuilder {
  private:
   Listing listing_;
   Page page_;
+  size_t weight_ = 0;  // a row with a payload counts as the entries that would take its room
 };
 
 }  // namespace sidelink::ledger

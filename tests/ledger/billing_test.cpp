@@ -23,14 +23,21 @@ TEST(Statement, ReadsDaysAndMonthsStrictly) {
 }
 
 TEST(Statement, PrintsLinesWithTheirCost) {
-  const std::vector<BillLine> lines = {
-      {.car = CarId{7}, .day = 2027y / 1 / 1, .billed = {1'500'000'000, 500'000'000}, .disputed = 1},
-      {.car = CarId{8}, .day = 2027y / 1 / 1, .billed = {0, 1'000'000'000}}};
+  const std::vector<BillLine> lines = {{.car = CarId{7},
+                                        .day = 2027y / 1 / 1,
+                                        .billed = {1'500'000'000, 500'000'000},
+                                        .disputed = 1,
+                                        .unreported = 2,
+                                        .unbilled = 5,
+                                        .adjustment = 4,
+                                        .open = 3},
+                                       {.car = CarId{8}, .day = 2027y / 1 / 1, .billed = {0, 1'000'000'000}}};
   const Sheet sheet = statement_of(lines, {.stream = false, .site = false, .day = false, .month = true}, 2.5);
   EXPECT_EQ(render(sheet, Format::kCsv),
-            "car,month,up_bytes,down_bytes,bytes,cost,counted_by_cars,counted_by_relays,disputed\n"
-            "7,2027-01,1500000000,500000000,2000000000,5.000000,0,0,1\n"
-            "8,2027-01,0,1000000000,1000000000,2.500000,0,0,0\n");
+            "car,month,up_bytes,down_bytes,bytes,cost,counted_by_cars,counted_by_relays,disputed,"
+            "unreported,open_bytes,adjustment_bytes,unbilled_bytes\n"
+            "7,2027-01,1500000000,500000000,2000000000,5.000000,0,0,1,2,3,4,5\n"
+            "8,2027-01,0,1000000000,1000000000,2.500000,0,0,0,0,0,0,0\n");
   EXPECT_THAT(
       render(sheet, Format::kJson),
       HasSubstr(R"("total":{"up_bytes":1500000000,"down_bytes":1500000000,"bytes":3000000000,"cost":7.5,)"));

@@ -3,11 +3,11 @@
 #include <sys/wait.h>
 
 #include <fstream>
-#include <semaphore>
 
 #include "base/file.h"
 #include "lab/disk/faulty_disk.h"
 #include "ledger/model_city.h"
+#include "ledger/open_store.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/database.h"
 #include "ledger/sqlite/sqlite_store.h"
@@ -20,41 +20,12 @@ namespace fs = std::filesystem;
 using Kind = StoreJob::Kind;
 using testing::HasSubstr;
 
-const std::array kEverything = {Range{Key{}, shard_range(kShards - 1).last}};
-
-std::vector<Row> rows_in(const RowSource& store, std::span<const Range> ranges = kEverything) {
-  std::vector<Row> rows;
-  const Result<> scanned = store.scan(ranges, [&](const Row& row) { rows.push_back(row); });
-  EXPECT_TRUE(scanned.has_value()) << scanned.error().message;
-  return rows;
-}
-
 std::vector<Row> some_rows(uint32_t count, uint64_t up = 0x123456) {
   std::vector<Row> rows(count);
   for (uint32_t i = 0; i < count; ++i) rows[i] = to_row(entry_of(i % 50, up, i, i));
   normalize(rows);
   return rows;
 }
-
-class OpenStore {
- public:
-  explicit OpenStore(const fs::path& folder, const std::string& vfs = {})
-      : store_(open_sqlite_store({folder, vfs, [this] { ready_.release(); }}).value()) {}
-
-  StoreOutcome run(StoreJob job) {
-    store_->submit(std::move(job), {});
-    for (;; wait()) {
-      if (auto outcome = store_->poll({})) return *outcome;
-    }
-  }
-  void wait() { ready_.acquire(); }
-  Store& operator*() { return *store_; }
-  Store* operator->() { return store_.get(); }
-
- private:
-  std::counting_semaphore<> ready_{0};
-  std::unique_ptr<Store> store_;
-};
 
 void overwrite(const fs::path& path, size_t offset, const std::string& bytes) {
   std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
@@ -76,8 +47,15 @@ TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
   MemoryStore memory(disk);
   std::optional<OpenStore> sqlite;
   const auto random_row = [&] {
-    return to_row(entry_of(entropy.next() % 600, entropy.next() % 1000, entropy.next() % 1000,
-                           entropy.next() % 3, 20'000 + static_cast<int>(entropy.next() % 3)));
+    Row row = to_row(entry_of(entropy.next() % 600, entropy.next() % 1000, entropy.next() % 1000,
+                              entropy.next() % 3, 20'000 + static_cast<int>(entropy.next() % 3)));
+    if (entropy.next() % 4 == 0) {
+      row.key = to_key(to_entry_key(row.key), Section::kDetails);
+      row.payload.assign(1 + row.key.bytes[3], row.key.shard());
+    } else if (entropy.next() % 2 == 0) {
+      row.video = {entropy.next() % 900, entropy.next() % 900, 0, entropy.next() % 90'000};
+    }
+    return row;
   };
   const auto both = [&](const StoreJob& job) {
     memory.submit(job, {});
@@ -98,9 +76,10 @@ TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
     const std::array ranges = {branch(rows[3].key, Level::kCar), branch(rows[150].key, Level::kDay)};
     ASSERT_EQ(rows_in(**sqlite, ranges), rows_in(memory, ranges));
     ASSERT_EQ(rows_in(**sqlite), rows_in(memory));
-    const Question question{.shard = rows[7].key.shard(),
-                            .filter = {.car = to_entry_key(rows[7].key).car},
-                            .want = Question::Want::kRows};
+    const Question question{
+        .shard = rows[7].key.shard(),
+        .filter = {.car = to_entry_key(rows[7].key).car, .section = rows[7].key.section()},
+        .want = Question::Want::kRows};
     ASSERT_THAT(answer_from(**sqlite, question).value().rows,
                 testing::AllOf(answer_from(memory, question).value().rows, testing::Not(testing::IsEmpty())));
   }
@@ -208,7 +187,7 @@ TEST(SqliteStore, AFlippedBitIsNeverAnsweredAndTheFileIsRebuiltFromAPeer) {
   flip_a_total(folder / "ledger.db");
 
   MemoryDisk disk;
-  for (const Row& row : rows) disk.totals[row.key] = {row.up, row.down};
+  for (const Row& row : rows) disk.totals[row.key] = row;
   MemoryStore memory(disk);
   OpenStore damaged(folder.path());
   SeededEntropy entropy(1);
@@ -241,9 +220,9 @@ TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {
     const OpenStore store(folder.path());
     EXPECT_THAT(open_sqlite_store({folder.path()}).error().message, HasSubstr("a running relay is using"));
   }
-  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 2");
+  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 3");
   EXPECT_THAT(open_sqlite_store({folder.path()}).error().message,
-              HasSubstr("ledger.db: its format is version 2"));
+              HasSubstr("ledger.db: its format is version 3"));
   EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));
 }
 

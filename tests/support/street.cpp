@@ -241,8 +241,8 @@ Outcome Street::outcome() const {
   for (const auto& [key, totals] : relays_[0].disk.totals) {
     const EntryKey entry = ledger::to_entry_key(key);
     auto& [up, down] = outcome.ledger[{entry.car, entry.site, entry.side}];
-    up += totals.first;
-    down += totals.second;
+    up += totals.up;
+    down += totals.down;
   }
   return outcome;
 }

@@ -38,6 +38,10 @@ std::vector<Field> fields_of(const BillLine& line, const Grouping& by, std::opti
   fields.emplace_back("counted_by_cars", line.by_cars.total());
   fields.emplace_back("counted_by_relays", line.by_relays.total());
   fields.emplace_back("disputed", line.disputed);
+  fields.emplace_back("unreported", line.unreported);
+  fields.emplace_back("open_bytes", line.open);
+  fields.emplace_back("adjustment_bytes", line.adjustment);
+  fields.emplace_back("unbilled_bytes", line.unbilled);
   return fields;
 }
 

@@ -1,5 +1,7 @@
 #include "ledger/service/codec.h"
 
+#include "ledger/bill.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -29,18 +31,12 @@ void put_line(ByteWriter& out, const BillLine& line) {
   out.put_varint(raw(line.stream));
   out.put(line.site);
   put_day(out, line.day);
-  for (const Traffic& traffic : {line.billed, line.by_cars, line.by_relays}) {
-    out.put_varint(traffic.up);
-    out.put_varint(traffic.down);
-  }
-  out.put_varint(line.disputed);
+  put_figures(out, line);
 }
 
 BillLine get_line(ByteReader& in) {
   BillLine line{in.get<CarId>(), StreamId{in.get_varint()}, in.get<SiteId>(), get_day(in)};
-  for (Traffic* traffic : {&line.billed, &line.by_cars, &line.by_relays})
-    *traffic = {in.get_varint(), in.get_varint()};
-  line.disputed = in.get_varint();
+  get_figures(in, line);
   return line;
 }
 
@@ -57,6 +53,7 @@ std::string encode(const Question& question) {
   put_optional(out, question.filter.car);
   put_optional(out, question.filter.stream);
   put_optional(out, question.filter.site);
+  out.put(question.filter.section);
   const Grouping& by = question.grouping;
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
     out.put(static_cast<uint8_t>(field));
@@ -68,8 +65,12 @@ std::string encode(const Question& question) {
 Result<Question> decode_question(std::string_view body) {
   ByteReader in(bytes_of(body));
   Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>(), .want = in.get<Question::Want>()};
-  question.filter = {get_day(in), get_day(in), get_optional<CarId>(in), get_optional<StreamId>(in),
-                     get_optional<SiteId>(in)};
+  question.filter = {get_day(in),
+                     get_day(in),
+                     get_optional<CarId>(in),
+                     get_optional<StreamId>(in),
+                     get_optional<SiteId>(in),
+                     in.get<Section>()};
   Grouping& by = question.grouping;
   for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month}) *field = in.get<uint8_t>() != 0;
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);

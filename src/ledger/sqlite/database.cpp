@@ -46,10 +46,13 @@ int64_t Database::value_of(const char* sql) {
   return value;
 }
 
-Statement::Statement(const Database& database, const char* sql) {
-  sqlite3_stmt* prepared = nullptr;
-  check(database.handle(), sqlite3_prepare_v2(database.handle(), sql, -1, &prepared, nullptr));
-  handle_.reset(prepared);
+sqlite3_stmt* Statement::prepared() {
+  if (!handle_) {
+    sqlite3_stmt* statement = nullptr;
+    check(database_, sqlite3_prepare_v2(database_, sql_.c_str(), -1, &statement, nullptr));
+    handle_.reset(statement);
+  }
+  return handle_.get();
 }
 
 ByteView Statement::blob(int column) const {
@@ -58,18 +61,16 @@ ByteView Statement::blob(int column) const {
 }
 
 void Statement::bind(int index, uint64_t number) {
-  check(sqlite3_db_handle(handle_.get()),
-        sqlite3_bind_int64(handle_.get(), index, static_cast<int64_t>(number)));
+  check(database_, sqlite3_bind_int64(handle_.get(), index, static_cast<int64_t>(number)));
 }
 
 void Statement::bind(int index, ByteView blob) {
-  check(sqlite3_db_handle(handle_.get()),
-        sqlite3_bind_blob64(handle_.get(), index, blob.data(), blob.size(), SQLITE_STATIC));
+  check(database_, sqlite3_bind_blob64(handle_.get(), index, blob.data(), blob.size(), SQLITE_STATIC));
 }
 
 bool Statement::step() {
   const int code = sqlite3_step(handle_.get());
-  if (code != SQLITE_ROW && code != SQLITE_DONE) check(sqlite3_db_handle(handle_.get()), code);
+  if (code != SQLITE_ROW && code != SQLITE_DONE) check(database_, code);
   return code == SQLITE_ROW;
 }
 

@@ -38,14 +38,15 @@ class Database {
   std::unique_ptr<sqlite3, decltype(&sqlite3_close_v2)> handle_{nullptr, sqlite3_close_v2};
 };
 
+// It is prepared when it is first run.
 class Statement {
  public:
-  Statement(const Database& database, const char* sql);
+  Statement(const Database& database, std::string sql) : database_(database.handle()), sql_(std::move(sql)) {}
 
   // Calls `row` for each result, until it returns false. Numbers are stored as their 64 bits.
   template <typename Visitor, typename... Values>
   void each(Visitor row, const Values&... values) {
-    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> running(handle_.get(), sqlite3_reset);
+    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> running(prepared(), sqlite3_reset);
     [[maybe_unused]] int index = 0;
     (bind(++index, values), ...);
     while (step() && row(*this)) {
@@ -56,17 +57,20 @@ class Statement {
   template <typename... Values>
   bool run(const Values&... values) {
     each([](const Statement&) { return true; }, values...);
-    return sqlite3_changes(sqlite3_db_handle(handle_.get())) > 0;
+    return sqlite3_changes(database_) > 0;
   }
 
   uint64_t number(int column) const { return sqlite3_column_int64(handle_.get(), column); }
   ByteView blob(int column) const;
 
  private:
+  sqlite3_stmt* prepared();
   void bind(int index, uint64_t number);
   void bind(int index, ByteView blob);
   bool step();
 
+  sqlite3* database_;
+  std::string sql_;
   std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> handle_{nullptr, sqlite3_finalize};
 };
 

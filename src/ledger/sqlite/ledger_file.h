@@ -1,29 +1,22 @@
-// The format of a relay's ledger file, which is also that of a backup.
-//
-//   entries      every entry, by key, each with a check of its own, because SQLite keeps none
-//   car_digests  the digest of each car's day, and
-//   day_digests  of each shard's day, so that comparing two homes does not read their entries
-//   log          batches of rows that are saved, and may not be in `entries` yet
-//   membership   the city's sites
+// A relay's ledger file, or a backup: its rows, its log and its membership. schema.h has the format.
 #pragma once
 
-#include "ledger/sqlite/database.h"
-#include "ledger/store.h"
+#include "ledger/sqlite/row_table.h"
 
 namespace sidelink::ledger {
-
-inline constexpr int kFileVersion = 1;
 
 // Every call may throw DatabaseError.
 class LedgerFile {
  public:
-  // Writing makes the file if it is missing.
+  // Writing makes the file if it is missing, and brings an older one to the present format.
   LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs = {});
 
   Database& database() { return database_; }
 
-  // Merges rows, which are in key order, into `entries` and the digests.
+  // Merges rows, which are in key order, into the tables.
   void merge(std::span<const Row> rows);
+  // Takes out, of these rows in key order, those that have not grown since they were read.
+  void erase(std::span<const Row> rows);
   Page list(const Listing& listing);  // leaves the log out
   // One snapshot of these ascending ranges, with the log merged in.
   void scan(std::span<const Range> ranges, const RowVisitor& visit);
@@ -40,13 +33,16 @@ class LedgerFile {
   void set_membership(const Membership& membership);
 
  private:
-  template <typename Visitor>
-  void each_row(const Range& range, Visitor visit);
+  // Calls `visit` with each part of the range that lies in one table, in order, until it returns false.
+  void each_part(const Range& range, const std::function<bool(RowTable&, const Range&)>& visit);
+  void each_row(const Range& range, const RowTable::Visitor& visit);
+  void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
   std::vector<Row> logged_rows(const Range& range);
-  uint64_t merge_row(const Row& row);
 
   Database database_;
-  Statement insert_, update_, select_, add_car_, add_day_, select_cars_, select_days_, append_log_, drop_log_;
+  int version_;
+  RowTable entries_, closed_;
+  Statement append_log_, drop_log_;
 };
 
 }  // namespace sidelink::ledger

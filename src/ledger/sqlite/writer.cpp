@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/sqlite/schema.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -68,8 +70,10 @@ void Writer::write(std::span<const StoreJob> jobs) {
   ShardSet folds;
   const Membership* membership = nullptr;
   for (const StoreJob& job : jobs) {
-    std::vector<Row>& rows = job.kind == StoreJob::Kind::kSave ? saved : merged;
-    rows.insert(rows.end(), job.rows.begin(), job.rows.end());
+    for (const Row& row : job.rows) {
+      const bool logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
+      (logged ? saved : merged).push_back(row);
+    }
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level == Level::kDay)
       folds.set(job.listing.range.first.shard());

@@ -1,0 +1,43 @@
+// One table of rows, and the two that hold the digests of its cars' days and of its days.
+#pragma once
+
+#include "ledger/sqlite/database.h"
+#include "ledger/store.h"
+
+namespace sidelink::ledger {
+
+// Every call may throw DatabaseError. Rows are given in key order, and a range is within one shard.
+class RowTable {
+ public:
+  enum class Holds : uint8_t { kEntries, kClosedDays };
+  using Visitor = std::function<bool(Row&)>;
+
+  RowTable(const Database& database, Holds holds, int version);
+
+  void merge(std::span<const Row> rows);
+  void erase(std::span<const Row> rows);  // those that have not grown since they were read
+
+  // These stop once `visit` returns false, and then return false too.
+  bool each_row(const Range& range, const Visitor& visit);
+  bool each_digest(const Range& range, Level level, const std::function<bool(const Summary&)>& visit);
+
+ private:
+  struct Digests {
+    Digests(const Database& database, const std::string& table);
+    Statement add, drop_empty, select;
+  };
+
+  ByteView stored_key(const Key& key, Level level, Key& buffer) const;
+  Key key_in(const Statement& result, Level level) const;
+  bool write(Statement& statement, const Row& row);
+  uint64_t merge_row(const Row& row);
+  void change_each(std::span<const Row> rows, bool may_empty,
+                   const std::function<uint64_t(const Row&)>& change);
+
+  size_t skipped_;  // entries are stored without their section
+  std::string name_;
+  Statement insert_, update_, delete_, select_;
+  Digests cars_, days_;
+};
+
+}  // namespace sidelink::ledger

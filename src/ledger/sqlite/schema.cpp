@@ -1,0 +1,96 @@
+#include "ledger/sqlite/schema.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kApplicationId = 0x534c4c47;  // "SLLG"
+
+constexpr const char* kVersion1 = R"(
+  CREATE TABLE entries (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER) WITHOUT ROWID;
+  CREATE TABLE car_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
+  CREATE TABLE day_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
+  CREATE TABLE log (id INTEGER PRIMARY KEY, batch BLOB, checksum INTEGER);
+  CREATE TABLE membership (id INTEGER PRIMARY KEY, sites BLOB, checksum INTEGER);
+)";
+
+constexpr const char* kAdditions = R"(
+  ALTER TABLE entries ADD COLUMN extra BLOB;
+  CREATE TABLE closed (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER, extra BLOB) WITHOUT ROWID;
+  CREATE TABLE closed_car_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
+  CREATE TABLE closed_day_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
+)";
+
+// Its keys had no section, and its rows no video.
+std::vector<Row> get_rows_of_version_1(ByteReader& in) {
+  std::vector<Row> rows;
+  std::array<uint8_t, kKeyBytes - 1> key{};
+  while (in.remaining() > 0) {
+    const size_t shared = std::min<size_t>(in.get<uint8_t>(), key.size());
+    std::ranges::copy(in.get_bytes(key.size() - shared), key.begin() + shared);
+    Row& row = rows.emplace_back(Row{{{key[0]}}, in.get_varint(), in.get_varint()});
+    std::copy(key.begin() + 1, key.end(), row.key.bytes.begin() + raw(Level::kSection));
+  }
+  return rows;
+}
+
+void migrate_from_version_1(Database& database) {
+  std::vector<Row> logged;
+  Statement(database, "SELECT * FROM log").each([&](const Statement& result) {
+    std::ranges::move(logged_batch(result, 1), std::back_inserter(logged));
+    return true;
+  });
+  Bytes batch;
+  ByteWriter out(batch);
+  put_rows(out, logged);
+  database.execute(kAdditions);
+  database.execute("DELETE FROM log");
+  if (!batch.empty()) Statement(database, "INSERT INTO log VALUES (1, ?, ?)").run(batch, checksum(batch));
+  database.execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
+}
+
+}  // namespace
+
+int open_schema(Database& database, Database::Access access) {
+  const bool writing = access == Database::Access::kWrite;
+  if (writing) {
+    database.execute("PRAGMA synchronous = FULL; PRAGMA cache_size = -32768; PRAGMA cell_size_check = ON");
+    if (database.value_of("SELECT count(*) FROM sqlite_schema") == 0) {
+      database.execute("PRAGMA journal_mode = WAL");
+      Transaction transaction(database);
+      database.execute(kVersion1);
+      database.execute(fmt::format("PRAGMA application_id = {}", kApplicationId).c_str());
+      migrate_from_version_1(database);
+      transaction.commit();
+    }
+  }
+  if (database.value_of("PRAGMA application_id") != kApplicationId) throw_damaged("it is not a ledger file");
+  const int64_t version = database.value_of("PRAGMA user_version");
+  if (version < 1 || version > kFileVersion) {
+    throw DatabaseError(SQLITE_MISMATCH,
+                        fmt::format("its format is version {}, and this release reads versions 1 to {}",
+                                    version, kFileVersion));
+  }
+  if (!writing || version == kFileVersion) return static_cast<int>(version);
+  Transaction transaction(database);
+  migrate_from_version_1(database);
+  transaction.commit();
+  return kFileVersion;
+}
+
+uint64_t checksum(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+ByteReader checked_blob(const Statement& result) {
+  const ByteView bytes = result.blob(1);
+  if (checksum(bytes) != result.number(2)) throw_damaged("a record fails its checksum");
+  return ByteReader(bytes);
+}
+
+std::vector<Row> logged_batch(const Statement& result, int version) {
+  ByteReader in = checked_blob(result);
+  return version == 1 ? get_rows_of_version_1(in) : get_rows(in);
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,28 @@
+// The format of a relay's ledger file, which is also that of a backup and an archive.
+//
+//   entries      every entry, by key, each with a check of its own, because SQLite keeps none
+//   car_digests  the digest of each car's day, and
+//   day_digests  of each shard's day, so that comparing two homes does not read their entries
+//   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
+//   log          batches of entries that are saved, and may not be in `entries` yet
+//   membership   the city's sites
+//
+// Version 2 only added to version 1, so one short transaction migrates a file of any size.
+#pragma once
+
+#include "ledger/row.h"
+#include "ledger/sqlite/database.h"
+
+namespace sidelink::ledger {
+
+inline constexpr int kFileVersion = 2;
+
+// Gives the file's version. For writing, it first makes the tables or migrates them.
+int open_schema(Database& database, Database::Access access);
+
+// The log and the membership have the columns (id, bytes, checksum).
+uint64_t checksum(ByteView bytes);
+ByteReader checked_blob(const Statement& result);
+std::vector<Row> logged_batch(const Statement& result, int version);
+
+}  // namespace sidelink::ledger
