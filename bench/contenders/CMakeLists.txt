@@ -1,0 +1,4 @@
+pkg_check_modules(aom IMPORTED_TARGET aom)
+if(aom_FOUND)
+  sidelink_benchmark(contenders sidelink_media PkgConfig::aom)
+endif()
