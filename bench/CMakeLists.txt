@@ -10,7 +10,6 @@ function(sidelink_benchmark name)
 endfunction()
 
 add_subdirectory(car)
-add_subdirectory(contenders)
 add_subdirectory(ledger)
 add_subdirectory(media)
 add_subdirectory(peers)
