@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Runs sidelink, GStreamer and SRT through the same emulated links and seeds, and tabulates missed frames.
 
-Each scenario's first group of convoys is compared, and must have one receiver a stream. The first scenario
-is also run at other caps, for the plot. Rows that are not run again keep their last published results.
+Each scenario's first group of convoys is compared, with frames of fixed size. The first scenario is also run
+at other caps, for the plot. Rows that are not run again keep their last published results. sidelink is run
+wherever a peer has a row, with that row's seeds and duration, so `--only sidelink` brings our side up to date.
 """
 
 import argparse
@@ -16,26 +17,43 @@ import time
 import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from peer_report import CAP_DEFAULT, CAPS, Row, plot, table
+from peer_report import CAP_DEFAULT, CAPS, MODES, Row, plot, table
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build/release"
 PUBLISHED = ROOT / "bench/peers/results.json"
 DOCS = ROOT / "docs"
 PLOT = "missed-frames-by-cap.svg"
-SYSTEMS = {"sidelink": "sidelink", "gstreamer": "GStreamer", "srt": "SRT"}
+SYSTEMS = {"gstreamer": "GStreamer", "srt": "SRT", "sidelink": "sidelink"}
+PEER_FLAGS = {"direct": [], "cellular": ["--requests-over-cellular"], "resend": ["--direct-resend"]}
+OWN_FLAGS = {"direct": [], "cellular": ["--set", "request_copy=off"], "resend": ["--direct-resend", "on"]}
 
 
-def peer_figures(options: argparse.Namespace, scenario: Path, system: str, direct: bool, cap: int) -> Row:
+@dataclass
+class Conditions:
+    """What the rows that stand side by side have in common."""
+
+    mode: str
+    cap: int
+    seeds: list[int]
+    duration: float | None
+
+    def flags(self, seed: int) -> list[str]:
+        flags = [f"--seed={seed}", f"--budget-percent={self.cap}"]
+        return flags + ([f"--duration={self.duration}"] if self.duration else [])
+
+
+def peer_figures(options: argparse.Namespace, scenario: Path, system: str, conditions: Conditions) -> Row:
     convoys = tomllib.loads(scenario.read_text("utf-8-sig")).get("convoys", [{}])[0].get("count", 20)
     starting = threading.Lock()
 
     def one_stream(job: tuple[int, int]) -> Any:
         command = [BUILD / "peer_stream", scenario, f"--peer={system}", f"--convoy={job[1]}"]
-        command += run_flags(options, job[0], cap) + ([] if direct else ["--requests-over-cellular"])
+        command += conditions.flags(job[0]) + PEER_FLAGS[conditions.mode]
         # SRT sets its playout clock from its handshake, which a crowd of starting processes would delay.
         with starting:
             time.sleep(0.1)
@@ -43,7 +61,7 @@ def peer_figures(options: argparse.Namespace, scenario: Path, system: str, direc
 
     total: Counter[str] = Counter()
     with ThreadPoolExecutor(options.streams) as pool:
-        for counts in pool.map(one_stream, [(seed, i) for seed in options.seeds for i in range(convoys)]):
+        for counts in pool.map(one_stream, [(seed, i) for seed in conditions.seeds for i in range(convoys)]):
             total.update(counts)
     return {
         "frames": total["frames"],
@@ -53,25 +71,28 @@ def peer_figures(options: argparse.Namespace, scenario: Path, system: str, direc
         "cellular": total["cellular_bytes"] / total["stream_bytes"],
         "late": total["late_bytes"] / max(total["repair_bytes"], 1),
         "spurious": total["spurious_bytes"] / max(total["repair_bytes"], 1),
+        "extra_airtime": total["resent_bytes"] / total["stream_bytes"],
         "datagrams_over_1_ms_late": total["datagrams_lagging"] / total["datagrams"],
     }
 
 
-def sidelink_figures(options: argparse.Namespace, scenario: Path, direct: bool, cap: int) -> Row:
-    def one_run(seed: int, *flags: str) -> Any:
+def sidelink_figures(options: argparse.Namespace, scenario: Path, conditions: Conditions) -> Row:
+    def one_run(seed: int) -> Any:
         with tempfile.TemporaryDirectory() as out:
-            command = [str(BUILD / "sidelink"), options.engine, str(scenario), "--out", out, *flags]
+            command = [str(BUILD / "sidelink"), options.engine, str(scenario), "--out", out]
+            command += conditions.flags(seed) + OWN_FLAGS[conditions.mode]
             # A run that breaks a promise fails here, and gives no figure.
-            subprocess.run(command + run_flags(options, seed, cap), check=True, stdout=subprocess.DEVNULL)
-            return json.loads((Path(out) / "summary.json").read_text())["groups"][0]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            summary = json.loads((Path(out) / "summary.json").read_text())
+            return summary["groups"][0] | {"direct": summary["direct"]}
 
-    runs = [one_run(seed, *([] if direct else ["--set", "request_copy=off"])) for seed in options.seeds]
+    runs = [one_run(seed) for seed in conditions.seeds]
 
     def mean(part: str, key: str) -> float:
         return sum(float(run[part][key]) for run in runs) / len(runs)
 
     frames = sum(run["frames"]["due"] for run in runs)
-    rescued = sum(run["frames"]["rescued"] for run in runs)
+    rescued = sum(run["frames"]["rescued"] + run["frames"]["resent"] for run in runs)
     return {
         "engine": options.engine,
         "frames": frames,
@@ -80,31 +101,35 @@ def sidelink_figures(options: argparse.Namespace, scenario: Path, direct: bool, 
         "cellular": mean("cellular", "share"),
         "late": mean("cellular", "late_share"),
         "spurious": mean("cellular", "spurious_share"),
+        "extra_airtime": mean("direct", "extra_airtime_share"),
     }
 
 
-def run_flags(options: argparse.Namespace, seed: int, cap: int) -> list[str]:
-    flags = [f"--seed={seed}", f"--budget-percent={cap}"]
-    return flags + ([f"--duration={options.duration}"] if options.duration else [])
+def name_of(scenario: Path, system: str, mode: str, cap: int) -> str:
+    return f"{scenario.stem}, {SYSTEMS[system]}, {mode}, {cap}%"
 
 
 def measure(options: argparse.Namespace, rows: dict[str, Row]) -> None:
-    """Adds to `rows` and saves them after each one, since the whole takes most of an hour."""
-    plan = [(scenario, direct, CAP_DEFAULT) for scenario in options.scenarios for direct in (True, False)]
-    plan += [(options.scenarios[0], True, cap) for cap in CAPS if cap != CAP_DEFAULT]
-    for scenario, direct, cap in plan:
-        for system in options.only:
-            requests = "direct" if direct else "cellular"
-            name = f"{scenario.stem}, {SYSTEMS[system]}, requests {requests}, {cap}%"
-            if options.resume and name in rows:
+    """Adds to `rows` and saves them after each one, since the whole takes over an hour."""
+    plan = [(scenario, mode, CAP_DEFAULT) for scenario in options.scenarios for mode in options.modes]
+    if "direct" in options.modes:
+        plan += [(options.scenarios[0], "direct", cap) for cap in options.caps if cap != CAP_DEFAULT]
+    for scenario, mode, cap in plan:
+        for system in (system for system in SYSTEMS if system in options.only):
+            name = name_of(scenario, system, mode, cap)
+            peer = rows.get(name_of(scenario, "gstreamer", mode, cap)) or rows.get(
+                name_of(scenario, "srt", mode, cap))
+            if (options.resume and name in rows) or (system == "sidelink" and peer is None):
                 continue
             print(name, flush=True)
-            if system == "sidelink":
-                row = sidelink_figures(options, scenario, direct, cap)
+            if system == "sidelink" and peer is not None:
+                conditions = Conditions(mode, cap, peer["seeds"], peer.get("duration"))
+                row = sidelink_figures(options, scenario, conditions)
             else:
-                row = peer_figures(options, scenario, system, direct, cap)
-            rows[name] = {"scenario": scenario.stem, "system": SYSTEMS[system], "requests_direct": direct,
-                          "cap": cap, "seeds": options.seeds, "load": round(os.getloadavg()[0], 1)}
+                conditions = Conditions(mode, cap, options.seeds, options.duration)
+                row = peer_figures(options, scenario, system, conditions)
+            rows[name] = {"scenario": scenario.stem, "system": SYSTEMS[system], **asdict(conditions),
+                          "load": round(os.getloadavg()[0], 1)}
             rows[name] |= {key: round(v, 5) if isinstance(v, float) else v for key, v in row.items()}
             lines = [f" {json.dumps(key)}: {json.dumps(value)}" for key, value in rows.items()]
             (options.out / PUBLISHED.name).write_text("{\n" + ",\n".join(lines) + "\n}\n")
@@ -121,10 +146,13 @@ def publish(out: Path, text: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", type=Path, default=[ROOT / "scenarios/street-single.toml"])
+    parser.add_argument("scenarios", nargs="*", type=Path,
+                        default=[ROOT / "scenarios/street-single.toml", ROOT / "scenarios/street.toml"])
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
+    parser.add_argument("--caps", nargs="+", type=int, default=CAPS, help="for the first scenario")
     parser.add_argument("--only", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
-    parser.add_argument("--seeds", nargs="+", type=int, default=[1001])
-    parser.add_argument("--duration", type=float, help="seconds a stream, in place of the scenario's")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1001], help="for the peers' rows")
+    parser.add_argument("--duration", type=float, help="seconds a stream, for the peers' rows")
     parser.add_argument("--engine", choices=["run", "sim"], default="run", help="for sidelink's rows")
     parser.add_argument("--streams", type=int, default=4 * len(os.sched_getaffinity(0)),
                         help="how many of a peer's streams run at once")

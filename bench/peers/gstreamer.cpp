@@ -16,8 +16,12 @@ constexpr size_t kHeaderBytes = 12;
 constexpr size_t kRepairHeaderBytes = kHeaderBytes + 2;
 
 // The receiver waits 6 ms for reordering when its requests are quick, and cannot afford to when they are not.
-constexpr const char* kPatient = "rtx-delay=6 rtx-delay-reorder=0 rtx-next-seqnum=true";
-constexpr const char* kEager = "rtx-delay=0 rtx-next-seqnum=false";
+constexpr const char* kPatient = "rtx-max-retries=1 rtx-delay=6 rtx-delay-reorder=0 rtx-next-seqnum=true";
+constexpr const char* kEager = "rtx-max-retries=1 rtx-delay=0 rtx-next-seqnum=false";
+// Resends on the direct link are free, so there it keeps asking.
+constexpr const char* kPersistent =
+    "rtx-delay=0 rtx-delay-reorder=0 rtx-next-seqnum=true rtx-retry-timeout=3 rtx-min-retry-timeout=3 "
+    "rtx-retry-period=45";
 
 // What the two ends share.
 constexpr const char* kCommon =
@@ -47,7 +51,7 @@ std::string receiver_description(const char* detection) {
   return fmt::format(
       "{} udpsrc name=video_in address=127.0.0.1 port=0 reuse=false {} ! session.recv_rtp_sink "
       "session.recv_rtp_src ! rtprtxreceive {} ! rtpssrcdemux "
-      "! rtpjitterbuffer latency=60 do-lost=true do-retransmission=true rtx-max-retries=1 {} "
+      "! rtpjitterbuffer latency=60 do-lost=true do-retransmission=true {} "
       "! fakesink name=display signal-handoffs=true sync=false async=false",
       kCommon, caps(), type_map(), detection);
 }
@@ -121,17 +125,18 @@ class Gstreamer final : public Peer {
  public:
   explicit Gstreamer(Deliver deliver) : deliver_(std::move(deliver)) { gst_init(nullptr, nullptr); }
 
-  Result<> connect(Road& road, const char* detection) {
+  Result<> connect(Road& road, uint32_t receiver, const char* detection) {
     if (auto built = sender_.build(sender_description()); !built) return built;
     if (auto built = receiver_.build(receiver_description(detection)); !built) return built;
     g_signal_connect(receiver_.element("display"), "handoff", G_CALLBACK(on_packet), &deliver_);
     camera_ = GST_APP_SRC(sender_.element("camera"));
 
     // Nothing flows back along the video's lane, so its sending end needs no listener.
-    const auto video = road.open_lane({Address{}, receiver_.address_of("video_in")}, classify_video);
+    const auto video =
+        road.open_lane(receiver, {Address{}, receiver_.address_of("video_in")}, classify_video);
     if (!video) return fail(video.error());
     const auto control =
-        road.open_lane({sender_.address_of("control_in"), receiver_.address_of("control_in")},
+        road.open_lane(receiver, {sender_.address_of("control_in"), receiver_.address_of("control_in")},
                        [](ByteView) { return Contents{}; });
     if (!control) return fail(control.error());
     sender_.aim("video_out", (*video)[kSender]);
@@ -165,9 +170,11 @@ class Gstreamer final : public Peer {
 
 }  // namespace
 
-Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, const RoutePolicy& policy, Deliver deliver) {
+Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, uint32_t receiver, const RoutePolicy& policy,
+                                              Deliver deliver) {
+  const char* detection = policy.resend_direct ? kPersistent : policy.control_on_cellular ? kEager : kPatient;
   auto peer = std::make_unique<Gstreamer>(std::move(deliver));
-  if (const auto connected = peer->connect(road, policy.control_on_cellular ? kEager : kPatient); !connected)
+  if (const auto connected = peer->connect(road, receiver, detection); !connected)
     return fail(connected.error());
   return peer;
 }

@@ -28,19 +28,24 @@ Result<nlohmann::json> measure(const Options& options) {
   if (options.convoy >= scenario->convoy_count()) return fail("there is no convoy {}", options.convoy);
   const lab::ConvoyPlan plan = lab::plan_convoy(*scenario, options.convoy);
   const lab::Group& group = scenario->groups[plan.group];
-  if (group.cars != 2 || group.video.keyframe_every != 0 || !group.video.file.empty())
-    return fail("the peers carry generated frames that stand alone, to one receiver");
+  if (group.cars != group.receivers + 1 || group.video.keyframe_every != 0 || !group.video.file.empty())
+    return fail("the peers carry generated frames that stand alone, from one sender a convoy");
 
   const Instant zero = node::system_now() + kSetUpTime;
   Stream stream(*scenario, plan, zero);
   Route route(*scenario, plan, options.policy);
   Road road(route, zero);
   const auto start = options.peer == "srt" ? start_srt : start_gstreamer;
-  auto peer = start(road, options.policy, [&](ByteView payload) { stream.deliver(payload); });
-  if (!peer) return fail(peer.error());
-  if (const auto played = stream.play(**peer); !played) return fail(played.error());
+  std::vector<std::unique_ptr<Peer>> sessions;
+  for (uint32_t receiver = 0; receiver < group.receivers; ++receiver) {
+    auto session = start(road, receiver, options.policy,
+                         [&stream, receiver](ByteView payload) { stream.deliver(receiver, payload); });
+    if (!session) return fail(session.error());
+    sessions.push_back(std::move(*session));
+  }
+  if (const auto played = stream.play(sessions); !played) return fail(played.error());
   road.stop();
-  peer->reset();
+  sessions.clear();
 
   nlohmann::json counts = stream.score(route);
   counts["datagrams"] = road.lags().size();
@@ -61,6 +66,7 @@ int main(int argc, char** argv) {
   app.add_option("--duration", options.overrides.duration_s);
   app.add_option("--budget-percent", options.policy.cap_percent);
   app.add_flag("--requests-over-cellular", options.policy.control_on_cellular);
+  app.add_flag("--direct-resend", options.policy.resend_direct);
   CLI11_PARSE(app, argc, argv);
 
   prctl(PR_SET_TIMERSLACK, 1000);  // the peers' threads inherit it

@@ -1,4 +1,4 @@
-// A transport under test: one sender and one receiver, with the road between them.
+// A transport under test: the session between the sender and one receiver, with the road between them.
 #pragma once
 
 #include <functional>
@@ -28,7 +28,9 @@ class Peer {
 };
 
 // Each is connected when it returns, so the road must be running.
-Result<std::unique_ptr<Peer>> start_srt(Road& road, const RoutePolicy& policy, Deliver deliver);
-Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, const RoutePolicy& policy, Deliver deliver);
+Result<std::unique_ptr<Peer>> start_srt(Road& road, uint32_t receiver, const RoutePolicy& policy,
+                                        Deliver deliver);
+Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, uint32_t receiver, const RoutePolicy& policy,
+                                              Deliver deliver);
 
 }  // namespace sidelink::bench

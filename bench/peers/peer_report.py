@@ -10,6 +10,8 @@ Row = dict[str, Any]
 
 CAPS = (4, 8, 12, 20)
 CAP_DEFAULT = 8
+# For each mode, the links that requests and repairs may take.
+MODES = {"direct": "direct | cellular", "cellular": "cellular | cellular", "resend": "direct | direct"}
 
 
 def name_of(row: Row) -> str:
@@ -18,25 +20,27 @@ def name_of(row: Row) -> str:
 
 def table(rows: list[Row]) -> str:
     lines = [
-        "| scenario | requests | system | missed | without repair | ratio | cellular | late | spurious |",
-        "| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |",
+        "| scenario | requests | repairs | system | missed | without repair | ratio | cellular | late "
+        "| spurious | extra airtime |",
+        "| --- | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |",
     ]
     scenarios = [row["scenario"] for row in rows]
     rows = [row for row in rows if row["cap"] == CAP_DEFAULT]
-    rows.sort(key=lambda row: (scenarios.index(row["scenario"]), not row["requests_direct"], row["missed"]))
+    modes = list(MODES)
+    rows.sort(key=lambda row: (scenarios.index(row["scenario"]), modes.index(row["mode"]), row["missed"]))
     for row in rows:
-        requests = "direct" if row["requests_direct"] else "cellular only"
+        airtime = f"{row['extra_airtime']:.1%}" if row["mode"] == "resend" else ""
         ratio = f"{row['missed'] / row['missed_unrepaired']:.2f}" if row["missed_unrepaired"] else "-"
         lines.append(
-            f"| `{row['scenario']}` | {requests} | {name_of(row)} "
+            f"| `{row['scenario']}` | {MODES[row['mode']]} | {name_of(row)} "
             f"| {row['missed']:.2%} | {row['missed_unrepaired']:.2%} | {ratio} "
-            f"| {row['cellular']:.1%} | {row['late']:.1%} | {row['spurious']:.1%} |")
+            f"| {row['cellular']:.1%} | {row['late']:.1%} | {row['spurious']:.1%} | {airtime} |")
     return "\n".join(lines) + "\n"
 
 
 def plot(rows: list[Row], file: Path) -> None:
     """Missed frames against the cap, for rows of one scenario."""
-    rows = sorted((row for row in rows if row["requests_direct"]), key=lambda row: int(row["cap"]))
+    rows = sorted((row for row in rows if row["mode"] == "direct"), key=lambda row: int(row["cap"]))
     figure = Figure(figsize=(6.4, 3.8), layout="constrained")
     axes = figure.subplots()
     axes.axhline(100 * rows[0]["missed_unrepaired"], color="grey", linestyle="--", label="no repair")

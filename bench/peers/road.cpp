@@ -18,8 +18,8 @@ void Road::stop() {
   thread_.join();
 }
 
-Result<Road::Ends> Road::open_lane(const Ends& listeners, Classify classify) {
-  Lane lane{listeners, std::move(classify)};
+Result<Road::Ends> Road::open_lane(uint32_t receiver, const Ends& listeners, Classify classify) {
+  Lane lane{receiver, listeners, std::move(classify)};
   Ends doors;
   for (const Side side : {kSender, kReceiver}) {
     auto socket = node::UdpSocket::open({.bind = loopback_address(0), .offload = false});
@@ -38,8 +38,8 @@ Result<Road::Ends> Road::open_lane(const Ends& listeners, Classify classify) {
 
 void Road::take_in(Lane& lane, Side from) {
   for (const node::Arrival& datagram : lane.sockets[from]->receive().arrivals) {
-    const RunTime arrival =
-        route_.carry(from, datagram.at - zero_, datagram.bytes.size(), lane.classify(datagram.bytes));
+    const RunTime arrival = route_.carry(lane.receiver, from, datagram.at - zero_, datagram.bytes.size(),
+                                         lane.classify(datagram.bytes));
     if (arrival == lab::kEndOfTime) continue;
     held_.emplace(zero_ + arrival, Held{&lane, other(from), {datagram.bytes.begin(), datagram.bytes.end()}});
   }

@@ -1,4 +1,4 @@
-// The UDP proxy between a peer's two ends, on loopback. It holds each datagram for as long as the route says,
+// The UDP proxy between a peer's ends, on loopback. It holds each datagram for as long as the route says,
 // on a thread of its own.
 #pragma once
 
@@ -23,8 +23,8 @@ class Road {
   Road(Route& route, Instant zero);
   ~Road() { stop(); }
 
-  // Joins the sockets at `listeners`, and says where each of them is to send.
-  Result<Ends> open_lane(const Ends& listeners, Classify classify);
+  // Joins that receiver's session's sockets at `listeners`, and says where each of them is to send.
+  Result<Ends> open_lane(uint32_t receiver, const Ends& listeners, Classify classify);
 
   // After this the route and lags() may be read.
   void stop();
@@ -32,6 +32,7 @@ class Road {
 
  private:
   struct Lane {
+    uint32_t receiver;
     Ends listeners;
     Classify classify;
     std::array<std::unique_ptr<node::UdpSocket>, 2> sockets;

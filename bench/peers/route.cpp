@@ -24,40 +24,81 @@ size_t Route::Window::total(RunTime now) {
 Route::Route(const lab::Scenario& scenario, const lab::ConvoyPlan& plan, RoutePolicy policy)
     : policy_(policy),
       overhead_bytes_(scenario.groups[plan.group].cellular.overhead_bytes),
-      direct_(scenario, plan),
-      legs_{lab::CellularLeg(scenario, plan, kSender), lab::CellularLeg(scenario, plan, kReceiver)} {}
+      direct_(scenario, plan) {
+  for (uint32_t position = 0; position < plan.cars.size(); ++position)
+    legs_.emplace_back(scenario, plan, position);
+}
 
-RunTime Route::carry(Side from, RunTime now, size_t bytes, const Contents& contents) {
+RunTime Route::carry(uint32_t receiver, Side from, RunTime now, size_t bytes, const Contents& contents) {
   if (now < RunTime::zero()) return now + kHandshakeDelay;
+  if (contents.kind == Kind::kControl) return carry_control(receiver, from, now, bytes);
+  if (contents.kind == Kind::kVideo) return carry_video(receiver, now, bytes, contents.payload);
+  const uint32_t packet = packet_of(contents.payload);
+  return policy_.resend_direct ? resend(receiver, now, bytes, packet) : repair(receiver, now, bytes, packet);
+}
 
-  const bool paid =
-      contents.kind == Kind::kRepair || (contents.kind == Kind::kControl && policy_.control_on_cellular);
+RunTime Route::carry_video(uint32_t receiver, RunTime now, size_t bytes, ByteView payload) {
+  const auto [airing, first] = airings_.try_emplace(packet_of(payload));
+  if (first) {
+    airing->second = direct_.transmit(0, now, bytes);
+    stream_.add(now, payload.size());
+  }
+  const RunTime arrival = direct_.receive(0, receiver + 1, airing->second, 0).arrival;
+  trips_.push_back({receiver, airing->first, Kind::kVideo, arrival});
+  return arrival;
+}
+
+RunTime Route::carry_control(uint32_t receiver, Side from, RunTime now, size_t bytes) {
+  const uint32_t source = from == kSender ? 0 : receiver + 1;
+  const uint32_t destination = receiver + 1 - source;
+  if (!policy_.control_on_cellular)
+    return direct_.receive(source, destination, direct_.transmit(source, now, bytes), 0).arrival;
+  if (!affords(2, now, bytes)) return lab::kEndOfTime;
+  return cross_leg(destination, lab::Way::kDown, now, cross_leg(source, lab::Way::kUp, now, now, bytes),
+                   bytes);
+}
+
+// Every receiver hears a resend, whoever asked for it.
+RunTime Route::resend(uint32_t receiver, RunTime now, size_t bytes, uint32_t packet) {
+  if (!resends_heard_.contains({receiver, packet})) {
+    const lab::DirectChannel::Airing airing = direct_.transmit(0, now, bytes);
+    resent_bytes_ += bytes;
+    for (uint32_t listener = 0; listener + 1 < legs_.size(); ++listener) {
+      const RunTime arrival = direct_.receive(0, listener + 1, airing, 0).arrival;
+      if (arrival == lab::kEndOfTime) continue;
+      resends_heard_.try_emplace({listener, packet}, arrival);
+      trips_.push_back({listener, packet, Kind::kRepair, arrival});
+    }
+  }
+  const auto heard = resends_heard_.find({receiver, packet});
+  return heard == resends_heard_.end() ? lab::kEndOfTime : std::max(now, heard->second);
+}
+
+RunTime Route::repair(uint32_t receiver, RunTime now, size_t bytes, uint32_t packet) {
+  Upload& upload = uploads_[packet];
+  const bool cached = upload.arrival != lab::kEndOfTime && !upload.served[receiver];
+  if (!affords(cached ? 1 : 2, now, bytes)) return lab::kEndOfTime;
   const size_t billed_before = billed_bytes_;
-  const RunTime arrival =
-      paid ? over_cellular(from, now, bytes)
-           : direct_.receive(from, other(from), direct_.transmit(from, now, bytes), 0).arrival;
-
-  if (contents.kind == Kind::kVideo) stream_.add(now, contents.payload.size());
-  if (contents.kind != Kind::kControl)
-    trips_.push_back({packet_of(contents.payload), contents.kind, arrival, billed_bytes_ - billed_before});
+  if (!cached) upload = {.arrival = cross_leg(0, lab::Way::kUp, now, now, bytes)};
+  upload.served[receiver] = true;
+  const RunTime arrival = cross_leg(receiver + 1, lab::Way::kDown, now, std::max(now, upload.arrival), bytes);
+  trips_.push_back({receiver, packet, Kind::kRepair, arrival, billed_bytes_ - billed_before});
   return arrival;
 }
 
 // The cap looks only backwards, which is easier to keep than the sliding promise that sidelink is held to.
-RunTime Route::over_cellular(Side from, RunTime now, size_t bytes) {
-  const size_t leg_bytes = bytes + overhead_bytes_;
+bool Route::affords(size_t legs, RunTime now, size_t bytes) {
   const double allowed = policy_.cap_percent / 100 * static_cast<double>(stream_.total(now));
-  if (static_cast<double>(cellular_.total(now) + 2 * leg_bytes) > allowed) return lab::kEndOfTime;
+  return static_cast<double>(cellular_.total(now) + legs * (bytes + overhead_bytes_)) <= allowed;
+}
 
-  RunTime time = now;
+RunTime Route::cross_leg(uint32_t position, lab::Way way, RunTime now, RunTime entered, size_t bytes) {
+  if (entered == lab::kEndOfTime) return entered;
+  cellular_.add(now, bytes + overhead_bytes_);
+  billed_bytes_ += bytes + overhead_bytes_;
+  lab::CellularLeg& leg = legs_[position];
   ++turn_;
-  for (const auto& [side, way] : {std::pair{from, lab::Way::kUp}, std::pair{other(from), lab::Way::kDown}}) {
-    cellular_.add(now, leg_bytes);
-    billed_bytes_ += leg_bytes;
-    if (legs_[side].lost(way, time, turn_)) return lab::kEndOfTime;
-    time += legs_[side].delay(way, time, turn_);
-  }
-  return time;
+  return leg.lost(way, entered, turn_) ? lab::kEndOfTime : entered + leg.delay(way, entered, turn_);
 }
 
 }  // namespace sidelink::bench

@@ -23,8 +23,12 @@ Contents classify(ByteView datagram) {
 class Srt final : public Peer {
  public:
   // A request over cellular comes later, so there the sender must keep packets longer to be of any use.
-  explicit Srt(bool control_on_cellular)
-      : packet_life_ms_(control_on_cellular ? 35 : 25), periodic_requests_(control_on_cellular) {
+  // A resend on the direct link is quick and free, so it is worth trying until the last moment.
+  explicit Srt(const RoutePolicy& policy)
+      : packet_life_ms_(policy.resend_direct         ? 44
+                        : policy.control_on_cellular ? 35
+                                                     : 25),
+        periodic_requests_(policy.control_on_cellular || policy.resend_direct) {
     srt_startup();
     srt_setloglevel(LOG_CRIT);
   }
@@ -35,12 +39,12 @@ class Srt final : public Peer {
     srt_cleanup();
   }
 
-  Result<> connect(Road& road, Deliver deliver) {
+  Result<> connect(Road& road, uint32_t receiver, Deliver deliver) {
     Road::Ends listeners;
     for (const Side side : {kSender, kReceiver}) {
       if (!open(sockets_[side], listeners[side])) return failure();
     }
-    const auto doors = road.open_lane(listeners, classify);
+    const auto doors = road.open_lane(receiver, listeners, classify);
     if (!doors) return fail(doors.error());
 
     node::SocketAddress door{};
@@ -95,9 +99,10 @@ class Srt final : public Peer {
 
 }  // namespace
 
-Result<std::unique_ptr<Peer>> start_srt(Road& road, const RoutePolicy& policy, Deliver deliver) {
-  auto peer = std::make_unique<Srt>(policy.control_on_cellular);
-  if (const auto connected = peer->connect(road, std::move(deliver)); !connected)
+Result<std::unique_ptr<Peer>> start_srt(Road& road, uint32_t receiver, const RoutePolicy& policy,
+                                        Deliver deliver) {
+  auto peer = std::make_unique<Srt>(policy);
+  if (const auto connected = peer->connect(road, receiver, std::move(deliver)); !connected)
     return fail(connected.error());
   return peer;
 }

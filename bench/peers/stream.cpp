@@ -28,10 +28,10 @@ Stream::Stream(const lab::Scenario& scenario, const lab::ConvoyPlan& plan, Insta
     frames_.push_back({capture, bytes, packets, packets + count});
     packets += count;
   }
-  deliveries_.assign(packets, lab::kEndOfTime);
+  deliveries_.assign(plan.cars.size() - 1, std::vector<RunTime>(packets, lab::kEndOfTime));
 }
 
-Result<> Stream::play(Peer& peer) const {
+Result<> Stream::play(const std::vector<std::unique_ptr<Peer>>& sessions) const {
   if (node::system_now() > zero_) return fail("the peer was not ready in time: the machine is too busy");
   Bytes payload;
   for (const Frame& frame : frames_) {
@@ -42,29 +42,41 @@ Result<> Stream::play(Peer& peer) const {
       ByteWriter(payload).put(packet);
       payload.resize(left / (frame.packet_end - packet));
       left -= payload.size();
-      if (auto sent = peer.send({payload, frame.capture, packet + 1 == frame.packet_end}); !sent) return sent;
+      for (const auto& session : sessions)
+        if (auto sent = session->send({payload, frame.capture, packet + 1 == frame.packet_end}); !sent)
+          return sent;
     }
   }
   std::this_thread::sleep_for(kFrameDeadline);
   return {};
 }
 
-void Stream::deliver(ByteView payload) {
-  RunTime& delivery = deliveries_.at(packet_of(payload));
+void Stream::deliver(uint32_t receiver, ByteView payload) {
+  RunTime& delivery = deliveries_[receiver].at(packet_of(payload));
   delivery = std::min(delivery, node::system_now() - zero_);
 }
 
 nlohmann::json Stream::score(const Route& route) const {
-  std::vector<RunTime> originals(deliveries_.size(), lab::kEndOfTime);
+  std::map<std::string, size_t> counts{{"cellular_bytes", route.billed_bytes()},
+                                       {"resent_bytes", route.resent_bytes()}};
+  for (const Frame& frame : frames_) counts["stream_bytes"] += frame.bytes;
+  for (uint32_t receiver = 0; receiver < deliveries_.size(); ++receiver) score(receiver, route, counts);
+  return counts;
+}
+
+void Stream::score(uint32_t receiver, const Route& route, std::map<std::string, size_t>& counts) const {
+  const std::vector<RunTime>& deliveries = deliveries_[receiver];
+  std::vector<RunTime> originals(deliveries.size(), lab::kEndOfTime);
   std::vector<RunTime> arrivals = originals;
-  std::vector<size_t> repair_bytes(deliveries_.size());
+  std::vector<size_t> repair_bytes(deliveries.size());
   for (const Trip& trip : route.trips()) {
+    if (trip.receiver != receiver) continue;
     if (trip.kind == Kind::kVideo) originals.at(trip.packet) = trip.arrival;
     arrivals.at(trip.packet) = std::min(arrivals.at(trip.packet), trip.arrival);
     repair_bytes.at(trip.packet) += trip.billed_bytes;
   }
 
-  std::map<std::string, size_t> counts{{"cellular_bytes", route.billed_bytes()}, {"frames", frames_.size()}};
+  counts["frames"] += frames_.size();
   for (const Frame& frame : frames_) {
     const RunTime deadline = frame.capture + kFrameDeadline;
     const auto missed = [&](const std::vector<RunTime>& times) {
@@ -73,9 +85,8 @@ nlohmann::json Stream::score(const Route& route) const {
     };
     // Judging at the socket forgives a peer its playout buffer, and whatever a busy machine adds to that.
     const bool frame_missed = missed(arrivals);
-    counts["stream_bytes"] += frame.bytes;
     counts["missed_at_socket"] += frame_missed;
-    counts["missed_at_application"] += missed(deliveries_);
+    counts["missed_at_application"] += missed(deliveries);
     counts["missed_unrepaired"] += missed(originals);
     for (uint32_t packet = frame.packet_first; packet < frame.packet_end; ++packet) {
       const bool spurious = originals[packet] <= deadline;
@@ -84,7 +95,6 @@ nlohmann::json Stream::score(const Route& route) const {
       counts["late_bytes"] += !spurious && frame_missed ? repair_bytes[packet] : 0;
     }
   }
-  return counts;
 }
 
 }  // namespace sidelink::bench

@@ -1,4 +1,4 @@
-// One stream's frames as packets: sends them through a peer on time, and scores what came out.
+// One stream's frames as packets: sends them through a peer's sessions on time, and scores what came out.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -13,8 +13,9 @@ class Stream {
   // The frames that the convoy's camera makes in its first session. `zero` is on the system clock.
   Stream(const lab::Scenario& scenario, const lab::ConvoyPlan& plan, Instant zero);
 
-  Result<> play(Peer& peer) const;  // returns once the last frame's deadline has passed
-  void deliver(ByteView payload);   // from one thread at a time
+  // Returns once the last frame's deadline has passed.
+  Result<> play(const std::vector<std::unique_ptr<Peer>>& sessions) const;
+  void deliver(uint32_t receiver, ByteView payload);  // from one thread at a time for each receiver
   nlohmann::json score(const Route& route) const;
 
  private:
@@ -25,10 +26,12 @@ class Stream {
     uint32_t packet_end;
   };
 
+  void score(uint32_t receiver, const Route& route, std::map<std::string, size_t>& counts) const;
+
   Instant zero_;
   Duration encoding_;
   std::vector<Frame> frames_;
-  std::vector<RunTime> deliveries_;  // by packet
+  std::vector<std::vector<RunTime>> deliveries_;  // by receiver, then by packet
 };
 
 }  // namespace sidelink::bench
