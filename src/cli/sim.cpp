@@ -66,6 +66,10 @@ Result<int> search_many(const SimArguments& arguments) {
   const auto totals = lab::sim::search(options);
   if (!totals) return fail(totals.error());
   progress.clear();
+  for (const auto& [clause, count] : totals->broken)
+    fmt::print("Broken: {}, {} times in {} seeds.\n", clause, count.cases, count.seeds);
+  for (const auto& [clause, count] : totals->set_aside)
+    fmt::print("Set aside: {}, {} times in {} seeds.\n", clause, count.cases, count.seeds);
   fmt::print("{} of {} seeds failed, from seed {} on, in {:.0f} s.\n", totals->failed, totals->finished,
              options.seed_first, progress.elapsed_s());
   return totals->failed == 0 ? kExitOk : kExitFailed;

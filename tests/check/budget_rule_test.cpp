@@ -123,6 +123,16 @@ TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
+TEST(BudgetRule, AReceiverThatIsLongOutOfTouchHasLeft) {
+  Drive drive = drive_with_a_break();
+  for (FrameNumber frame = 152; frame <= 500; ++frame) drive.lose(frame, 10);
+  EXPECT_THAT(drive.broken(), only(kOverWindow));
+  drive.lose(151, 10);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.send(at(7s), kSender, Direction::kDown, CellularKind::kFeedback).receivers = {kReceiver};
+  EXPECT_THAT(drive.broken(), only(kOverWindow));
+}
+
 TEST(BudgetRule, FramesThatAreSmallByChoiceExcuseNothing) {
   Drive drive(40s);
   drive.resize(500, 1000, 2000);

@@ -164,12 +164,88 @@ TEST(FailoverRule, AFrameCountsOnceHoweverManyFaultsOverlap) {
 TEST(FailoverRule, APathThatRescuesNothingIsNoPath) {
   Drive drive = drive_with(kKill);
   drive.round_trip(at(2500ms));
-  for (FrameNumber frame = 100; frame < 300; frame += 4) drive.lose(frame);
   drive.rescue(40);   // before the fault
   drive.rescue(400);  // after it
+  for (FrameNumber frame = 100; frame < 176; frame += 4) drive.lose(frame);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.lose(176);
   EXPECT_THAT(drive.broken(), only(kNoRescues));
   drive.rescue(301);
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(FailoverRule, ReceiversWithFewChancesAreJudgedTogether) {
+  Tally tally;
+  tally.failover.rescues["a fault"] = {49, 0};
+  conclude_rescues({}, tally);
+  EXPECT_THAT(tally.violations, nothing());
+  tally.failover.rescues["a fault"] = {50, 0};
+  conclude_rescues({}, tally);
+  EXPECT_EQ(tally.violations["failover"]["no_rescues"].count, 1);
+}
+
+// From 4 s on, every fifth frame lacks a packet. Those of the first 2 s are not held against anyone.
+Drive drive_with_easy_losses(FrameNumber count) {
+  Drive drive(20s);
+  drive.round_trip(at(1s));
+  for (FrameNumber loss = 0; loss < 10 + count; ++loss) drive.lose(100 + 5 * loss);
+  return drive;
+}
+
+TEST(FailoverRule, RescuesMayNotStopThoughNoRelayIsKnownToHaveFailed) {
+  EXPECT_THAT(drive_with_easy_losses(19).broken(), nothing());
+  Drive drive = drive_with_easy_losses(20);
+  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+  drive.rescue(201);
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(FailoverRule, NoRescueIsOwedWithoutRoomUnderTheCapOrAWorkingRelay) {
+  Drive spent = drive_with_easy_losses(20);
+  spent.spend(at(7s), 120'000);
+  EXPECT_THAT(spent.broken(), nothing());
+  Drive unserved = drive_with_easy_losses(20);
+  unserved.fault({at(3s), kHome, SiteTrouble::kRepairsDropped, kNever});
+  EXPECT_THAT(unserved.broken(), only(kRescuesStopped));
+  unserved.fault({at(3s), kNeighbour, SiteTrouble::kRepairsDropped, kNever});
+  EXPECT_THAT(unserved.broken(), nothing());
+}
+
+TEST(FailoverRule, ARelayThatAnswersTooLateForAnyRepairHasFailed) {
+  Drive drive = drive_with({at(2s), kHome, SiteTrouble::kLagging, at(15s)});
+  drive.round_trip(at(2500ms));
+  EXPECT_THAT(drive.broken(), nothing());
+  for (CellularDatagram& datagram : drive.all<CellularDatagram>()) datagram.relay = kHome;
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+}
+
+// The relay dies at once, and the receiver hears that many frames and then nothing until 4.01 s. A frame
+// earns 800 bytes.
+Drive drive_that_goes_deaf(FrameNumber heard) {
+  Drive drive = drive_with({at(50ms), kHome, SiteTrouble::kKilled, at(15s)});
+  for (FrameNumber frame = heard; frame < 100; ++frame) drive.lose(frame, 10);
+  return drive;
+}
+
+TEST(FailoverRule, TheCapWinsUntilTheNextDirectDatagramAndIsListed) {
+  Drive drive = drive_that_goes_deaf(3);
+  drive.round_trip(at(5991ms));
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+  drive.round_trip(at(5990ms));
+  const Judgement judgement = drive.judge();
+  EXPECT_TRUE(judgement.passed);
+  EXPECT_EQ(judgement.summary["set_aside"][0]["clause"], "cap_wins");
+  EXPECT_THAT(judgement.verdict, testing::HasSubstr("before its stream could pay"));
+}
+
+TEST(FailoverRule, TheCapDoesNotWinOnceTheVideoHeardCouldPay) {
+  Drive later = drive_that_goes_deaf(4);
+  later.round_trip(at(4100ms));
+  EXPECT_THAT(later.broken(), only(kNoRepairPath));
+  Drive told = drive_that_goes_deaf(3);
+  told.round_trip(at(4100ms));
+  told.add(DirectMessage{at(1s), kSender, DirectKind::kNotice, kStream, {}, {{kReceiver, at(1002ms)}}});
+  EXPECT_THAT(told.broken(), only(kNoRepairPath));
 }
 
 }  // namespace

@@ -136,5 +136,42 @@ TEST(OnceRule, AtMostHalfOfASecondsPacketsAreRepaired) {
   EXPECT_THAT(drive.broken(), only(kOverHalf));
 }
 
+// From 2 s to 6 s the receiver's leg takes this long. A request leaves 43 ms at most, and the other leg
+// takes 2.
+Drive drive_with_slow_leg(Duration delay) {
+  Drive drive(8s);
+  for (Instant slot = at(2s); slot < at(6s); slot += kLegSlot)
+    drive.add(LegDelays{slot, kReceiver, delay, delay});
+  return drive;
+}
+
+void repair_in_vain(Drive& drive, std::initializer_list<FrameNumber> frames) {
+  for (const FrameNumber frame : frames) {
+    drive.lose(frame);
+    drive.ask(frame);
+    drive.upload(frame);
+  }
+}
+
+TEST(LateSentRule, HopelessRepairsStopAfterASecondOrFiveFramesWhicheverIsLater) {
+  Drive many = drive_with_slow_leg(42ms);
+  repair_in_vain(many, {50, 53, 56, 59, 62, 65, 68, 74});
+  EXPECT_THAT(many.broken(), nothing());
+  repair_in_vain(many, {75});
+  EXPECT_THAT(many.broken(), only(kHopeless));
+
+  Drive few = drive_with_slow_leg(42ms);
+  repair_in_vain(few, {45, 60, 80, 100, 120, 130, 160});
+  EXPECT_THAT(few.broken(), nothing());
+  repair_in_vain(few, {140});
+  EXPECT_THAT(few.broken(), only(kHopeless));
+}
+
+TEST(LateSentRule, APathThatCouldJustBeInTimeIsNotHopeless) {
+  Drive drive = drive_with_slow_leg(41ms);
+  repair_in_vain(drive, {60, 80, 100, 120, 130, 140});
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
 }  // namespace
 }  // namespace sidelink::lab::check

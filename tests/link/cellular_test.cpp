@@ -28,6 +28,18 @@ class Leg : public testing::Test {
   ConvoyPlan plan_;
 };
 
+TEST_F(Leg, AStallHoldsTheUplinkAndASlowLegAddsToBothWays) {
+  spec() = {.leg_delay_ms = {5, 5}, .spike_share = 0};
+  scenario().events = {{.fault = Fault::kStallUplink, .at = 1s, .until = 1400ms},
+                       {.fault = Fault::kSlowLeg, .at = 2s, .until = 3s, .ms = 40}};
+  CellularLeg slowed = leg();
+  EXPECT_NEAR(to_ms(slowed.delay(Way::kUp, 1100ms)), 305, 0.01);
+  EXPECT_EQ(slowed.delay(Way::kDown, 1100ms), 5ms);
+  EXPECT_EQ(slowed.delay(Way::kDown, 2500ms), 45ms);
+  EXPECT_EQ(slowed.least_delay(Way::kUp, {2s, 3s}), 45ms);
+  EXPECT_EQ(slowed.least_delay(Way::kUp, {2900ms, 3100ms}), 5ms);
+}
+
 TEST_F(Leg, DelaysAreUniformAndHeldAsStated) {
   spec().spike_share = 0;
   CellularLeg measured = leg();

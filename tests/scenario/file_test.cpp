@@ -53,17 +53,33 @@ TEST_F(ScenarioFile, ReadsEveryEventInOrderOfTimeAndWritesItBack) {
     {at_s = 5, do = "cut", site = 0, for_s = 1, from = [1], one_way = true},
     {at_s = 6, do = "slow_disk", site = 0, for_s = 1, ms = 50},
     {at_s = 7, do = "full_disk", site = 0, for_s = 1},
+    {at_s = 7.1, do = "lag", site = 0, for_s = 1, ms = 80},
+    {at_s = 7.2, do = "drop_repairs", site = 0},
+    {at_s = 7.3, do = "replace", site = 0, for_s = 1},
+    {at_s = 7.4, do = "twin", site = 1, for_s = 1},
     {at_s = 8, do = "clock_step", convoy = 1, car = 1, ms = -30},
-    {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 0.5}])")
+    {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 0.5},
+    {at_s = 9.1, do = "stall_uplink", convoy = 0, for_s = 0.4},
+    {at_s = 9.2, do = "slow_leg", convoy = 0, ms = 40},
+    {at_s = 9.3, do = "detour", convoy = 0, for_s = 0.06}])")
                                 .value();
-  ASSERT_EQ(scenario.events.size(), 10);
-  for (uint8_t i = 0; i < 10; ++i) EXPECT_EQ(scenario.events[i].fault, Fault{i});
+  ASSERT_EQ(scenario.events.size(), raw(Fault::kPauseCar) + 1);
+  for (size_t i = 0; i < scenario.events.size(); ++i) EXPECT_EQ(raw(scenario.events[i].fault), i);
   EXPECT_EQ(scenario.events[0].until, 3s);
   EXPECT_EQ(scenario.events[2].until, kEndOfTime);
   EXPECT_EQ(scenario.events[2].disk, DiskFate::kOld);
   EXPECT_TRUE(scenario.events[4].cuts_relay(SiteId{1}) && !scenario.events[4].cuts_cars());
-  EXPECT_EQ(scenario.events[7].ms, -30);
+  EXPECT_EQ(scenario.events[raw(Fault::kClockStep)].ms, -30);
   EXPECT_EQ(to_toml(load(to_toml(scenario)).value()), to_toml(scenario));
+}
+
+TEST_F(ScenarioFile, AnEventCanRepeat) {
+  const Scenario scenario =
+      load(R"(events = [{at_s = 1, do = "pause", site = 0, for_s = 0.2, every_s = 0.25, times = 3}])")
+          .value();
+  ASSERT_EQ(scenario.events.size(), 3);
+  EXPECT_EQ(scenario.events[2].at, 1500ms);
+  EXPECT_EQ(scenario.events[2].until, 1700ms);
 }
 
 TEST_F(ScenarioFile, RefusalsNameTheFileLineAndKey) {

@@ -33,6 +33,14 @@ TEST(Plan, SitesThatTouchAreNeighbours) {
   EXPECT_THAT(city.neighbours(SiteId{3}), ElementsAre(SiteId{0}, SiteId{1}, SiteId{4}, SiteId{6}));
 }
 
+TEST(Plan, ADetourGoesToANeighbourAndBack) {
+  const Scenario scenario{.events = {{.fault = Fault::kDetour, .at = 1s, .until = 1060ms, .car = 1}}};
+  const ConvoyPlan plan = plan_convoy(scenario, 0);
+  EXPECT_TRUE(scenario.city.are_neighbours(plan.cars[1].site_at(1030ms), SiteId{0}));
+  EXPECT_EQ(plan.cars[1].site_at(1060ms), SiteId{0});
+  EXPECT_THAT(plan.cars[0].handoffs, testing::IsEmpty());
+}
+
 TEST(Plan, NumbersCarsThroughAllGroups) {
   Scenario scenario;
   scenario.groups = {{.count = 2}, {.count = 0}, {.count = 3, .receivers = 1, .cars = 2}};

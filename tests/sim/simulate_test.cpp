@@ -167,7 +167,7 @@ TEST_F(Simulate, DrawnScenariosLoadHealAndLoseOnlyTheDisksThatTheLedgerCovers) {
     }
     EXPECT_LE(disks_lost.size(), std::min(2U, (scenario.city.sites - 1) / 2)) << seed;
   }
-  EXPECT_EQ(faults_seen.size(), 10);
+  EXPECT_EQ(faults_seen.size(), raw(Fault::kPauseCar) + 1);
 }
 
 // Each is the essence of a fault that the search once found, or of a target for failover.

@@ -9,6 +9,8 @@ namespace {
 
 using namespace record;
 
+constexpr Duration kDroveAwayAfter = 14s;
+
 void lower(Instant& instant, Instant to) { instant = std::min(instant, to); }
 
 Delivery& delivery_for(Frame& frame, CarId receiver) {
@@ -102,6 +104,20 @@ void Convoy::find_streams(const Beginnings& beginnings) {
   find_viewings();
 }
 
+// Nothing was shown to it for so long, and nothing of its own came over cellular, that it has left in all but
+// name.
+bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
+  const Instant from = at - kDroveAwayAfter;
+  const auto shown = [&](const Frame& frame) { return frame.delivery(viewing.receiver).shown != kNever; };
+  const auto heard = [&](const CellularDatagram& datagram) {
+    return datagram.kind == CellularKind::kFeedback && datagram.car == viewing.stream->sender &&
+           datagram.arrival > from && datagram.arrival <= at &&
+           std::ranges::count(datagram.receivers, viewing.receiver) > 0;
+  };
+  return std::ranges::none_of(viewing.stream->frames_in(from, at), shown) &&
+         std::ranges::none_of(all<CellularDatagram>(), heard);
+}
+
 // Where the sender broke off or took a new name, and no receiver that it already had went on watching. Gives
 // the capture after the last frame of each such stream.
 Convoy::Beginnings Convoy::find_unwatched_ends() const {
@@ -111,7 +127,8 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
     for (const Frame& frame : stream.frames) {
       if (frame.sent == nullptr) continue;
       const auto watched_across = [&](const Viewing& viewing) {
-        return viewing.first_shown <= last->deadline() && viewing.closed > frame.capture();
+        return viewing.first_shown <= last->deadline() && viewing.closed > frame.capture() &&
+               !drove_away(viewing, last->capture());
       };
       if (last != nullptr && (last + 1 != &frame || last->sent->stream != frame.sent->stream) &&
           std::ranges::none_of(stream.viewings, watched_across))
@@ -321,7 +338,7 @@ std::vector<PacketName> Convoy::packets_of(const CellularDatagram& datagram) con
 const CarFault* Convoy::halt_of(CarId car, Instant from, Instant until) const {
   for (const CarFault& fault : all<CarFault>()) {
     if (fault.at > until) break;
-    if (fault.car == car && fault.trouble != CarTrouble::kClockStep && fault.until >= from) return &fault;
+    if (fault.car == car && halts(fault) && fault.until >= from) return &fault;
   }
   return nullptr;
 }

@@ -25,6 +25,10 @@ inline constexpr Duration kBudgetWindow = 10s;
 inline bool billed(const CellularDatagram& datagram) {
   return datagram.fate != record::CellularFate::kUnbilled;
 }
+inline bool halts(const record::CarFault& fault) {
+  using enum record::CarTrouble;
+  return fault.trouble == kKilled || fault.trouble == kPaused || fault.trouble == kStalled;
+}
 inline bool is_grant(const CellularDatagram& datagram) {
   return datagram.kind == CellularKind::kUpload || datagram.kind == CellularKind::kRelease;
 }
@@ -150,6 +154,7 @@ class Convoy {
 
   void find_streams(const Beginnings& beginnings);
   Beginnings find_unwatched_ends() const;
+  bool drove_away(const Viewing& viewing, Instant at) const;
   void cut_streams(CarId car, const Beginnings& beginnings);
   void index_frames();
   void place_video();

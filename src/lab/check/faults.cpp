@@ -50,9 +50,10 @@ std::vector<SiteId> SiteFaults::relays_in_reach(SiteId site, Instant at) const {
   std::vector<SiteId> relays = run_.neighbours[raw(site)];
   relays.push_back(site);
   std::erase_if(relays, [&](SiteId relay) {
-    return !running(relay, at) || std::ranges::any_of(injected_, [&](const SiteFault& fault) {
-      return fault.site == relay && fault.cut_from_cars && in_force(fault, at);
-    });
+    return !running(relay, at) || too_slow(relay, at) || has(relay, SiteTrouble::kRepairsDropped, at) ||
+           std::ranges::any_of(injected_, [&](const SiteFault& fault) {
+             return fault.site == relay && fault.cut_from_cars && in_force(fault, at);
+           });
   });
   return relays;
 }

@@ -25,10 +25,11 @@ void sort_distinct(std::vector<Fault>& faults) {
   faults.erase(std::unique(faults.begin(), faults.end(), same), faults.end());
 }
 
-// The faults of promise 5: a crash, a pause or a cut.
+// The faults after which a repair path must be seen again: a crash, a pause, a cut, or a lag that leaves no
+// time.
 inline bool fails_relay(const SiteFault& fault) {
   return fault.trouble == SiteTrouble::kKilled || fault.trouble == SiteTrouble::kPaused ||
-         fault.trouble == SiteTrouble::kCut;
+         fault.trouble == SiteTrouble::kCut || fault.trouble == SiteTrouble::kLagging;
 }
 
 class SiteFaults {
@@ -43,6 +44,8 @@ class SiteFaults {
 
   // Whether any relay is crashed, paused or cut off.
   bool any_relay_failed(Instant at) const;
+
+  bool too_slow(SiteId relay, Instant at) const { return has(relay, SiteTrouble::kLagging, at); }
 
   // Whether cars at these two sites could exchange messages both ways, through their own sites' relays or
   // their neighbours'.

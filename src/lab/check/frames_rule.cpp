@@ -66,7 +66,7 @@ Instant blank_due(const Convoy& convoy, const Shown& shown) {
   Instant due = shown.at + kBlankAfter;
   for (const CarFault& fault : convoy.all<CarFault>()) {
     if (fault.at > due + kTimerSlack) break;
-    if (fault.car != shown.car || fault.trouble == CarTrouble::kClockStep) continue;
+    if (fault.car != shown.car || !halts(fault)) continue;
     if (fault.trouble == CarTrouble::kKilled && fault.at >= shown.at) return kNever;
     due = std::max(due, fault.until);
   }

@@ -29,6 +29,7 @@ inline constexpr Rule kOverHalf{"once", "over_half_of_packets"};
 inline constexpr Rule kLateUplink{"late_sent", "uplink"};
 inline constexpr Rule kLateDownlink{"late_sent", "downlink"};
 inline constexpr Rule kSecondBatch{"late_sent", "more_than_a_batch"};
+inline constexpr Rule kHopeless{"late_sent", "hopeless"};
 
 inline constexpr Rule kOverWindow{"budget", "window"};
 inline constexpr Rule kOverFromStart{"budget", "from_start"};
@@ -48,6 +49,7 @@ inline constexpr Rule kDirectInterrupted{"failover", "direct_video_interrupted"}
 inline constexpr Rule kNeverStarted{"failover", "stream_did_not_start"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
 inline constexpr Rule kNoRescues{"failover", "no_rescues"};
+inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
 
 // Cases that a promise itself sets aside. They are counted and listed, and fail no run.
 inline constexpr Rule kSourceFell{"budget", "source_below_floor"};
@@ -56,6 +58,7 @@ inline constexpr Rule kCapWins{"failover", "cap_wins"};
 void check_frames(const Convoy& convoy, Tally& tally);
 void check_once(const Convoy& convoy, Tally& tally);
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
+void check_hopeless(const Convoy& convoy, Tally& tally);
 void check_budget(const Convoy& convoy, Tally& tally);
 void check_ledger(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
 void check_answers(const Convoy& convoy, Tally& tally);

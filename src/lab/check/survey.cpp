@@ -17,6 +17,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Tally& tally)
   check_frames(convoy, tally);
   check_once(convoy, tally);
   check_late_sent(convoy, faults, tally);
+  check_hopeless(convoy, tally);
   check_budget(convoy, tally);
   check_ledger(convoy, faults, tally);
   check_answers(convoy, tally);

@@ -5,10 +5,16 @@
 namespace sidelink::lab {
 
 Backhaul::Backhaul(const Scenario& scenario)
-    : city_(&scenario.city), dice_(Dice(scenario.seed).of("backhaul")), cuts_(scenario.city.sites) {
+    : city_(&scenario.city),
+      dice_(Dice(scenario.seed).of("backhaul")),
+      cuts_(scenario.city.sites),
+      starvations_(scenario.city.sites) {
   for (const Event& event : scenario.events) {
-    if (event.fault != Fault::kCut) continue;
-    for (const SiteId site : event.sites) cuts_[raw(site)].push_back(&event);
+    for (const SiteId site : event.sites) {
+      if (event.fault == Fault::kCut) cuts_[raw(site)].push_back(&event);
+      if (event.fault == Fault::kLag || event.fault == Fault::kDropRepairs)
+        starvations_[raw(site)].push_back(&event);
+    }
   }
 }
 
@@ -27,6 +33,19 @@ bool Backhaul::hears_cars(SiteId relay, RunTime time) const {
 bool Backhaul::reaches_cars(SiteId relay, RunTime time) const {
   return std::ranges::none_of(cuts_[raw(relay)],
                               [&](const Event* cut) { return cut->covers(time) && cut->cuts_cars(); });
+}
+
+bool Backhaul::drops_repairs(SiteId relay, RunTime time) const {
+  return std::ranges::any_of(starvations_[raw(relay)], [&](const Event* event) {
+    return event->fault == Fault::kDropRepairs && event->covers(time);
+  });
+}
+
+Duration Backhaul::lag(SiteId relay, RunTime time) const {
+  double ms = 0;
+  for (const Event* event : starvations_[raw(relay)])
+    if (event->fault == Fault::kLag && event->covers(time)) ms += event->ms;
+  return from_ms(ms);
 }
 
 RunTime Backhaul::released(SiteId from, SiteId to, RunTime time) const {

@@ -18,6 +18,8 @@ class Backhaul {
 
   bool hears_cars(SiteId relay, RunTime time) const;
   bool reaches_cars(SiteId relay, RunTime time) const;
+  bool drops_repairs(SiteId relay, RunTime time) const;
+  Duration lag(SiteId relay, RunTime time) const;             // before it reads what a car sent
   bool connects(SiteId from, SiteId to, RunTime time) const;  // no cut lies that way
 
   // When a datagram between relays arrives, or nothing if it is cut or lost. `turn` tells apart the datagrams
@@ -30,7 +32,8 @@ class Backhaul {
 
   const CitySpec* city_;
   Dice dice_;
-  std::vector<std::vector<const Event*>> cuts_;  // by site
+  std::vector<std::vector<const Event*>> cuts_;         // by site
+  std::vector<std::vector<const Event*>> starvations_;  // by site: its lags, and when it drops repairs
 };
 
 }  // namespace sidelink::lab

@@ -7,6 +7,8 @@ namespace {
 
 enum Purpose : uint8_t { kDelay, kLoss, kDuplicate };
 
+constexpr Duration kHeldMax = 1h;  // by a stall that never ends
+
 EpisodeLaw held_delays(const CellularSpec& spec) {
   return {.time_share = 1,
           .length_ms = {spec.hold_ms, spec.hold_ms},
@@ -39,6 +41,33 @@ Dice CellularLeg::dice_for(uint64_t purpose, Way way, RunTime entered, uint32_t 
 Duration CellularLeg::delay(Way way, RunTime entered) { return delay(way, entered, 0); }
 
 Duration CellularLeg::delay(Way way, RunTime entered, uint32_t turn) {
+  return usual_delay(way, entered, turn) + added_delay(way, {entered, entered + 1us});
+}
+
+// The least that the car's faults add throughout the span.
+Duration CellularLeg::added_delay(Way way, Span span) const {
+  Duration slowed{};
+  Duration held{};
+  for (const Event* event : car_->faults) {
+    if (event->at > span.from || event->until < span.until) continue;
+    if (event->fault == Fault::kSlowLeg) slowed += from_ms(event->ms);
+    if (event->fault == Fault::kStallUplink && way == Way::kUp)
+      held = std::max(held, std::min<Duration>(event->until - span.until, kHeldMax));
+  }
+  return slowed + held;
+}
+
+Duration CellularLeg::least_delay(Way way, Span span) {
+  Duration least = kEndOfTime;
+  for (RunTime time = span.from; time < span.until;) {
+    const DelayFloor floor = floor_from(way, time);
+    least = std::min(least, floor.delay);
+    time = floor.span.until;
+  }
+  return least + added_delay(way, span);
+}
+
+Duration CellularLeg::usual_delay(Way way, RunTime entered, uint32_t turn) {
   double ms = 0;
   if (trace_ != nullptr) {
     ms = trace_->at(entered + trace_offset_);
@@ -53,9 +82,10 @@ Duration CellularLeg::delay(Way way, RunTime entered, uint32_t turn) {
 }
 
 DelayFloor CellularLeg::floor_from(Way way, RunTime time) {
-  if (trace_ != nullptr) return {{time, time + trace_->left_of_row(time + trace_offset_)}, delay(way, time)};
+  if (trace_ != nullptr)
+    return {{time, time + trace_->left_of_row(time + trace_offset_)}, usual_delay(way, time, 0)};
   if (spec_->hold_ms <= 0) return {{time, kEndOfTime}, spec_->leg_delay_min()};
-  const Duration present = delay(way, time);
+  const Duration present = usual_delay(way, time, 0);
   const RunTime redrawn = in_spike(time) ? kEndOfTime : delays_[raw(way)].holds_until();
   return {{time, std::min(redrawn, spikes_.holds_until())}, present};
 }

@@ -24,6 +24,7 @@ class CellularLeg {
   Duration delay(Way way, RunTime entered);
   bool in_spike(RunTime time);
   DelayFloor floor_from(Way way, RunTime time);
+  Duration least_delay(Way way, Span span);
 
   // Datagrams that enter in the same microsecond are told apart by `turn`, so that a batch is not lost whole.
   Duration delay(Way way, RunTime entered, uint32_t turn);
@@ -37,6 +38,8 @@ class CellularLeg {
   uint32_t address_at(RunTime time) const;
 
  private:
+  Duration usual_delay(Way way, RunTime entered, uint32_t turn);
+  Duration added_delay(Way way, Span span) const;
   Dice dice_for(uint64_t purpose, Way way, RunTime entered, uint32_t turn) const;
 
   const CellularSpec* spec_;

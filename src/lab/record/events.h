@@ -99,6 +99,8 @@ enum class CarTrouble : uint8_t {
   kPaused,
   kStalled,  // its process was measured not to run; never in the simulator, unless it is injected
   kClockStep,
+  kUplinkStalled,
+  kSlowLeg,
 };
 
 struct CarFault {
@@ -118,6 +120,8 @@ enum class SiteTrouble : uint8_t {
   kSlowDisk,
   kFullDisk,
   kStalled,  // the relay's process was measured not to run
+  kLagging,
+  kRepairsDropped,
 };
 
 // One for each site that an event names.

@@ -34,7 +34,7 @@ struct Describer {
   static Json of(Duration span) { return to_seconds(span); }
   static Json of(Instant at) { return at == kNever ? Json() : of(at.time_since_epoch()); }
   static Json of(CarTrouble trouble) { return name_of(trouble); }
-  static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend"}); }
+  static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend", "notice"}); }
   static Json of(Direction direction) { return pick(direction, std::array{"up", "down"}); }
   static Json of(CellularFate fate) { return pick(fate, std::array{"delivered", "lost", "unbilled"}); }
   static Json of(CellularKind kind) {
@@ -71,11 +71,12 @@ struct Describer {
 
 const char* name_of(SiteTrouble trouble) {
   return pick(trouble, std::array{"blackout", "cell_outage", "kill", "pause", "cut", "slow_disk", "full_disk",
-                                  "stall"});
+                                  "stall", "lag", "drop_repairs"});
 }
 
 const char* name_of(CarTrouble trouble) {
-  return pick(trouble, std::array{"kill_car", "pause_car", "stall", "clock_step"});
+  return pick(trouble,
+              std::array{"kill_car", "pause_car", "stall", "clock_step", "stall_uplink", "slow_leg"});
 }
 
 Result<> list_convoy(const std::filesystem::path& folder, uint32_t convoy, std::ostream& out) {

@@ -106,6 +106,8 @@ DirectReading read_direct(ByteView datagram) {
       reading.video = {direct->stream, header->frame, header->index, header->count, datagram.size()};
   } else if (direct->kind == Kind::kOffer) {
     reading.kind = DirectKind::kOffer;
+  } else if (direct->kind == Kind::kNotice) {
+    reading.kind = DirectKind::kNotice;
   } else if (direct->kind == Kind::kFeedback) {
     if (const auto feedback = wire::parse_feedback(direct->body)) reading.packets = requested_in(*feedback);
     if (!reading.packets.empty()) reading.kind = DirectKind::kRequest;

@@ -54,7 +54,7 @@ struct DirectFrame {
   SIDELINK_FIELDS(at, car, stream, number, packets, bytes, receptions)
 };
 
-enum class DirectKind : uint8_t { kOffer, kRequest, kResend };
+enum class DirectKind : uint8_t { kOffer, kRequest, kResend, kNotice };
 
 struct DirectMessage {
   Instant at;

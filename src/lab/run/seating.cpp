@@ -19,8 +19,9 @@ void deal(const std::vector<uint32_t>& convoys, Seating seating, size_t streets,
 }  // namespace
 
 bool has_process_fault(const CarPlan& car) {
-  return std::ranges::any_of(car.faults,
-                             [](const Event* event) { return event->fault != Fault::kClockStep; });
+  return std::ranges::any_of(car.faults, [](const Event* event) {
+    return event->fault == Fault::kKillCar || event->fault == Fault::kPauseCar;
+  });
 }
 
 bool runs_codec(const Scenario& scenario, const ConvoyPlan& convoy) {

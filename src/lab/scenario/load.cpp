@@ -11,6 +11,8 @@
 namespace sidelink::lab {
 namespace {
 
+constexpr int64_t kRepeatsMax = 1000;
+
 // A key that is absent leaves the value as it is: the default, or that of the table above.
 class KeyReader {
  public:
@@ -135,6 +137,8 @@ void read_car_event(const TomlTable& table, const Scenario& scenario, Event& eve
   const uint32_t cars = scenario.groups[group_of(scenario, event.convoy)].cars;
   event.car = static_cast<uint32_t>(table.integer("car", 0, 0, cars - 1));
   if (event.fault == Fault::kClockStep) event.ms = table.number("ms", TomlTable::kRequired, -1e12, 1e12);
+  if (event.fault == Fault::kSlowLeg) event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
+  if (event.fault == Fault::kDetour) table.number("for_s", TomlTable::kRequired, 0.002, kSecondsMax);
 }
 
 void read_site_event(const TomlTable& table, const Scenario& scenario, Event& event) {
@@ -151,6 +155,8 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
     table.number("for_s", TomlTable::kRequired, 0, 86'400);
   } else if (event.fault == Fault::kSlowDisk) {
     event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
+  } else if (event.fault == Fault::kLag) {
+    event.ms = table.number("ms", TomlTable::kRequired, to_ms(kFrameDeadline), kMsMax);
   } else if (event.fault == Fault::kCut) {
     event.one_way = table.boolean("one_way", false);
     event.held = table.boolean("held", false);
@@ -174,6 +180,18 @@ Event read_event(const TomlTable& table, const Scenario& scenario) {
   strikes_a_car(event.fault) ? read_car_event(table, scenario, event)
                              : read_site_event(table, scenario, event);
   return event;
+}
+
+void add_with_repeats(const TomlTable& table, Scenario& scenario) {
+  Event event = read_event(table, scenario);
+  const int64_t times = table.integer("times", 1, 1, kRepeatsMax);
+  const Duration every =
+      times == 1 ? 0us : from_seconds(table.number("every_s", TomlTable::kRequired, 0.001, kSecondsMax));
+  for (int64_t time = 0; time < times; ++time) {
+    scenario.events.push_back(event);
+    event.at += every;
+    if (event.until != kEndOfTime) event.until += every;
+  }
 }
 
 void read_groups(const TomlTable& top, Scenario& scenario) {
@@ -218,8 +236,7 @@ Result<Scenario> load_scenario(const std::filesystem::path& file, const Override
   visit_city(scenario.city, KeyReader(city));
   read_groups(*top, scenario);
   if (top->ok()) {
-    for (const TomlTable& table : top->tables("events"))
-      scenario.events.push_back(read_event(table, scenario));
+    for (const TomlTable& table : top->tables("events")) add_with_repeats(table, scenario);
   }
   if (const Result<> read = top->finish(); !read) return fail(read.error());
   std::ranges::stable_sort(scenario.events, {}, &Event::at);

@@ -68,6 +68,19 @@ void plan_handoffs(const Scenario& scenario, const Group& group, Dice dice, std:
   }
 }
 
+// To a neighbouring site and back, unless the car is changing site meanwhile anyway.
+void add_detour(const Scenario& scenario, const Group& group, const Event& event, Dice dice, CarPlan& car) {
+  const Duration outage =
+      std::min(from_ms(group.cellular.handoff_outage_ms.low), (event.until - event.at) / 2);
+  const auto next = std::ranges::find_if(
+      car.handoffs, [&](const Handoff& handoff) { return handoff.outage.until >= event.at; });
+  const SiteId home = car.site_at(event.at);
+  const std::vector<SiteId> choices = scenario.city.neighbours(home);
+  if (choices.empty() || (next != car.handoffs.end() && next->outage.from <= event.until + outage)) return;
+  car.handoffs.insert(next, {{{event.at, event.at + outage}, choices[dice.below(choices.size())]},
+                             {{event.until, event.until + outage}, home}});
+}
+
 std::vector<Session> plan_sessions(RunTime end, const Group& group, Dice dice, size_t receivers) {
   // Cameras are not in step with each other, even when all start "at once".
   RunTime start =
@@ -163,10 +176,15 @@ ConvoyPlan plan_convoy(const Scenario& scenario, uint32_t convoy) {
     if (behind > 0 && (position == 0 || group.chain))
       car.sessions = plan_sessions(scenario.duration(), group, dice.of("sessions")[position], behind);
   }
-  for (const Event& event : scenario.events) {
-    if (strikes_a_car(event.fault) && event.convoy == convoy) plan.cars[event.car].faults.push_back(&event);
-  }
   plan_handoffs(scenario, group, dice.of("handoffs"), plan.cars);
+  for (const Event& event : scenario.events) {
+    if (!strikes_a_car(event.fault) || event.convoy != convoy) continue;
+    if (event.fault == Fault::kDetour) {
+      add_detour(scenario, group, event, dice.of("detour")[event.car], plan.cars[event.car]);
+    } else {
+      plan.cars[event.car].faults.push_back(&event);
+    }
+  }
   return plan;
 }
 

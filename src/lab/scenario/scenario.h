@@ -140,10 +140,15 @@ enum class Fault : uint8_t {
   kCut,
   kSlowDisk,
   kFullDisk,
+  kLag,
+  kDropRepairs,
   kReplace,
   kTwin,
   kClockStep,
   kKillCar,
+  kStallUplink,
+  kSlowLeg,
+  kDetour,
   kPauseCar,
 };
 const char* name_of(Fault fault);  // as the file spells it

@@ -74,7 +74,9 @@ void write_event(const Event& event, const KeyWriter& key) {
   } else {
     key.sites("site", event.sites);
   }
-  if (event.fault == Fault::kClockStep || event.fault == Fault::kSlowDisk) key("ms", event.ms);
+  if (event.fault == Fault::kClockStep || event.fault == Fault::kSlowDisk || event.fault == Fault::kLag ||
+      event.fault == Fault::kSlowLeg)
+    key("ms", event.ms);
   if (event.fault == Fault::kKill) key.text("disk", kDiskFateNames[raw(event.disk)]);
   if (event.fault == Fault::kBlackout) key("level", event.level);
   if (event.group) key("group", *event.group);

@@ -19,7 +19,7 @@ class Drawer {
     scenario_.duration_s = trouble_s_ + to_seconds(kHealedTime);
     draw_city();
     scenario_.groups.resize(chance(0.3) ? 2 : 1);
-    const uint32_t overhead_bytes = chance(0.2) ? 48 : 28;
+    const uint32_t overhead_bytes = pick({28U, 28U, 28U, 28U, 48U, 48U, 100U});
     for (Group& group : scenario_.groups) {
       draw_convoys(group);
       draw_video(group.video);
@@ -28,6 +28,7 @@ class Drawer {
       group.cellular.overhead_bytes = overhead_bytes;
     }
     for (uint32_t stories = pick({0U, 1U, 2U, 3U, 4U, 6U}); stories > 0; --stories) draw_story();
+    for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
@@ -50,6 +51,7 @@ class Drawer {
     city.sites = pick({1U, 2U, 3U, 3U, 3U, 4U, 5U, 5U, 6U, 9U});
     city.backhaul_delay_ms = pick({1.0, 1.0, 1.0, 0.5, 4.0});
     city.backhaul_loss = pick({0.0, 0.0, 0.0, 0.001, 0.02});
+    if (chance(0.1)) city.cell_uplink_mbps = pick({1.0, 2.0, 5.0});
     const size_t covered = city.sites >= 5 ? 2 : city.sites >= 3 ? 1 : 0;
     while (fragile_.size() < covered) fragile_.push_back(any_site());
   }
@@ -72,7 +74,8 @@ class Drawer {
   }
 
   void draw_video(VideoSpec& video) {
-    video.bitrate_mbps = pick({4.0, 4.0, 4.0, 2.0, 6.0});
+    video.bitrate_mbps = pick({4.0, 4.0, 4.0, 4.0, 1.0, 2.0, 2.0, 6.0});
+    video.adaptive = chance(0.5);
     video.fps = pick({30.0, 30.0, 30.0, 25.0, 29.97});
     video.encode_ms = pick({4.0, 4.0, 0.0, 8.0});
     if (chance(0.15)) video.keyframe_every = pick({10U, 30U});
@@ -107,6 +110,51 @@ class Drawer {
     for (uint32_t faults = 1 + below(3); faults > 0; --faults) draw_fault(at_s + scale(0.001, 2));
   }
 
+  // Troubles of the repair path in which nothing is plainly down.
+  void draw_path_story() {
+    const double at_s = between(0.2, trouble_s_ - 0.5);
+    const Fault fault = pick({Fault::kDetour, Fault::kDetour, Fault::kStallUplink, Fault::kSlowLeg,
+                              Fault::kPause, Fault::kLag, Fault::kDropRepairs});
+    if (fault == Fault::kDetour) return draw_quick_handoffs(at_s);
+    if (fault == Fault::kPause) return draw_stutter(at_s);
+    Event& event = add(fault, at_s, fault == Fault::kStallUplink ? scale(0.05, 2) : between(1, 10));
+    if (fault == Fault::kSlowLeg) event.ms = pick({15.0, 25.0, 40.0, 60.0});
+    if (fault == Fault::kLag) event.ms = std::round(scale(50, 300));
+    if (strikes_a_car(fault)) return draw_car(event);
+    event.sites = some_sites();
+  }
+
+  void draw_car(Event& event) {
+    event.convoy = below(scenario_.groups.front().count);
+    event.car = below(scenario_.groups.front().cars);
+  }
+
+  // To a neighbour and back, perhaps while what the car sent before is still held up.
+  void draw_quick_handoffs(double at_s) {
+    Event car;
+    draw_car(car);
+    const auto strike = [&](Event& event) {
+      event.convoy = car.convoy;
+      event.car = car.car;
+    };
+    if (chance(0.5)) strike(add(Fault::kStallUplink, at_s + between(-0.05, 0.1), scale(0.05, 0.5)));
+    for (uint32_t detours = 1 + below(3); detours > 0; --detours) {
+      const double for_s = between(0.02, 0.12);
+      strike(add(Fault::kDetour, at_s, for_s));
+      at_s += for_s + between(0.03, 0.12);
+    }
+  }
+
+  // A starved relay, which runs only for moments.
+  void draw_stutter(double at_s) {
+    const std::vector<SiteId> sites = some_sites();
+    const double until_s = std::min(at_s + between(2, 8), trouble_s_ - 0.02);
+    const double paused_s = scale(0.08, 0.5);
+    const double every_s = paused_s + scale(0.005, 0.05);
+    for (int turn = 0; at_s + turn * every_s < until_s; ++turn)
+      add(Fault::kPause, at_s + turn * every_s, paused_s).sites = sites;
+  }
+
   Event& add(Fault fault, double at_s, double for_s) {
     Event& event = scenario_.events.emplace_back(Event{fault});
     event.at = from_seconds(round_ms(std::min(at_s, trouble_s_ - 0.01)));
@@ -129,8 +177,7 @@ class Drawer {
                               kCut, kCut, kSlowDisk, kFullDisk, kClockStep, kKillCar, kPauseCar});
     Event& event = add(fault, at_s, chance(0.6) ? between(1, 6) : scale(0.01, 1));
     if (strikes_a_car(fault)) {
-      event.convoy = below(scenario_.groups.front().count);
-      event.car = below(scenario_.groups.front().cars);
+      draw_car(event);
       if (fault == kClockStep) event.ms = pick({30.0, -30.0, 3.6e6, -3.6e6});
       return;
     }

@@ -26,6 +26,8 @@ constexpr rlim_t kCpuSecondsMax = 120;
 constexpr uint64_t kRecordsKept = 50;  // later failures keep only their scenario and cause
 constexpr const char* kScenarioFile = "scenario.toml";
 constexpr const char* kCauseFile = "cause.txt";
+constexpr const char* kCasesFile =
+    "cases.txt";  // lines of a list's name in the summary, a clause, and a count
 
 enum ExitCode : uint8_t { kPassed = 0, kFailed = 20, kCouldNotRun = 21 };
 
@@ -40,6 +42,12 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
   if (!outcome) return fail(outcome.error());
   const Result<check::Judgement> judgement = check::judge(folder, 1);
   if (!judgement) return fail(judgement.error());
+  std::ofstream cases(folder / kCasesFile);
+  for (const char* list : {"violation_details", "set_aside"})
+    for (const auto& each : judgement->summary[list])
+      cases << list << ' ' << each["promise"].get<std::string>() << '.' << each["clause"].get<std::string>()
+            << ' ' << each["count"] << '\n';
+  cases.close();
   if (!judgement->passed) return judgement->verdict;
   if (outcome->unsettled) return "healed: " + outcome->unsettled->message;
   std::string cause;
@@ -96,6 +104,17 @@ class Search {
     }
   }
 
+  void count_cases(const fs::path& folder) {
+    std::ifstream file(folder / kCasesFile);
+    std::string list;
+    std::string clause;
+    for (uint64_t cases = 0; file >> list >> clause >> cases;) {
+      CaseCount& count = (list == "set_aside" ? totals_.set_aside : totals_.broken)[clause];
+      count.cases += cases;
+      ++count.seeds;
+    }
+  }
+
   void reap() {
     int status = 0;
     const auto child = running_.extract(wait(&status));
@@ -105,6 +124,7 @@ class Search {
     std::string cause = read_file(folder / kCauseFile).value_or("cannot write in " + folder.string());
     if (WIFSIGNALED(status)) cause += fmt::format("stopped by a signal: {}\n", strsignal(WTERMSIG(status)));
     const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kFailed;
+    count_cases(folder);
     if (code == kPassed) {
       fs::remove_all(folder, ignored);
     } else if (code == kCouldNotRun) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 
 #include "base/result.h"
 #include "lab/scenario/scenario.h"
@@ -28,9 +29,17 @@ struct SearchOptions {
   std::function<void(const Finding&)> found;
 };
 
+struct CaseCount {
+  uint64_t cases = 0;
+  uint64_t seeds = 0;
+};
+
 struct SearchTotals {
   uint64_t finished = 0;
   uint64_t failed = 0;
+  // By promise and clause, as "failover.cap_wins".
+  std::map<std::string, CaseCount> broken;
+  std::map<std::string, CaseCount> set_aside;
 };
 
 Result<SearchTotals> search(const SearchOptions& options);

@@ -1,6 +1,7 @@
 #include "lab/world/cells.h"
 
 #include "lab/scenario/plan.h"
+#include "wire/format.h"
 
 namespace sidelink::lab {
 
@@ -18,13 +19,18 @@ RunTime Cells::arrival_of(const Uplink& uplink) const {
                                                             scenario_->city.cell_uplink_mbps);
   const auto further = backhaul_.reach(uplink.cell, datagram.relay);
   if (!passed || !further || !backhaul_.hears_cars(datagram.relay, *passed + *further)) return kEndOfTime;
+  const auto kind = wire::kind_of(datagram.bytes);
+  if ((kind == wire::Kind::kUpload || kind == wire::Kind::kRelease) &&
+      backhaul_.drops_repairs(datagram.relay, *passed))
+    return kEndOfTime;
   return *passed + *further;
 }
 
 RunTime Cells::carry_up(const Uplink& uplink, record::Recorder& recorder) const {
   const RunTime arrival = arrival_of(uplink);
-  if (uplink.copy) return arrival;
   const CellDatagram& datagram = uplink.datagram;
+  const RunTime read = arrival == kEndOfTime ? kEndOfTime : arrival + backhaul_.lag(datagram.relay, arrival);
+  if (uplink.copy) return read;
   recorder.cellular(
       {.sent = recorded(datagram.sent),
        .car = datagram.car,
@@ -34,7 +40,7 @@ RunTime Cells::carry_up(const Uplink& uplink, record::Recorder& recorder) const 
        .arrival = recorded(arrival),
        .in_spike = uplink.in_spike},
       datagram.bytes);
-  return arrival;
+  return read;
 }
 
 RunTime Cells::reach_cell(const CellDatagram& datagram, SiteId cell) const {

@@ -14,8 +14,18 @@ uint32_t next_turn(RunTime entered, RunTime& entered_last, uint32_t& turn) {
 }
 
 record::CarTrouble trouble_of(Fault fault) {
-  if (fault == Fault::kKillCar) return record::CarTrouble::kKilled;
-  return fault == Fault::kPauseCar ? record::CarTrouble::kPaused : record::CarTrouble::kClockStep;
+  switch (fault) {
+    case Fault::kKillCar:
+      return record::CarTrouble::kKilled;
+    case Fault::kPauseCar:
+      return record::CarTrouble::kPaused;
+    case Fault::kStallUplink:
+      return record::CarTrouble::kUplinkStalled;
+    case Fault::kSlowLeg:
+      return record::CarTrouble::kSlowLeg;
+    default:
+      return record::CarTrouble::kClockStep;
+  }
 }
 
 Modem modem_at(const CellularLeg& leg, RunTime time) {
@@ -249,7 +259,18 @@ void Convoy::deliver(RunTime arrival, const Due& delivery) {
   if (--payload.deliveries == 0) payloads_free_.push_back(delivery.payload);
 }
 
+// As each slot ends, because the legs' delays are cheap to read only near the present.
+void Convoy::record_leg_delays() {
+  const Span slot{slot_ends_ - record::kLegSlot, slot_ends_};
+  for (uint32_t position = 0; position < seats_.size(); ++position)
+    recorder_.add(record::LegDelays{recorded(slot.from), plan_.cars[position].id,
+                                    legs_[position].least_delay(Way::kUp, slot),
+                                    legs_[position].least_delay(Way::kDown, slot)});
+  slot_ends_ = slot.until < scenario_.duration() ? slot.until + record::kLegSlot : kEndOfTime;
+}
+
 void Convoy::advance(RunTime now) {
+  while (slot_ends_ <= now) record_leg_delays();
   while (changes_.next() <= now) {
     const RunTime time = changes_.next();
     apply_changes(changes_.take(), time);
@@ -273,7 +294,7 @@ DelayFloor Convoy::floor_from(Way way, RunTime time) {
 }
 
 RunTime Convoy::next_wake() const {
-  RunTime wake = std::min(traffic_.next(), changes_.next());
+  RunTime wake = std::min({traffic_.next(), changes_.next(), slot_ends_});
   for (const Seat& seat : seats_) wake = std::min(wake, seat.wake);
   return wake;
 }

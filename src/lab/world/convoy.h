@@ -81,6 +81,7 @@ class Convoy {
   };
 
   void record_plan();
+  void record_leg_delays();
   void plan_changes(uint32_t position);
   void plan_handoff(uint32_t position, const Handoff& handoff);
   void apply_changes(uint32_t position, RunTime time);
@@ -100,6 +101,7 @@ class Convoy {
   std::vector<Seat> seats_;
   Agenda<Due> traffic_;
   Agenda<uint32_t> changes_;  // positions; apart, to keep the busy heap small
+  RunTime slot_ends_ = record::kLegSlot;
   std::deque<Payload> payloads_;
   std::vector<uint32_t> payloads_free_;
   std::deque<Event> blackouts_added_;

@@ -55,9 +55,10 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
     return;
   }
   using record::SiteTrouble;
-  constexpr std::array kTroubles = {SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
-                                    SiteTrouble::kPaused,   SiteTrouble::kCut,        SiteTrouble::kSlowDisk,
-                                    SiteTrouble::kFullDisk};
+  constexpr std::array kTroubles = {
+      SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
+      SiteTrouble::kPaused,   SiteTrouble::kCut,        SiteTrouble::kSlowDisk,
+      SiteTrouble::kFullDisk, SiteTrouble::kLagging,    SiteTrouble::kRepairsDropped};
   for (const SiteId site : event.sites) {
     record::SiteFault fault{recorded(event.at), site, kTroubles.at(raw(event.fault)), recorded(event.until)};
     if (event.fault == Fault::kCut) {

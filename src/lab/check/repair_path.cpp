@@ -1,0 +1,183 @@
+#include "lab/check/repair_path.h"
+
+#include <cmath>
+
+#include "lab/check/rules.h"
+
+namespace sidelink::lab::check {
+namespace {
+
+using namespace record;
+
+constexpr size_t kEasyPacketsMax = 2;
+constexpr Duration kAskWithin = 12ms;  // after a frame's other packets arrived
+
+constexpr double kBytesToReachARelay = 2600;  // for each receiver
+constexpr Duration kSilenceMin = 200ms;       // a shorter one is a fade, or the gap between two frames
+
+// The delay that the car last met in that direction, as the meter saw it.
+Duration last_delay(const Stream& stream, CarId car, Direction direction, Instant at) {
+  auto next = std::ranges::upper_bound(stream.cellular, at, {}, &CellularDatagram::at);
+  while (next != stream.cellular.begin()) {
+    const CellularDatagram& datagram = **--next;
+    if (datagram.car == car && datagram.direction == direction && datagram.arrival != kNever)
+      return datagram.arrival - datagram.at;
+  }
+  return kFrameDeadline;
+}
+
+// When datagrams of the sender's reached the receiver on the direct link, in order.
+std::vector<Instant> find_heard(const Convoy& convoy, const Viewing& viewing) {
+  std::vector<Instant> heard;
+  for (const Frame& frame : viewing.stream->frames) {
+    const DirectReception* reception = frame.delivery(viewing.receiver).reception;
+    if (reception == nullptr) continue;
+    size_t listed = 0;
+    for (const Stragglers& stragglers : reception->stragglers) {
+      listed += stragglers.last - stragglers.first + 1;
+      heard.push_back(stragglers.arrival);
+    }
+    if (listed < frame.sent->packets) heard.push_back(reception->prompt_by);
+  }
+  for (const DirectMessage& message : convoy.all<DirectMessage>())
+    for (const DirectFate& fate : message.fates)
+      if (message.car == viewing.stream->sender && fate.listener == viewing.receiver)
+        heard.push_back(fate.arrival);
+  std::erase_if(heard, [&](Instant at) { return at == kNever || at < viewing.stream->first_capture(); });
+  std::ranges::sort(heard);
+  return heard;
+}
+
+}  // namespace
+
+RepairPath::RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults)
+    : convoy_(convoy), viewing_(viewing), faults_(faults) {
+  find_round_trips();
+  for (const SiteFault& fault : faults.injected()) changes_.insert({fault.at, fault.until});
+  for (const CarFault& fault : convoy.all<CarFault>())
+    if (breaks_path(fault)) changes_.insert({fault.at, fault.until});
+  for (const Moved& moved : convoy.all<Moved>())
+    if (is_end(moved.car)) changes_.insert({moved.at, moved.at + moved.outage});
+  changes_.insert(kNever);
+}
+
+// A Feedback seen on its way up, and down to the sender; then a Notice that echoes it, up and down.
+void RepairPath::find_round_trips() {
+  const Stream& stream = *viewing_.stream;
+  const CarId receiver = viewing_.receiver;
+  struct Progress {
+    Instant begun;
+    Instant arrived;
+    int legs = 0;
+  };
+  absl::flat_hash_map<uint32_t, Progress> exchanges;
+  for (const CellularDatagram* datagram : stream.cellular) {
+    const bool feedback = datagram->kind == CellularKind::kFeedback;
+    if ((!feedback && datagram->kind != CellularKind::kNotice) || !datagram->exchange ||
+        datagram->fate != CellularFate::kDelivered || faults_.too_slow(datagram->relay, datagram->at))
+      continue;
+    const int leg = (feedback ? 0 : 2) + (datagram->direction == Direction::kUp ? 0 : 1);
+    const bool at_sender = leg == 1 || leg == 2;
+    if (datagram->car != (at_sender ? stream.sender : receiver)) continue;
+    if (at_sender && std::ranges::count(datagram->receivers, receiver) == 0) continue;
+    Progress& progress = exchanges[*datagram->exchange];
+    if (leg == 0) progress = {datagram->at};
+    // A Notice that left before the Feedback came answers its copy on the direct link.
+    if (leg != progress.legs || (leg == 2 && datagram->at < progress.arrived)) continue;
+    progress.arrived = datagram->arrival;
+    if (++progress.legs == 4) trips_.push_back({progress.begun, datagram->arrival});
+  }
+}
+
+Instant RepairPath::first_round_trip(Instant from) const {
+  Instant first = kNever;
+  for (const Span& trip : trips_)
+    if (trip.from >= from) first = std::min(first, trip.until);
+  return first;
+}
+
+bool RepairPath::breaks_path(const CarFault& fault) const {
+  return is_end(fault.car) && (fault.trouble == CarTrouble::kKilled || fault.trouble == CarTrouble::kPaused ||
+                               fault.trouble == CarTrouble::kUplinkStalled);
+}
+
+bool RepairPath::exists(Instant at) const {
+  const auto broken = [&](const CarFault& fault) { return breaks_path(fault) && in_force(fault, at); };
+  return std::ranges::none_of(convoy_.all<CarFault>(), broken) &&
+         faults_.path_exists(site_of(convoy_, viewing_.receiver, at),
+                             site_of(convoy_, viewing_.stream->sender, at), at);
+}
+
+bool RepairPath::has_break(Span span) const {
+  return !std::all_of(changes_.lower_bound(span.from), changes_.lower_bound(span.until),
+                      [this](Instant at) { return exists(at); });
+}
+
+bool RepairPath::in_handoff(Instant at) const {
+  return std::ranges::any_of(convoy_.all<Moved>(), [&](const Moved& moved) {
+    return is_end(moved.car) && moved.at <= at && at < moved.at + moved.outage;
+  });
+}
+
+Duration RepairPath::longest_existence(Span span, std::span<const Span> breaks) const {
+  std::set<Instant> changes = changes_;
+  for (const Span& each : breaks) changes.insert({each.from, each.until});
+  Duration existed{};
+  Duration longest{};
+  for (Instant at = span.from; at < span.until;) {
+    const Instant next = std::min(span.until, *changes.upper_bound(at));
+    if (!exists(at) || std::ranges::any_of(breaks, [&](const Span& each) { return each.covers(at); })) {
+      existed = {};
+    } else if (!in_handoff(at)) {
+      existed += next - at;
+    }
+    longest = std::max(longest, existed);
+    at = next;
+  }
+  return longest;
+}
+
+std::vector<Span> RepairPath::find_unaffordable() const {
+  const Stream& stream = *viewing_.stream;
+  const GroupInfo& group = convoy_.group();
+  std::vector<Span> spans;
+  if (group.video_bytes_per_s == 0) return spans;
+  std::vector<Instant> heard = find_heard(convoy_, viewing_);
+  heard.push_back(kNever);
+  for (size_t i = 0; i + 1 < heard.size(); ++i) {
+    if (heard[i + 1] < heard[i] + kSilenceMin) continue;
+    const auto receivers = std::ranges::count_if(stream.viewings, [&](const Viewing& viewing) {
+      return viewing.from <= heard[i] && heard[i] < viewing.closed;
+    });
+    const double frames = std::floor(to_seconds(heard[i] - stream.first_capture()) * group.fps) + 1;
+    if (convoy_.run().budget_share * frames * group.frame_bytes() <
+        kBytesToReachARelay * static_cast<double>(receivers))
+      spans.push_back({heard[i], heard[i + 1]});
+  }
+  return spans;
+}
+
+bool RepairPath::rescued(const Frame& frame) const {
+  const Delivery& delivery = frame.delivery(viewing_.receiver);
+  return delivery.whole_direct > frame.deadline() && delivery.shown != kNever;
+}
+
+bool RepairPath::easy_chance(const Frame& frame) const {
+  const Stream& stream = *viewing_.stream;
+  const Delivery& delivery = frame.delivery(viewing_.receiver);
+  if (delivery.reception == nullptr || delivery.whole_direct <= frame.deadline() || delivery.in_burst())
+    return false;
+  const size_t lost = delivery.missing_at(frame.deadline()).size();
+  if (lost > kEasyPacketsMax ||
+      (frame.reference != nullptr && frame.reference->delivery(viewing_.receiver).shown == kNever))
+    return false;
+  const Instant at = frame.capture();
+  const double upload_bits = 8 * share_of(lost * frame.sent->bytes, frame.sent->packets);
+  const Instant arrival = delivery.reception->prompt_by + kAskWithin + convoy_.run().backhaul_delay +
+                          from_seconds(upload_bits / 1e6 / convoy_.run().cell_uplink_mbps) +
+                          last_delay(stream, stream.sender, Direction::kUp, at) +
+                          last_delay(stream, viewing_.receiver, Direction::kDown, at);
+  return arrival <= frame.deadline() && exists(at) && !below_floor(stream, at, kFailoverWithin);
+}
+
+}  // namespace sidelink::lab::check

@@ -1,0 +1,59 @@
+// One receiver's way to its sender over cellular, as the records show it: when such a way existed, when
+// messages went round it, and which losses it could easily have repaired.
+#pragma once
+
+#include <set>
+
+#include "lab/check/faults.h"
+
+namespace sidelink::lab::check {
+
+inline constexpr Duration kFailoverWithin = 2s;
+
+struct Span {
+  Instant from;
+  Instant until;
+
+  bool covers(Instant at) const { return from <= at && at < until; }
+};
+
+class RepairPath {
+ public:
+  RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults);
+
+  const Viewing& viewing() const { return viewing_; }
+
+  // Both cars are running and have cellular, and working relays join them.
+  bool exists(Instant at) const;
+  bool has_break(Span span) const;  // at some moment of it, no path existed
+
+  // The end of the first round trip that began at or after `from`, or kNever.
+  Instant first_round_trip(Instant from) const;
+
+  // The longest that the path existed without a break. A handoff's outage does not count, and is no break.
+  // Each of `breaks` is one.
+  Duration longest_existence(Span span, std::span<const Span> breaks = {}) const;
+
+  // When the cap wins over promise 5: the receiver heard nothing on the direct link, and the video up to the
+  // last that it had heard could not pay for reaching a relay.
+  std::vector<Span> find_unaffordable() const;
+
+  // The direct link did not deliver the frame, which was shown all the same.
+  bool rescued(const Frame& frame) const;
+  // The direct link lost only a packet or two of it, outside a burst, and the delays left time for a repair.
+  bool easy_chance(const Frame& frame) const;
+
+ private:
+  bool is_end(CarId car) const { return car == viewing_.receiver || car == viewing_.stream->sender; }
+  bool breaks_path(const record::CarFault& fault) const;
+  bool in_handoff(Instant at) const;
+  void find_round_trips();
+
+  const Convoy& convoy_;
+  const Viewing& viewing_;
+  const SiteFaults& faults_;
+  std::vector<Span> trips_;
+  std::set<Instant> changes_;  // between two of these, a path either exists or does not
+};
+
+}  // namespace sidelink::lab::check
