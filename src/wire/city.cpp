@@ -1,5 +1,8 @@
 #include "wire/city.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <cmath>
 #include <numbers>
 
@@ -28,6 +31,15 @@ SiteId City::nearest(const Position& position) const {
   const auto found = std::ranges::min_element(
       sites, {}, [&](const Site& site) { return distance(position, site.position); });
   return found == sites.end() ? kNoSite : found->id;
+}
+
+Result<> check_domain_name(std::string_view name) {
+  constexpr size_t kLengthMax = 64;
+  const auto plain = [](char letter) {
+    return absl::ascii_isalnum(letter) || absl::StrContains("._-", letter);
+  };
+  if (name.size() <= kLengthMax && std::ranges::all_of(name, plain)) return {};
+  return fail("must be at most {} letters, digits, dots, dashes and underscores", kLengthMax);
 }
 
 std::vector<Site> grid_sites(size_t count, const Position& origin) {

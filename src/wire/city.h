@@ -1,10 +1,13 @@
 // The city: its relay sites, their keys and neighbours, and whom the fleet trusts. Nothing in it is secret.
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/result.h"
 #include "wire/credential.h"
 
 namespace sidelink::wire {
@@ -25,7 +28,8 @@ struct Site {
   uint32_t key_serial = 0;  // that credential's serial, by which a revocation names it
   std::vector<SiteId> neighbours;
   Position position;
-  Address query;  // TCP, for ledger queries and status
+  Address query;       // TCP, for ledger queries and status
+  std::string domain;  // shared with the sites that one failure could take with it; empty if there are none
 
   friend bool operator==(const Site&, const Site&) = default;
 };
@@ -34,10 +38,15 @@ struct City {
   uint32_t version = 1;     // grows with every change of the file
   std::vector<Site> sites;  // in order of id
   Trust trust;
+  // How many of a ledger shard's homes one failure domain may hold, if not the most that are no majority.
+  std::optional<size_t> homes_per_domain;
 
   const Site* find(SiteId id) const;
   SiteId nearest(const Position& position) const;  // kNoSite if there is none
 };
+
+// Up to 64 letters, digits, dots, dashes and underscores; or empty.
+Result<> check_domain_name(std::string_view name);
 
 // Sites 0 to count - 1, row by row on a grid ceil(sqrt(count)) wide and 1 km apart. Sites that touch,
 // diagonals too, are neighbours. Addresses and keys are left for the caller.

@@ -67,6 +67,9 @@ Site read_site(const TomlTable& table) {
   for (const int64_t id : table.integers("neighbours", 0, kSiteIdMax))
     site.neighbours.push_back(static_cast<SiteId>(id));
   site.position = {table.number("latitude", 0, -90, 90), table.number("longitude", 0, -180, 180)};
+  site.domain = table.text("domain", "");
+  if (const Result<> named = check_domain_name(site.domain); !named)
+    table.reject("domain", named.error().message);
   return site;
 }
 
@@ -91,9 +94,10 @@ std::string format_site(const Site& site) {
   std::ranges::transform(site.neighbours, neighbours.begin(), raw<SiteId>);
   return fmt::format(
       "\n[[sites]]\nid = {}\naddress = \"{}\"\nquery = \"{}\"\nkey = \"{}\"\nkey_serial = {}\n"
-      "neighbours = [{}]\nlatitude = {}\nlongitude = {}\n",
+      "neighbours = [{}]\nlatitude = {}\nlongitude = {}\n{}",
       raw(site.id), to_string(site.address), to_string(site.query), to_base64(site.key), site.key_serial,
-      fmt::join(neighbours, ", "), site.position.latitude, site.position.longitude);
+      fmt::join(neighbours, ", "), site.position.latitude, site.position.longitude,
+      site.domain.empty() ? "" : fmt::format("domain = \"{}\"\n", site.domain));
 }
 
 }  // namespace
@@ -104,6 +108,8 @@ Result<City> load_city(const std::filesystem::path& path) {
   check_format(*file);
   City city;
   city.version = static_cast<uint32_t>(file->integer("version", kRequired, 1, UINT32_MAX));
+  if (file->has("homes_per_domain"))
+    city.homes_per_domain = file->integer("homes_per_domain", kRequired, 1, 5);
   city.trust = read_trust(file->table("fleet"));
   const std::vector<TomlTable> tables = file->tables("sites");
   if (tables.empty() || tables.size() > kSitesMax)
@@ -117,9 +123,11 @@ Result<City> load_city(const std::filesystem::path& path) {
 Result<> save_city(const std::filesystem::path& path, const City& city) {
   std::string text = fmt::format(
       "# A sidelink city. Every relay and car has a copy, and nothing in it is secret.\n"
-      "format = {}\nversion = {}  # raise it with every change\n\n[fleet]\nroot_key = \"{}\"\n"
+      "format = {}\nversion = {}  # raise it with every change\n{}\n[fleet]\nroot_key = \"{}\"\n"
       "records = [  # signed revocations and fleet key changes, in order\n",
-      kFormat, city.version, to_base64(city.trust.root().key));
+      kFormat, city.version,
+      city.homes_per_domain ? fmt::format("homes_per_domain = {}\n", *city.homes_per_domain) : "",
+      to_base64(city.trust.root().key));
   for (uint32_t version = 0; const auto record = city.trust.revocations_after(version); ++version)
     text += fmt::format("  \"{}\",\n", to_base64(*record));
   text += "]\n";

@@ -160,7 +160,8 @@ class Storm {
   void change_city() {
     if (!lost_.empty() || !settled()) return;
     if (!std::ranges::all_of(sites_, [&](SiteId id) {
-          return node(id).disk.membership == Membership{sites_, {}};
+          const Membership& known = node(id).disk.membership;
+          return known.current == sites_ && known.previous.empty();
         }))
       return;
     sites_before_ = sites_.size();

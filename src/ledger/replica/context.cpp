@@ -6,9 +6,17 @@ Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
     : self(site),
       entropy(source),
       layout(std::move(initial)),
-      incarnation{source.next()},
       store_(store),
-      generation_(store.generation()) {}
+      generation_(store.generation()) {
+  const std::vector<Witness> lives = store.membership().incarnations;
+  const auto own = std::ranges::find(lives, self, &Witness::site);
+  renew(own == lives.end() ? Incarnation{} : own->incarnation);
+}
+
+void Context::renew(Incarnation last) {
+  incarnation = incarnation_after(last, entropy.next());
+  caught_up.reset();
+}
 
 void Context::send(SiteId to, Body body) {
   Message message{layout.fingerprint(), incarnation, std::move(body)};
@@ -43,8 +51,7 @@ bool Context::renew_if_file_lost() {
   const uint64_t generation = store_.generation();
   if (generation == generation_) return false;
   generation_ = generation;
-  incarnation = Incarnation{entropy.next()};
-  caught_up.reset();
+  renew(incarnation);
   for (Waiting& waiting : waiting_) waiting.next = nullptr;
   ++counters.files_lost;
   return true;

@@ -23,6 +23,7 @@ struct Counters {
   uint64_t writes_shed = 0;         // dropped because the disk was too far behind
   uint64_t store_failures = 0;      // jobs that the disk failed, as when it is full
   uint64_t files_lost = 0;          // damaged files set aside while running
+  uint64_t superseded = 0;          // times that it learnt that another process had run as this site
   uint64_t rows_copied = 0;         // fetched by catch-up and background repair
   uint64_t pulls_abandoned = 0;     // the other home fell silent or restarted
   uint64_t messages_malformed = 0;  // unreadable, or of another version
@@ -42,6 +43,8 @@ class Context {
 
   // Hands one of the store's outcomes to its continuation, and says whether there was one.
   bool collect();
+  // Begins a life later than `last`, in which nothing has caught up yet.
+  void renew(Incarnation last);
   // Becomes a new incarnation if the store has lost its file, and says so.
   bool renew_if_file_lost();
 
@@ -52,7 +55,7 @@ class Context {
   const SiteId self;
   Entropy& entropy;
   Layout layout;
-  Incarnation incarnation;
+  Incarnation incarnation{};
   ShardSet caught_up;  // the shards for which this replica votes and answers
   Instant now = kLongAgo;
   Counters counters;

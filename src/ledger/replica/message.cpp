@@ -3,7 +3,7 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
 void put(ByteWriter& out, const ShardSet& shards) {
   const ShardSet mask(UINT64_MAX);
@@ -29,15 +29,23 @@ void get(ByteReader& in, Level& level) {
   in.reject();
 }
 
+void put(ByteWriter& out, std::span<const Witness> witnesses) {
+  for (const Witness& witness : witnesses) {
+    out.put(witness.site);
+    out.put(witness.incarnation);
+  }
+}
+
+Witness get_witness(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
+
 void put(ByteWriter& out, const Hello& hello) {
-  out.put(hello.challenge);
-  out.put(hello.echo);
   out.put(hello.known);
+  out.put(static_cast<uint8_t>(hello.watching));
   put(out, hello.caught_up);
 }
 
 void get(ByteReader& in, Hello& hello) {
-  hello = {in.get<uint64_t>(), in.get<uint64_t>(), in.get<Incarnation>()};
+  hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0};
   get(in, hello.caught_up);
 }
 
@@ -54,16 +62,13 @@ void get(ByteReader& in, Write& write) {
 void put(ByteWriter& out, const Vote& vote) {
   put(out, vote.id);
   put(out, vote.shards);
-  for (const Witness& witness : vote.witnesses) {
-    out.put(witness.site);
-    out.put(witness.incarnation);
-  }
+  put(out, vote.witnesses);
 }
 
 void get(ByteReader& in, Vote& vote) {
   get(in, vote.id);
   get(in, vote.shards);
-  while (in.remaining() > 0) vote.witnesses.push_back({in.get<SiteId>(), in.get<Incarnation>()});
+  while (in.remaining() > 0) vote.witnesses.push_back(get_witness(in));
 }
 
 void put(ByteWriter& out, const ListRequest& request) {
@@ -83,8 +88,10 @@ void get(ByteReader& in, ListRequest& request) {
 void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(reply.level);
-  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0)));
+  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
+                               (reply.moving ? 4 : 0) | reply.lives.size() << 4));
   out.put(reply.former);
+  put(out, reply.lives);
   put_rows(out, reply.page.rows);
   Key before;
   for (const Summary& summary : reply.page.summaries) {
@@ -100,7 +107,9 @@ void get(ByteReader& in, ListReply& reply) {
   const auto flags = in.get<uint8_t>();
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
+  reply.moving = (flags & 4) != 0;
   reply.former = in.get<SiteId>();
+  for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_witness(in));
   if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
   for (Key key; in.remaining() > 0;) {
     key = get_key(in, key, reply.level);
@@ -147,7 +156,8 @@ std::optional<Message> decode(ByteView bytes) {
 
 size_t page_limit(Level level) {
   constexpr size_t kRowBytesUsual = 16;
-  return kPayloadBytesMax / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
+  const size_t bytes = kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kWitnessBytes : 0);
+  return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
 }
 
 void trim_to_fit(Page& page) {

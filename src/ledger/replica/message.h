@@ -14,9 +14,8 @@ inline constexpr size_t kMessageBytesMax = 1180;
 inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or witnesses
 
 struct Hello {
-  uint64_t challenge = 0;
-  uint64_t echo = 0;    // the receiver's challenge, as last heard
-  Incarnation known{};  // the receiver's incarnation, as far as the sender knows
+  Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
+  bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
 };
 
@@ -30,7 +29,8 @@ struct Write {
   std::vector<Row> rows;
 };
 
-inline constexpr size_t kWitnessesMax = (kPayloadBytesMax - kShards / 8) / 10;
+inline constexpr size_t kWitnessBytes = sizeof(SiteId) + sizeof(Incarnation);
+inline constexpr size_t kWitnessesMax = (kPayloadBytesMax - kShards / 8) / kWitnessBytes;
 
 // The write is synced here.
 struct Vote {
@@ -51,6 +51,8 @@ struct ListReply {
   bool caught_up = false;   // when the request came
   SiteId former = kNoSite;  // a site that was this shard's home until a change that is still under way
   Page page;
+  bool moving = false;         // the city's last change is still under way
+  std::vector<Witness> lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
 };
 
 using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply>;

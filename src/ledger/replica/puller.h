@@ -15,6 +15,7 @@ struct PullResult {
   bool merged = false;           // all that the source had when the pull began is synced here
   bool source_caught_up = true;  // throughout
   SiteId former = kNoSite;       // as the source named it
+  bool moving = false;           // the source said that a change of the city is under way
 };
 
 class Puller {

@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kPlanInterval = 200ms;
 constexpr Duration kRepairPeriod = 10s;  // each shard is compared with one other home this often
+// A home that is only a moment late is waited for, even if it could be done without.
+constexpr Duration kPatience = 2s;
+
+std::vector<SiteId> without(std::vector<SiteId> sites, const std::function<bool(SiteId)>& leave_out) {
+  std::erase_if(sites, leave_out);
+  return sites;
+}
 
 }  // namespace
 
@@ -14,12 +21,19 @@ void Recovery::restart(std::optional<Layout> previous) {
   previous_ = std::move(previous);
   puller_.cancel_all();
   shards_.clear();
+  written_off_.clear();
+  behind_since_ = kNever;
   for (size_t shard = 0; shard < kShards; ++shard) {
-    progress_[shard] = {.turn = shard};
+    progress_[shard] = {.turn = shard, .moving = previous_.has_value()};
     if (context_.layout.is_home(context_.self, shard)) shards_.push_back(shard);
     if (const SiteId former = former_home(shard); former != kNoSite) progress_[shard].formers.insert(former);
   }
   next_plan_ = kLongAgo;
+}
+
+void Recovery::write_off(SiteId site) {
+  written_off_.insert(site);
+  plan_again();
 }
 
 SiteId Recovery::former_home(Shard shard) const {
@@ -39,6 +53,8 @@ Instant Recovery::next_wake() const { return std::min({next_plan_, next_repair_,
 void Recovery::tick() {
   for (const PullResult& result : puller_.take_results()) on_result(result);
   if (context_.now >= next_plan_) {
+    behind_since_ = std::min(behind_since_, context_.now);
+    std::erase_if(written_off_, [&](SiteId site) { return roster_.reachable(site); });
     for (const Shard shard : shards_) advance(shard);
     next_plan_ = context_.caught_up.count() == shards_.size() ? kNever : context_.now + kPlanInterval;
   }
@@ -56,6 +72,7 @@ void Recovery::on_result(const PullResult& result) {
   }
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
+  progress.moving |= result.moving;
   if (context_.layout.has(result.former)) progress.formers.insert(result.former);
   // A source whose last hello is out of date would be asked over and over.
   if (result.source_caught_up || !roster_.caught_up(result.source, result.shard)) advance(result.shard);
@@ -80,7 +97,46 @@ void Recovery::note_lives(Progress& progress, const std::vector<SiteId>& sources
     if (const auto incarnation = roster_.incarnation_of(site)) lives[site] = *incarnation;
   }
   if (lives != progress.lives) progress.merged.clear();
+  std::erase_if(progress.vouched, [&](SiteId site) { return lives.at(site) != progress.lives.at(site); });
   progress.lives = std::move(lives);
+}
+
+bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
+
+bool Recovery::can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const {
+  if (sites.empty()) return true;
+  if (std::ranges::any_of(sites, [&](SiteId site) { return roster_.reachable(site); })) return false;
+  const size_t covered = context_.layout.losses_covered();
+  if (std::ranges::all_of(sites, [&](SiteId site) { return written_off_.contains(site); }))
+    return sites.size() <= covered;
+  return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress.moving &&
+         out_of_patience();
+}
+
+bool Recovery::has_merged_enough(const Progress& progress, const std::vector<SiteId>& sources) {
+  if (progress.vouched.size() >= context_.layout.majority()) return true;
+  if (!can_do_without(progress, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
+    return false;
+  if (!progress.vouched.empty() || roster_.reaches_most_of_city()) return true;
+  out_of_patience() ? roster_.watch_all() : roster_.watch_sample();
+  return false;
+}
+
+std::vector<SiteId> Recovery::missing() const {
+  std::set<SiteId> sites;
+  for (const Shard shard : shards_) {
+    if (context_.caught_up[shard] || !out_of_patience()) continue;
+    const Progress& progress = progress_[shard];
+    const std::vector<SiteId> sources = sources_of(shard);
+    const size_t able = std::ranges::count_if(sources, [&](SiteId site) {
+      return progress.vouched.contains(site) || roster_.caught_up(site, shard);
+    });
+    const std::vector<SiteId> absent =
+        without(sources, [&](SiteId site) { return progress.has_merged(site) || roster_.reachable(site); });
+    if (able < context_.layout.majority() && !can_do_without(progress, absent))
+      sites.insert(absent.begin(), absent.end());
+  }
+  return {sites.begin(), sites.end()};
 }
 
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
@@ -89,23 +145,26 @@ void Recovery::advance(Shard shard) {
   if (context_.caught_up[shard] || progress.pulling) return;
   const std::vector<SiteId> sources = sources_of(shard);
   note_lives(progress, sources);
-  const auto vouched = [&](SiteId site) { return progress.vouched.contains(site); };
-  const auto merged = [&](SiteId site) { return vouched(site) || progress.merged.contains(site); };
-  const bool all_met =
-      std::ranges::all_of(sources, [&](SiteId site) { return progress.lives.contains(site); });
+  for (const SiteId site : progress.formers) roster_.watch(site);
 
-  if (static_cast<size_t>(std::ranges::count_if(sources, vouched)) >= context_.layout.majority() ||
-      (std::ranges::all_of(sources, merged) &&
-       2 * (roster_.reachable_count() + 1) > context_.layout.sites().size())) {
+  if (has_merged_enough(progress, sources)) {
+    // This disk may be one of the three that must remember who has been replaced.
+    if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     context_.caught_up.set(shard);
     progress = {.turn = progress.turn};
     return;
   }
-  auto source = std::ranges::find_if(
-      sources, [&](SiteId site) { return !vouched(site) && roster_.caught_up(site, shard); });
-  if (source == sources.end() && all_met)
-    source =
-        std::ranges::find_if(sources, [&](SiteId site) { return !merged(site) && roster_.reachable(site); });
+  auto source = std::ranges::find_if(sources, [&](SiteId site) {
+    return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
+  });
+  // Merges in any state would start over when the next home is met.
+  if (source == sources.end() && can_do_without(progress, without(sources, [&](SiteId site) {
+                                                  return roster_.reachable(site) ||
+                                                         (roster_.met(site) && !written_off_.contains(site));
+                                                }))) {
+    source = std::ranges::find_if(
+        sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });
+  }
   if (source == sources.end()) return;
   progress.pulling = true;
   puller_.start(shard, *source);

@@ -3,16 +3,24 @@
 // A replica cannot know whether its disk is old, so each shard starts out behind. It has caught up once it
 // has
 //
-//   merged from                         because every acknowledged entry is
-//   a majority of homes, caught up      on a majority, and any two majorities of the other homes meet
-//   all the other homes, in any state   on three disks, of which at most two were lost
+//   merged from                          because every acknowledged entry is
+//   a majority of homes, caught up       on a majority, and any two majorities of the other homes meet
+//   all the other homes, in any state    on three disks, of which at most two were lost
+//   all but one, if there are four       on three disks, of which at most one was lost
+//   all but those written off            the same, if an operator says that theirs are among the lost disks
 //
-// The second row starts a new city, a city whose relays all restarted, and a shard whose homes changed. It
-// includes the home that a change displaced. It also waits to hear from most of the city's sites: new relays
+// With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
+// disks were rolled back, and what is left looks just as if it had never been written.
+//
+// The later rows start a new city, a city whose relays all restarted, and a shard whose homes changed. They
+// include the home that a change displaced. They also wait to hear from most of the city's sites: new relays
 // with a city file that the old ones refused must not vouch for an empty shard among themselves.
 //
+// A merge counts only until a later incarnation of its source is known. So a replaced process vouches for
+// nothing.
+//
 // Disks are lost two at a time, but not two in all: an entry could pass from a home not yet merged to one
-// merged already, and the first then lose it. So the second row starts over whenever a home restarts. Its
+// merged already, and the first then lose it. So the later rows start over whenever a home restarts. Their
 // merges then all follow one moment, at which some home had the entry, and that home has not restarted since.
 //
 // Caught-up shards are then pulled in turn, for ever, which repairs what lost writes left out.
@@ -26,16 +34,18 @@ namespace sidelink::ledger {
 
 class Recovery {
  public:
-  Recovery(Context& context, const Roster& roster)
-      : context_(context), roster_(roster), puller_(context, roster) {}
+  Recovery(Context& context, Roster& roster) : context_(context), roster_(roster), puller_(context, roster) {}
 
   // Starts afresh for every shard that is behind. `previous` is the layout before an unfinished change.
   void restart(std::optional<Layout> previous);
-  void on_peer_reachable() { next_plan_ = kLongAgo; }
+  void plan_again() { next_plan_ = kLongAgo; }
+  // Until this replica has caught up, or the site is heard from, its disk counts as lost.
+  void write_off(SiteId site);
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
   Instant next_wake() const;
 
+  std::vector<SiteId> missing() const;    // the sites for lack of which some shard cannot catch up
   SiteId former_home(Shard shard) const;  // kNoSite if there is none, or it has left the city
   void forget_previous_layout() { previous_.reset(); }
 
@@ -47,20 +57,28 @@ class Recovery {
     std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
     std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
     std::set<SiteId> formers;
+    bool moving = false;  // entries may have been written when the shard had fewer homes
+
+    bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };
 
   void on_result(const PullResult& result);
   void advance(Shard shard);
+  bool has_merged_enough(const Progress& progress, const std::vector<SiteId>& sources);
+  bool can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const;
+  bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
   void note_lives(Progress& progress, const std::vector<SiteId>& sources) const;
   void repair_next();
 
   Context& context_;
-  const Roster& roster_;
+  Roster& roster_;
   Puller puller_;
   std::optional<Layout> previous_;
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;
+  std::set<SiteId> written_off_;
+  Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
   size_t repair_turn_ = 0;

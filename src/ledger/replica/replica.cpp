@@ -7,10 +7,21 @@ namespace {
 
 constexpr int kOutcomesPerTickMax = 16;
 constexpr Duration kMembershipCheckInterval = 500ms;
+// Twins supersede each other for as long as both run. This spaces their turns.
+constexpr Duration kStepDownInterval = 500ms;
 
 Result<Membership> admit(SiteId self, const Membership& known, const Layout& layout) {
   if (!layout.has(self)) return fail("site {} is not in the city; to retire it, stop its relay", raw(self));
   return change_membership(known, layout);
+}
+
+std::vector<Witness> lives_of(std::span<const SiteId> homes, std::span<const Witness> lives) {
+  std::vector<Witness> chosen;
+  for (const SiteId home : homes) {
+    const auto life = std::ranges::lower_bound(lives, home, {}, &Witness::site);
+    if (life != lives.end() && life->site == home) chosen.push_back(*life);
+  }
+  return chosen;
 }
 
 }  // namespace
@@ -25,18 +36,19 @@ Result<std::unique_ptr<Replica>> Replica::start(SiteId self, const Layout& layou
 Replica::Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy)
     : store_(store),
       context_(self, layout, store, entropy),
-      roster_(context_),
+      roster_(context_, store.membership().incarnations),
       acceptor_(context_),
       recovery_(context_, roster_),
       membership_(std::move(membership)),
-      remembered_(store.membership()) {
+      remembered_(store.membership()),
+      standing_{layout} {
   restart_recovery();
 }
 
 Result<> Replica::set_layout(const Layout& layout) {
   Result<Membership> membership = admit(context_.self, membership_, layout);
   if (!membership) return fail(membership.error());
-  if (layout.sites() == context_.layout.sites()) return {};
+  if (layout.fingerprint() == context_.layout.fingerprint()) return {};
   membership_ = std::move(*membership);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (!std::ranges::equal(layout.homes(shard), context_.layout.homes(shard)))
@@ -44,16 +56,33 @@ Result<> Replica::set_layout(const Layout& layout) {
   }
   context_.layout = layout;
   acceptor_.abandon_rounds();
-  roster_.greet_all();
+  roster_.greet_afresh();
   restart_recovery();
   return {};
 }
 
+Result<> Replica::write_off(std::span<const SiteId> sites) {
+  for (const SiteId site : sites) {
+    if (site == context_.self) return fail("site {} is running", raw(site));
+    if (!context_.layout.has(site)) return fail("its city file has no site {}", raw(site));
+  }
+  for (const SiteId site : sites) recovery_.write_off(site);
+  return {};
+}
+
 void Replica::restart_recovery() {
-  recovery_.restart(membership_.previous.empty() ? std::nullopt
-                                                 : std::optional(Layout(membership_.previous)));
+  recovery_.restart(membership_.previous_layout());
   next_membership_check_ = kLongAgo;
   publish();
+}
+
+// Whatever was acknowledged in the successor's time may be missing here.
+void Replica::step_down(Incarnation successor) {
+  if (context_.caught_up.any()) ++context_.counters.superseded;
+  context_.renew(successor);
+  stepped_down_ = std::max(context_.now, std::min(stepped_down_, context_.now) + kStepDownInterval);
+  roster_.greet_afresh(stepped_down_);
+  restart_recovery();
 }
 
 void Replica::receive(SiteId from, ByteView bytes, Instant now) {
@@ -68,7 +97,7 @@ void Replica::receive(SiteId from, ByteView bytes, Instant now) {
 void Replica::handle(SiteId from, Message message) {
   Body& body = message.body;
   if (const auto* hello = std::get_if<Hello>(&body)) {
-    if (roster_.on_hello(from, message, *hello)) recovery_.on_peer_reachable();
+    if (roster_.on_hello(from, message, *hello)) recovery_.plan_again();
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
@@ -76,6 +105,7 @@ void Replica::handle(SiteId from, Message message) {
   } else if (auto* ballot = std::get_if<Vote>(&body)) {
     acceptor_.on_vote(from, message.incarnation, std::move(*ballot));
   } else if (auto* reply = std::get_if<ListReply>(&body)) {
+    for (const Witness& life : reply->lives) roster_.learn(life);
     recovery_.on_reply(from, message.incarnation, std::move(*reply));
   } else if (roster_.incarnation_of(from) == message.incarnation) {
     // Only a known incarnation is helped, so that every later vote from here names it.
@@ -118,12 +148,17 @@ void Replica::vote(SiteId to, WriteId id, ShardSet shards) {
 
 void Replica::on_list_request(SiteId from, const ListRequest& request) {
   if (context_.disk_behind()) return;
+  note_lives();
   const Shard shard = request.range.first.shard();
   ListReply reply{request.id, request.level, context_.caught_up[shard], recovery_.former_home(shard)};
+  reply.moving = !membership_.previous.empty();
+  if (request.level == Level::kDay)
+    reply.lives = lives_of(context_.layout.homes(shard), membership_.incarnations);
   context_.submit(
       {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
       [this, from, reply, layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
-        if (!outcome.ok || layout != context_.layout.fingerprint()) return;
+        // A home that has helped must name that incarnation ever after, through a restart too.
+        if (!outcome.ok || layout != context_.layout.fingerprint() || !roster_.on_disk(from)) return;
         reply.page = std::move(outcome.page);
         trim_to_fit(reply.page);
         context_.send(from, std::move(reply));
@@ -134,9 +169,12 @@ void Replica::tick(Instant now) {
   context_.now = now;
   if (context_.renew_if_file_lost()) {
     remembered_ = {};
-    roster_.greet_all();
+    roster_.note_on_disk({});
+    roster_.greet_afresh();
     restart_recovery();
   }
+  if (const std::optional<Incarnation> successor = roster_.successor()) step_down(*successor);
+  note_lives();
   int outcomes = 0;
   while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;
   outcomes_left_ = outcomes == kOutcomesPerTickMax;
@@ -158,43 +196,83 @@ Instant Replica::next_wake() const {
 void Replica::keep_membership() {
   next_membership_check_ = context_.now + kMembershipCheckInterval;
   if (!membership_.previous.empty() && context_.ready() && roster_.all_ready()) {
-    membership_.previous.clear();
+    membership_.finish_change();
     recovery_.forget_previous_layout();
   }
-  if (membership_ == remembered_) return;
+  if (!membership_.previous.empty()) {
+    roster_.watch_all();
+  } else if (context_.ready()) {
+    roster_.watch_only_fellow_homes();
+  }
+  if (membership_ != remembered_) remember();
+}
+
+// Queries must name an incarnation before it is helped.
+void Replica::note_lives() {
+  if (!roster_.take_news()) return;
+  membership_.incarnations = roster_.lives();
+  remember();
+  publish();
+  const std::scoped_lock lock(standing_mutex_);
+  standing_.lives = membership_.incarnations;
+}
+
+void Replica::remember() {
   context_.submit({.kind = StoreJob::Kind::kRemember, .membership = membership_},
                   [this, written = membership_](const StoreOutcome& outcome) {
-                    if (outcome.ok) remembered_ = written;
+                    if (!outcome.ok) return;
+                    remembered_ = written;
+                    roster_.note_on_disk(written.incarnations);
+                    recovery_.plan_again();
                   });
 }
 
+// This thread alone writes the standing, so it may read it without the lock.
 void Replica::publish() {
-  const Standing standing{context_.layout.fingerprint(), context_.generation(), context_.caught_up};
-  if (standing == standing_) return;  // this thread alone writes it
+  const bool same_layout = standing_.layout.fingerprint() == context_.layout.fingerprint();
+  if (same_layout && standing_.generation == context_.generation() &&
+      standing_.caught_up == context_.caught_up)
+    return;
   const std::scoped_lock lock(standing_mutex_);
-  standing_ = standing;
+  if (!same_layout) standing_.layout = context_.layout;
+  standing_.generation = context_.generation();
+  standing_.caught_up = context_.caught_up;
+}
+
+// The lives of the shard's homes, or why this home's word cannot be taken.
+Result<std::vector<Witness>> Replica::vouch(const Question& question) const {
+  const std::scoped_lock lock(standing_mutex_);
+  if (question.layout != standing_.layout.fingerprint())
+    return fail("its city file lists other sites than this one, or other failure domains");
+  if (store_.generation() != standing_.generation) return fail("its file was damaged, and is being rebuilt");
+  if (!standing_.caught_up[question.shard]) return fail("still catching up");
+  return lives_of(standing_.layout.homes(question.shard), standing_.lives);
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
-  std::unique_lock lock(standing_mutex_);
-  const Standing standing = standing_;
-  lock.unlock();
-  if (question.layout != standing.layout) return fail("its city file lists other sites than this one");
-  if (!standing.caught_up[question.shard]) return fail("still catching up");
+  const Result<std::vector<Witness>> before = vouch(question);
+  if (!before) return fail(before.error());
   Result<Answer> answer = question.want == Question::Want::kWrite
                               ? store_.save(question.rows).map([] { return Answer{}; })
                               : answer_from(store_, question);
-  if (store_.generation() != standing.generation) return fail("its file was damaged, and is being rebuilt");
+  Result<std::vector<Witness>> after = vouch(question);
+  if (!after) return fail(after.error());
+  if (names_a_later_life(*after, *std::ranges::find(*before, context_.self, &Witness::site)))
+    return fail("it had to catch up again meanwhile");
+  if (answer) answer->lives = std::move(*after);
   return answer;
 }
 
 LedgerStatus Replica::status() const {
+  const std::vector<SiteId>& peers = roster_.fellow_homes();
   return {.shards = context_.layout.shards_of(context_.self).count(),
           .shards_caught_up = context_.caught_up.count(),
-          .peers = context_.layout.sites().size() - 1,
-          .peers_reachable = roster_.reachable_count(),
+          .peers = peers.size(),
+          .peers_reachable = static_cast<size_t>(
+              std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
           .moving = !membership_.previous.empty(),
+          .missing = recovery_.missing(),
           .counters = context_.counters};
 }
 

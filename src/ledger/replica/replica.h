@@ -16,10 +16,11 @@ namespace sidelink::ledger {
 struct LedgerStatus {
   size_t shards = 0;  // at home here
   size_t shards_caught_up = 0;
-  size_t peers = 0;
+  size_t peers = 0;  // the other homes of those shards
   size_t peers_reachable = 0;
-  size_t entries_waiting = 0;  // accepted here, and not yet saved
-  bool moving = false;         // a site was added or retired, and some relay has not caught up since
+  size_t entries_waiting = 0;   // accepted here, and not yet saved
+  bool moving = false;          // a site was added or retired, and some relay has not caught up since
+  std::vector<SiteId> missing;  // the sites without which it cannot catch up
   Counters counters;
 
   bool ready() const { return shards_caught_up == shards; }
@@ -32,6 +33,9 @@ class Replica {
                                                 Entropy& entropy);
   // The same. After an error nothing has changed.
   Result<> set_layout(const Layout& layout);
+  // An operator's word that these sites will not be back soon. Their disks count as lost, until this replica
+  // has caught up or they are heard from.
+  Result<> write_off(std::span<const SiteId> sites);
 
   // Call tick() after either of these, after the store has said that it is ready, and at next_wake().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
@@ -49,11 +53,10 @@ class Replica {
  private:
   // What answer() may rely on.
   struct Standing {
-    uint64_t layout = 0;
+    Layout layout;
     uint64_t generation = 0;
     ShardSet caught_up;
-
-    friend bool operator==(const Standing&, const Standing&) = default;
+    std::vector<Witness> lives;
   };
 
   Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy);
@@ -63,8 +66,12 @@ class Replica {
   void vote(SiteId to, WriteId id, ShardSet shards);
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
+  void step_down(Incarnation successor);
   void keep_membership();
+  void note_lives();
+  void remember();
   void publish();
+  Result<std::vector<Witness>> vouch(const Question& question) const;
 
   Store& store_;
   Context context_;
@@ -74,6 +81,7 @@ class Replica {
   Membership membership_;
   Membership remembered_;  // by the disk
   Instant next_membership_check_ = kLongAgo;
+  Instant stepped_down_ = kLongAgo;
   bool outcomes_left_ = false;
 
   mutable std::mutex standing_mutex_;

@@ -1,9 +1,13 @@
-// Knows the other replicas: which are alive, what they have caught up, and each one's newest incarnation.
+// Knows the other replicas: the newest incarnation of each, and, of those that it watches, which are alive
+// and what they have caught up.
 //
-// Incarnations are random, and neither a clock nor a disk can be trusted to order them. So the roster takes
-// on a new one only from a hello that echoes a challenge drawn after it took on the last. The echo proves
-// that its sender was alive later than the last was, and so a late message never brings an old incarnation
-// back.
+// It never goes back to an earlier incarnation, and it tells a process that speaks under one. That process
+// may be new and have lost its disk, or old and have slept through a replacement: either way it must begin a
+// later life. What the roster knows is kept on disk and passed on with each catch-up, so it lasts as an entry
+// does.
+//
+// It greets the other homes of its own shards once a second. Their number does not grow with the city. Other
+// sites are greeted only for as long as they are asked for, and only reply.
 #pragma once
 
 #include <map>
@@ -14,39 +18,61 @@ namespace sidelink::ledger {
 
 class Roster {
  public:
-  explicit Roster(Context& context) : context_(context) { greet_all(); }
+  Roster(Context& context, std::span<const Witness> remembered);
 
-  // After the layout or this replica's own incarnation has changed.
-  void greet_all();
+  // After the layout or this replica's own incarnation has changed. It is silent until `from`.
+  void greet_afresh(Instant from = kLongAgo);
+  void watch(SiteId site);
+  void watch_sample();  // about a dozen sites from all over the city
+  void watch_all();
+  void watch_only_fellow_homes();
+
   // Says whether the peer has just become reachable.
   bool on_hello(SiteId from, const Message& message, const Hello& hello);
+  void learn(const Witness& life);
   void tick();
   Instant next_wake() const { return next_wake_; }
 
+  // A life of this site that is later than this replica's, if a peer has named one.
+  std::optional<Incarnation> successor() const;
   std::optional<Incarnation> incarnation_of(SiteId site) const;
+  std::vector<Witness> lives() const;                       // this replica's too, by site
+  bool take_news() { return std::exchange(news_, false); }  // whether lives() has changed
+  void note_on_disk(std::span<const Witness> lives);
+  bool on_disk(SiteId site) const;  // its newest incarnation is
+
+  bool met(SiteId site) const;  // its newest incarnation has greeted this replica
   // Heard lately, with the same layout, and it knows this incarnation: it will help with catching up.
   bool reachable(SiteId site) const;
-  size_t reachable_count() const;
   bool caught_up(SiteId site, Shard shard) const;
-  bool all_ready() const;  // every other site has caught up all of its shards
+  bool reaches_most_of_city() const;  // or most of the sample
+  bool all_ready() const;             // every other site has caught up all of its shards
+  const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:
   struct Peer {
-    std::optional<Incarnation> incarnation;
-    uint64_t challenge = 0;
-    uint64_t echo = 0;
+    Incarnation incarnation{};
+    Incarnation on_disk{};
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
     Instant heard = kLongAgo;
+  };
+  struct Watch {
     Instant hello_due = kLongAgo;
     Duration retry{};
   };
 
-  void greet(SiteId site, Peer& peer);
+  std::vector<SiteId> sample() const;
+  void greet(SiteId site);
 
   Context& context_;
   std::map<SiteId, Peer> peers_;
+  std::map<SiteId, Watch> watches_;
+  std::vector<SiteId> fellow_homes_;  // ascending
+  Incarnation named_as_ours_{};       // the latest that any peer knows of this site
+  bool news_ = true;
+  Instant silent_until_ = kLongAgo;
   Instant next_wake_ = kNever;
 };
 
