@@ -23,6 +23,8 @@ BUGS = {
     "relay-ack-before-sync": LOST,
     "ledger-skipped-catch-up": LOST,
     "ledger-superseded-vote": LOST,
+    "ledger-woken-process": LOST,
+    "ledger-no-write-back": "total_fell",
 }
 
 
