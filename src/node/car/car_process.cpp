@@ -69,9 +69,7 @@ Instant CarProcess::cycle() {
   if (on_key_wanted_ && key_wanted()) on_key_wanted_();
 
   if (!drained) return kLongAgo;
-  const bool watch_links = !links_.direct.is_up() || !modem_up_;
-  return clock_.deadline_to_system(
-      std::min(core_.next_wakeup(), now_ + (watch_links ? kModemPoll : kIdleMax)));
+  return clock_.deadline_to_system(std::min(core_.next_wakeup(), now_ + (modem_up_ ? kIdleMax : kModemPoll)));
 }
 
 bool CarProcess::drain(Port& port, Input input) {

@@ -29,6 +29,12 @@ Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config) {
   return std::make_unique<NoScreen>();
 }
 
+std::vector<Address> relay_addresses(const wire::City& city) {
+  std::vector<Address> addresses(city.sites.size());
+  std::ranges::transform(city.sites, addresses.begin(), &wire::Site::address);
+  return addresses;
+}
+
 }  // namespace
 
 CarService::CarService(CarConfig config, Membership membership)
@@ -51,14 +57,13 @@ Result<std::unique_ptr<CarService>> CarService::open(CarConfig config) {
 }
 
 Result<> CarService::open_links() {
-  auto direct = UdpSocket::open(config_.direct);
+  auto direct =
+      Radio::open(network_.loop(), config_.direct, config_.direct_to, config_.video.encoder.bitrate_mbps);
   if (!direct) return blame(config_.member.file, "direct", direct.error());
-  auto cellular = UdpSocket::open(config_.cellular);
+  auto cellular = Modem::open(config_.cellular, relay_addresses(*membership_.city));
   if (!cellular) return blame(config_.member.file, "cellular", cellular.error());
   direct_ = std::move(*direct);
   cellular_ = std::move(*cellular);
-  if (!cellular_->is_up())
-    spdlog::warn("no repairs until interface \"{}\" is there and up", config_.cellular.interface);
   if (config_.record.empty()) return {};
   std::error_code error;
   std::filesystem::create_directories(config_.record, error);
@@ -120,8 +125,10 @@ CarService::~CarService() {
   http_.reset();
   stop_streaming();
   for (const WatchStatus& watch : status().watches) unwatch(watch.car);
-  for (const Instant until = system_now() + kClosingWait; status().entries_held > 0 && system_now() < until;)
+  const auto closed = [this] { return ask(network_.loop(), [this] { return process_->core().closed(); }); };
+  for (const Instant until = system_now() + kClosingWait; !closed() && system_now() < until;)
     std::this_thread::sleep_for(kClosingPoll);
+  if (!closed()) spdlog::warn("no relay acknowledged the last report, so it is kept for the next drive");
   network_.finish();
 }
 
@@ -134,6 +141,7 @@ Result<> CarService::reload() {
     reloaded_ = loaded.has_value();
     if (!loaded) return;
     membership_ = *loaded;
+    cellular_->set_relays(relay_addresses(*loaded->city));
     process_->set_city(loaded->city);
     if (loaded->identity.credential != running.identity.credential)
       process_->change().set_identity(loaded->identity);
@@ -153,6 +161,13 @@ Result<> CarService::set_site(std::optional<SiteId> site) {
     choice_.name(site);
     follow_site();
     return {};
+  });
+}
+
+void CarService::set_service(bool available) {
+  ask(network_.loop(), [&] {
+    cellular_->set_service(available);
+    process_->wake();
   });
 }
 
@@ -229,7 +244,9 @@ CarStatus CarService::status() {
     return CarStatus{.car = own_,
                      .site = site_,
                      .relay = core.relay(),
-                     .modem_up = process_->modem_up(),
+                     .modem_up = cellular_->is_up(),
+                     .modem_trouble = cellular_->trouble(),
+                     .radio_trouble = direct_->trouble(),
                      .stream = core.own_stream(),
                      .receivers = core.receiver_count(),
                      .below_floor = core.below_floor(),
@@ -279,6 +296,8 @@ Metrics CarService::metrics() {
   out.gauge("receivers", "Cars that watch this one", core.receiver_count());
   out.gauge("watches", "Cars that this one has asked to watch", watches_->status().size());
   out.gauge("below_floor", "Whether the source is under its floor rate", core.below_floor());
+  out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
+            !direct_->trouble().empty());
   out.gauge("modem_up", "Whether the cellular link is up", process_->modem_up());
   out.gauge("attached", "Whether a relay is in use", core.relay().has_value());
   out.gauge("entries_held", "Ledger entries that no relay has acknowledged", core.held_entries().size());

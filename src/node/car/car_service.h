@@ -6,6 +6,8 @@
 
 #include "node/car/camera.h"
 #include "node/car/keeper.h"
+#include "node/car/modem.h"
+#include "node/car/radio.h"
 #include "node/car/site_choice.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
@@ -17,6 +19,8 @@ struct CarStatus {
   SiteId site = kNoSite;
   std::optional<SiteId> relay;
   bool modem_up = false;
+  std::string modem_trouble;
+  std::string radio_trouble;
   bool streaming = false;  // it was asked to
   std::optional<StreamId> stream;
   std::string source_trouble;
@@ -36,6 +40,7 @@ class CarService {
   Result<> reload();
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
+  void set_service(bool available);               // as the car's software knows it from the modem
   Result<> set_pose(const car::Pose& pose);
 
   Result<> start_streaming();
@@ -73,8 +78,8 @@ class CarService {
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;
-  std::unique_ptr<UdpSocket> direct_;
-  std::unique_ptr<UdpSocket> cellular_;
+  std::unique_ptr<Radio> direct_;
+  std::unique_ptr<Modem> cellular_;
   std::optional<DriveRecorder> recorder_;
   std::optional<CarProcess> process_;
   std::optional<Watches> watches_;

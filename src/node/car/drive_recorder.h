@@ -24,6 +24,7 @@ class TappedPort final : public Port {
   int descriptor() const override { return inner_.descriptor(); }
   void flush() override { inner_.flush(); }
   std::span<const size_t> unsent() const override { return inner_.unsent(); }
+  size_t queued_bytes() const override { return inner_.queued_bytes(); }
   bool is_up() override { return inner_.is_up(); }
   PortCounters counters() const override { return inner_.counters(); }
 

@@ -58,14 +58,16 @@ HttpReply status(CarService& service) {
                         {"view_lost", watch.view_lost}});
   Json streaming;
   if (now.streaming)
-    streaming = {{"stream", now.stream ? Json(text_of(*now.stream)) : Json()},
-                 {"receivers", now.receivers},
-                 {"below_floor", now.below_floor},
-                 {"trouble", text_or_null(now.source_trouble)}};
+    streaming = {
+        {"stream", now.stream ? Json(text_of(*now.stream)) : Json()},
+        {"receivers", now.receivers},
+        {"below_floor", now.below_floor},
+        {"trouble", text_or_null(now.radio_trouble.empty() ? now.source_trouble : now.radio_trouble)}};
   return reply({{"car", raw(now.car)},
                 {"site", raw(now.site)},
                 {"relay", now.relay ? Json(raw(*now.relay)) : Json()},
                 {"modem_up", now.modem_up},
+                {"modem_trouble", text_or_null(now.modem_trouble)},
                 {"entries_held", now.entries_held},
                 {"streaming", streaming},
                 {"watching", watching}});
@@ -107,6 +109,15 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
     return service.set_pose({body["latitude"], body["longitude"], body["heading"]});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
+}
+
+HttpReply put_service(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](const Json& body) -> Result<> {
+    if (!body.value("available", Json()).is_boolean()) return fail("available must be true or false");
+    service.set_service(body["available"]);
+    return {};
+  };
+  return answer(service, object_of(request, {"available"}).and_then(apply), kBadRequest);
 }
 
 HttpReply put_streaming(CarService& service, const HttpRequest& request) {
@@ -157,6 +168,7 @@ std::vector<Route> local_api_routes(CarService& service) {
           route(Method::kPut, "/v1/site", put_site),
           route(Method::kDelete, "/v1/site", delete_site),
           route(Method::kPut, "/v1/position", put_position),
+          route(Method::kPut, "/v1/service", put_service),
           route(Method::kPut, "/v1/streaming", put_streaming),
           route(Method::kDelete, "/v1/streaming", delete_streaming),
           route(Method::kPut, "/v1/watching/([^/]{1,32})", put_watching),

@@ -45,6 +45,9 @@ class Port {
   // Those that the last flush() did not send, by their place in its queue, in ascending order.
   virtual std::span<const size_t> unsent() const { return {}; }
 
+  // What has been flushed, and still waits for its turn on the link.
+  virtual size_t queued_bytes() const { return 0; }
+
   // False while the interface has no carrier, or sends fail for want of a network.
   virtual bool is_up() { return true; }
   virtual PortCounters counters() const { return {}; }

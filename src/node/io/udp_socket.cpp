@@ -1,5 +1,6 @@
 #include "node/io/udp_socket.h"
 
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
@@ -29,7 +30,9 @@ constexpr Duration kStall = 1ms;
 
 // Room for every control message that a socket here asks for or sends.
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char,
+             CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))>
+      bytes;
 };
 
 // One for each thread, so that a thousand sockets on a loop cost no more memory than one.
@@ -64,17 +67,29 @@ struct Ancillary {
   std::optional<timespec> stamp;
   int segment_bytes = 0;
   uint32_t drops = 0;
+  std::optional<Address> to;
 };
+
+template <typename T>
+T read_item(const cmsghdr* item) {
+  T value{};
+  std::memcpy(&value, CMSG_DATA(item), sizeof value);
+  return value;
+}
 
 Ancillary read_ancillary(msghdr& header) {
   Ancillary out;
   for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr; item = CMSG_NXTHDR(&header, item)) {
     if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPNS)
-      std::memcpy(&out.stamp.emplace(), CMSG_DATA(item), sizeof(timespec));
+      out.stamp = read_item<timespec>(item);
     else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_RXQ_OVFL)
-      std::memcpy(&out.drops, CMSG_DATA(item), sizeof out.drops);
+      out.drops = read_item<uint32_t>(item);
     else if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO)
-      std::memcpy(&out.segment_bytes, CMSG_DATA(item), sizeof out.segment_bytes);
+      out.segment_bytes = read_item<int>(item);
+    else if (item->cmsg_level == IPPROTO_IP && item->cmsg_type == IP_PKTINFO)
+      out.to = from_socket_address({.v4 = {AF_INET, 0, read_item<in_pktinfo>(item).ipi_spec_dst}});
+    else if (item->cmsg_level == IPPROTO_IPV6 && item->cmsg_type == IPV6_PKTINFO)
+      out.to = from_socket_address({.v6 = {AF_INET6, 0, 0, read_item<in6_pktinfo>(item).ipi6_addr}});
   }
   return out;
 }
@@ -110,15 +125,25 @@ class StampReader {
   bool steady_;
 };
 
-void ask_for_segments(msghdr& header, Control& control, uint16_t segment_bytes) {
-  control = {};
+template <typename T>
+void add_item(msghdr& header, Control& control, int level, int type, const T& value) {
+  if (header.msg_control == nullptr) control = {};
   header.msg_control = &control;
-  header.msg_controllen = CMSG_SPACE(sizeof segment_bytes);
-  cmsghdr* item = CMSG_FIRSTHDR(&header);
-  item->cmsg_level = SOL_UDP;
-  item->cmsg_type = UDP_SEGMENT;
-  item->cmsg_len = CMSG_LEN(sizeof segment_bytes);
-  std::memcpy(CMSG_DATA(item), &segment_bytes, sizeof segment_bytes);
+  auto* item = reinterpret_cast<cmsghdr*>(&control.bytes.at(header.msg_controllen));
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+  item->cmsg_level = level;
+  item->cmsg_type = type;
+  item->cmsg_len = CMSG_LEN(sizeof value);
+  std::memcpy(CMSG_DATA(item), &value, sizeof value);
+}
+
+void add_source(msghdr& header, Control& control, const Address& source, int family) {
+  SocketAddress name{};
+  to_socket_address(source, family, name);
+  if (family == AF_INET)
+    add_item(header, control, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = name.v4.sin_addr});
+  else
+    add_item(header, control, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = name.v6.sin6_addr});
 }
 
 template <typename T>
@@ -221,11 +246,16 @@ UdpSocket::UdpSocket(Descriptor socket, int family, const UdpOptions& options)
       family_(family),
       interface_(options.interface),
       group_(options.group),
-      group_interface_(group_ ? if_nametoindex(interface_.c_str()) : 0),
+      interface_index_(interface_.empty() ? 0 : if_nametoindex(interface_.c_str())),
       segment_(options.offload),
       on_stall_(options.on_stall) {
   const StampReader first_reading(wall_offset_);
-  up_ = has_carrier();
+  up_ = has_carrier(interface_);
+  if (options.serves && !is_destination(local_address())) {
+    reply_addresses_.emplace();
+    family_ == AF_INET ? set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1)
+                       : set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  }
 }
 
 Address UdpSocket::local_address() const {
@@ -248,6 +278,7 @@ Batch UdpSocket::receive() {
     const Instant at = extra.stamp && !stamps_suspect_ ? stamps.instant_of(*extra.stamp) : stamps.now();
     const Address from = from_socket_address(space.names[i]);
     ByteView rest = ByteView((*space.slots)[i]).first(space.messages[i].msg_len);
+    if (reply_addresses_ && extra.to) reply_addresses_->note(from, *extra.to);
     counters_.kernel_drops = std::max<uint64_t>(counters_.kernel_drops, extra.drops);
     counters_.bytes_in += rest.size();
     const size_t step = extra.segment_bytes > 0 ? extra.segment_bytes : rest.size();
@@ -314,7 +345,10 @@ size_t UdpSocket::send_some(size_t first) {
     vectors[count] = {queued_bytes_.data() + head.offset, tail.offset + tail.size - head.offset};
     messages[count].msg_hdr = {&names[count], to_socket_address(head.to, family_, names[count]),
                                &vectors[count], 1};
-    if (length > 1) ask_for_segments(messages[count].msg_hdr, controls[count], head.size);
+    msghdr& header = messages[count].msg_hdr;
+    if (length > 1) add_item(header, controls[count], SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
+    if (const auto source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt)
+      add_source(header, controls[count], *source, family_);
   }
   if (count == 0) return first;
 
@@ -347,10 +381,10 @@ bool UdpSocket::allow_fragments() {
 }
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen.
-bool UdpSocket::has_carrier() const {
-  if (interface_.empty()) return true;
+bool UdpSocket::has_carrier(const std::string& interface) const {
+  if (interface.empty()) return true;
   ifreq request{};
-  interface_.copy(request.ifr_name, sizeof request.ifr_name - 1);
+  interface.copy(request.ifr_name, sizeof request.ifr_name - 1);
   return ioctl(socket_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
@@ -369,14 +403,30 @@ bool UdpSocket::is_up() {
   probe_next_ = now + kProbeEvery;
   if (unreachable_ && (now > unreachable_since_ + kUnreachableMax || has_route(*unreachable_)))
     unreachable_.reset();
-  const bool was_up = std::exchange(up_, !unreachable_ && has_carrier());
-  // A radio or modem that was reset comes back as a new interface of the same name.
-  if (up_ && !was_up && bind_to_interface(socket_, interface_) && group_) {
-    leave_group(socket_, *group_, group_interface_);
-    group_interface_ = if_nametoindex(interface_.c_str());
-    join_group(socket_, *group_, group_interface_);
+  return up_ = attach() && !unreachable_ && has_carrier(interface_);
+}
+
+// A radio or modem that was reset comes back as a new interface of the same name.
+bool UdpSocket::attach() {
+  if (interface_.empty()) return true;
+  const unsigned index = if_nametoindex(interface_.c_str());
+  if (index == 0 || index == interface_index_) return index != 0;
+  if (!bind_to_interface(socket_, interface_)) return false;
+  if (group_) {
+    leave_group(socket_, *group_, interface_index_);
+    if (!join_group(socket_, *group_, index)) return false;
   }
-  return up_;
+  interface_index_ = index;
+  return true;
+}
+
+void UdpSocket::move_to(const std::string& interface) {
+  if (std::exchange(interface_, interface) != interface) probe_next_ = kLongAgo;
+}
+
+size_t UdpSocket::queued_bytes() const {
+  int bytes = 0;
+  return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
 }
 
 }  // namespace sidelink::node

@@ -11,6 +11,7 @@
 #include "base/descriptor.h"
 #include "base/result.h"
 #include "node/io/port.h"
+#include "node/io/reply_addresses.h"
 
 namespace sidelink::node {
 
@@ -21,6 +22,7 @@ struct UdpOptions {
   int buffer_bytes = 4 << 20;       // each way; the kernel's limit applies unless the process may override it
   bool interface_may_come = false;  // a missing interface is no error: the port is down until it appears
   bool offload = true;
+  bool serves = false;  // if it listens on every address, each peer is answered from the one that it wrote to
   // Told when over a millisecond passed between the clock reading that let a batch go and the end of its
   // send.
   std::function<void(Instant from, Instant to)> on_stall;
@@ -40,8 +42,12 @@ class UdpSocket final : public Port {
   void send(const Address& to, ByteView bytes, Instant send_by = kNever) override;
   void flush() override;
   std::span<const size_t> unsent() const override { return unsent_; }
+  size_t queued_bytes() const override;  // as the kernel counts them, with its own overhead
   bool is_up() override;
   PortCounters counters() const override { return counters_; }
+
+  bool has_carrier(const std::string& interface) const;
+  void move_to(const std::string& interface);
 
  private:
   struct Queued {
@@ -55,14 +61,15 @@ class UdpSocket final : public Port {
   size_t run_length(size_t first, Instant now) const;
   size_t send_some(size_t first);
   bool allow_fragments();
-  bool has_carrier() const;
+  bool attach();
   bool has_route(const Address& to) const;
 
   Descriptor socket_;
   int family_;
   std::string interface_;
   std::optional<Address> group_;
-  unsigned group_interface_;  // where it was last joined
+  unsigned interface_index_;  // as it was when the socket was last bound to it
+  std::optional<ReplyAddresses> reply_addresses_;
   bool segment_;
   bool fragments_allowed_ = false;
   std::function<void(Instant, Instant)> on_stall_;

@@ -74,8 +74,10 @@ Result<> RelayService::check_listed(const Membership& membership) const {
 
 Result<> RelayService::start_core() {
   const Address listen = config_.listen.value_or(site().address);
-  auto socket = UdpSocket::open(
-      {.bind = listen, .interface = config_.interface, .buffer_bytes = RelayProcess::kSocketBufferBytes});
+  auto socket = UdpSocket::open({.bind = listen,
+                                 .interface = config_.interface,
+                                 .buffer_bytes = RelayProcess::kSocketBufferBytes,
+                                 .serves = true});
   if (!socket) {
     const bool no_interface = !config_.interface.empty() && if_nametoindex(config_.interface.c_str()) == 0;
     return blame(config_.member.file, no_interface ? "interface" : "listen", socket.error());

@@ -1,0 +1,86 @@
+#include "node/car/modem.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/io/clock.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kLookGap = 20ms;
+constexpr size_t kRelaysTriedAtOnce = 4;
+
+}  // namespace
+
+Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, std::vector<Address> relays) {
+  Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(options);
+  if (!socket) return fail(socket.error());
+  Result<Routes> routes = Routes::open();
+  if (!routes) return fail(routes.error());
+  std::unique_ptr<Modem> modem(new Modem(options, std::move(*socket), std::move(*routes), std::move(relays)));
+  modem->is_up();
+  return modem;
+}
+
+Modem::Modem(const UdpOptions& options, std::unique_ptr<UdpSocket> socket, Routes routes,
+             std::vector<Address> relays)
+    : interface_(options.interface),
+      carried_by_(options.interface),
+      bound_to_(options.bind),
+      socket_(std::move(socket)),
+      routes_(std::move(routes)),
+      relays_(std::move(relays)) {}
+
+// One that would go nowhere is reported as unsent, and so is not billed.
+void Modem::send(const Address& to, ByteView bytes, Instant send_by) {
+  socket_->send(to, bytes, is_up() && reaches(to) ? send_by : kLongAgo);
+}
+
+bool Modem::is_up() {
+  if (const Instant now = system_now(); now >= look_due_) {
+    look_due_ = now + kLookGap;
+    reached_.reset();
+    if (std::string trouble = find_trouble(); trouble != trouble_) {
+      trouble_ = std::move(trouble);
+      trouble_.empty() ? spdlog::info("cellular is back") : spdlog::warn("no repairs: {}", trouble_);
+    }
+  }
+  return trouble_.empty();
+}
+
+std::string Modem::find_trouble() {
+  if (!service_) return "the car's software says that there is no cellular service";
+  if (!socket_->has_carrier(interface_))
+    return fmt::format("interface \"{}\" is missing or has no carrier", interface_);
+  if (!find_route() && !interface_.empty()) {
+    // An IPv6 bearer carries IPv4 through a translator, which has an interface of its own.
+    const std::optional<std::string> translator = find_translator_interface();
+    carried_by_ = translator && carried_by_ != *translator ? *translator : interface_;
+    socket_->move_to(carried_by_);
+    find_route();
+  }
+  if (reached_ && socket_->is_up()) return "";
+  return interface_.empty()
+             ? "there is no route to any relay"
+             : fmt::format("interface \"{}\" has no address, or no route to any relay", interface_);
+}
+
+// A translator keeps its address and route when the bearer behind it has lost its own.
+bool Modem::find_route() {
+  if (carried_by_ != interface_ && !has_global_ipv6_address(interface_)) return false;
+  for (size_t tries = 0; tries < std::min(kRelaysTriedAtOnce, relays_.size()); ++tries, ++relay_tried_) {
+    if (reaches(relays_[relay_tried_ % relays_.size()])) return true;
+  }
+  return false;
+}
+
+bool Modem::reaches(const Address& relay) {
+  if (reached_ == relay) return true;
+  const std::optional<Address> source = routes_.source_for(relay, bound_to_, carried_by_);
+  if (!source) return false;
+  reached_ = relay;
+  translated_ = is_translator_address(*source);
+  return true;
+}
+
+}  // namespace sidelink::node

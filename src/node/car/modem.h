@@ -1,0 +1,54 @@
+// The cellular link. A modem's driver keeps its carrier when coverage goes, and the kernel goes on taking
+// datagrams, so the link counts as up only while a relay has a route and the car's software has not said that
+// there is no service.
+#pragma once
+
+#include "node/io/routes.h"
+#include "node/io/udp_socket.h"
+
+namespace sidelink::node {
+
+class Modem final : public Port {
+ public:
+  static Result<std::unique_ptr<Modem>> open(const UdpOptions& options, std::vector<Address> relays);
+
+  void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  void set_service(bool available) {
+    service_ = available;
+    look_due_ = kLongAgo;
+  }
+
+  int descriptor() const override { return socket_->descriptor(); }
+  Batch receive() override { return socket_->receive(); }
+  void send(const Address& to, ByteView bytes, Instant send_by) override;
+  void flush() override { socket_->flush(); }
+  std::span<const size_t> unsent() const override { return socket_->unsent(); }
+  bool is_up() override;
+  PortCounters counters() const override { return socket_->counters(); }
+
+  // IPv4 leaves the car as IPv6, with that header's size.
+  bool translated() const { return translated_; }
+  const std::string& trouble() const { return trouble_; }  // why it is not up
+
+ private:
+  Modem(const UdpOptions& options, std::unique_ptr<UdpSocket> socket, Routes routes,
+        std::vector<Address> relays);
+  std::string find_trouble();
+  bool find_route();
+  bool reaches(const Address& relay);
+
+  std::string interface_;
+  std::string carried_by_;  // that interface, or the translator in front of it
+  Address bound_to_;
+  std::unique_ptr<UdpSocket> socket_;
+  Routes routes_;
+  std::vector<Address> relays_;
+  size_t relay_tried_ = 0;
+  std::optional<Address> reached_;  // since the last look
+  bool service_ = true;
+  bool translated_ = false;
+  std::string trouble_;
+  Instant look_due_ = kLongAgo;
+};
+
+}  // namespace sidelink::node

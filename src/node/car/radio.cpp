@@ -1,0 +1,125 @@
+#include "node/car/radio.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/frame.h"
+#include "node/io/clock.h"
+
+namespace sidelink::node {
+namespace {
+
+// As the kernel counts them, which is up to twice the payload: some 5 ms of a 24 Mbps radio.
+constexpr size_t kKernelBytesMax = 24 << 10;
+constexpr Duration kBusyPoll = 1ms;
+constexpr Duration kIdlePoll = 100ms;
+
+constexpr Duration kRateJudgedOver = 1s;
+constexpr Duration kBusyMin = kRateJudgedOver / 20;  // a shorter time says little about the rate
+constexpr double kRateMargin = 1.2;                  // for headers, feedback and uneven frames
+
+}  // namespace
+
+Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& options,
+                                           const std::vector<Address>& destinations, double stream_mbps) {
+  std::vector<Lane> lanes(std::max<size_t>(destinations.size(), 1));
+  UdpOptions own = options;
+  for (size_t place = 0; place < lanes.size(); ++place) {
+    Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
+    if (!socket) return fail(socket.error());
+    lanes[place].socket = std::move(*socket);
+    if (place < destinations.size()) lanes[place].to = destinations[place];
+    own.bind.port = 0;  // only the first listens
+  }
+  return std::unique_ptr<Radio>(new Radio(loop, std::move(lanes), stream_mbps));
+}
+
+Radio::Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps)
+    : lanes_(std::move(lanes)),
+      stream_mbps_(stream_mbps),
+      judged_at_(system_now()),
+      task_(loop, [this] { return pump(); }) {}
+
+void Radio::send(const Address& to, ByteView bytes, Instant send_by) {
+  const auto lane = std::ranges::find(lanes_, to, &Lane::to);
+  SIDELINK_ASSERT(lane != lanes_.end());
+  lane->waiting.push_back(
+      {Bytes(bytes.begin(), bytes.end()), std::min(send_by, system_now() + kFrameDeadline)});
+  lane->waiting_bytes += bytes.size();
+}
+
+Instant Radio::pump() {
+  const Instant now = system_now();
+  for (Lane& lane : lanes_) pump(lane, now);
+  if (now - judged_at_ >= kRateJudgedOver) {
+    judged_at_ = now;
+    judge_rate();
+  }
+  const bool busy = std::ranges::any_of(lanes_, [](const Lane& lane) { return lane.busy_at != kNever; });
+  return now + (busy ? kBusyPoll : kIdlePoll);
+}
+
+void Radio::pump(Lane& lane, Instant now) {
+  lane.socket->is_up();  // which binds it again after a reset
+  size_t in_kernel = lane.socket->queued_bytes();
+  if (in_kernel > 0 && lane.busy_at != kNever) lane.busy_for += now - lane.busy_at;
+  while (!lane.waiting.empty() && (in_kernel < kKernelBytesMax || lane.waiting.front().send_by < now)) {
+    const Waiting& next = lane.waiting.front();
+    if (next.send_by < now) {
+      ++expired_;
+    } else {
+      lane.socket->send(lane.to, next.bytes);
+      lane.sent_bytes += next.bytes.size();
+      in_kernel += next.bytes.size();
+    }
+    lane.waiting_bytes -= next.bytes.size();
+    lane.waiting.pop_front();
+    if (in_kernel < kKernelBytesMax && !lane.waiting.empty()) continue;
+    lane.socket->flush();
+    in_kernel = lane.socket->queued_bytes();
+  }
+  lane.busy_at = in_kernel > 0 ? now : kNever;
+}
+
+// A peer that is absent holds up only its own lane, so the best lane speaks for the radio.
+void Radio::judge_rate() {
+  double best_mbps = 0;
+  for (Lane& lane : lanes_) {
+    const Duration busy = std::exchange(lane.busy_for, 0us);
+    const double bits = 8.0 * static_cast<double>(std::exchange(lane.sent_bytes, 0));
+    best_mbps = std::max(best_mbps, busy < kBusyMin ? INFINITY : bits / 1e6 / to_seconds(busy));
+  }
+  const bool was_slow = !trouble_.empty();
+  trouble_.clear();
+  if (best_mbps < kRateMargin * stream_mbps_) {
+    trouble_ = fmt::format(
+        "the radio is too slow: it carries {:.1f} Mbps, and the stream needs {:.1f}. The channel is crowded, "
+        "or "
+        "multicast goes at the lowest rate",
+        best_mbps, kRateMargin * stream_mbps_);
+    if (!was_slow) spdlog::warn("{}", trouble_);
+  } else if (was_slow) {
+    spdlog::info("the radio keeps up again");
+  }
+}
+
+size_t Radio::queued_bytes() const {
+  size_t least = SIZE_MAX;
+  for (const Lane& lane : lanes_) least = std::min(least, lane.waiting_bytes + lane.socket->queued_bytes());
+  return least;
+}
+
+PortCounters Radio::counters() const {
+  PortCounters all{.expired = expired_};
+  for (const Lane& lane : lanes_) {
+    const PortCounters own = lane.socket->counters();
+    all.datagrams_in += own.datagrams_in;
+    all.bytes_in += own.bytes_in;
+    all.datagrams_out += own.datagrams_out;
+    all.bytes_out += own.bytes_out;
+    all.kernel_drops += own.kernel_drops;
+    all.send_errors += own.send_errors;
+  }
+  return all;
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,61 @@
+// The direct radio. Nothing can be taken back from the kernel, so it gets only a few milliseconds' worth at a
+// time. The rest waits here, and is dropped once it is too old to be of use.
+//
+// Its task runs every millisecond while anything waits, and otherwise often enough to find a radio that was
+// reset.
+#pragma once
+
+#include <deque>
+
+#include "node/io/event_loop.h"
+#include "node/io/udp_socket.h"
+
+namespace sidelink::node {
+
+class Radio final : public Port {
+ public:
+  // It sends only to `destinations`. `stream_mbps` is what each of them must be able to get.
+  static Result<std::unique_ptr<Radio>> open(EventLoop& loop, const UdpOptions& options,
+                                             const std::vector<Address>& destinations, double stream_mbps);
+
+  int descriptor() const override { return listener().descriptor(); }
+  Batch receive() override { return listener().receive(); }
+  void send(const Address& to, ByteView bytes, Instant send_by) override;
+  void flush() override { task_.wake(pump()); }
+  size_t queued_bytes() const override;
+  bool is_up() override { return listener().is_up(); }
+  PortCounters counters() const override;
+
+  const std::string& trouble() const { return trouble_; }  // empty if there is none
+
+ private:
+  struct Waiting {
+    Bytes bytes;
+    Instant send_by;
+  };
+  // Each destination has its own socket, because what waits for an absent peer counts against the socket.
+  struct Lane {
+    Address to;
+    std::unique_ptr<UdpSocket> socket;
+    std::deque<Waiting> waiting;
+    size_t waiting_bytes = 0;
+    Instant busy_at = kNever;  // the last look, if the kernel then had something to send
+    Duration busy_for{};       // since the rate was last judged
+    size_t sent_bytes = 0;     // likewise
+  };
+
+  Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps);
+  UdpSocket& listener() const { return *lanes_.front().socket; }
+  Instant pump();
+  void pump(Lane& lane, Instant now);
+  void judge_rate();
+
+  std::vector<Lane> lanes_;
+  double stream_mbps_;
+  uint64_t expired_ = 0;
+  Instant judged_at_;
+  std::string trouble_;
+  Task task_;
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,123 @@
+#include "node/io/routes.h"
+
+#include <ifaddrs.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <cstring>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "node/io/socket_address.h"
+
+namespace sidelink::node {
+namespace {
+
+struct RouteQuestion {
+  nlmsghdr header;
+  rtmsg route;
+  std::array<uint8_t, 3 * RTA_SPACE(sizeof(in6_addr))> attributes;
+
+  void add(uint16_t type, ByteView value) {
+    const rtattr attribute{static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
+    uint8_t* place = &attributes.at(header.nlmsg_len - NLMSG_LENGTH(sizeof route));
+    std::memcpy(place, &attribute, sizeof attribute);
+    std::memcpy(place + sizeof attribute, value.data(), value.size());
+    header.nlmsg_len += RTA_SPACE(value.size());
+  }
+};
+
+ByteView ip_of(const Address& address) { return ByteView(address.ip).last(is_ipv4(address) ? 4 : 16); }
+bool is_any(const Address& address) {
+  return std::ranges::count(ip_of(address), 0) == std::ssize(ip_of(address));
+}
+bool is_link_local(const Address& address) { return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80; }
+
+bool ask_about(const Descriptor& socket, const std::string& interface, unsigned long question,
+               ifreq& answer) {
+  answer = {};
+  interface.copy(answer.ifr_name, sizeof answer.ifr_name - 1);
+  return ioctl(socket.get(), question, &answer) == 0;
+}
+
+std::vector<std::pair<std::string, Address>> interface_addresses() {
+  std::vector<std::pair<std::string, Address>> all;
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return all;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const int family = each->ifa_addr == nullptr ? AF_UNSPEC : each->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress name{};
+    std::memcpy(&name, each->ifa_addr, family == AF_INET ? sizeof name.v4 : sizeof name.v6);
+    all.emplace_back(each->ifa_name, from_socket_address(name));
+  }
+  return all;
+}
+
+}  // namespace
+
+Result<Routes> Routes::open() {
+  Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (!netlink) return fail("cannot ask the kernel for routes: {}", last_error());
+  return Routes(std::move(netlink));
+}
+
+// An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
+// say whether there is a route.
+bool Routes::has_route(const Address& to, const Address& from, unsigned interface) {
+  RouteQuestion question{
+      {.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg)), .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
+      {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = RTM_F_FIB_MATCH}};
+  question.add(RTA_DST, ip_of(to));
+  if (!is_any(from) && is_ipv4(from) == is_ipv4(to)) question.add(RTA_SRC, ip_of(from));
+  if (interface != 0) question.add(RTA_OIF, {reinterpret_cast<const uint8_t*>(&interface), sizeof interface});
+  nlmsghdr answer{};  // it is ready when send() returns, and its beginning says enough
+  return ::send(netlink_.get(), &question, question.header.nlmsg_len, 0) > 0 &&
+         recv(netlink_.get(), &answer, sizeof answer, 0) > 0 && answer.nlmsg_type == RTM_NEWROUTE;
+}
+
+std::optional<Address> Routes::source_for(const Address& to, const Address& from,
+                                          const std::string& interface) {
+  const int family = is_ipv4(to) ? AF_INET : AF_INET6;
+  const Descriptor probe(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq device{};
+  if (!interface.empty()) {
+    // Without an address of its own, an interface would borrow another's.
+    if (family == AF_INET && !ask_about(probe, interface, SIOCGIFADDR, device)) return {};
+    if (!ask_about(probe, interface, SIOCGIFINDEX, device)) return {};
+    setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
+  }
+  if (!has_route(to, from, device.ifr_ifindex)) return {};
+  if (!is_any(from)) return from;
+
+  SocketAddress name{};
+  socklen_t length = sizeof name;
+  if (connect(probe.get(), &name.any, to_socket_address(to, family, name)) != 0 ||
+      getsockname(probe.get(), &name.any, &length) != 0)
+    return {};
+  const Address source = from_socket_address(name);
+  return is_link_local(source) && !is_link_local(to) ? std::nullopt : std::optional(source);
+}
+
+bool is_translator_address(const Address& address) {
+  const ByteView ip = ip_of(address);
+  return is_ipv4(address) && ip[0] == 192 && ip[1] == 0 && ip[2] == 0 && ip[3] < 8;
+}
+
+std::optional<std::string> find_translator_interface() {
+  for (const auto& [name, address] : interface_addresses()) {
+    if (is_translator_address(address)) return name;
+  }
+  return {};
+}
+
+bool has_global_ipv6_address(const std::string& interface) {
+  return std::ranges::any_of(interface_addresses(), [&](const auto& each) {
+    return each.first == interface && !is_ipv4(each.second) && !is_link_local(each.second);
+  });
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,103 @@
+"""Radios and modems that are reset, congested, slow, out of coverage or behind a translator."""
+
+import json
+import time
+
+from fleet import GENERATED, Member, until, watching
+from namespaces import NamespaceTest
+
+
+class Links(NamespaceTest):
+    def pair(self, ipv6: bool) -> tuple[Member, Member]:
+        self.build_city(ipv6)
+        sender, receiver = self.car(1, GENERATED), self.car(2, watching(1))
+        receiver.await_more("frames_repaired_total", 1)
+        return sender, receiver
+
+    def check_modem_goes_and_returns(self, car: Member, reason: str, mend: str) -> None:
+        until("the car says why", lambda: reason in (car.api("GET", "status")["modem_trouble"] or ""))
+        self.assertFalse(car.api("GET", "status")["modem_up"])
+        time.sleep(0.1)  # for downlinks that were on their way
+        sent = car.metric('datagrams_total{link="cellular",direction="out"}')
+        car.await_more("frames_received_total", 20)
+        self.assertEqual(car.metric('datagrams_total{link="cellular",direction="out"}'), sent)
+        self.shell(car.prefix, mend)
+        car.await_more("frames_repaired_total", 1)
+
+    def test_an_idle_car_hears_offers_after_its_radio_was_away(self) -> None:
+        self.build_city(ipv6=True)
+        self.car(1, GENERATED)
+        idle = self.car(2, "")
+        until("it hears an offer", lambda: idle.api("GET", "offers"))
+        self.shell(idle.prefix, "ip link delete radio0; ip link delete modem0; nft flush ruleset")
+        time.sleep(2)  # unobserved, since a look at /ready would make it check
+        self.plug_in(idle.prefix, 2)
+        until("it hears an offer again", lambda: idle.api("GET", "offers"))
+
+    def test_a_congested_radio_is_named_and_holds_no_stale_video(self) -> None:
+        sender, receiver = self.pair(ipv6=True)
+        self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 200kbit burst 3k limit 10m")
+        until("it is named", lambda: "too slow" in (sender.api("GET", "status")["streaming"]["trouble"] or ""))
+        self.assertIn("the radio is too slow", sender.log.read_text())
+        backlog = json.loads(self.shell(sender.prefix, "tc -s -j qdisc show dev radio0"))[0]["backlog"]
+        self.assertLess(backlog, 2 * 16_667)  # two frames
+        self.shell(sender.prefix, "tc qdisc change dev radio0 root tbf rate 24mbit burst 3k limit 10m")
+        receiver.await_more("frames_shown_total", 30)
+        until("it is well", lambda: not sender.api("GET", "status")["streaming"]["trouble"])
+
+    def test_an_absent_peer_holds_up_no_other(self) -> None:
+        self.build_city(ipv6=False)
+        hosts = [self.host(f"car{number}") for number in (1, 2)]
+        for number, host in enumerate(hosts, 1):
+            self.plug_in(host, number)
+        peers = '[direct]\npeers = ["10.54.0.9:7401", "10.54.0.{}:7401"]\n'
+        sender = self.member("car", 1, peers.format(2) + GENERATED, hosts[0]).start()
+        receiver = self.member("car", 2, peers.format(1) + watching(1), hosts[1]).start()
+        receiver.await_more("frames_received_total", 60)
+        self.assertGreater(receiver.metric("frames_received_total"), 0.7 * sender.metric("frames_sent_total"))
+        self.assertNotIn("too slow", sender.log.read_text())
+
+    def test_a_modem_with_a_carrier_is_down_without_a_route_an_address_or_service(self) -> None:
+        _, car = self.pair(ipv6=False)
+        route = "ip route add default via 10.53.2.1"
+        self.shell(car.prefix, "ip route del default")
+        self.check_modem_goes_and_returns(car, "no route", route)
+        self.shell(car.prefix, "ip address flush dev modem0; ip route add default dev modem0")
+        address = "ip route del default; ip address add 10.53.2.2/24 dev modem0"
+        self.check_modem_goes_and_returns(car, "no address", f"{address}; {route}")
+        car.api("PUT", "service", available=False)
+        back = f"curl -s --noproxy '*' -X PUT -d '{{\"available\": true}}' {car.http}/v1/service"
+        self.check_modem_goes_and_returns(car, "no cellular service", back)
+
+    def test_ipv4_goes_through_a_translator_while_its_bearer_has_an_address(self) -> None:
+        _, car = self.pair(ipv6=False)
+        bearer = "ip address add fd53:2::2/64 dev modem0"
+        self.cable(car.prefix, "clat", "cellclat")
+        self.shell(self.hub, "ip address add 192.0.0.2/29 dev cellclat")
+        self.shell(
+            car.prefix,
+            f"""ip -4 address flush dev modem0; {bearer}
+            ip address add 192.0.0.1/29 dev clat; ip route add default via 192.0.0.2""",
+        )
+        car.await_more("frames_repaired_total", 3)
+        self.shell(car.prefix, "ip address del fd53:2::2/64 dev modem0")
+        self.check_modem_goes_and_returns(car, "no address", bearer)
+
+    def check_relay_answers_from(self, second: str, how: str) -> None:
+        """The relay listens on every address, and the kernel would not pick `second` by itself."""
+        self.build_hub(ipv6=":" in second)
+        host = self.host("relay0")
+        self.routed(host, "eth0", "site0", 100)
+        self.shell(host, f"ip address add {second}{how} dev eth0{' preferred_lft 0' if self.ipv6 else ''}")
+        self.found_city(2, [f"[{second}]:7400" if self.ipv6 else f"{second}:7400"])
+        self.relays = [self.member("relay", 0, 'listen = "[::]:7400"', host).start()]
+        like_a_nat = f'oifname "cell*" meta l4proto udp {"ip6" if self.ipv6 else "ip"} saddr != {second} drop'
+        self.shell(self.hub, f"nft 'add rule inet carrier tally {like_a_nat}'")
+        self.car(1, GENERATED)
+        self.car(2, watching(1)).await_more("frames_repaired_total", 1)
+
+    def test_a_relay_answers_from_the_ipv4_address_that_was_asked(self) -> None:
+        self.check_relay_answers_from("10.53.100.7", "/24")
+
+    def test_a_relay_answers_from_the_ipv6_address_that_was_asked(self) -> None:
+        self.check_relay_answers_from("fd53:100::7", "/64")
