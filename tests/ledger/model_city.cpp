@@ -1,5 +1,6 @@
 #include "ledger/model_city.h"
 
+#include <bit>
 #include <set>
 
 namespace sidelink::ledger {
@@ -42,6 +43,20 @@ Result<> ModelCity::start(SiteId id) {
 void ModelCity::stop(SiteId id) {
   nodes.at(id).replica.reset();
   nodes.at(id).store.reset();
+}
+
+void ModelCity::swap_process(SiteId id) {
+  Node& node = nodes.at(id);
+  std::swap<Process>(node, node.frozen);
+  if (!node.replica) SIDELINK_ASSERT(start(id).has_value());
+}
+
+void ModelCity::query(CarId car, const Layout& layout, const std::function<bool(SiteId)>& in_reach) {
+  const auto entries = read_entries(layout, {.car = car}, [&](SiteId id, const Question& question) {
+    return in_reach(id) ? ask()(id, question) : fail("out of reach");
+  });
+  for (const LedgerEntry& entry : entries.value_or(std::vector<LedgerEntry>{})) note(acknowledged, entry);
+  check(shard_of(car));
 }
 
 Ticket ModelCity::submit(SiteId id, std::vector<LedgerEntry> entries) {
@@ -117,28 +132,50 @@ Ask ModelCity::ask() const {
 void ModelCity::check(Shard shard) {
   std::map<uint64_t, const Layout*> layouts;  // a client may hold any of them
   for (const auto& [id, node] : nodes) layouts[node.file->fingerprint()] = &*node.file;
-  const Range range = shard_range(shard);
   for (const auto& [fingerprint, layout] : layouts) {
-    std::map<Key, size_t> lacking;
+    std::vector<std::pair<Witness, Answer>> answers;
     for (const SiteId home : layout->homes(shard)) {
       const Result<Answer> answer =
           ask()(home, {.layout = fingerprint, .shard = shard, .want = Question::Want::kRows});
       if (!answer) continue;
-      std::map<Key, Row> held;
-      for (Row row : answer->rows) {
-        held[row.key] = row;
+      answers.emplace_back(*std::ranges::find(answer->lives, home, &Witness::site), *answer);
+      for (const Row& row : answer->rows) {
         if (!submitted.contains(row.key)) continue;  // a test put it on the disk itself
         if (Row most = submitted.at(row.key); merge(most, row))
           violations.emplace_back("a home holds more than was submitted");
       }
-      for (auto it = acknowledged.lower_bound(range.first);
-           it != acknowledged.end() && !(range.last < it->first); ++it) {
-        if (merge(held[it->first], it->second) && ++lacking[it->first] == layout->majority()) {
-          violations.push_back(
-              fmt::format("at {} ms a majority of shard {} answers without an acknowledged entry",
-                          to_ms(now.time_since_epoch()), shard));
-        }
+    }
+    check_majorities(shard, layout->majority(), answers);
+  }
+}
+
+void ModelCity::check_majorities(Shard shard, size_t majority,
+                                 const std::vector<std::pair<Witness, Answer>>& answers) {
+  const auto believed = [&](unsigned homes) {
+    for (size_t a = 0; a < answers.size(); ++a) {
+      for (size_t b = 0; b < answers.size(); ++b) {
+        if ((homes >> a & homes >> b & 1) != 0 &&
+            names_a_later_life(answers[a].second.lives, answers[b].first))
+          return false;
       }
+    }
+    return static_cast<size_t>(std::popcount(homes)) == majority;
+  };
+  const Range range = shard_range(shard);
+  for (auto it = acknowledged.lower_bound(range.first); it != acknowledged.end() && !(range.last < it->first);
+       ++it) {
+    unsigned lacking = 0;
+    for (size_t i = 0; i < answers.size(); ++i) {
+      const std::vector<Row>& rows = answers[i].second.rows;
+      const auto found = std::ranges::lower_bound(rows, it->first, std::less{}, &Row::key);
+      Row held = found != rows.end() && found->key == it->first ? *found : Row{};
+      if (merge(held, it->second)) lacking |= 1U << i;
+    }
+    for (unsigned homes = lacking; homes != 0; homes = (homes - 1) & lacking) {
+      if (!believed(homes)) continue;
+      violations.push_back(
+          fmt::format("at {} ms a majority of shard {} answers without an acknowledged entry",
+                      to_ms(now.time_since_epoch()), shard));
     }
   }
 }

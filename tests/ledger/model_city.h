@@ -17,11 +17,14 @@ LedgerEntry entry_of(uint32_t car, uint64_t up, uint64_t down = 0, uint64_t stre
 
 class ModelCity {
  public:
-  struct Node {
+  struct Process {
     MemoryDisk disk;
-    std::optional<Layout> file;  // the city file that it has been given
     std::unique_ptr<MemoryStore> store;
     std::unique_ptr<Replica> replica;  // none while it is down
+  };
+  struct Node : Process {
+    std::optional<Layout> file;  // the city file that it has been given
+    Process frozen;              // another with the site's identity
   };
   struct Link {
     bool cut = false;
@@ -32,6 +35,11 @@ class ModelCity {
 
   Result<> start(SiteId id);
   void stop(SiteId id);  // unsynced writes are lost, unless the store was flushed
+  // Freezes the site's process, and wakes the one that was frozen. If there is none, it starts on an empty
+  // disk.
+  void swap_process(SiteId id);
+  // What a sure answer gives must stay, as if it had been acknowledged.
+  void query(CarId car, const Layout& layout, const std::function<bool(SiteId)>& in_reach);
   Ticket submit(SiteId id, std::vector<LedgerEntry> entries);
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration span_max);
@@ -39,7 +47,8 @@ class ModelCity {
   bool saved(Ticket ticket) const { return !unsaved_.contains(ticket); }
   bool all_ready() const;  // the nodes that are up
   Ask ask() const;
-  // Notes a violation if any majority of answering homes lacks something acknowledged, or holds too much.
+  // Notes a violation if any majority that a query would believe lacks something acknowledged, or holds too
+  // much.
   void check_everything();
 
   Instant now;
@@ -68,6 +77,7 @@ class ModelCity {
 
   void tick(SiteId id);
   void check(Shard shard);
+  void check_majorities(Shard shard, size_t majority, const std::vector<std::pair<Witness, Answer>>& answers);
 
   std::priority_queue<Flying> flying_;
   uint64_t order_ = 0;

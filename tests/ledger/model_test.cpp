@@ -39,6 +39,21 @@ class Storm {
     }
   }
 
+  // Sites get second processes, which take turns with the first, while the others restart and forget.
+  // Operators query, and write off sites that are missing.
+  void haunt(Duration span) {
+    for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
+      if (draw(6) == 0) disturb_links(any_site(), true);
+      if (draw(8) == 0) swap_process();
+      if (draw(16) == 0) crash(any_site(), draw(2) == 0);
+      if (draw(80) == 0) restart_all();
+      if (draw(4) == 0)
+        city_.query(static_cast<CarId>(draw(16)), Layout(sites_), [&](SiteId) { return draw(4) > 0; });
+      step();
+      city_.check_everything();
+    }
+  }
+
   void heal_and_demand_progress() {
     for (; !later_.empty(); later_.erase(later_.begin())) later_.begin()->second();
     city_.loss_percent = 0;
@@ -74,7 +89,9 @@ class Storm {
   void step() {
     for (int i = 0; i < 3; ++i) write();
     city_.run_for(Duration{draw(60'000)});
-    std::erase_if(lost_, [&](SiteId id) { return node(id).replica && node(id).replica->status().ready(); });
+    std::erase_if(lost_, [&](SiteId id) {
+      return !haunted_.contains(id) && node(id).replica && node(id).replica->status().ready();
+    });
     for (; !later_.empty() && later_.begin()->first <= city_.now; later_.erase(later_.begin()))
       later_.begin()->second();
   }
@@ -156,6 +173,34 @@ class Storm {
     after(draw(3) == 0 ? Duration(2s) : 50ms, [=, this] { ASSERT_TRUE(city_.start(id).has_value()); });
   }
 
+  // A site with two processes counts as one lost disk.
+  void swap_process() {
+    const SiteId id = haunted_.empty() || draw(4) == 0 ? any_site() : *haunted_.begin();
+    if (!node(id).replica || (!lost_.contains(id) && lost_.size() >= losses_covered())) return;
+    lost_.insert(id);
+    haunted_.insert(id);
+    city_.swap_process(id);
+  }
+
+  // If a disk may yet be lost, one site stays down, and is written off.
+  void restart_all() {
+    const SiteId missing = any_site();
+    const bool stays_down = node(missing).replica && lost_.size() < losses_covered();
+    if (stays_down) {
+      city_.stop(missing);
+      lost_.insert(missing);
+      later_.emplace(city_.now + 3s, [=, this] { ASSERT_TRUE(city_.start(missing).has_value()); });
+    }
+    for (const SiteId id : sites_) {
+      crash(id, draw(4) == 0);
+      if (!stays_down) continue;
+      after(2s, [=, this] {
+        ASSERT_TRUE(!node(id).replica || id == missing ||
+                    node(id).replica->write_off({&missing, 1}).has_value());
+      });
+    }
+  }
+
   // As the manual says: one site, once all is settled. Each relay gets the new file in its own time.
   void change_city() {
     if (!lost_.empty() || !settled()) return;
@@ -187,6 +232,7 @@ class Storm {
   std::vector<SiteId> sites_;
   size_t sites_before_ = city_.nodes.size();
   std::set<SiteId> lost_;  // disks that were lost, and have not caught up since
+  std::set<SiteId> haunted_;
   std::map<SiteId, MemoryDisk> snapshots_;
   std::map<Key, Row> totals_;
   std::multimap<Instant, std::function<void()>> later_;
@@ -206,6 +252,8 @@ void search(uint64_t count, void (Storm::*faults)(Duration)) {
 TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) { search(100, &Storm::rage); }
 
 TEST(LedgerModel, TheSameWhileDisksAreLostOneAfterAnother) { search(20, &Storm::grind); }
+
+TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::haunt); }
 
 }  // namespace
 }  // namespace sidelink::ledger

@@ -182,6 +182,144 @@ TEST(Replica, AnEntryCannotSlipPastAHomeThatMergesFromAllTheOthers) {
   EXPECT_TRUE(city.nodes[site(3)].disk.totals.contains(to_key(entry.key)));
 }
 
+// Site 0's replacement and sites 1 and 2 save an entry, and then the old process wakes beside 3 and 4.
+class WokenProcess : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(comes_up(city));
+    for (int life = 0; life < 3; ++life) ASSERT_TRUE(city.start(site(0)).has_value() && comes_up(city));
+    city.swap_process(site(0));
+    ASSERT_TRUE(comes_up(city));
+  }
+
+  void save_and_wake() {
+    for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+    ASSERT_TRUE(saves(city, site(1), {entry_of(1, 10)}));
+    city.swap_process(site(0));
+    for (const size_t i : {1, 2}) cut_off(city, site(i), true);
+  }
+
+  Result<std::vector<LedgerEntry>> read_without_1_and_2() const {
+    return read_entries(Layout(first_sites(5)), {.car = CarId{1}}, [&](SiteId id, const Question& question) {
+      return id == site(1) || id == site(2) ? fail("out of reach") : city.ask()(id, question);
+    });
+  }
+
+  ModelCity city{5, 1};
+};
+
+TEST_F(WokenProcess, IsNotBelievedBeforeItKnowsAndCatchesUpOnceItDoes) {
+  save_and_wake();
+  const auto early = read_without_1_and_2();
+  ASSERT_FALSE(early.has_value());
+  EXPECT_THAT(early.error().message, HasSubstr("site 0: another process has run in its place"));
+  for (const size_t a : {0, 3, 4}) {
+    for (const size_t b : {0, 3, 4}) city.links[{site(a), site(b)}] = {};
+  }
+  EXPECT_FALSE(saves(city, site(0), {entry_of(2, 10)}, 3s));
+  EXPECT_EQ(city.nodes[site(0)].replica->status().counters.superseded, 1);
+
+  city.links.clear();
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_EQ(read_without_1_and_2().value().size(), 1);
+}
+
+TEST_F(WokenProcess, IsNotBelievedAfterEveryOtherProcessHasRestarted) {
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id).has_value());
+  ASSERT_TRUE(comes_up(city));
+  for (const size_t i : {3, 4}) {
+    city.links[{site(0), site(i)}].cut = true;
+    restart_empty(city, site(i));
+    ASSERT_TRUE(comes_up(city));
+  }
+  save_and_wake();
+  EXPECT_FALSE(read_without_1_and_2().has_value());
+}
+
+TEST(Replica, WhatOneHomeHeldIsStillGivenAfterThatHomeIsGone) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city));
+  const SiteId asked_first = site(shard_of(CarId{1}) % 3);
+  cut_off(city, asked_first, true);
+  EXPECT_FALSE(saves(city, asked_first, {entry_of(1, 10)}));
+  EXPECT_EQ(count_entries(city, first_sites(3)).value(), 1);
+  city.stop(asked_first);
+  EXPECT_EQ(count_entries(city, first_sites(3)).value(), 1);
+}
+
+void restart_all_but(ModelCity& city, SiteId missing) {
+  for (const auto& [id, node] : city.nodes) ASSERT_TRUE(city.start(id).has_value());
+  city.stop(missing);
+}
+
+TEST(MissingSite, ACityOfFourRecoversAloneEvenWithALostDisk) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  cut_off(city, site(0), true);
+  ASSERT_TRUE(saves(city, site(1), many_entries(100)));
+  city.links.clear();
+  restart_empty(city, site(1));
+  restart_all_but(city, site(3));
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_EQ(count_entries(city, first_sites(4)).value(), 100);
+}
+
+TEST(MissingSite, ACityThatHasJustGrownToFourDoesNot) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city));
+  cut_off(city, site(0), true);
+  ASSERT_TRUE(saves(city, site(1), many_entries(100)));
+  city.links.clear();
+  give_file(city, first_sites(4));
+  city.stop(site(2));
+  restart_empty(city, site(1));
+  city.run_for(5s);
+  for (const size_t i : {0, 1, 3}) EXPECT_EQ(city.nodes[site(i)].replica->status().shards_caught_up, 0);
+}
+
+class MissingSiteIn : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Ledger, MissingSiteIn, testing::Values(3, 5, 9, 60));
+
+TEST_P(MissingSiteIn, IsNamedAndWaitedForUntilItIsWrittenOff) {
+  ModelCity city(GetParam(), 1);
+  ASSERT_TRUE(comes_up(city));
+  ASSERT_TRUE(saves(city, site(0), many_entries(1000)));
+  const SiteId missing = site(2);
+  restart_all_but(city, missing);
+  city.run_for(5s);
+  EXPECT_FALSE(count_entries(city, first_sites(GetParam())).has_value());
+  for (auto& [id, node] : city.nodes) {
+    if (!node.replica || node.replica->status().ready()) continue;
+    EXPECT_THAT(node.replica->status().missing, testing::ElementsAre(missing));
+    ASSERT_TRUE(node.replica->write_off({&missing, 1}).has_value());
+  }
+  ASSERT_TRUE(comes_up(city));
+  EXPECT_EQ(count_entries(city, first_sites(GetParam())).value(), 1000);
+}
+
+TEST(MissingSite, NoMoreAreDoneWithoutThanDisksMayBeLost) {
+  ModelCity city(9, 1);
+  ASSERT_TRUE(comes_up(city));
+  const std::array missing{site(0), site(1), site(2)};
+  restart_all_but(city, missing[0]);
+  for (const SiteId id : missing) city.stop(id);
+  for (auto& [id, node] : city.nodes)
+    ASSERT_TRUE(!node.replica || node.replica->write_off(missing).has_value());
+  EXPECT_FALSE(comes_up(city, 5s));
+}
+
+TEST(Replica, AnIdleRelaysTrafficDoesNotGrowWithTheCity) {
+  const auto bytes_for_each_relay = [](size_t sites) {
+    ModelCity city(sites, 1);
+    EXPECT_TRUE(comes_up(city));
+    city.run_for(2s);
+    const size_t before = city.bytes_sent;
+    city.run_for(2s);
+    return (city.bytes_sent - before) / sites;
+  };
+  EXPECT_LT(bytes_for_each_relay(600), bytes_for_each_relay(60));
+}
+
 TEST(Replica, BackgroundRepairFillsAHomeThatMissedWrites) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));

@@ -32,7 +32,7 @@ void Recovery::restart(std::optional<Layout> previous) {
 }
 
 void Recovery::write_off(SiteId site) {
-  written_off_.insert(site);
+  written_off_[site] = roster_.incarnation_of(site);
   plan_again();
 }
 
@@ -54,7 +54,7 @@ void Recovery::tick() {
   for (const PullResult& result : puller_.take_results()) on_result(result);
   if (context_.now >= next_plan_) {
     behind_since_ = std::min(behind_since_, context_.now);
-    std::erase_if(written_off_, [&](SiteId site) { return roster_.reachable(site); });
+    std::erase_if(written_off_, [&](const auto& site) { return roster_.reachable(site.first); });
     for (const Shard shard : shards_) advance(shard);
     next_plan_ = context_.caught_up.count() == shards_.size() ? kNever : context_.now + kPlanInterval;
   }
@@ -101,13 +101,18 @@ void Recovery::note_lives(Progress& progress, const std::vector<SiteId>& sources
   progress.lives = std::move(lives);
 }
 
+bool Recovery::is_written_off(SiteId site) const {
+  const auto found = written_off_.find(site);
+  return found != written_off_.end() && found->second == roster_.incarnation_of(site);
+}
+
 bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
 
 bool Recovery::can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const {
   if (sites.empty()) return true;
   if (std::ranges::any_of(sites, [&](SiteId site) { return roster_.reachable(site); })) return false;
   const size_t covered = context_.layout.losses_covered();
-  if (std::ranges::all_of(sites, [&](SiteId site) { return written_off_.contains(site); }))
+  if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }))
     return sites.size() <= covered;
   return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress.moving &&
          out_of_patience();
@@ -160,7 +165,7 @@ void Recovery::advance(Shard shard) {
   // Merges in any state would start over when the next home is met.
   if (source == sources.end() && can_do_without(progress, without(sources, [&](SiteId site) {
                                                   return roster_.reachable(site) ||
-                                                         (roster_.met(site) && !written_off_.contains(site));
+                                                         (roster_.met(site) && !is_written_off(site));
                                                 }))) {
     source = std::ranges::find_if(
         sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });

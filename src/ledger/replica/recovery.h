@@ -39,7 +39,7 @@ class Recovery {
   // Starts afresh for every shard that is behind. `previous` is the layout before an unfinished change.
   void restart(std::optional<Layout> previous);
   void plan_again() { next_plan_ = kLongAgo; }
-  // Until this replica has caught up, or the site is heard from, its disk counts as lost.
+  // Until this replica has caught up, or the site is back, its disk counts as lost.
   void write_off(SiteId site);
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
@@ -66,6 +66,7 @@ class Recovery {
   void advance(Shard shard);
   bool has_merged_enough(const Progress& progress, const std::vector<SiteId>& sources);
   bool can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const;
+  bool is_written_off(SiteId site) const;
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
   void note_lives(Progress& progress, const std::vector<SiteId>& sources) const;
@@ -77,7 +78,7 @@ class Recovery {
   std::optional<Layout> previous_;
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;
-  std::set<SiteId> written_off_;
+  std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
