@@ -42,8 +42,8 @@ Action define(CLI::App& app) {
   app.add_option("--price-per-gb", options->price, "Add the cost, at this price for 10^9 bytes")
       ->check(between(0, 1e9));
   app.require_subcommand(0, 1);
-  const std::vector<LedgerAction> actions{add_reconcile(app, *options), add_backup(app, *options),
-                                          add_restore(app, *options)};
+  const std::vector<LedgerAction> actions{add_reconcile(app, *options), add_close(app, *options),
+                                          add_backup(app, *options), add_restore(app, *options)};
 
   // A filter that is meant for the bill would quietly make a backup or a comparison partial.
   for (const LedgerAction& action : actions)

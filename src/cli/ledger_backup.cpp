@@ -18,7 +18,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
       write_backup(out, [&](const RowSink& take) { return read = client->rows(*filter, take); });
   if (!read) return unsure(read.error());
   if (!count) return fail(count.error());
-  fmt::print("{}: {} entries\n", out, *count);
+  fmt::print("{}: {} rows\n", out, *count);
   return kExitOk;
 }
 
@@ -28,7 +28,7 @@ Result<int> restore(const LedgerOptions& options, const std::string& data) {
   const SiteId site{options.site.value()};
   if (city->find(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
   return restore_backup(options.backup, layout_of(*city).shards_of(site), data).map([&](size_t count) {
-    fmt::print("{}: merged the {} entries that are at home on site {}\n", data, count, raw(site));
+    fmt::print("{}: merged the {} rows that are at home on site {}\n", data, count, raw(site));
     return kExitOk;
   });
 }

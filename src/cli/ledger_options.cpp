@@ -73,9 +73,13 @@ void add_city(CLI::App& app, LedgerOptions& options) {
   app.add_option("--city", options.city, "The city file")->capture_default_str();
 }
 
-void add_query(CLI::App& app, LedgerOptions& options) {
+void add_operator(CLI::App& app, LedgerOptions& options) {
   add_city(app, options);
   app.add_option("--identity", options.identity, "An operator's identity file")->capture_default_str();
+}
+
+void add_query(CLI::App& app, LedgerOptions& options) {
+  add_operator(app, options);
   CLI::Option* period = app.add_option("--period,--month,--day", options.period,
                                        "Only this UTC month (2027-01) or day (2027-01-05)");
   app.add_option("--from", options.from, "From this day or month on")->excludes(period);
@@ -86,6 +90,10 @@ void add_report(CLI::App& app, LedgerOptions& options) {
   add_query(app, options);
   app.add_option("--backup", options.backup, "Read this backup, and not the relays")
       ->check(CLI::ExistingFile);
+  add_format(app, options);
+}
+
+void add_format(CLI::App& app, LedgerOptions& options) {
   app.add_option("--format", options.format)
       ->check(CLI::IsMember({"table", "csv", "json"}))
       ->capture_default_str();

@@ -25,11 +25,14 @@ struct LedgerAction {
   Action run;
 };
 LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& options);
+LedgerAction add_close(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_backup(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_restore(CLI::App& parent, LedgerOptions& options);
 
 CLI::App* add_action(CLI::App& app, const char* name, const char* summary, const char* example);
 void add_city(CLI::App& app, LedgerOptions& options);
+void add_operator(CLI::App& app, LedgerOptions& options);  // the city and the identity
+void add_format(CLI::App& app, LedgerOptions& options);
 void add_query(CLI::App& app, LedgerOptions& options);   // the city, the identity and the period
 void add_report(CLI::App& app, LedgerOptions& options);  // those, a backup to read, and the format
 CLI::Validator between(double low, double high);

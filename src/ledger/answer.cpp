@@ -27,9 +27,11 @@ Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& que
 }
 
 bool passes(const Filter& filter, const Row& row) {
-  if (!filter.stream && !filter.site) return true;
   const EntryKey key = to_entry_key(row.key);
-  return filter.admits(key.stream, key.site);
+  if (row.key.section() != Section::kEntries)
+    return filter.closed.empty() || std::ranges::binary_search(filter.closed, key.stream);
+  return filter.admits(key.stream, key.site) &&
+         !std::ranges::binary_search(filter.closed, row.key.day(), {}, day_of);
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   const Result<std::vector<Range>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;
-  Bill bill(question.grouping);
+  Bill bill(question.grouping, question.filter.site);
   Key car_day_last;
   const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
     if (!passes(question.filter, row)) return;

@@ -1,5 +1,7 @@
 #include "ledger/bill.h"
 
+#include "ledger/packing.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -62,6 +64,12 @@ BillLine growth(const BillLine& before, BillLine after) {
 }
 
 void Bill::add(const Row& row) {
+  if (row.key.section() == Section::kStatements) {
+    for (const BillLine& line : unpack_statement(row)) {
+      if (site_.value_or(line.site) == line.site) add(line);
+    }
+    return;
+  }
   const EntryKey key = to_entry_key(row.key);
   if (leg_ && std::tie(leg_->car, leg_->stream, leg_->site) != std::tie(key.car, key.stream, key.site))
     close_leg();

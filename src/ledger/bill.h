@@ -26,9 +26,11 @@ BillLine growth(const BillLine& before, BillLine after);
 
 class Bill {
  public:
-  explicit Bill(const Grouping& grouping) : grouping_(grouping) {}
+  // A statement's row has the lines of many sites. `site` picks one.
+  explicit Bill(const Grouping& grouping, std::optional<SiteId> site = {})
+      : grouping_(grouping), site_(site) {}
 
-  void add(const Row& row);  // rows come in key order, each entry once
+  void add(const Row& row);  // entries, or a statement's rows, in key order and each once
   void add(const BillLine& line);
   // Gives the lines in order of (car, day, stream, site), and starts again.
   std::vector<BillLine> take();
@@ -37,6 +39,7 @@ class Bill {
   void close_leg();
 
   Grouping grouping_;
+  std::optional<SiteId> site_;
   std::optional<BillLine> leg_;  // the (car, stream, site) whose writers are being summed
   absl::btree_map<std::tuple<CarId, std::chrono::sys_days, StreamId, SiteId>, BillLine> lines_;
 };

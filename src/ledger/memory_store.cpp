@@ -37,15 +37,25 @@ void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }
 
+Page MemoryStore::list(const Listing& listing) const {
+  PageBuilder builder(listing);
+  visit_range(disk_, listing.range, [&](const Row& row) { return builder.add(row); });
+  Page page = builder.take();
+  page.closed = sweeper_.closed_days(listing.range.first.shard());
+  return page;
+}
+
 StoreOutcome MemoryStore::perform(const StoreJob& job) {
-  if (job.kind == StoreJob::Kind::kList) {
-    PageBuilder page(job.listing);
-    visit_range(disk_, job.listing.range, [&](const Row& row) { return page.add(row); });
-    return {true, page.take()};
+  if (!full_ && sweeper_.has_work()) {
+    for (const Row& row : sweeper_.step()) disk_.totals.erase(row.key);
   }
+  if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
   if (full_) return {false};
   if (job.kind == StoreJob::Kind::kRemember) disk_.membership = job.membership;
-  for (const Row& row : job.rows) merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
+  for (const Row& row : job.rows) {
+    merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
+    sweeper_.note_written(row.key);
+  }
   return {true};
 }
 

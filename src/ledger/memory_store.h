@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "ledger/store.h"
+#include "ledger/sweeper.h"
 
 namespace sidelink::ledger {
 
@@ -43,11 +43,13 @@ class MemoryStore final : public Store {
   };
 
   StoreOutcome perform(const StoreJob& job);
+  Page list(const Listing& listing) const;
 
   MemoryDisk& disk_;
   Duration sync_time_;
   Duration sync_extra_{};
   bool full_ = false;
+  Sweeper sweeper_{[this](const Listing& listing) { return list(listing); }};
   std::deque<Queued> queue_;
   Instant sync_start_ = kLongAgo;  // of the last group commit planned; writes that come before it join it
   Instant sync_end_ = kLongAgo;

@@ -87,25 +87,6 @@ std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vect
   return rows;
 }
 
-Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
-                    const RowSink& take) {
-  question.want = Question::Want::kRows;
-  while (!car_days.empty()) {
-    const std::span<const Key> batch = car_days.first(std::min(car_days.size(), kCarDaysMax));
-    car_days = car_days.subspan(batch.size());
-    question.car_days.assign(batch.begin(), batch.end());
-    const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
-    if (!answers) return fail(answers.error());
-    std::vector<Row> rows;
-    for (const Answer& answer : *answers) rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
-    normalize(rows);
-    if (Result<> held = write_rows(layout, question.shard, not_held_by_all(rows, *answers), ask); !held)
-      return held;
-    if (Result<> taken = take(rows); !taken) return taken;
-  }
-  return {};
-}
-
 struct Agreement {
   uint64_t digest = 0;
   size_t homes = 0;  // that gave that digest
@@ -122,12 +103,41 @@ absl::btree_map<Key, Agreement> compare(const std::vector<Answer>& answers) {
   return agreements;
 }
 
+}  // namespace
+
+Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
+                    const RowSink& take, std::vector<Row>* unheld) {
+  question.want = Question::Want::kRows;
+  while (!car_days.empty()) {
+    const std::span<const Key> batch = car_days.first(std::min(car_days.size(), kCarDaysAtOnce));
+    car_days = car_days.subspan(batch.size());
+    question.car_days.assign(batch.begin(), batch.end());
+    const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+    if (!answers) return fail(answers.error());
+    std::vector<Row> rows = answers->front().rows;
+    std::vector<Row> weak;
+    if (!std::ranges::all_of(*answers, [&](const Answer& answer) { return answer.rows == rows; })) {
+      for (const Answer& answer : std::span(*answers).subspan(1))
+        rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
+      normalize(rows);
+      weak = not_held_by_all(rows, *answers);
+    }
+    if (unheld != nullptr) {
+      std::ranges::move(weak, std::back_inserter(*unheld));
+    } else if (Result<> held = write_rows(layout, question.shard, weak, ask); !held) {
+      return held;
+    }
+    if (Result<> taken = take(rows); !taken) return taken;
+  }
+  return {};
+}
+
 Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask,
                                          std::launch launch) {
   const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask, launch);
   if (!answers) return fail(answers.error());
   const absl::btree_map<Key, Agreement> agreements = compare(*answers);
-  Bill bill(question.grouping);
+  Bill bill(question.grouping, question.filter.site);
   for (const auto& [summary, lines] : answers->front().car_days) {
     if (agreements.at(summary.key).homes < answers->size()) continue;
     for (const BillLine& line : lines) bill.add(line);
@@ -143,19 +153,6 @@ Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& q
   return merge_rows(layout, question, differing, ask, take).map([&] { return bill.take(); });
 }
 
-std::vector<Shard> shards_matching(const Filter& filter) {
-  if (filter.car) return {shard_of(*filter.car)};
-  std::vector<Shard> shards;
-  for (size_t shard = 0; shard < kShards; ++shard) shards.push_back(static_cast<Shard>(shard));
-  return shards;
-}
-
-}  // namespace
-
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask) {
-  return read_shard(layout, question, ask, std::launch::deferred);
-}
-
 Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask) {
   while (!rows.empty()) {
     const std::span<const Row> batch = rows.first(rows_fitting(rows, kWriteBytesMax));
@@ -169,43 +166,41 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
   return {};
 }
 
-Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
-                                        const Ask& ask, size_t threads) {
-  const std::vector<Shard> shards = shards_matching(filter);
-  // With threads to spare, as for one car, a shard's homes are asked at the same time.
-  const std::launch launch = threads > shards.size() ? std::launch::async : std::launch::deferred;
+Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
+  if (filter.car) return work(shard_of(*filter.car));
   std::atomic<size_t> next = 0;
   std::mutex mutex;
-  Bill bill(grouping);
-  std::optional<Error> doubt;
-  const auto work = [&] {
-    for (size_t i = next++; i < shards.size(); i = next++) {
-      const auto lines = read_shard(layout, {layout.fingerprint(), shards[i], filter, grouping}, ask, launch);
+  Result<> outcome;
+  const auto work_on = [&] {
+    for (size_t shard = next++; shard < kShards; shard = next++) {
+      Result<> done = work(static_cast<Shard>(shard));
       const std::scoped_lock lock(mutex);
-      if (!lines) doubt = lines.error();
-      if (doubt) return;
-      for (const BillLine& line : *lines) bill.add(line);
+      if (outcome) outcome = std::move(done);
+      if (!outcome) return;
     }
   };
   {
     std::vector<std::jthread> workers;
-    while (workers.size() + 1 < std::min(threads, shards.size())) workers.emplace_back(work);
-    work();
+    while (workers.size() + 1 < threads) workers.emplace_back(work_on);
+    work_on();
   }
-  if (doubt) return fail(*doubt);
-  return bill.take();
+  return outcome;
 }
 
-Result<> read_rows(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take) {
-  for (const Shard shard : shards_matching(filter)) {
-    const Question question{layout.fingerprint(), shard, filter, {}, Question::Want::kDigests};
-    const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
-    if (!answers) return fail(answers.error());
+Result<std::vector<Key>> list_car_days(const Layout& layout, Question question, const Ask& ask) {
+  question.want = Question::Want::kDigests;
+  return ask_majority(layout, question, ask).map([](const std::vector<Answer>& answers) {
     std::vector<Key> car_days;
-    for (const auto& [key, agreement] : compare(*answers)) car_days.push_back(key);
-    if (Result<> taken = merge_rows(layout, question, car_days, ask, take); !taken) return taken;
-  }
-  return {};
+    for (const auto& [key, agreement] : compare(answers)) car_days.push_back(key);
+    return car_days;
+  });
+}
+
+Result<> read_rows(const Layout& layout, const Question& question, const Ask& ask, const RowSink& take,
+                   std::vector<Row>* unheld) {
+  return list_car_days(layout, question, ask).and_then([&](const std::vector<Key>& car_days) {
+    return merge_rows(layout, question, car_days, ask, take, unheld);
+  });
 }
 
 Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const Ask& ask) {
@@ -214,7 +209,10 @@ Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter
     for (const Row& row : rows) entries.push_back(to_entry(row));
     return Result<>{};
   };
-  return read_rows(layout, filter, ask, take).map([&] { return std::move(entries); });
+  const auto read = [&](Shard shard) {
+    return read_rows(layout, {layout.fingerprint(), shard, filter}, ask, take);
+  };
+  return for_each_shard(filter, 1, read).map([&] { return std::move(entries); });
 }
 
 }  // namespace sidelink::ledger

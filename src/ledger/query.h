@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <functional>
+#include <future>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct Filter {
   std::optional<StreamId> stream;
   std::optional<SiteId> site;
   Section section = Section::kEntries;
+  // The ids of statements, ascending. It leaves out the entries of their days, and, if any, other statements.
+  std::vector<StreamId> closed{};
 
   // A stream is filed under each day on which it ran, so the day in its id does not count.
   bool admits(StreamId of, SiteId at) const {
@@ -62,6 +65,7 @@ struct BillLine {
 
 // In one question.
 inline constexpr size_t kCarDaysMax = 256;
+inline constexpr size_t kCarDaysAtOnce = 64;  // in one for rows
 inline constexpr size_t kWriteBytesMax = 256 << 10;
 
 // What one home is asked about one shard.
@@ -97,16 +101,27 @@ using Ask = std::function<Result<Answer>(SiteId, const Question&)>;
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const Ask& ask, size_t threads = 1);
 
-// The same for the one shard that the question names.
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask);
-
-// The same, as the writers' own entries.
+// The writers' own entries, as far as closing has not taken them away.
 Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const Ask& ask);
+
+// The rest are about the one shard and section that the question names, and know nothing of closing.
+
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask,
+                                         std::launch launch = std::launch::deferred);
 
 using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 
-// The same in batches of bounded size, in key order. It stops at the first error that `take` returns.
-Result<> read_rows(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take);
+// Gives `take` whole cars' days, in key order, and stops at its first error. Rows that too few homes hold are
+// written back first; but if there is an `unheld`, they are only added to that.
+Result<> read_rows(const Layout& layout, const Question& question, const Ask& ask, const RowSink& take,
+                   std::vector<Row>* unheld = nullptr);
+// Its two halves.
+Result<std::vector<Key>> list_car_days(const Layout& layout, Question question, const Ask& ask);
+Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
+                    const RowSink& take, std::vector<Row>* unheld = nullptr);
+
+// Does the work for the filter's car's shard, or for every shard, and stops at the first error.
+Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work);
 
 // Once it has succeeded, these rows of one shard are as safe as an acknowledged entry.
 Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask);

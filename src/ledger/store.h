@@ -3,12 +3,13 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
-#include "ledger/row.h"
+#include "ledger/closed_days.h"
 
 namespace sidelink::ledger {
 
@@ -20,9 +21,10 @@ struct Listing {
 };
 
 struct Page {
-  std::vector<Summary> summaries;  // above Level::kEntry
-  std::vector<Row> rows;           // at Level::kEntry
-  bool more = false;               // the limit cut it short
+  std::vector<Summary> summaries;              // above Level::kEntry
+  std::vector<Row> rows;                       // at Level::kEntry
+  bool more = false;                           // the limit cut it short
+  std::shared_ptr<const ClosedDays> closed{};  // of the shard, if any are; it does not travel
 };
 
 struct StoreJob {

@@ -54,6 +54,8 @@ std::string encode(const Question& question) {
   put_optional(out, question.filter.stream);
   put_optional(out, question.filter.site);
   out.put(question.filter.section);
+  out.put_varint(question.filter.closed.size());
+  for (const StreamId statement : question.filter.closed) out.put(statement);
   const Grouping& by = question.grouping;
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
     out.put(static_cast<uint8_t>(field));
@@ -71,6 +73,8 @@ Result<Question> decode_question(std::string_view body) {
                      get_optional<StreamId>(in),
                      get_optional<SiteId>(in),
                      in.get<Section>()};
+  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count)
+    question.filter.closed.push_back(in.get<StreamId>());
   Grouping& by = question.grouping;
   for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month}) *field = in.get<uint8_t>() != 0;
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <mutex>
 
+#include "ledger/read.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
 
@@ -107,7 +108,7 @@ Result<std::vector<LedgerEntry>> QueryClient::entries(const Filter& filter) cons
 }
 
 Result<> QueryClient::rows(const Filter& filter, const RowSink& take) const {
-  return read_rows(layout_of(city_), filter, ask(), take);
+  return read_sections(layout_of(city_), filter, ask(), take);
 }
 
 Result<std::string> QueryClient::status(SiteId site) const {

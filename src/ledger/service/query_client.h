@@ -21,6 +21,7 @@ class QueryClient {
   // This client must outlive it.
   Ask ask() const;
 
+  Layout layout() const { return layout_of(city_); }
   Result<std::string> status(SiteId site) const;
 
  private:

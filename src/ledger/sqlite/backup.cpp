@@ -1,6 +1,10 @@
 #include "ledger/sqlite/backup.h"
 
+#include <fcntl.h>
 #include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
 
 #include "ledger/sqlite/folder.h"
 #include "ledger/sqlite/ledger_file.h"
@@ -67,16 +71,64 @@ Result<size_t> fill(const fs::path& path, const std::function<Result<>(const Row
   });
 }
 
+// NFS lacks the first way, and FAT the second.
+bool rename_unless_taken(const fs::path& from, const fs::path& to) {
+  return renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 ||
+         (errno == EINVAL && link(from.c_str(), to.c_str()) == 0);
+}
+
+template <typename Source>
+ClosedDays closed_days_in(Source& source, Shard shard) {
+  std::vector<Row> ballots;
+  (void)source.scan(std::array{ballots_of(shard)}, [&](const Row& row) { ballots.push_back(row); });
+  return ClosedDays(ballots);
+}
+
+// In one transaction, so that no day is ever closed without its statement.
+Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target) {
+  const ClosedDays held = closed_days_in(target, shard);
+  const ClosedDays offered = closed_days_in(source, shard);
+  for (const auto& [day, state] : offered.begun()) {
+    if (offered.closed(day) && held.closed(day) && offered.statement(day) != held.statement(day))
+      return fail(
+          "{}: {} was closed again after every disk was lost, and has another statement than in this backup; "
+          "restore into empty folders instead",
+          path.string(), to_string(day));
+  }
+  Transaction transaction(target.database());
+  size_t count = 0;
+  std::vector<Row> rows;
+  Result<> written;
+  const auto flush = [&] {
+    // Caught here, so that the scan does not blame the backup for it.
+    if (written)
+      written = on_file(path, [&] {
+        target.merge(rows);
+        return Result<>{};
+      });
+    count += std::exchange(rows, {}).size();
+    return written;
+  };
+  const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
+    rows.push_back(row);
+    if (rows.size() == kRowsAtOnce) flush();
+  });
+  return scanned.and_then(flush).map([&] {
+    transaction.commit();
+    return count;
+  });
+}
+
 }  // namespace
 
 Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read) {
   std::error_code error;
   if (fs::exists(path, error)) return fail("{}: it exists already", path.string());
-  const fs::path partial = fmt::format("{}.partial-{}", path.string(), getpid());
+  const fs::path partial = fmt::format("{}.partial-{}", path.string(), gettid());
   fs::remove(partial, error);
   Result<size_t> count = on_file(path, [&] { return fill(partial, read); });
-  if (count) fs::rename(partial, path, error);
-  if (count && error) count = fail("{}: {}", path.string(), error.message());
+  if (count && !rename_unless_taken(partial, path))
+    count = fail("{}: {}", path.string(), std::strerror(errno));
   fs::remove(partial, error);
   sync_folder(fs::absolute(path).parent_path());
   return count;
@@ -87,41 +139,31 @@ Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, co
   if (!source) return fail(source.error());
   const Result<Folder> claimed = Folder::claim(folder);
   if (!claimed) return fail(claimed.error());
-  std::vector<Range> ranges;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (shards[shard]) ranges.push_back(shard_range(shard));
-  }
   return on_file(claimed->file(), [&]() -> Result<size_t> {
     LedgerFile target(claimed->file(), Database::Access::kWrite);
     size_t count = 0;
-    std::vector<Row> rows;
-    Result<> written;
-    const auto flush = [&] {
-      // Caught here, so that the scan does not blame the backup for it.
-      if (written)
-        written = on_file(claimed->file(), [&] {
-          Transaction transaction(target.database());
-          target.merge(rows);
-          transaction.commit();
-          return Result<>{};
-        });
-      count += std::exchange(rows, {}).size();
-      return written;
+    for (size_t shard = 0; shard < kShards; ++shard) {
+      if (!shards[shard]) continue;
+      Result<size_t> restored = restore_shard(**source, shard, claimed->file(), target);
+      if (!restored) return restored;
+      count += *restored;
+    }
+    return count;
+  });
+}
+
+Result<Ask> open_backup(const fs::path& backup) {
+  return Backup::open(backup).map([](std::unique_ptr<Backup> opened) -> Ask {
+    return [source = std::shared_ptr(std::move(opened))](SiteId, const Question& question) {
+      return answer_from(*source, question);
     };
-    const Result<> scanned = (*source)->scan(ranges, [&](const Row& row) {
-      rows.push_back(row);
-      if (rows.size() == kRowsAtOnce) flush();
-    });
-    return scanned.and_then(flush).map([&] { return count; });
   });
 }
 
 Result<std::vector<BillLine>> bill_from_backup(const fs::path& backup, const Filter& filter,
                                                const Grouping& grouping) {
-  return Backup::open(backup).and_then([&](const std::unique_ptr<Backup>& source) {
-    return read_bill(Layout({SiteId{}}), filter, grouping,
-                     [&](SiteId, const Question& question) { return answer_from(*source, question); });
-  });
+  return open_backup(backup).and_then(
+      [&](const Ask& ask) { return read_bill(backup_layout(), filter, grouping, ask); });
 }
 
 }  // namespace sidelink::ledger

@@ -134,7 +134,8 @@ void SqliteStore::run() {
   run_in_background("ledger-store", kNiceness);
   for (bool last = false; !last;) {
     std::unique_lock lock(mutex_);
-    work_.wait_for(lock, kIdleInterval, [&] { return stopping_ || !jobs_.empty() || !saves_.empty(); });
+    work_.wait_for(lock, writer_ && writer_->sweeping() ? kSaveSpacing : kIdleInterval,
+                   [&] { return stopping_ || !jobs_.empty() || !saves_.empty(); });
     std::vector<std::packaged_task<void()>> saves = std::exchange(saves_, {});
     const std::vector<StoreJob> jobs = std::exchange(jobs_, {});
     last = stopping_;

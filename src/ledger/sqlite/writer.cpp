@@ -11,6 +11,7 @@ constexpr Duration kFoldAge = 5s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
 
 constexpr int kCheckpointPages = 4000;
+constexpr Duration kSweepTime = 10ms;  // an acknowledgement may wait this much longer
 
 // 10 million entries are read in about 17 minutes.
 constexpr size_t kScrubRows = 1000;
@@ -59,8 +60,12 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   write(jobs);
   std::vector<StoreOutcome> outcomes;
   const Transaction snapshot(file_.database());
-  for (const StoreJob& job : jobs)
-    outcomes.push_back({true, job.kind == StoreJob::Kind::kList ? file_.list(job.listing) : Page{}});
+  for (const StoreJob& job : jobs) {
+    Page& page = outcomes.emplace_back(StoreOutcome{true}).page;
+    if (job.kind != StoreJob::Kind::kList) continue;
+    page = file_.list(job.listing);
+    page.closed = sweeper_.closed_days(job.listing.range.first.shard());
+  }
   return outcomes;
 }
 
@@ -104,10 +109,21 @@ void Writer::write(std::span<const StoreJob> jobs) {
   transaction.commit();
 
   synced_ = true;
+  for (const Row& row : merged) sweeper_.note_written(row.key);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (folds[shard]) unfolded_[shard].rows.clear();
   }
   note_logged(log_next_++, saved, folds);
+}
+
+// It rests for as long as it has worked.
+void Writer::sweep() {
+  const Clock::time_point began = Clock::now();
+  Transaction transaction(file_.database());
+  while (sweeper_.has_work() && Clock::now() < began + kSweepTime) file_.erase(sweeper_.step());
+  transaction.commit();
+  const Clock::time_point ended = Clock::now();
+  sweep_due_ = ended + (ended - began);
 }
 
 void Writer::maintain() {
@@ -115,6 +131,8 @@ void Writer::maintain() {
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;
     file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
+  } else if (sweeper_.has_work() && Clock::now() >= sweep_due_) {
+    sweep();
   } else if (Clock::now() >= scrub_due_) {
     const std::optional<Key> next = file_.scrub(scrub_next_, kScrubRows);
     scrub_next_ = next.value_or(Key{});

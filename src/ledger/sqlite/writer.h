@@ -8,6 +8,7 @@
 #include <chrono>
 
 #include "ledger/sqlite/ledger_file.h"
+#include "ledger/sweeper.h"
 
 namespace sidelink::ledger {
 
@@ -20,8 +21,10 @@ class Writer {
 
   // Also folds what is due, so an empty batch is useful too.
   std::vector<StoreOutcome> perform(std::span<const StoreJob> jobs);
-  // Keeps SQLite's own log short, and looks for damage, a little at a time. No job should be waiting on it.
+  // Keeps SQLite's own log short, drops what closing made needless, and looks for damage, a little at a time.
+  // No job should be waiting on it.
   void maintain();
+  bool sweeping() const { return sweeper_.has_work(); }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -36,8 +39,11 @@ class Writer {
   void note_logged(uint64_t id, std::span<const Row> rows, const ShardSet& folded);
   ShardSet with_due_folds(ShardSet folds, size_t rows_max) const;
   void write(std::span<const StoreJob> jobs);
+  void sweep();
 
   LedgerFile file_;
+  Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
+  Clock::time_point sweep_due_;
   std::array<Unfolded, kShards> unfolded_;
   uint64_t log_next_ = 1;
   bool synced_ = false;  // since opening

@@ -1,0 +1,108 @@
+// sidelink ledger close: fixes a period's statement for good.
+#include <fmt/ranges.h>
+
+#include "cli/ledger_options.h"
+#include "ledger/billing/statement.h"
+#include "ledger/sqlite/close.h"
+#include "node/io/clock.h"
+
+namespace sidelink::cli {
+namespace {
+
+using namespace ledger;
+
+constexpr size_t kCarsNamedMax = 50;
+
+struct Options {
+  std::string period;
+  std::optional<int> older_than;
+  bool early = false;
+  std::filesystem::path archive = "archive";
+};
+
+// Closes a period, says so, and gives its lines by car.
+Result<std::vector<BillLine>> close_period(const QueryClient& client, const Options& options,
+                                           const std::string& name, const Period& period,
+                                           const Grouping& by) {
+  const std::filesystem::path archive = options.archive / (name + ".db");
+  const Result<bool> archived =
+      close_and_archive(client.layout(), period.first, period.last, archive, [&] { return client.ask(); });
+  if (!archived)
+    return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
+  fmt::print(stderr, "sidelink: {} {}\n", name,
+             *archived ? "is closed, and its details are in " + archive.string()
+                       : "was closed and archived already");
+  return client.bill({period.first, period.last}, by).map([](std::vector<BillLine> lines) {
+    std::vector<uint32_t> cars;
+    for (const BillLine& line : lines) {
+      if (line.unreported > 0) cars.push_back(raw(line.car));
+    }
+    const size_t count = cars.size();
+    cars.resize(std::min(count, kCarsNamedMax));
+    if (count > 0)
+      fmt::print(stderr, "sidelink: cars that have not reported in full, and may bring adjustments: {}{}\n",
+                 fmt::join(cars, ", "),
+                 count > cars.size()
+                     ? fmt::format(" and {} more; see the column 'unreported'", count - cars.size())
+                     : "");
+    return lines;
+  });
+}
+
+Result<int> close(const LedgerOptions& shared, const Options& options) {
+  const Day today = std::chrono::floor<std::chrono::days>(node::Clock().wall());
+  if (options.period.empty() && !options.older_than)
+    return fail("name a day like 2027-01-05 or a month like 2027-01, or give --older-than");
+  const Result<Period> period = options.older_than ? Period{} : parse_period(options.period);
+  if (!period) return fail(period.error());
+  if (period->first > today)
+    return fail("{} has not begun; it is {} in UTC", options.period, to_string(today));
+  if (period->last >= today && !options.early)
+    return fail(
+        "{} is not over in UTC. With --early it is closed now, and the rest of its bytes become adjustments",
+        options.period);
+  const Result<QueryClient> client = client_of(shared);
+  if (!client) return fail(client.error());
+  if (std::error_code error; !std::filesystem::create_directories(options.archive, error) && error)
+    return fail("{}: {}", options.archive.string(), error.message());
+
+  const Grouping by{.stream = false, .site = false, .day = false};
+  if (!options.older_than) {
+    const auto lines = close_period(*client, options, options.period, *period, by);
+    if (!lines) return unsure(lines.error());
+    return print(statement_of(*lines, by, {}), shared.format).map([] { return kExitOk; });
+  }
+  const auto days =
+      days_to_close(client->layout(), today - kOneDay * (*options.older_than + 1), client->ask());
+  if (!days) return unsure(days.error());
+  if (days->empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
+  for (const Day day : *days) {
+    if (const auto lines = close_period(*client, options, to_string(day), {day, day}, by); !lines)
+      return unsure(lines.error());
+  }
+  return kExitOk;
+}
+
+}  // namespace
+
+LedgerAction add_close(CLI::App& parent, LedgerOptions& shared) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* app =
+      add_action(parent, "close", "Fix a day's or a month's statement for good, and archive its details",
+                 "2027-01 --format csv");
+  CLI::Option* period =
+      app->add_option("period", options->period, "A UTC day (2027-01-05) or month (2027-01)");
+  app->add_option("--older-than", options->older_than,
+                  "Instead, close each open day that ended over this many days ago")
+      ->check(between(0, 3650))
+      ->excludes(period);
+  app->add_flag("--early", options->early, "Close the period although it is not over")->needs(period);
+  app->add_option("--archive", options->archive, "The folder for archives")->capture_default_str();
+  add_operator(*app, shared);
+  add_format(*app, shared);
+  for (const char* other : {"--backup", "--period", "--from", "--to"})
+    app->excludes(parent.get_option(other));
+  return {app, [options, &shared] { return close(shared, *options); }};
+}
+
+}  // namespace sidelink::cli

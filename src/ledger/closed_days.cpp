@@ -1,0 +1,61 @@
+#include "ledger/closed_days.h"
+
+namespace sidelink::ledger {
+
+std::string to_string(Day day) {
+  const std::chrono::year_month_day date(day);
+  return fmt::format("{}-{:02}-{:02}", int{date.year()}, unsigned{date.month()}, unsigned{date.day()});
+}
+
+Range ballots_of(Shard shard) { return branch(car_day_key(shard, Section::kClosings, {}), Level::kCar); }
+
+// The stage only rises and the statement is set once, so the row merges as an entry does.
+Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, Ballot statement) {
+  const auto number = static_cast<SiteId>(day.time_since_epoch().count());
+  Key key = to_key({.site = number, .writer = WriterId{ballot}}, Section::kClosings);
+  key.bytes[0] = shard;
+  return {key, raw(stage), statement};
+}
+
+Day day_of_ballot(const Row& row) { return Day{std::chrono::days{raw(to_entry_key(row.key).site)}}; }
+
+ClosedDays::ClosedDays(std::span<const Row> ballots) {
+  for (const Row& row : ballots) {
+    State& day = days_[day_of_ballot(row)];
+    const auto stage = static_cast<Stage>(row.up);
+    day.highest = raw(to_entry_key(row.key).writer);
+    if (stage >= Stage::kAccepted && day.stage < Stage::kDecided) day.statement = row.down;
+    day.stage = std::max(day.stage, stage);
+  }
+}
+
+ClosedDays::State ClosedDays::state(Day day) const {
+  const auto found = days_.find(day);
+  return found == days_.end() ? State{} : found->second;
+}
+
+std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
+  std::vector<StreamId> ids;
+  for (auto it = days_.lower_bound(first); it != days_.end() && it->first <= last; ++it) {
+    if (it->second.stage >= Stage::kDecided) ids.push_back(statement_id(it->first, it->second.statement));
+  }
+  return ids;
+}
+
+Day ClosedDays::next_short_of(Stage stage, Day day) const {
+  for (auto it = days_.find(day); it != days_.end() && it->first == day && it->second.stage >= stage; ++it)
+    day += kOneDay;
+  return day;
+}
+
+Day ClosedDays::previous_open(Day day) const {
+  while (closed(day)) day -= kOneDay;
+  return day;
+}
+
+bool ClosedDays::being_dropped(const Key& key) const {
+  if (key.section() == Section::kEntries) return closed(key.day());
+  return key.section() == Section::kDetails && state(key.day()).stage == Stage::kArchived;
+}
+
+}  // namespace sidelink::ledger

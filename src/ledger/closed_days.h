@@ -1,0 +1,57 @@
+// Which of one shard's days are closed, and by which statement.
+//
+// Whoever closes a day proposes a statement under a ballot of its own, and has one row in which it records
+// how far it has come. closer.h has the steps. All of a shard's ballots are in one branch of the keys.
+#pragma once
+
+#include <map>
+
+#include "ledger/row.h"
+
+namespace sidelink::ledger {
+
+using Day = std::chrono::sys_days;
+inline constexpr std::chrono::days kOneDay{1};
+
+std::string to_string(Day day);
+
+// A round, and below it 32 random bits. A statement is known by the ballot in which it was made.
+using Ballot = uint64_t;
+
+enum class Stage : uint8_t { kOpen, kPrepared, kAccepted, kDecided, kArchived };
+
+// The stream field in the keys of a statement's rows, and of its details'.
+constexpr StreamId statement_id(Day day, Ballot ballot) { return make_stream_id(day, ballot << 16); }
+
+Range ballots_of(Shard shard);
+Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, Ballot statement);
+Day day_of_ballot(const Row& row);
+
+class ClosedDays {
+ public:
+  struct State {
+    Stage stage = Stage::kOpen;  // the furthest that any ballot has come
+    Ballot highest = 0;
+    Ballot statement = 0;  // the one decided; before that, the one accepted in the highest ballot
+  };
+
+  explicit ClosedDays(std::span<const Row> ballots = {});
+
+  State state(Day day) const;
+  const std::map<Day, State>& begun() const { return days_; }
+  bool closed(Day day) const { return state(day).stage >= Stage::kDecided; }
+  StreamId statement(Day day) const { return statement_id(day, state(day).statement); }
+  std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
+
+  // The nearest days after and before which have not reached that stage; `day` itself if it has not.
+  Day next_short_of(Stage stage, Day day) const;
+  Day previous_open(Day day) const;
+
+  // Whether homes may have dropped rows of this day's branch, so that copying them back would be in vain.
+  bool being_dropped(const Key& key) const;
+
+ private:
+  std::map<Day, State> days_;
+};
+
+}  // namespace sidelink::ledger

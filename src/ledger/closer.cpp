@@ -1,0 +1,131 @@
+#include "ledger/closer.h"
+
+#include "ledger/bill.h"
+#include "ledger/late_entries.h"
+#include "ledger/packing.h"
+#include "ledger/read.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// One try at closing, under one ballot.
+class Attempt {
+ public:
+  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask)
+      : layout_(layout), shard_(shard), ask_(ask) {
+    for (const Day day : days) statements_[day] = 0;
+  }
+
+  Result<bool> run(Entropy& entropy) {
+    if (const Result<> read = read_ballots(); !read) return fail(read.error());
+    Ballot highest = 0;
+    for (const auto& [day, statement] : statements_) highest = std::max(highest, known_.state(day).highest);
+    ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
+
+    for (const Stage stage : {Stage::kPrepared, Stage::kAccepted}) {
+      if (statements_.empty()) return true;
+      const Result<> reached = (stage == Stage::kAccepted ? propose() : Result<>{})
+                                   .and_then([&] { return write_ballots(stage); })
+                                   .and_then([&] { return read_ballots(); });
+      if (!reached) return fail(reached.error());
+      if (std::ranges::any_of(statements_,
+                              [&](const auto& day) { return known_.state(day.first).highest > ballot_; }))
+        return false;
+    }
+    return write_ballots(Stage::kDecided).map([] { return true; });
+  }
+
+ private:
+  Result<> read_ballots() {
+    return read_closed_days(layout_, shard_, ask_).map([&](ClosedDays days) {
+      known_ = std::move(days);
+      std::erase_if(statements_, [&](const auto& day) { return known_.closed(day.first); });
+    });
+  }
+
+  Result<> write_ballots(Stage stage) const {
+    std::vector<Row> rows;
+    for (const auto& [day, statement] : statements_)
+      rows.push_back(ballot_row(shard_, day, ballot_, stage, statement));
+    return write_rows(layout_, shard_, rows, ask_);
+  }
+
+  Result<> propose() {
+    const Filter period{statements_.begin()->first, statements_.rbegin()->first};
+    const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
+    if (!car_days) return fail(car_days.error());
+    for (auto& [day, statement] : statements_) {
+      statement = known_.state(day).statement;
+      if (statement != 0) continue;
+      statement = ballot_;
+      const auto cars = std::ranges::equal_range(*car_days, day, {}, &Key::day);
+      if (Result<> written = write_statement(day, cars); !written) return written;
+    }
+    return {};
+  }
+
+  Result<> write_statement(Day day, std::span<const Key> car_days) const {
+    Result<std::map<CarId, LateEntries>> late;
+    if (known_.closed(day - kOneDay)) late = read_late_entries(layout_, shard_, known_, day, {}, ask_);
+    if (!late) return fail(late.error());
+
+    std::vector<Row> packed;
+    const auto pack = [&](CarId car, std::span<const Row> entries) {
+      auto [details, lines] = std::exchange((*late)[car], {});
+      Bill by_site({.stream = false});
+      for (const Row& entry : entries) by_site.add(entry);
+      std::ranges::copy(by_site.take(), std::back_inserter(lines));
+      details.insert(details.end(), entries.begin(), entries.end());
+      std::ranges::move(pack_statement(car, statement_id(day, ballot_), lines), std::back_inserter(packed));
+      std::ranges::move(pack_details(car, statement_id(day, ballot_), details), std::back_inserter(packed));
+    };
+    const auto flush = [&] {
+      normalize(packed);
+      return write_rows(layout_, shard_, std::exchange(packed, {}), ask_);
+    };
+    const auto take = [&](std::span<const Row> rows) {
+      while (!rows.empty()) {
+        const Key last = branch(rows.front().key, Level::kCar).last;
+        const size_t count = std::ranges::upper_bound(rows, last, std::less{}, &Row::key) - rows.begin();
+        pack(to_entry_key(last).car, rows.first(count));
+        rows = rows.subspan(count);
+      }
+      return flush();
+    };
+    std::vector<Row> held_by_the_details;
+    return merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_details)
+        .and_then([&] {
+          for (const auto& [car, entries] : *late) pack(car, {});
+          return flush();
+        });
+  }
+
+  const Layout& layout_;
+  const Shard shard_;
+  const Ask& ask_;
+  ClosedDays known_;
+  Ballot ballot_ = 0;
+  std::map<Day, Ballot> statements_;  // proposed, for the days that are not closed yet
+};
+
+}  // namespace
+
+Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
+                        const Ask& ask) {
+  return Attempt(layout, shard, days, ask).run(entropy);
+}
+
+Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask) {
+  return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) -> Result<> {
+    std::vector<Row> rows;
+    for (const Day day : days) {
+      const ClosedDays::State state = known.state(day);
+      if (state.stage < Stage::kDecided) return fail("{} is not closed in shard {}", to_string(day), shard);
+      if (state.stage == Stage::kDecided)
+        rows.push_back(ballot_row(shard, day, state.statement, Stage::kArchived, state.statement));
+    }
+    return write_rows(layout, shard, rows, ask);
+  });
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,219 @@
+#include "ledger/read.h"
+
+#include <mutex>
+
+#include "ledger/bill.h"
+#include "ledger/late_entries.h"
+#include "ledger/packing.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kTriesMax = 3;
+
+Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const Ask& ask) {
+  std::vector<Row> ballots;
+  const auto take = [&](const std::vector<Row>& rows) {
+    ballots = rows;
+    return Result<>{};
+  };
+  return merge_rows(layout, {layout.fingerprint(), shard}, std::array{ballots_of(shard).first}, ask, take)
+      .map([&] { return std::move(ballots); });
+}
+
+// One shard's bill, for as long as the same days stay closed.
+class ShardReader {
+ public:
+  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const Ask& ask,
+              std::launch launch)
+      : layout_(layout),
+        question_(std::move(question)),
+        days_(days),
+        ask_(ask),
+        launch_(launch),
+        bill_(question_.grouping) {
+    question_.filter.closed = days.statements(filter().day_first, filter().day_last);
+  }
+
+  Result<std::vector<BillLine>> read() {
+    return add_lines(Section::kEntries)
+        .and_then([&] { return add_closed_days(); })
+        .and_then([&] { return add_adjustments_due(); })
+        .map([&] { return bill_.take(); });
+  }
+
+ private:
+  const Filter& filter() const { return question_.filter; }
+
+  void add(const BillLine& line) {
+    if (filter().admits(line.stream, line.site)) bill_.add(line);
+  }
+
+  Result<> add_lines(Section section) {
+    question_.filter.section = section;
+    return read_shard(layout_, question_, ask_, launch_).map([&](const std::vector<BillLine>& lines) {
+      for (const BillLine& line : lines) bill_.add(line);
+    });
+  }
+
+  Result<> add_closed_days() {
+    if (filter().closed.empty()) return {};
+    return question_.grouping.stream || filter().stream ? add_closed_streams()
+                                                        : add_lines(Section::kStatements);
+  }
+
+  // A statement has no streams, but its details do, while they last.
+  Result<> add_closed_streams() {
+    Bill stated({.stream = false});
+    Bill detailed({.stream = false});
+    Bill streams({});
+    const auto take = [&](const std::vector<Row>& rows) {
+      for (const Row& row : rows) {
+        if (row.key.section() == Section::kStatements) {
+          for (const BillLine& line : unpack_statement(row))
+            is_adjustment(line) ? add(line) : stated.add(line);
+          continue;
+        }
+        for (const Row& entry : unpack_details(row)) {
+          if (entry.key.day() == row.key.day()) streams.add(entry);
+        }
+      }
+      return Result<>{};
+    };
+    for (const Section section : {Section::kStatements, Section::kDetails}) {
+      question_.filter.section = section;
+      if (Result<> read = read_rows(layout_, question_, ask_, take); !read) return read;
+    }
+    for (BillLine& line : streams.take()) {
+      line.open = 0;
+      detailed.add(line);
+      add(line);
+    }
+    const std::vector<BillLine> expected = stated.take();
+    const std::vector<BillLine> found = detailed.take();
+    const auto lacking = std::ranges::mismatch(expected, found).in1;
+    if (lacking == expected.end()) return {};
+    return fail("{} is rolled up by car and site; for its streams, read its archive with --backup",
+                to_string(lacking->day));
+  }
+
+  Result<> add_adjustments_due() {
+    for (const auto& [day, state] : days_.begun()) {
+      const Day next = day + kOneDay;
+      if (!days_.closed(day) || days_.closed(next) || next < filter().day_first || next > filter().day_last)
+        continue;
+      const auto late = read_late_entries(layout_, question_.shard, days_, next, filter().car, ask_);
+      if (!late) return fail(late.error());
+      for (const auto& [car, entries] : *late) {
+        for (const BillLine& line : entries.adjustments) add(line);
+      }
+    }
+    return {};
+  }
+
+  const Layout& layout_;
+  Question question_;
+  const ClosedDays& days_;
+  const Ask& ask_;
+  const std::launch launch_;
+  Bill bill_;
+};
+
+// The ballots are read last too. If none had been written by then, whoever closes later sees all that was
+// read.
+Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question, const Ask& ask,
+                                              std::launch launch) {
+  const Filter& filter = question.filter;
+  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
+  std::optional<std::vector<StreamId>> closed_when_read;
+  Result<std::vector<BillLine>> lines;
+  for (int tries = 0; days; ++tries) {
+    for (const auto& [day, state] : days->begun()) {
+      if (state.stage < Stage::kDecided && filter.day_first <= day && day <= filter.day_last)
+        return fail(
+            "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
+            "`sidelink ledger close {0}`",
+            to_string(day));
+    }
+    std::vector<StreamId> closed = days->statements({}, filter.day_last);
+    if (closed == closed_when_read) return lines;
+    if (tries == kTriesMax) return fail("the ledger cannot be sure: days were closed while it was read");
+    closed_when_read = std::move(closed);
+    lines = ShardReader(layout, question, *days, ask, launch).read();
+    if (!lines) return lines;
+    days = read_closed_days(layout, question.shard, ask);
+  }
+  return fail(days.error());
+}
+
+}  // namespace
+
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask& ask) {
+  return read_ballots(layout, shard, ask).map([](const std::vector<Row>& rows) { return ClosedDays(rows); });
+}
+
+Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
+                                        const Ask& ask, size_t threads) {
+  // With threads to spare, as for one car, a shard's homes are asked at the same time.
+  const std::launch launch = filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
+  std::mutex mutex;
+  Bill bill(grouping);
+  const auto read = [&](Shard shard) {
+    return read_shard_bill(layout, {layout.fingerprint(), shard, filter, grouping}, ask, launch)
+        .map([&](const std::vector<BillLine>& lines) {
+          const std::scoped_lock lock(mutex);
+          for (const BillLine& line : lines) bill.add(line);
+        });
+  };
+  return for_each_shard(filter, threads, read).map([&] { return bill.take(); });
+}
+
+// In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
+Result<> read_sections(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take,
+                       size_t threads) {
+  std::mutex mutex;
+  const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    return take(rows);
+  };
+  const auto take_period = [&](std::vector<Row> ballots) {
+    std::erase_if(ballots, [&](const Row& row) {
+      return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
+    });
+    return take_in_turn(ballots);
+  };
+  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
+    for (auto section = raw(filter.section); section <= raw(Section::kDetails); ++section) {
+      Question question{layout.fingerprint(), shard, filter};
+      question.filter.section = Section{section};
+      Result<> read = Section{section} == Section::kClosings
+                          ? read_ballots(layout, shard, ask).and_then(take_period)
+                          : read_rows(layout, question, ask, take_in_turn);
+      if (!read) return read;
+    }
+    return {};
+  });
+}
+
+Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSet& shards) {
+  std::optional<Day> oldest;
+  const auto note = [&](Day day) { oldest = std::min(day, oldest.value_or(day)); };
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (!shards[shard]) continue;
+    std::vector<Row> ballots;
+    const auto days =
+        store.scan(std::array{ballots_of(shard)}, [&](const Row& row) { ballots.push_back(row); })
+            .and_then([&] { return store.days(branch(shard_range(shard).first, Level::kSection)); });
+    if (!days) return fail(days.error());
+    const ClosedDays closed(ballots);
+    for (const Key& key : *days) {
+      if (!closed.closed(key.day())) note(key.day());
+    }
+    for (const auto& [day, state] : closed.begun()) {
+      if (state.stage < Stage::kArchived) note(day);
+    }
+  }
+  return oldest;
+}
+
+}  // namespace sidelink::ledger

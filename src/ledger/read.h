@@ -1,0 +1,19 @@
+// Reading what closing has made. read.cpp also has read_bill() of query.h, which joins a shard's open days,
+// its closed days, and the adjustments that are due.
+#pragma once
+
+#include "ledger/closed_days.h"
+#include "ledger/query.h"
+
+namespace sidelink::ledger {
+
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask& ask);
+
+// Every row of the filter's days, from that section on, in batches. `take` is called by one thread at a time.
+Result<> read_sections(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take,
+                       size_t threads = 1);
+
+// The first day, in any of these shards of one store, that has entries and is not closed and archived.
+Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSet& shards);
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,24 @@
+// Closes days in the whole city, and writes their archive. It may be repeated, stopped at any step, and run
+// by several at once.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/closed_days.h"
+#include "ledger/query.h"
+
+namespace sidelink::ledger {
+
+// Gives what asks the relays. It is called anew for each step, so that a relay that failed gets another try.
+using Connect = std::function<Ask()>;
+
+// Closes them in every shard, makes sure that the archive holds their statements and details, and only then
+// lets the relays drop details. If all that had been done before, it writes no archive, and gives false.
+Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
+                               const std::filesystem::path& archive, const Connect& connect);
+
+// The days up to `last` that are still to close or archive: those with entries, those that were begun, and
+// any of the last month that follow one of these or a closed day.
+Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask& ask);
+
+}  // namespace sidelink::ledger

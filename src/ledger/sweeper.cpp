@@ -1,0 +1,95 @@
+#include "ledger/sweeper.h"
+
+#include "ledger/late_entries.h"
+
+namespace sidelink::ledger {
+
+void Sweeper::note_written(const Key& key) {
+  const Shard shard = key.shard();
+  if (key.section() != Section::kEntries) {
+    details_due_.set(shard);
+    entries_due_.set(shard);
+  } else if (closed_[shard] && closed_[shard]->closed(key.day())) {
+    entries_due_.set(shard);
+  }
+}
+
+std::vector<Row> Sweeper::step() {
+  if (car_days_.empty()) {
+    for (size_t i = 0; i < kShards && car_days_.empty(); ++i) {
+      if (++shard_; entries_due_[shard_] || details_due_[shard_]) begin(shard_);
+    }
+    return {};
+  }
+  const Key car_day = car_days_.back();
+  car_days_.pop_back();
+  return car_day.section() == Section::kEntries ? needless_entries(car_day) : needless_packed_rows(car_day);
+}
+
+void Sweeper::begin(Shard shard) {
+  if (const std::vector<Row> ballots = rows_in(ballots_of(shard)); !ballots.empty())
+    closed_[shard] = std::make_shared<const ClosedDays>(ballots);
+  for (const Section section : {Section::kDetails, Section::kEntries}) {
+    ShardSet& due = section == Section::kEntries ? entries_due_ : details_due_;
+    if (!due[shard]) continue;
+    due.reset(shard);
+    if (!closed_[shard]) continue;
+    const Range range = branch(car_day_key(shard, section, {}), Level::kSection);
+    for (const Summary& day : list_({range, Level::kDay, SIZE_MAX}).summaries) {
+      if (!closed_[shard]->closed(day.key.day())) continue;
+      for (const Summary& car : list_({branch(day.key, Level::kDay), Level::kCar, SIZE_MAX}).summaries)
+        car_days_.push_back(car.key);
+    }
+  }
+}
+
+std::vector<Row> Sweeper::rows_in(const Range& range) const {
+  return list_({range, Level::kEntry, SIZE_MAX}).rows;
+}
+
+Range Sweeper::decided_rows(Section section, Day day, CarId car) const {
+  return branch(to_key({.car = car, .stream = closed_[shard_]->statement(day)}, section), Level::kStream);
+}
+
+// It counts only archived days. Their decisions are on a majority, so every query finds the day settled too.
+bool Sweeper::settled(const Key& car_day) const {
+  const CarId car = to_entry_key(car_day).car;
+  const Day day = car_day.day();
+  const auto reported = [&](Day later) {
+    return std::ranges::any_of(rows_in(decided_rows(Section::kStatements, later, car)), car_reported_in);
+  };
+  return day < first_unsettled(day, closed_[shard_]->next_short_of(Stage::kArchived, day), reported);
+}
+
+std::vector<Row> Sweeper::needless_entries(const Key& car_day) const {
+  std::vector<Row> entries = rows_in(branch(car_day, Level::kCar));
+  if (settled(car_day)) return entries;
+  std::vector<Row> details;
+  for (Day day = car_day.day(); closed_[shard_]->closed(day); day += kOneDay) {
+    std::ranges::move(rows_in(decided_rows(Section::kDetails, day, to_entry_key(car_day).car)),
+                      std::back_inserter(details));
+  }
+  const std::vector<Row> closed = closed_entries(details);
+  std::erase_if(entries, [&](Row entry) { return exceeds(closed, entry); });
+  return entries;
+}
+
+std::vector<Row> Sweeper::needless_packed_rows(const Key& car_day) const {
+  const CarId car = to_entry_key(car_day).car;
+  std::vector<Row> rows;
+  for (const Section section : {Section::kStatements, Section::kDetails}) {
+    const Range decided = decided_rows(section, car_day.day(), car);
+    const Range all = branch(decided.first, Level::kCar);
+    std::vector<Range> needless{all};
+    if (section == Section::kStatements || !settled(car_day)) {
+      // No row has the last key of a branch.
+      const StreamId lower{raw(closed_[shard_]->statement(car_day.day())) - 1};
+      needless = {{all.first, branch(to_key({.car = car, .stream = lower}, section), Level::kStream).last},
+                  {decided.last, all.last}};
+    }
+    for (const Range& range : needless) std::ranges::move(rows_in(range), std::back_inserter(rows));
+  }
+  return rows;
+}
+
+}  // namespace sidelink::ledger

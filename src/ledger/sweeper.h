@@ -1,0 +1,47 @@
+// Finds the rows of one store that closing has made needless:
+//
+//   an entry of a closed day            once this store's details cover it, or the day is settled for its car
+//   details                             once their day is archived and settled
+//   a statement that lost, and details  once another is decided
+//
+// No answer depends on those rows, so each home drops them in its own time, and again if they come back.
+#pragma once
+
+#include <memory>
+
+#include "ledger/closed_days.h"
+#include "ledger/store.h"
+
+namespace sidelink::ledger {
+
+class Sweeper {
+ public:
+  using List = std::function<Page(const Listing&)>;
+
+  explicit Sweeper(List list) : list_(std::move(list)) {}
+
+  void note_written(const Key& key);
+  bool has_work() const { return !car_days_.empty() || entries_due_.any() || details_due_.any(); }
+  // Looks at one car's day, or begins on a shard. Gives the rows to drop, in key order.
+  std::vector<Row> step();
+
+  // As of its last look at the shard. None if nothing was closed.
+  std::shared_ptr<const ClosedDays> closed_days(Shard shard) const { return closed_[shard]; }
+
+ private:
+  void begin(Shard shard);
+  std::vector<Row> rows_in(const Range& range) const;
+  bool settled(const Key& car_day) const;
+  Range decided_rows(Section section, Day day, CarId car) const;
+  std::vector<Row> needless_entries(const Key& car_day) const;
+  std::vector<Row> needless_packed_rows(const Key& car_day) const;
+
+  List list_;
+  ShardSet entries_due_ = ~ShardSet();
+  ShardSet details_due_ = ~ShardSet();
+  std::array<std::shared_ptr<const ClosedDays>, kShards> closed_;
+  Shard shard_ = 0;
+  std::vector<Key> car_days_;  // of that shard, still to look at
+};
+
+}  // namespace sidelink::ledger

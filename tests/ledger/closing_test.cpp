@@ -1,0 +1,344 @@
+// Closing days: the statement, late bytes, roll-up, and a seeded search through stops, races and lost disks.
+#include <gmock/gmock.h>
+
+#include "ledger/bill.h"
+#include "ledger/closer.h"
+#include "ledger/late_entries.h"
+#include "ledger/model_city.h"
+#include "ledger/open_store.h"
+#include "ledger/read.h"
+#include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/close.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr CarId kCar{7};
+constexpr Shard kShard = shard_of(kCar);
+constexpr Grouping kBySite{.stream = false};
+
+Day day(int number) { return Day{std::chrono::days{20'000 + number}}; }
+
+LedgerEntry count(int on, Side side, uint64_t up, uint64_t down, uint64_t stream = 1, CarId car = kCar) {
+  return {{car, make_stream_id(day(on), stream << 16), site(0), side, WriterId{1}}, up, down};
+}
+
+BillLine sum_of(const std::vector<BillLine>& lines) {
+  Bill total({false, false, false, false});
+  total.add(BillLine{});
+  for (const BillLine& line : lines) total.add(line);
+  return total.take().front();
+}
+
+class Closing : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 10s));
+  }
+
+  void save(std::vector<LedgerEntry> entries) {
+    const Ticket ticket = city_.submit(site(0), std::move(entries));
+    ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
+  }
+  void close(int first, int last, bool archived = true) {
+    for (int number = first; number <= last; ++number) {
+      ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask()).value());
+      ASSERT_TRUE(!archived || mark_archived(layout_, kShard, std::array{day(number)}, city_.ask()));
+    }
+    city_.run_for(25s);  // for every home to copy the statement, and drop what it can
+  }
+  Result<std::vector<BillLine>> lines(int first, int last, const Grouping& by = kBySite) {
+    return read_bill(layout_, {day(first), day(last), kCar}, by, city_.ask());
+  }
+  BillLine total(int first, int last) { return sum_of(lines(first, last).value()); }
+  size_t rows_held(Section section, int on) const {
+    size_t rows = 0;
+    for (const auto& [id, node] : city_.nodes) {
+      for (const auto& [key, row] : node.disk.totals)
+        rows += key.section() == section && key.day() == day(on) ? 1 : 0;
+    }
+    return rows;
+  }
+
+  ModelCity city_{5, 1};
+  const Layout layout_{first_sites(5)};
+};
+
+TEST_F(Closing, AStatementHasTheDaysFiguresWithoutItsEntries) {
+  std::vector<LedgerEntry> entries;
+  for (uint64_t i = 0; i < 600; ++i) {
+    LedgerEntry& entry = entries.emplace_back(count(0, Side(i % 3), 1000 * i, 900'000 - 77 * i, i % 7));
+    entry.key.site = site(i % 61);
+    if (entry.key.side == Side::kCar) entry.video = {30 * i, 29 * i, i, 500'000 * i};
+  }
+  save(entries);
+  std::array before{lines(0, 0).value(), lines(0, 0, {}).value()};
+  for (std::vector<BillLine>& bill : before) {
+    EXPECT_EQ(sum_of(bill).open, sum_of(bill).billed.total());
+    for (BillLine& line : bill) line.open = 0;
+  }
+  close(0, 0);
+  EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
+  EXPECT_EQ(lines(0, 0).value(), before[0]);
+  EXPECT_EQ(lines(0, 0, {}).value(), before[1]);
+  EXPECT_THAT(read_bill(layout_, {.site = site(9)}, kBySite, city_.ask()).value(),
+              testing::ElementsAre(before[0].at(9)));
+}
+
+TEST_F(Closing, LateBytesAreOneAdjustmentOfTheLargerCountInTheNextOpenDay) {
+  save({count(0, Side::kRelay, 2000, 981)});
+  close(0, 1);
+  const BillLine closed = total(0, 1);
+  EXPECT_EQ(closed.unreported, 1);
+
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    save({count(0, Side::kCar, 15'639, 500)});
+    EXPECT_EQ(total(2, 2).billed, (Traffic{13'639, 0}));
+    EXPECT_EQ(total(2, 2).adjustment, 13'639);
+    EXPECT_EQ(total(0, 9).billed.total(), 16'620);
+    close(2, 2);
+  }
+  EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
+
+  // Another run of the car adds to the car's count, which only now passes the relay's.
+  LedgerEntry other_run = count(0, Side::kCar, 0, 500);
+  other_run.key.writer = WriterId{2};
+  save({other_run});
+  EXPECT_EQ(total(3, 3).billed, (Traffic{0, 19}));
+  EXPECT_EQ(total(0, 1), closed);
+}
+
+TEST_F(Closing, DetailsGoOnceArchivedAndSettledAndThenARestoredEntryIsARepeat) {
+  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 20, 0), count(2, Side::kCar, 40, 0)});
+  close(0, 9, false);
+  EXPECT_GT(rows_held(Section::kDetails, 0), 0);
+  close(0, 9);
+  EXPECT_EQ(rows_held(Section::kDetails, 0), 0);
+  EXPECT_THAT(lines(0, 0, {}).error().message, HasSubstr("2024-10-04 is rolled up"));
+
+  save({count(0, Side::kCar, 10, 0)});
+  EXPECT_EQ(total(0, 99).billed.up, 70);
+  close(10, 10);
+  EXPECT_EQ(total(0, 99).billed.up, 70);
+  EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
+}
+
+TEST_F(Closing, ACarThatStaysParkedIsJudgedExactlyHoweverLong) {
+  save({count(0, Side::kCar, 10, 0), count(0, Side::kRelay, 15, 0)});
+  close(0, 200);
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(total(201, 201).adjustment, 85);
+}
+
+TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
+  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 5, 0)});
+  int writes = 0;
+  const Ask stopping = [&](SiteId home, const Question& question) -> Result<Answer> {
+    if (question.want == Question::Want::kWrite && ++writes > 3) return fail("stopped");
+    return city_.ask()(home, question);
+  };
+  ASSERT_FALSE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, stopping));
+  EXPECT_THAT(lines(0, 1).error().message, HasSubstr("`sidelink ledger close 2024-10-04`"));
+  EXPECT_EQ(total(1, 1).billed.up, 5);
+  close(0, 0);
+  EXPECT_EQ(total(0, 1).billed.up, 15);
+}
+
+TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
+  const ScratchFolder folder;
+  const auto connect = [&] {
+    return
+        [ask = city_.ask(), mutex = std::make_shared<std::mutex>()](SiteId home, const Question& question) {
+          const std::scoped_lock lock(*mutex);
+          return ask(home, question);
+        };
+  };
+  save({count(0, Side::kCar, 10, 0), count(0, Side::kCar, 3, 0, 2), count(1, Side::kCar, 20, 0),
+        count(2, Side::kCar, 40, 0)});
+  ASSERT_TRUE(write_backup(folder / "open.db", [&](const RowSink& take) {
+    return read_sections(layout_, {}, city_.ask(), take);
+  }));
+  EXPECT_EQ(days_to_close(layout_, day(3), connect()).value(), (std::vector{day(0), day(1), day(2), day(3)}));
+  EXPECT_THAT(close_and_archive(layout_, day(0), day(9), folder / "open.db", connect).error().message,
+              HasSubstr("is not the archive"));
+  EXPECT_TRUE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
+  EXPECT_FALSE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
+  EXPECT_EQ(days_to_close(layout_, day(10), connect()).value(), std::vector{day(10)});
+  city_.run_for(25s);
+  ASSERT_EQ(rows_held(Section::kDetails, 0), 0);
+  EXPECT_EQ(bill_from_backup(folder / "archive.db", {}, kBySite).value(), lines(0, 9).value());
+  EXPECT_EQ(bill_from_backup(folder / "archive.db", {day(0), day(0)}, {}).value().size(), 2);
+
+  for (const char* name : {"open.db", "archive.db", "open.db"})
+    ASSERT_TRUE(restore_backup(folder / name, ~ShardSet(), folder / "relay"));
+  EXPECT_EQ(bill_from_backup(folder / "relay" / "ledger.db", {}, kBySite).value(), lines(0, 9).value());
+  OpenStore store(folder / "relay");
+  const std::array entries{branch(shard_range(kShard).first, Level::kSection)};
+  for (const auto deadline = std::chrono::steady_clock::now() + 60s; !rows_in(*store, entries).empty();) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    store.run({.rows = {}});
+  }
+}
+
+TEST_F(Closing, TheOldestOpenDayIsTheFirstWithEntriesOrWithoutItsArchive) {
+  const auto oldest = [&] { return oldest_open_day(*city_.nodes[site(0)].store, ~ShardSet()).value(); };
+  EXPECT_EQ(oldest(), std::nullopt);
+  save({count(0, Side::kCar, 1, 0), count(5, Side::kCar, 1, 0)});
+  close(0, 0, false);
+  EXPECT_EQ(oldest(), day(0));
+  close(0, 0);
+  save({count(0, Side::kCar, 2, 0)});
+  EXPECT_EQ(oldest(), day(5));
+}
+
+// Writers, readers and closers of one shard cut in on each other between any two questions, while disks are
+// lost.
+class ClosingStorm {
+ public:
+  explicit ClosingStorm(uint64_t seed) : city_(5, seed) {
+    for (uint32_t car = 0; cars_.size() < 3; ++car) {
+      if (shard_of(CarId{car}) == kShard) cars_.push_back(CarId{car});
+    }
+    city_.loss_percent = 10;
+  }
+
+  void run() {
+    for (today_ = 0; today_ < kDays; ++today_) {
+      for (int step = 0; step < 8; ++step) act();
+    }
+    calm_ = true;
+    city_.loss_percent = 0;
+    ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 60s));
+    std::vector<LedgerEntry> everything;
+    Bill expected({false, false, false, false});
+    for (const auto& [key, row] : city_.submitted) {
+      everything.push_back(to_entry(row));
+      expected.add(row);
+    }
+    const Ticket ticket = city_.submit(site(0), everything);
+    ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
+    for (int number = 0; number < kDays; ++number)
+      ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, ask()).value());
+    for (const CarId car : cars_) read(car, 0, kDays);
+    const BillLine found = sum_of(read_bill(layout_, {}, kBySite, ask()).value());
+    const BillLine all = expected.take().at(0);
+    EXPECT_EQ(std::tie(found.billed, found.by_cars, found.by_relays, found.video),
+              std::tie(all.billed, all.by_cars, all.by_relays, all.video));
+  }
+
+ private:
+  static constexpr int kDays = 16;
+
+  int draw(int bound) { return static_cast<int>(city_.entropy.next() % bound); }
+
+  void act() {
+    const int first = draw(3) == 0 ? draw(today_ + 1) : std::max(0, today_ - draw(3));
+    const int last = std::min(today_, first + draw(3));
+    const int kind = draw(10);
+    if (kind < 4) write();
+    if (kind == 4) lose_a_disk();
+    if (kind == 5 || kind == 6) close(first, last);
+    if (kind > 6) read(cars_[draw(3)], first, last + 1);
+  }
+
+  Ask ask() {
+    const int stop = draw(3) == 0 ? draw(80) : INT32_MAX;
+    return [this, stop, asked = 0](SiteId home, const Question& question) mutable -> Result<Answer> {
+      if (calm_) return city_.ask()(home, question);
+      if (++asked > stop || draw(12) == 0) return fail("out of reach");
+      if (depth_ < 2 && draw(10) == 0) {
+        ++depth_;
+        act();
+        --depth_;
+      }
+      return city_.ask()(home, question);
+    };
+  }
+
+  // Counts grow for a week after their day. Any of them may be repeated for ever.
+  void write() {
+    const int on = std::max(0, today_ - draw(2) * draw(7));
+    LedgerEntry entry = count(on, Side(draw(2)), 0, 0, draw(2), cars_[draw(3)]);
+    entry.key.writer = static_cast<WriterId>(draw(2));
+    if (const auto known = city_.submitted.find(to_key(entry.key)); known != city_.submitted.end())
+      entry = to_entry(known->second);
+    entry.up += draw(1000);
+    entry.down += draw(1000);
+    entry.video.due += draw(30);
+    std::vector entries{entry};
+    if (!city_.acknowledged.empty())
+      entries.push_back(to_entry(
+          std::next(city_.acknowledged.begin(), draw(static_cast<int>(city_.acknowledged.size())))->second));
+    const SiteId acceptor = site(draw(5));
+    for (Ticket ticket = city_.submit(acceptor, entries);
+         !city_.run_until([&] { return city_.saved(ticket); }, 2s);)
+      ticket = city_.submit(site(draw(5)), entries);
+  }
+
+  void lose_a_disk() {
+    ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 60s));
+    for (int lost = 0; lost < 2; ++lost) {
+      const SiteId id = site(draw(5));
+      city_.stop(id);
+      MemoryDisk& disk = city_.nodes[id].disk;
+      disk = draw(2) == 0 ? MemoryDisk{} : std::exchange(old_disks_[id], disk);
+      ASSERT_TRUE(city_.start(id));
+    }
+    if (draw(4) > 0) city_.run_until([&] { return city_.all_ready(); }, 60s);
+  }
+
+  void close(int first, int last) {
+    std::vector<Day> days;
+    for (int number = first; number <= last; ++number) days.push_back(day(number));
+    if (!close_days(layout_, kShard, days, city_.entropy, ask()).value_or(false)) return;
+    for (const Day closed : days) closed_.insert(closed);
+    (void)mark_archived(layout_, kShard, days, ask());
+  }
+
+  void read(CarId car, int first, int last) {
+    const std::map<std::pair<CarId, Day>, BillLine> earlier = answered_;
+    const std::set<Day> closed = closed_;
+    const auto lines =
+        read_bill(layout_, {day(first), day(last), car}, {.stream = false, .site = false}, ask());
+    ASSERT_TRUE(lines || !calm_);
+    if (!lines) return;
+    for (Day on = day(first); on <= day(last); on += kOneDay) {
+      const auto found = std::ranges::find(*lines, on, &BillLine::day);
+      const BillLine line = found == lines->end() ? BillLine{} : *found;
+      if (const auto was = earlier.find({car, on}); was != earlier.end()) {
+        EXPECT_GE(line.billed.up, was->second.billed.up) << to_string(on);
+        EXPECT_GE(line.billed.down, was->second.billed.down) << to_string(on);
+      }
+      answered_[{car, on}] = line;
+      if (closed.contains(on) || (line.billed.total() > 0 && line.open == 0)) {
+        EXPECT_EQ(statements_.try_emplace({car, on}, line).first->second, line) << to_string(on);
+      }
+    }
+  }
+
+  ModelCity city_;
+  const Layout layout_{first_sites(5)};
+  std::vector<CarId> cars_;
+  int today_ = 0;
+  int depth_ = 0;
+  bool calm_ = false;
+  std::map<SiteId, MemoryDisk> old_disks_;
+  std::set<Day> closed_;
+  std::map<std::pair<CarId, Day>, BillLine> answered_, statements_;
+};
+
+TEST(ClosingModel, NoStatementChangesNoTotalFallsAndEveryByteIsBilledOnce) {
+  uint64_t first = 1;
+  uint64_t seeds = 12;
+  if (const char* given = std::getenv("LEDGER_SEEDS")) std::istringstream(given) >> first >> seeds;
+  for (uint64_t seed = first; seed < first + seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ClosingStorm(seed).run();
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
