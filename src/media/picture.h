@@ -45,6 +45,12 @@ class Picture {
   Bytes bytes_;
 };
 
+// Fills `to`, whatever its size.
+void scale(const Picture& from, Picture& to);
+
+// Peak signal to noise over all three planes of two pictures of one size; 128 dB if they are the same.
+double psnr_db(const Picture& a, const Picture& b);
+
 inline uint64_t pixel_hash(const Picture& picture) { return content_hash(picture.bytes()); }
 
 }  // namespace sidelink::media

@@ -9,7 +9,6 @@ namespace {
 constexpr uint32_t kLagMax = 16;
 // Loss makes the lag grow or jump about. Only a slow path keeps it the same for this many frames.
 constexpr int kLagRepeatsNeeded = 3;
-constexpr uint32_t kOutageFrames = 6;
 
 bool decoded_by_all(FrameNumber number, const ReferenceState& receivers) {
   const FrameNumber age = receivers.newest - number;
@@ -21,18 +20,17 @@ bool decoded_by_all(FrameNumber number, const ReferenceState& receivers) {
 ReferencePlan ReferencePlanner::plan(FrameNumber number, const ReferenceState& receivers) {
   learn_lag(receivers.decoded);
   const std::optional<size_t> read = buffer_to_read(number, receivers);
-  if (!read) {
-    held_.fill(number);
-    key_ = number;
-    return {};
-  }
+  if (!read) return plan_key(number);
   const size_t written = buffer_to_write(number, *read);
   held_[written] = number;
   return {.reference = held_[*read], .buffer_read = *read, .buffer_written = written};
 }
 
-// One that has acknowledged nothing for 64 frames may never, and must not spoil the others' picture for ever.
-bool ReferencePlanner::outage() const { return lag_seen_ >= lag_ + kOutageFrames && lag_seen_ < 64; }
+ReferencePlan ReferencePlanner::plan_key(FrameNumber number) {
+  held_.fill(number);
+  key_ = number;
+  return {};
+}
 
 void ReferencePlanner::learn_lag(uint64_t decoded) {
   const auto lag = static_cast<uint32_t>(std::countr_zero(decoded));

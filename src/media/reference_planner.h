@@ -25,8 +25,11 @@ class ReferencePlanner {
   // Plans that frame, and counts it as encoded.
   ReferencePlan plan(FrameNumber number, const ReferenceState& receivers);
 
-  // Whether, at the last plan, some receiver had been missing frame after frame for as long as blanks a view.
-  bool outage() const;
+  // The same for a frame that must be a key frame. It replaces any plan already made for that frame.
+  ReferencePlan plan_key(FrameNumber number);
+
+  // Makes the next frame a key frame, and keeps what is known of the acknowledgements' lag.
+  void forget_buffers() { key_.reset(); }
 
  private:
   void learn_lag(uint64_t decoded);

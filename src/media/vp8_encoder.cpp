@@ -1,65 +1,40 @@
 #include "media/vp8_encoder.h"
 
-#include <vpx/vp8cx.h>
-#include <vpx/vpx_encoder.h>
-
 #include <algorithm>
-#include <cmath>
-#include <utility>
+#include <map>
 
-#include "media/reference_planner.h"
+#include "media/rate_control.h"
+#include "media/vp8_compressor.h"
+#include "media/vp8_reduction.h"
 
 namespace sidelink::media {
 namespace {
 
-constexpr unsigned kBufferMs = 100;
+// Each block of 16 by 16 pixels costs about a byte before it has any detail. A small frame takes the highest
+// resolution that leaves it this many bytes a block, and keeps it until it has half as many.
+constexpr double kBlockBytesMin = 4;
+// A change of resolution costs a key frame, so a higher one must have been affordable for this many frames,
+// or be so three times over.
+constexpr int kFramesBeforeEnlarging = 10;
+constexpr int kReducedSpeed = 4;  // libvpx's sharpest, for which a ninth of the pixels or fewer leave time
 
-// A frame of few packets is likelier to cross a burst whole, and cheap enough to repair. This is the rate
-// then, as a multiple of the floor, which the stream must still keep.
-constexpr double kOutageFloors = 1.4;
-constexpr double kOutageShareMin = 0.35;
-
-constexpr std::array<vpx_enc_frame_flags_t, ReferencePlanner::kBuffers> kDoNotRead{
-    VP8_EFLAG_NO_REF_LAST, VP8_EFLAG_NO_REF_GF, VP8_EFLAG_NO_REF_ARF};
-constexpr std::array<vpx_enc_frame_flags_t, ReferencePlanner::kBuffers> kDoNotWrite{
-    VP8_EFLAG_NO_UPD_LAST, VP8_EFLAG_NO_UPD_GF, VP8_EFLAG_NO_UPD_ARF};
+// A reduced frame is quick to encode, and each packet of it may have to be repaired. So it is tried again
+// until it fits, and once if it leaves much room. Trying a full frame again takes as long as sending it.
+constexpr double kReducedAim = 0.92;
+constexpr double kReducedShareMin = 0.75;
+constexpr double kFullShareMax = 2;
 
 bool within(double value, double least, double most) { return value >= least && value <= most; }
 
-vpx_enc_frame_flags_t flags_for(const ReferencePlan& plan) {
-  // Probabilities carried from frame to frame would be a hidden reference to the previous one.
-  vpx_enc_frame_flags_t flags = VP8_EFLAG_NO_UPD_ENTROPY;
-  if (!plan.reference) return flags | VPX_EFLAG_FORCE_KF;
-  for (size_t i = 0; i < ReferencePlanner::kBuffers; ++i) {
-    if (i != plan.buffer_read) flags |= kDoNotRead[i];
-    if (i != plan.buffer_written) flags |= kDoNotWrite[i];
-  }
-  return flags;
-}
+size_t pixels_of(PictureSize size) { return static_cast<size_t>(size.width) * size.height; }
 
-vpx_codec_enc_cfg_t configuration(const EncoderSettings& settings, PictureSize size) {
-  vpx_codec_enc_cfg_t config{};
-  SIDELINK_ASSERT(vpx_codec_enc_config_default(vpx_codec_vp8_cx(), &config, 0) == VPX_CODEC_OK);
-  config.g_w = size.width;
-  config.g_h = size.height;
-  config.g_timebase = {1, Duration::period::den};
-  config.g_threads = 1;  // libvpx's threads spin while they wait, which stalls on a shared core
-  config.g_lag_in_frames = 0;
-  config.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
-  config.kf_mode = VPX_KF_DISABLED;
-  config.rc_end_usage = VPX_CBR;
-  config.rc_target_bitrate = static_cast<unsigned>(std::lround(settings.bitrate_mbps * 1e3));
-  config.rc_dropframe_thresh = 0;
-  config.rc_resize_allowed = 0;
-  config.rc_min_quantizer = 0;  // a quiet scene spends its rate on detail, which keeps the floor unpadded
-  config.rc_max_quantizer = 63;
-  // Making up for a small frame with a large one would only make that one slower to send and dearer to
-  // repair.
-  config.rc_undershoot_pct = config.rc_overshoot_pct = 0;
-  config.rc_buf_sz = kBufferMs;
-  config.rc_buf_initial_sz = config.rc_buf_optimal_sz = kBufferMs / 2;
-  return config;
-}
+// The encoder for one entry of kReductions.
+struct Resolution {
+  std::unique_ptr<Vp8Compressor> compressor;
+  RateControl control;
+  Picture picture;                                           // the camera's, reduced
+  std::array<int, ReferencePlanner::kBuffers> quantisers{};  // of the frames in the buffers
+};
 
 }  // namespace
 
@@ -68,61 +43,87 @@ struct Vp8Encoder::State {
   FrameNumber number = 0;
   Duration interval{};  // between captures, smoothed
   Instant capture_last = kLongAgo;
-  Duration timestamp{};
   ReferencePlanner planner;
   PictureSize size{0, 0};
-  vpx_codec_ctx_t codec{};
-  bool slowed = false;
+  std::map<size_t, Resolution> resolutions;  // by place in kReductions, made when first needed
+  size_t level = 0;                          // the place in use
+  int frames_with_room = 0;                  // in a row, for which a higher resolution was affordable
 
   Result<> start(PictureSize new_size) {
     if (Result<> checked = check_size(new_size); !checked) return checked;
-    vpx_codec_destroy(&codec);
+    resolutions.clear();
     planner = {};
-    slowed = false;
-    size = {0, 0};
-    const vpx_codec_enc_cfg_t config = configuration(settings, new_size);
-    // A positive speed would be a limit within which libvpx adapts to the wall clock. A negative one is
-    // exact.
-    if (vpx_codec_enc_init(&codec, vpx_codec_vp8_cx(), &config, 0) != VPX_CODEC_OK ||
-        vpx_codec_control(&codec, VP8E_SET_CPUUSED, -settings.speed) != VPX_CODEC_OK ||
-        vpx_codec_control(&codec, VP8E_SET_MAX_INTRA_BITRATE_PCT, 100U) != VPX_CODEC_OK)
-      return fail("cannot start the VP8 encoder: {}", vpx_codec_error(&codec));
     size = new_size;
-    return {};
+    level = 0;
+    return resolution().map([](Resolution*) {});
   }
 
-  // libvpx sizes each frame by its duration, so it is told the camera's real rate but not its jitter.
-  void follow_frame_rate(Instant capture) {
-    const Duration gap = capture - capture_last;
+  Result<Resolution*> resolution() {
+    if (const auto found = resolutions.find(level); found != resolutions.end()) return &found->second;
+    const PictureSize coded = reduced(size, kReductions[level]);
+    auto compressor = Vp8Compressor::create(coded, kReductions[level] >= 3 ? kReducedSpeed : settings.speed);
+    if (!compressor) return fail(compressor.error());
+    Resolution made{std::move(*compressor), RateControl(pixels_of(coded)),
+                    level == 0 ? Picture() : Picture(coded)};
+    return &resolutions.emplace(level, std::move(made)).first->second;
+  }
+
+  // A frame's usual size follows the camera's real rate, but not its jitter.
+  double usual_bytes(Instant capture) {
+    const Duration gap = capture - std::exchange(capture_last, capture);
     if (gap > 0us && gap <= kCaptureGapMax) interval += (gap - interval) / 16;
-    capture_last = capture;
-    timestamp += interval;
+    return settings.bitrate_mbps * 1e6 / 8 * to_seconds(interval);
   }
 
-  Result<> set_slowed(bool wanted) {
-    if (std::exchange(slowed, wanted) == wanted) return {};
-    EncoderSettings now = settings;
-    if (slowed) now.bitrate_mbps *= std::clamp(kOutageFloors * settings.floor_share, kOutageShareMin, 1.0);
-    const vpx_codec_enc_cfg_t config = configuration(now, size);
-    if (vpx_codec_enc_config_set(&codec, &config) == VPX_CODEC_OK) return {};
-    return fail("cannot change the VP8 encoder's rate: {}", vpx_codec_error(&codec));
+  size_t level_for(double bytes) const {
+    size_t found = 0;
+    while (found + 1 < kReductions.size() &&
+           static_cast<double>(pixels_of(reduced(size, kReductions[found]))) / 256 * kBlockBytesMin > bytes)
+      ++found;
+    return found;
   }
 
-  Result<Bytes> compress(const Picture& picture, const ReferencePlan& plan) {
-    vpx_image_t image{};
-    vpx_img_wrap(&image, VPX_IMG_FMT_I420, size.width, size.height, 1,
-                 const_cast<uint8_t*>(picture.row(0, 0)));
-    if (vpx_codec_encode(&codec, &image, timestamp.count(), interval.count(), flags_for(plan),
-                         VPX_DL_REALTIME) != VPX_CODEC_OK)
-      return fail("the VP8 encoder failed: {}", vpx_codec_error(&codec));
-    vpx_codec_iter_t position = nullptr;
-    const vpx_codec_cx_pkt_t* packet = vpx_codec_get_cx_data(&codec, &position);
-    if (packet == nullptr || packet->kind != VPX_CODEC_CX_FRAME_PKT)
-      return fail("the VP8 encoder gave no frame");
-    const auto& frame = packet->data.frame;
-    SIDELINK_ASSERT(((frame.flags & VPX_FRAME_IS_KEY) != 0) == !plan.reference);
-    const auto* first = static_cast<const uint8_t*>(frame.buf);
-    return Bytes(first, first + frame.sz);
+  size_t next_level(double bytes, bool small) {
+    const size_t best = small ? level_for(bytes) : 0;
+    frames_with_room = best < level ? frames_with_room + 1 : 0;
+    const bool enlarge = frames_with_room >= kFramesBeforeEnlarging || level_for(bytes / 3) < level;
+    return !small || enlarge || level_for(2 * bytes) > level ? best : level;
+  }
+
+  // Whether a frame must fit. One of a few packets must at any resolution.
+  bool strict(double wanted, bool small) const {
+    return small && (level > 0 || wanted <= 3 * kSmallestFrameBytes);
+  }
+  double bytes_max(double wanted, bool small) const {
+    return strict(wanted, small) ? wanted : kFullShareMax * wanted;
+  }
+
+  Result<Bytes> compress(const Picture& picture, const ReferencePlan& plan, double bytes_wanted, bool small) {
+    const Result<Resolution*> found = resolution();
+    if (!found) return fail(found.error());
+    Resolution& at = **found;
+    const bool full = level == 0;
+    if (!full) scale(picture, at.picture);
+
+    const FrameBasis basis{number - plan.reference.value_or(number), at.quantisers[plan.buffer_read]};
+    const double aim = strict(bytes_wanted, small) ? kReducedAim * bytes_wanted : bytes_wanted;
+    int quantiser = at.control.quantiser_for(aim, basis);
+    for (bool first = true;; first = false) {
+      Result<Bytes> bytes = at.compressor->compress(full ? picture : at.picture, plan, quantiser, !full);
+      if (!bytes) return bytes;
+      if (!full && !plan.reference) append_full_size(*bytes, size);
+      const auto made = static_cast<double>(bytes->size());
+      const bool too_large = made > bytes_max(bytes_wanted, small) && quantiser < kQuantiserMax;
+      const bool too_small = made < kReducedShareMin * bytes_wanted && quantiser > 0 && first && !full;
+      if (too_large || too_small) {
+        quantiser = corrected_quantiser(quantiser, basis, bytes->size(), aim);
+        continue;
+      }
+      at.control.learn(quantiser, basis, bytes->size());
+      if (!plan.reference) at.quantisers.fill(quantiser);
+      at.quantisers[plan.buffer_written] = quantiser;
+      return bytes;
+    }
   }
 };
 
@@ -141,11 +142,13 @@ Result<std::unique_ptr<Vp8Encoder>> Vp8Encoder::create(const EncoderSettings& se
 
 Vp8Encoder::Vp8Encoder(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
-Vp8Encoder::~Vp8Encoder() { vpx_codec_destroy(&state_->codec); }
+Vp8Encoder::~Vp8Encoder() = default;
 
 SourceInfo Vp8Encoder::info() const {
-  const EncoderSettings& settings = state_->settings;
-  return {.codec = Codec::kVp8, .floor_bytes_per_s = settings.floor_share * settings.bitrate_mbps * 1e6 / 8};
+  const double nominal = state_->settings.bitrate_mbps * 1e6 / 8;
+  return {.codec = Codec::kVp8,
+          .floor_bytes_per_s = state_->settings.floor_share * nominal,
+          .nominal_bytes_per_s = nominal};
 }
 
 Result<SourceFrame> Vp8Encoder::encode(const Picture& picture, Instant capture,
@@ -156,11 +159,21 @@ Result<SourceFrame> Vp8Encoder::encode(const Picture& picture, Instant capture,
   // A gap this long begins a new stream, whose receivers hold nothing, but the sender only learns so from
   // this very frame.
   if (capture - state.capture_last > kCaptureGapMax) state.planner = {};
-  state.follow_frame_rate(capture);
+  const double usual = state.usual_bytes(capture);
+  const double wanted = receivers.bytes_wanted != 0 ? static_cast<double>(receivers.bytes_wanted) : usual;
 
-  const ReferencePlan plan = state.planner.plan(state.number, receivers);
-  Result<Bytes> bytes =
-      state.set_slowed(state.planner.outage()).and_then([&] { return state.compress(picture, plan); });
+  const size_t level = state.next_level(wanted, receivers.small);
+  if (std::exchange(state.level, level) != level) state.planner.forget_buffers();
+  ReferencePlan plan = state.planner.plan(state.number, receivers);
+  Result<Bytes> bytes = state.compress(picture, plan, wanted, receivers.small);
+  // A picture so hard that the coarsest quantiser is not enough needs a lower resolution still.
+  while (bytes && receivers.small && static_cast<double>(bytes->size()) > state.bytes_max(wanted, true) &&
+         state.level + 1 < kReductions.size()) {
+    ++state.level;
+    state.frames_with_room = 0;
+    plan = state.planner.plan_key(state.number);
+    bytes = state.compress(picture, plan, wanted, receivers.small);
+  }
   if (!bytes) {
     state.planner = {};  // what the buffers hold is now unknown
     return fail(bytes.error());

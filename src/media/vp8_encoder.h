@@ -1,5 +1,6 @@
 // VP8 in which each frame refers only to one that every live receiver has decoded, so that a lost frame costs
 // exactly that frame. The same pictures and acknowledgements give the same bytes, however busy the machine.
+// Each frame is made to the size wanted, down to one packet, for which it is coded at a lower resolution.
 #pragma once
 
 #include <memory>

@@ -15,7 +15,14 @@ uint64_t decode(Vp8Decoder& decoder, const SourceFrame& frame) {
   return pixel_hash(*decoder.decode(frame.bytes).value());
 }
 
-// Each receiver has calm spells, bursts and silences. Now and then one starts afresh.
+ReferenceState asking(ReferenceState receivers, size_t small_bytes) {
+  receivers.bytes_wanted = small_bytes;
+  receivers.small = small_bytes != 0;
+  return receivers;
+}
+
+// Each receiver has calm spells, bursts and silences. Now and then one starts afresh, or the size wanted
+// changes.
 void expect_exact_pixels(uint64_t seed) {
   SeededEntropy entropy(seed);
   const size_t lag = seed % 4;
@@ -26,12 +33,15 @@ void expect_exact_pixels(uint64_t seed) {
   std::array<Vp8Decoder, kReceiversMax> decoders;
   std::array<uint64_t, kReceiversMax> loss_percent{};
   int shown = 0;
+  size_t small_bytes = 0;
   for (FrameNumber i = 0; i < 200; ++i) {
     if (const size_t receiver = entropy.next() % 200; receiver < kReceiversMax) {
       audience.restart(receiver);
       decoders[receiver] = {};
     }
-    const SourceFrame frame = source->next(Instant{i * 33ms}, audience.state(first + i - 1)).value();
+    if (entropy.next() % 25 == 0) small_bytes = std::array{0, 0, 150, 300, 1120}[entropy.next() % 5];
+    const SourceFrame frame =
+        source->next(Instant{i * 33ms}, asking(audience.state(first + i - 1), small_bytes)).value();
     const uint64_t expected = decode(loss_free, frame);
     for (size_t receiver = 0; receiver < kReceiversMax; ++receiver) {
       if (entropy.next() % 30 == 0) loss_percent[receiver] = std::array{0, 8, 8, 50, 100}[entropy.next() % 5];
@@ -92,24 +102,56 @@ TEST(Vp8, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
   }
 }
 
-TEST(Vp8, SendsSmallFramesThroughAnOutageButKeepsItsFloor) {
-  const auto source = open_encoded("road", kSmall).value();
-  FrameNumber number = 0;
-  const auto bytes_per_s = [&](int frames, std::optional<int> behind_first) {
-    size_t bytes = 0;
-    for (int i = 0; i < frames; ++i, ++number) {
-      const int behind = behind_first ? *behind_first + i : 0;
-      const ReferenceState receivers{.key_wanted = false, .newest = number - 1, .decoded = ~0ULL << behind};
-      bytes += source->next(Instant{number * 33'333us}, receivers)->bytes.size();
+TEST(Vp8, GoesDownToOnePacketAtOnceAndComesBackWithoutAHugeFrame) {
+  const auto pictures = open_pictures("road", {}).value();
+  const auto encoder = Vp8Encoder::create({}).value();
+  Vp8Decoder decoder;
+  Audience audience(1, 0);
+  for (FrameNumber n = 0; n < 60; ++n) {
+    SCOPED_TRACE(testing::Message() << "frame " << n);
+    const bool small = n >= 10 && n < 50;
+    const Picture& picture = *pictures->read().value();
+    const SourceFrame frame = encoder
+                                  ->encode(picture, Instant{n * 33'333us},
+                                           asking(audience.state(n - 1), small ? kSmallestFrameBytes : 0))
+                                  .value();
+    if (!small || n % 12 == 0) audience.deliver(0, n, frame.reference);
+    const Picture& shown = *decoder.decode(frame.bytes).value();
+    ASSERT_EQ(shown.size(), picture.size());
+    EXPECT_GT(psnr_db(picture, shown), small ? 26 : 35);
+    EXPECT_LE(frame.bytes.size(), small ? kSmallestFrameBytes : 28'000);
+    EXPECT_GT(frame.bytes.size(), small ? kSmallestFrameBytes / 2 : 8'000);
+  }
+}
+
+TEST(Vp8, EvenNoiseFitsOnePacket) {
+  SeededEntropy entropy(1);
+  for (const PictureSize size : {PictureSize{1280, 720}, PictureSize{1920, 1080}, PictureSize{50, 34}}) {
+    const auto encoder = Vp8Encoder::create({.format = {size}}).value();
+    Vp8Decoder decoder;
+    Picture picture(size);
+    for (FrameNumber n = 0; n < 3; ++n) {
+      for (size_t i = 0; i < picture.bytes().size(); i += 40)
+        std::ranges::fill(picture.bytes().subspan(i, std::min<size_t>(40, picture.bytes().size() - i)),
+                          static_cast<uint8_t>(entropy.next()));
+      const ReferenceState content{.key_wanted = false, .newest = n - 1, .decoded = ~0ULL};
+      const SourceFrame frame =
+          encoder->encode(picture, Instant{n * 33ms}, asking(content, kSmallestFrameBytes)).value();
+      EXPECT_LE(frame.bytes.size(), kSmallestFrameBytes);
+      EXPECT_EQ(decoder.decode(frame.bytes).value()->size(), size);
     }
-    return static_cast<double>(bytes) * 30 / frames;
-  };
-  const double before = bytes_per_s(60, {});
-  EXPECT_GT(bytes_per_s(6, 0), before) << "a few lost frames are no outage";
-  const double during = bytes_per_s(39, 6);
-  EXPECT_LT(during, 0.5 * before);
-  EXPECT_GT(during, source->info().floor_bytes_per_s);
-  EXPECT_NEAR(bytes_per_s(60, {}), before, 0.15 * before);
+  }
+}
+
+TEST(Vp8, APictureAfterALongDarknessIsNotHuge) {
+  const auto pictures = open_pictures("road", kSmall.format).value();
+  const auto encoder = Vp8Encoder::create(kSmall).value();
+  const Picture dark(kSmall.format.size);
+  for (FrameNumber n = 0; n < 40; ++n) {
+    const ReferenceState content{.key_wanted = false, .newest = n - 1, .decoded = ~0ULL};
+    const Picture& picture = n < 30 ? dark : *pictures->read().value();
+    EXPECT_LE(encoder->encode(picture, Instant{n * 33'333us}, content)->bytes.size(), 2 * 1667U) << n;
+  }
 }
 
 TEST(Vp8, FollowsAChangeOfSizeAndRefusesNonsense) {
