@@ -1,6 +1,7 @@
 // Frames as the transport and the media code hand them to each other. The transport never looks inside.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -19,7 +20,13 @@ inline constexpr size_t kReceiversMax = 3;
 // Counts a source's frames, one by one, and wraps.
 using FrameNumber = uint32_t;
 
-enum class Codec : uint8_t { kGenerated, kVp8, kH264 };
+// kH264 is a chain that any player can decode. Those after it come only from a car's own encoder.
+enum class Codec : uint8_t { kGenerated, kVp8, kH264, kH264LongTerm, kH265, kVp9, kAv1, kOther };
+inline constexpr std::array kCodecNames{"generated", "vp8", "h264", "h264-long-term",
+                                        "h265",      "vp9", "av1",  "other"};
+
+// Whether receivers say which frames they have decoded, so that the encoder can refer only to those.
+constexpr bool is_acknowledged(Codec codec) { return codec != Codec::kGenerated && codec != Codec::kH264; }
 
 // What a source declares before it streams.
 struct SourceInfo {

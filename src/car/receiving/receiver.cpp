@@ -35,7 +35,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       link_(link),
       sender_(sender),
       stream_(stream),
-      acknowledges_(welcome.codec == Codec::kVp8),
+      acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),

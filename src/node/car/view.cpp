@@ -51,10 +51,12 @@ void View::present(const ReceivedFrame& frame, Instant offered) {
   broken_ = false;
   if (!frame.reference) ++keys_presented_;
   const media::Picture* picture = nullptr;
+  if (display_.tick_before(decode_time_, system_now())) blank();
   if (frame.codec == Codec::kVp8 && screen_.wants_pictures()) {
-    if (display_.tick_before(decode_time_, system_now())) blank();
     picture = decoder_.decode(frame.bytes).value_or(nullptr);
     if (picture == nullptr) return give_up();
+  } else if (!screen_.decode(frame)) {
+    return give_up();
   }
   const Instant now = system_now();
   if (display_.offer(frame, now) != media::Showing::kShown) {

@@ -19,6 +19,9 @@ class Screen {
 
   virtual bool shows(Codec /*codec*/) const { return true; }
   virtual bool wants_pictures() const = 0;
+  // For a screen with a decoder of its own, which is given every frame before the clock is read. False if
+  // it failed.
+  virtual bool decode(const ReceivedFrame& /*frame*/) { return true; }
   // `picture` is set if the screen wants one and the frame is VP8. False if a decoder beyond the screen
   // could not be given the frame.
   virtual bool show(const ReceivedFrame& frame, const media::Picture* picture) = 0;

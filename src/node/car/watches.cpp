@@ -9,10 +9,12 @@ namespace {
 
 constexpr Duration kRefusalPoll = 200ms;
 
-std::string_view what_it_needs(Codec codec) {
+std::string what_it_needs(Codec codec) {
   if (codec == Codec::kVp8) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
   if (codec == Codec::kH264) return "H.264, which needs an RTP output with codec = \"h264\"";
-  return "generated frames, which can only be counted";
+  if (codec == Codec::kGenerated) return "generated frames, which can only be counted";
+  return fmt::format("{} from its own encoder, which needs the library and a decoder for it",
+                     kCodecNames.at(static_cast<size_t>(codec)));
 }
 
 }  // namespace
