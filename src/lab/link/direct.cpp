@@ -11,6 +11,11 @@ enum Purpose : uint8_t { kCrowding, kDelay, kReorder, kReorderDelay, kDuplicate,
 
 }  // namespace
 
+Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes) {
+  const double bits = static_cast<double>(datagram_bytes + kDirectOverheadBytes) * 8;
+  return std::max(1us, Duration(std::llround(bits / spec.rate_mbps)));
+}
+
 DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& plan)
     : plan_(&plan), range_(scenario.groups[plan.group].receivers) {
   const DirectSpec& spec = scenario.groups[plan.group].direct;
@@ -101,8 +106,7 @@ DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
 
 DirectChannel::Airing DirectChannel::transmit(uint32_t from, RunTime now, size_t bytes) {
   const RunTime start = std::max(now, radio_free_[from]);
-  const double bits = static_cast<double>(bytes + kDirectOverheadBytes) * 8;
-  radio_free_[from] = start + std::max(1us, Duration(std::llround(bits / spec_->rate_mbps)));
+  radio_free_[from] = start + airtime_of(*spec_, bytes);
   return {start, radio_free_[from]};
 }
 

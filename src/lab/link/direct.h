@@ -12,6 +12,8 @@ namespace sidelink::lab {
 
 inline constexpr size_t kDirectOverheadBytes = 28;  // on the air with each datagram
 
+Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes);
+
 class DirectConditions {
  public:
   DirectConditions(const Scenario& scenario, const ConvoyPlan& plan);

@@ -9,7 +9,7 @@
 
 #include "lab/run/stage.h"
 #include "lab/run/trunk.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 #include "node/io/udp_socket.h"
 
 namespace sidelink::lab::run {

@@ -5,7 +5,7 @@
 
 #include "lab/record/recorder.h"
 #include "lab/scenario/plan.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 #include "node/io/histogram.h"
 
 namespace sidelink::lab::run {

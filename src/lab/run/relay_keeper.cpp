@@ -1,7 +1,7 @@
 #include "lab/run/relay_keeper.h"
 
 #include "lab/disk/faulty_disk.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab::run {
 namespace {

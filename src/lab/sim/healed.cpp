@@ -3,7 +3,7 @@
 #include "lab/check/convoy.h"
 #include "lab/record/archive.h"
 #include "lab/sim/random_scenario.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab::sim {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/address.h"
 #include "lab/world/agenda.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab::sim {
 

@@ -1,1 +1,1 @@
-sidelink_library(world sidelink_link sidelink_record sidelink_car sidelink_ledger sidelink_relay sidelink_media)
+sidelink_library(world sidelink_link sidelink_record sidelink_car_node sidelink_ledger sidelink_relay sidelink_media)

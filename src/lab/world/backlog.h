@@ -10,11 +10,11 @@
 
 namespace sidelink::lab {
 
+inline constexpr size_t kSocketDatagramsMax = 2048;
+
 template <typename Origin>
 class Backlog {
  public:
-  static constexpr size_t kDatagramsMax = 2048;
-
   struct Waiting {
     RunTime arrival;
     Origin origin;
@@ -22,7 +22,7 @@ class Backlog {
   };
 
   void add(RunTime arrival, const Origin& origin, ByteView datagram) {
-    if (waiting_.size() < kDatagramsMax)
+    if (waiting_.size() < kSocketDatagramsMax)
       waiting_.push_back({arrival, origin, {datagram.begin(), datagram.end()}});
   }
   std::vector<Waiting> take() { return std::exchange(waiting_, {}); }

@@ -27,14 +27,15 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig) {
 
 }  // namespace
 
-Result<std::unique_ptr<Camera>> Camera::open(const Rig& rig, car::Car& car) {
+Result<std::unique_ptr<Camera>> Camera::open(const Rig& rig, node::CarProcess& car, const RadioPort& radio) {
   auto source = open_source(rig);
   if (!source) return fail(source.error());
-  return std::unique_ptr<Camera>(new Camera(rig, car, std::move(*source)));
+  return std::unique_ptr<Camera>(new Camera(rig, car, radio, std::move(*source)));
 }
 
-Camera::Camera(const Rig& rig, car::Car& car, std::unique_ptr<media::FrameSource> source)
-    : rig_(rig), car_(car), source_(std::move(source)) {
+Camera::Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio,
+               std::unique_ptr<media::FrameSource> source)
+    : rig_(rig), car_(car), radio_(radio), source_(std::move(source)) {
   if (!rig.video.file.empty()) decoder_.emplace();
   const RunTime now = rig.host.now();
   while (session_ < rig.plan.sessions.size() && rig.plan.sessions[session_].span.until <= now) ++session_;
@@ -61,13 +62,13 @@ RunTime Camera::next_wake() const {
 Result<> Camera::step(RunTime now) {
   if (!encoded_.empty() && encoded_.front().capture + from_ms(rig_.video.encode_ms) <= now) {
     Encoded& oldest = encoded_.front();
-    if (!std::exchange(oldest.sent, true)) return car_.send_frame(oldest.frame, rig_.clock_now());
+    if (!std::exchange(oldest.sent, true)) return car_.send_frame(oldest.frame);
     Result<> recorded = record(oldest);
     encoded_.pop_front();
     return recorded;
   }
   if (next_capture() <= now) return capture(now);
-  if (std::exchange(streaming_, false)) car_.stop_streaming(rig_.clock_now());
+  if (std::exchange(streaming_, false)) car_.change().stop_streaming(car_.now());
   ++session_;
   tick_ = 0;
   return {};
@@ -79,7 +80,7 @@ Result<> Camera::capture(RunTime now) {
   if (time < now - kBuffered) return {};
   if (!std::exchange(streaming_, true)) {
     const SourceInfo info = source_->info();
-    car_.start_streaming(info);
+    car_.change().start_streaming(info);
     rig_.recorder.add(record::SourceStarted{recorded(time), rig_.plan.id,
                                             static_cast<uint64_t>(info.floor_bytes_per_s), info.chained});
   }
@@ -89,7 +90,8 @@ Result<> Camera::capture(RunTime now) {
   if (!frame) return fail(frame.error());
   if (wanted.bytes_wanted != 0)
     rig_.recorder.add(record::SizeAsked{recorded(time), rig_.plan.id, frame->number,
-                                        static_cast<uint32_t>(wanted.bytes_wanted), wanted.small});
+                                        static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
+                                        radio_.queue_time()});
   encoded_.push_back({time, std::move(*frame)});
   return {};
 }

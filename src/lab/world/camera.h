@@ -4,16 +4,16 @@
 
 #include <deque>
 
-#include "car/car.h"
-#include "lab/world/rig.h"
+#include "lab/world/vehicle_ports.h"
 #include "media/frame_source.h"
 #include "media/vp8_decoder.h"
+#include "node/car/car_process.h"
 
 namespace sidelink::lab {
 
 class Camera {
  public:
-  static Result<std::unique_ptr<Camera>> open(const Rig& rig, car::Car& car);
+  static Result<std::unique_ptr<Camera>> open(const Rig& rig, node::CarProcess& car, const RadioPort& radio);
 
   // Does the one thing that is due at next_wake(), so that the caller can send each frame without delay.
   Result<> step(RunTime now);
@@ -26,7 +26,8 @@ class Camera {
     bool sent = false;
   };
 
-  Camera(const Rig& rig, car::Car& car, std::unique_ptr<media::FrameSource> source);
+  Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio,
+         std::unique_ptr<media::FrameSource> source);
 
   RunTime next_capture() const;  // kEndOfTime if this session has no more
   void skip_to(RunTime time);
@@ -34,7 +35,8 @@ class Camera {
   Result<> record(const Encoded& encoded);
 
   const Rig& rig_;
-  car::Car& car_;
+  node::CarProcess& car_;
+  const RadioPort& radio_;
   std::unique_ptr<media::FrameSource> source_;
   std::optional<media::Vp8Decoder> decoder_;  // sees every frame
   size_t session_ = 0;

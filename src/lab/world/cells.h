@@ -7,7 +7,7 @@
 #include "lab/link/backhaul.h"
 #include "lab/link/site.h"
 #include "lab/record/recorder.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab {
 

@@ -11,7 +11,7 @@
 #include "lab/link/site.h"
 #include "lab/record/recorder.h"
 #include "lab/world/agenda.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab {
 

@@ -1,6 +1,6 @@
 #include "lab/world/ledger_audit.h"
 
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab {
 namespace {

@@ -54,6 +54,7 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
   wire::City city{.sites = wire::grid_sites(scenario.city.sites), .trust = product.fleet_.trust()};
   for (wire::Site& site : city.sites) {
     site.address = site.query = address_of(site.id);
+    product.sites_[{site.address.ip, site.address.port}] = site.id;
     site.key = product.identity(wire::Role::kRelay, raw(site.id)).credential.exchange_key;
   }
   product.city_ = std::make_shared<const wire::City>(std::move(city));

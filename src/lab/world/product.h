@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "car/common/config.h"
 #include "lab/scenario/scenario.h"
@@ -20,6 +21,7 @@ class Product {
 
   // All are safe from many threads.
   const std::shared_ptr<const wire::City>& city() const { return city_; }
+  SiteId site_at(const Address& relay) const { return sites_.at({relay.ip, relay.port}); }
   wire::Identity identity(wire::Role role, uint32_t id) const;
   car::Config car_config(CarId car) const;
   relay::Config relay_config(SiteId site) const;
@@ -30,6 +32,7 @@ class Product {
   const Scenario* scenario_;
   wire::Fleet fleet_;
   std::shared_ptr<const wire::City> city_;
+  std::map<std::pair<decltype(Address::ip), uint16_t>, SiteId> sites_;
   car::Policy car_policy_;
   relay::Config relay_config_;
 };

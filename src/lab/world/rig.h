@@ -7,7 +7,7 @@
 #include "base/random.h"
 #include "lab/record/recorder.h"
 #include "lab/scenario/plan.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 #include "media/picture.h"
 
 namespace sidelink::lab {

@@ -1,7 +1,7 @@
 #include "lab/world/run_records.h"
 
 #include "lab/scenario/plan.h"
-#include "lab/world/seam.h"
+#include "lab/world/interfaces.h"
 
 namespace sidelink::lab {
 namespace {

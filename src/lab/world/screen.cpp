@@ -2,7 +2,7 @@
 
 namespace sidelink::lab {
 
-Screen::Screen(const Rig& rig, car::Car& car, CarId sender, std::vector<Span> spans)
+Screen::Screen(const Rig& rig, node::CarProcess& car, CarId sender, std::vector<Span> spans)
     : rig_(rig), car_(car), sender_(sender), spans_(std::move(spans)) {
   if (rig.video.file.empty() && rig.video.stock_player) chain_.emplace();
 }
@@ -16,7 +16,7 @@ void Screen::take(const ReceivedFrame& frame) {
     const RunTime began = shown;
     if (display_.tick_before(decode_time_, rig_.plan.clock.read(began))) blank(began);
     const Result<const media::Picture*> decoded = decoder_->decode(frame.bytes);
-    if (!decoded) return car_.note_decode_failed(sender_);
+    if (!decoded) return car_.change().note_decode_failed(sender_);
     picture = *decoded;
     shown = rig_.host.now() + rig_.options.decode_time;
     decode_time_ = shown - began;
@@ -43,14 +43,13 @@ void Screen::blank(RunTime now) {
 void Screen::advance(RunTime now) {
   const Instant reading = rig_.plan.clock.read(now);
   if (display_.tick(reading)) blank(now);
-  // Asking makes the car forget all that it has handed over, so first see whether a key frame is among that.
-  if (chain_ && car_.output().frames.empty() && chain_->take_key_wanted()) car_.note_decode_failed(sender_);
+  if (chain_ && chain_->take_key_wanted()) car_.change().note_decode_failed(sender_);
   for (; span_ < spans_.size() && spans_[span_].until <= now; ++span_) {
-    if (std::exchange(watching_, false)) car_.unwatch(sender_, reading);
+    if (std::exchange(watching_, false)) car_.change().unwatch(sender_, car_.now());
     display_ = {};
   }
   if (watching_ || span_ == spans_.size() || now < spans_[span_].from) return;
-  watching_ = car_.watch(sender_, reading).has_value();
+  watching_ = car_.change().watch(sender_, car_.now()).has_value();
   SIDELINK_ASSERT(watching_);
 }
 

@@ -2,17 +2,17 @@
 // shows and when it blanks. For a stock player, it shows only what the RTP output would send of H.264.
 #pragma once
 
-#include "car/car.h"
 #include "lab/world/rig.h"
 #include "media/display.h"
 #include "media/player_chain.h"
 #include "media/vp8_decoder.h"
+#include "node/car/car_process.h"
 
 namespace sidelink::lab {
 
 class Screen {
  public:
-  Screen(const Rig& rig, car::Car& car, CarId sender, std::vector<Span> spans);
+  Screen(const Rig& rig, node::CarProcess& car, CarId sender, std::vector<Span> spans);
 
   CarId sender() const { return sender_; }
   void take(const ReceivedFrame& frame);
@@ -23,7 +23,7 @@ class Screen {
   void blank(RunTime now);
 
   const Rig& rig_;
-  car::Car& car_;
+  node::CarProcess& car_;
   CarId sender_;
   std::vector<Span> spans_;
   size_t span_ = 0;

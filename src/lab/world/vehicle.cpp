@@ -5,7 +5,7 @@
 namespace sidelink::lab {
 namespace {
 
-constexpr Duration kChoresEvery = 1s;
+constexpr Duration kStoreEvery = 1s;
 
 }  // namespace
 
@@ -15,15 +15,9 @@ Vehicle::Vehicle(const Scenario& scenario, const ConvoyPlan& convoy, uint32_t po
            std::move(options)},
       convoy_(convoy),
       position_(position),
-      product_(product) {}
-
-WallTime Vehicle::wall_time(RunTime now) const {
-  Duration elapsed = rig_.plan.clock.read(now) - rig_.plan.clock.read({}) + rig_.plan.clock.offset;
-  for (const Event* event : rig_.plan.faults) {
-    if (event->fault == Fault::kClockStep && event->at <= now) elapsed += from_ms(event->ms);
-  }
-  return rig_.options.wall_at_start + std::chrono::floor<std::chrono::seconds>(elapsed);
-}
+      product_(product),
+      radio_(host, scenario.groups[convoy.group].direct),
+      modem_(host, product) {}
 
 void Vehicle::start() {
   const RunTime now = rig_.host.now();
@@ -31,67 +25,60 @@ void Vehicle::start() {
   seeded_ = SeededEntropy(dice.bits());
   car::Config config = product_.car_config(rig_.plan.id);
   config.held_entries = rig_.options.held_entries;
-  Entropy& entropy = rig_.options.entropy != nullptr ? *rig_.options.entropy : seeded_;
-  car_ = std::make_unique<car::Car>(std::move(config), entropy, wall_time(now), rig_.clock_now());
+  process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
+                   rig_.options.entropy != nullptr ? *rig_.options.entropy : seeded_,
+                   [this](const ReceivedFrame& frame) { show(frame); });
 
   for (uint32_t sender = 0; sender < position_; ++sender) {
     if (std::vector<Span> spans = watch_spans(convoy_, position_, sender); !spans.empty())
-      screens_.emplace_back(rig_, *car_, convoy_.cars[sender].id, std::move(spans));
+      screens_.emplace_back(rig_, *process_, convoy_.cars[sender].id, std::move(spans));
   }
   if (!rig_.plan.sessions.empty()) {
-    auto opened = Camera::open(rig_, *car_);
+    auto opened = Camera::open(rig_, *process_, radio_);
     if (opened) camera_ = std::move(*opened);
     if (!opened) error_ = opened.error();
   }
   camera_wake_ = screens_wake_ = now;
-  chores_wake_ = now + Duration(dice.below(kChoresEvery.count()));
+  store_wake_ = now + Duration(dice.below(kStoreEvery.count()));
 }
 
 void Vehicle::kill() {
   camera_.reset();
   screens_.clear();
-  car_.reset();
-  backlog_.take();
+  process_.reset();
+  radio_.discard_waiting();
+  modem_.discard_waiting();
   paused_ = false;
-  site_ = kNoSite;
-}
-
-void Vehicle::set_paused(bool paused) {
-  paused_ = paused;
-  if (paused) return;
-  if (coverage_changed_) set_coverage(site_, modem_);
-  for (const auto& waiting : backlog_.take()) hand_over(waiting.arrival, waiting.origin, waiting.bytes);
 }
 
 void Vehicle::set_coverage(SiteId site, Modem modem) {
-  site_ = site;
-  modem_ = modem;
-  coverage_changed_ = paused_;
-  if (paused_) return;
-  const Instant now = rig_.clock_now();
-  if (modem != Modem::kUp) car_->set_modem_up(false, now);
-  car_->set_site(site, now);
-  if (modem == Modem::kUp) car_->set_modem_up(true, now);
+  site_untold_ = site;
+  modem_.set_up(modem == Modem::kUp);
 }
 
-void Vehicle::receive_direct(RunTime arrival, ByteView datagram) { hand_over(arrival, true, datagram); }
+void Vehicle::receive_direct(RunTime arrival, ByteView datagram) {
+  radio_.deliver(arrival, datagram);
+  process_->wake();
+}
 
 void Vehicle::receive_cellular(RunTime arrival, SiteId /*relay*/, ByteView datagram) {
-  hand_over(arrival, false, datagram);
+  modem_.deliver(arrival, datagram);
+  process_->wake();
 }
 
-void Vehicle::hand_over(RunTime arrival, bool direct, ByteView datagram) {
-  if (paused_) return backlog_.add(arrival, direct, datagram);
-  const Instant arrived = rig_.plan.clock.read(arrival);
-  direct ? car_->on_direct(datagram, arrived, rig_.clock_now())
-         : car_->on_cellular(datagram, arrived, rig_.clock_now());
+void Vehicle::show(const ReceivedFrame& frame) {
+  const auto screen = std::ranges::find(screens_, frame.sender, &Screen::sender);
+  SIDELINK_ASSERT(screen != screens_.end());
+  screen->take(frame);
+  screens_wake_ = std::min(screens_wake_, screen->next_wake());
 }
 
-void Vehicle::do_chores(RunTime now) {
-  car_->set_wall_time(wall_time(now));
-  rig_.options.held_entries = car_->held_entries();
-  if (rig_.options.store_entries) rig_.options.store_entries(rig_.options.held_entries);
-  chores_wake_ = now + kChoresEvery;
+void Vehicle::run_screens(RunTime now) {
+  screens_wake_ = kEndOfTime;
+  for (Screen& screen : screens_) {
+    screen.advance(now);
+    screens_wake_ = std::min(screens_wake_, screen.next_wake());
+  }
 }
 
 void Vehicle::run_camera() {
@@ -100,48 +87,31 @@ void Vehicle::run_camera() {
       error_ = stepped.error();
       camera_.reset();
     }
-    flush();
   }
   camera_wake_ = camera_ ? camera_->next_wake() : kEndOfTime;
 }
 
-void Vehicle::flush() {
-  car::Output& output = car_->output();
-  for (const Bytes& datagram : output.direct) rig_.host.send_direct(datagram);
-  output.direct.clear();
-  for (const car::CellularSend& send : output.cellular)
-    rig_.clock_now() <= send.send_by ? rig_.host.send_cellular(send.site, send.bytes)
-                                     : car_->note_unsent(send);
-  output.cellular.clear();
-  for (const ReceivedFrame& frame : output.frames) {
-    const auto screen = std::ranges::find(screens_, frame.sender, &Screen::sender);
-    SIDELINK_ASSERT(screen != screens_.end());
-    screen->take(frame);
-    screens_wake_ = std::min(screens_wake_, screen->next_wake());
-  }
-  output.frames.clear();
+void Vehicle::store_entries(RunTime now) {
+  rig_.options.held_entries = car()->held_entries();
+  if (rig_.options.store_entries) rig_.options.store_entries(rig_.options.held_entries);
+  store_wake_ = now + kStoreEvery;
 }
 
 RunTime Vehicle::advance() {
-  if (paused_ || !car_) return kEndOfTime;
+  if (paused_ || !process_) return kEndOfTime;
   const RunTime now = rig_.host.now();
-  if (screens_wake_ <= now) {
-    screens_wake_ = kEndOfTime;
-    for (Screen& screen : screens_) {
-      screen.advance(now);
-      screens_wake_ = std::min(screens_wake_, screen.next_wake());
-    }
-  }
-  if (const Instant reading = rig_.plan.clock.read(now); car_->next_wakeup() <= reading) car_->tick(reading);
-  flush();
+  if (const auto site = std::exchange(site_untold_, std::nullopt))
+    process_->change().set_site(*site, process_->now());
+  if (screens_wake_ <= now) run_screens(now);
+  if (process_->due() <= recorded(now)) process_->run();
   if (camera_wake_ <= now) run_camera();
-  if (chores_wake_ <= now) do_chores(now);
-  const RunTime car_wake = rig_.plan.clock.when(car_->next_wakeup());
-  return std::max(now + 1us, std::min({car_wake, camera_wake_, screens_wake_, chores_wake_}));
+  if (store_wake_ <= now) store_entries(now);
+  return std::max(now + 1us,
+                  std::min({process_->due().time_since_epoch(), camera_wake_, screens_wake_, store_wake_}));
 }
 
 void Vehicle::record_held_entries() {
-  for (const LedgerEntry& entry : car_ ? car_->held_entries() : rig_.options.held_entries) {
+  for (const LedgerEntry& entry : process_ ? car()->held_entries() : rig_.options.held_entries) {
     rig_.recorder.add(record::HeldEntry{
         recorded(rig_.host.now()), rig_.plan.id, {entry.key.stream, entry.key.site, entry.up, entry.down}});
   }

@@ -1,11 +1,11 @@
-// One lab car: the product's car::Car with a camera, displays and wrong clocks around it. It has no I/O of
-// its own (a real clip's file aside), and reads the time from its host.
+// One lab car: the loop of `sidelink car`, with the emulator behind its ports, and a planned camera, displays
+// and wrong clocks around it. It has no I/O of its own (a real clip's file aside), and reads the time from
+// its host.
 #pragma once
 
-#include "lab/world/backlog.h"
 #include "lab/world/camera.h"
-#include "lab/world/product.h"
 #include "lab/world/screen.h"
+#include "lab/world/vehicle_ports.h"
 
 namespace sidelink::lab {
 
@@ -20,38 +20,37 @@ class Vehicle final : public CarPort {
   void set_coverage(SiteId site, Modem modem) override;
   void start() override;
   void kill() override;
-  void set_paused(bool paused) override;
+  void set_paused(bool paused) override { paused_ = paused; }
   RunTime advance() override;
 
   // Once the run has settled: records the entries that it still holds, or had stored if it is dead.
   void record_held_entries();
 
   const std::optional<Error>& error() const { return error_; }  // the first that stopped its camera
-  const car::Car* car() const { return car_.get(); }            // none while it is dead
+  const car::Car* car() const { return process_ ? &process_->core() : nullptr; }  // none while it is dead
 
  private:
-  void hand_over(RunTime arrival, bool direct, ByteView datagram);
-  void do_chores(RunTime now);
+  void show(const ReceivedFrame& frame);
+  void run_screens(RunTime now);
   void run_camera();
-  void flush();
-  WallTime wall_time(RunTime now) const;
+  void store_entries(RunTime now);
 
   Rig rig_;
   const ConvoyPlan& convoy_;
   uint32_t position_;
   const Product& product_;
   SeededEntropy seeded_{0};
-  std::unique_ptr<car::Car> car_;
+  PlannedClock clock_{rig_};
+  RadioPort radio_;
+  ModemPort modem_;
+  std::optional<node::CarProcess> process_;
   std::unique_ptr<Camera> camera_;
   std::vector<Screen> screens_;
   RunTime camera_wake_ = kEndOfTime;
   RunTime screens_wake_ = kEndOfTime;
-  RunTime chores_wake_ = kEndOfTime;
+  RunTime store_wake_ = kEndOfTime;
   bool paused_ = false;
-  SiteId site_ = kNoSite;
-  Modem modem_ = Modem::kUp;
-  bool coverage_changed_ = false;
-  Backlog<bool> backlog_;  // true: from the direct link
+  std::optional<SiteId> site_untold_;  // a new one, which the process learns when it next runs
   std::optional<Error> error_;
 };
 

@@ -107,7 +107,7 @@ StreamHandle::~StreamHandle() {
 }
 
 ReferenceState StreamHandle::references(Instant capture) {
-  return ask(loop_, [&] { return car_.core().references(capture); });
+  return ask(loop_, [&] { return car_.references(capture); });
 }
 
 Result<> StreamHandle::send(Result<SourceFrame> frame) {

@@ -10,25 +10,54 @@ constexpr Duration kModemPoll = 20ms;
 constexpr Duration kSuspendMin = 1ms;  // less is the error of reading two clocks
 constexpr Duration kIdleMax = 10s;
 
+Entropy& system_entropy() {
+  static SystemEntropy entropy;  // it has no state
+  return entropy;
+}
+
 }  // namespace
 
 CarProcess::CarProcess(EventLoop& loop, const Clock& clock, CarLinks links, car::Config config,
+                       FrameHandler on_frame)
+    : CarProcess(clock, std::move(links), std::move(config), system_entropy(), std::move(on_frame)) {
+  task_.emplace(loop, [this] {
+    run();
+    return due_;
+  });
+  task_->watch(links_.direct.descriptor());
+  task_->watch(links_.cellular.descriptor());
+}
+
+CarProcess::CarProcess(const Clock& clock, CarLinks links, car::Config config, Entropy& entropy,
                        FrameHandler on_frame)
     : clock_(clock),
       links_(std::move(links)),
       city_(config.city),
       on_frame_(std::move(on_frame)),
       now_(clock.now()),
-      core_(std::move(config), entropy_, clock.wall(), now_),
-      task_(loop, [this] { return cycle(); }) {
-  task_.watch(links_.direct.descriptor());
-  task_.watch(links_.cellular.descriptor());
+      core_(std::move(config), entropy, clock.wall(), now_) {}
+
+// The handlers that a cycle calls may themselves ask for another.
+void CarProcess::run() {
+  due_ = kNever;
+  const Instant next = cycle();
+  due_ = std::min(due_, next);
+}
+
+void CarProcess::wake(Instant at) {
+  due_ = std::min(due_, at);
+  if (task_) task_->wake(at);
+}
+
+ReferenceState CarProcess::references(Instant capture) {
+  core_.set_radio_queue(links_.direct.queued_bytes());
+  return core_.references(capture);
 }
 
 Instant CarProcess::now() { return now_ = std::max(now_, clock_.now()); }
 
 car::Car& CarProcess::change() {
-  task_.wake();
+  wake();
   return core_;
 }
 
@@ -38,7 +67,7 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   follow_modem();
   Result<> outcome = core_.send_frame(frame, now());
   transmit();
-  task_.wake(clock_.deadline_to_system(core_.next_wakeup()));
+  wake(clock_.deadline_to_system(core_.next_wakeup()));
   return outcome;
 }
 

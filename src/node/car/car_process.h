@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "car/car.h"
 #include "node/io/clock.h"
@@ -25,12 +26,18 @@ class CarProcess {
   // The loop, the clock and the ports must outlive it.
   CarProcess(EventLoop& loop, const Clock& clock, CarLinks links, car::Config config, FrameHandler on_frame);
 
+  // With no loop, as in the emulator: its owner calls run() whenever due() has come.
+  CarProcess(const Clock& clock, CarLinks links, car::Config config, Entropy& entropy, FrameHandler on_frame);
+  Instant due() const { return due_; }  // on the system clock
+  void run();
+
   const car::Car& core() const { return core_; }
 
   // For telling the core anything else, with now() as the time. The loop then acts on the outcome.
   car::Car& change();
   Instant now();
 
+  ReferenceState references(Instant capture);  // for the frame about to be encoded
   // The frame is on its way when this returns.
   Result<> send_frame(const SourceFrame& frame);
   void note_decode_time(CarId sender, Duration spent) { core_.note_decode_time(sender, spent); }
@@ -43,7 +50,7 @@ class CarProcess {
   bool modem_up() const { return modem_up_; }
 
   // For a port without a descriptor: something has arrived.
-  void wake() { task_.wake(); }
+  void wake(Instant at = kLongAgo);
 
  private:
   using Input = void (car::Car::*)(ByteView, Instant, Instant);
@@ -59,14 +66,14 @@ class CarProcess {
   std::shared_ptr<const wire::City> city_;
   FrameHandler on_frame_;
   std::function<void()> on_key_wanted_;
-  SystemEntropy entropy_;
   Instant now_;
   Duration suspended_ = clock_.suspended();
   car::Car core_;
   bool modem_up_ = true;
   Instant backlog_since_ = kNever;
   std::vector<ReceivedFrame> frames_;
-  Task task_;
+  Instant due_ = kLongAgo;
+  std::optional<Task> task_;
 };
 
 }  // namespace sidelink::node

@@ -25,7 +25,7 @@ class Clock {
   virtual WallTime wall() const;
   virtual Duration suspended() const { return time_suspended(); }
 
-  Instant now() const { return from_system(system_now()); }
+  virtual Instant now() const { return from_system(system_now()); }
 
   // As to_system, for an instant that may be one of the two ends of time.
   Instant deadline_to_system(Instant own) const {

@@ -1,4 +1,5 @@
-// The two seams of an emulated convoy. None of it does I/O or owns a clock, so `sim` and `run` share it.
+// The interfaces between the parts of an emulated convoy. None of it does I/O or owns a clock, so `sim` and
+// `run` share it.
 //
 //   Vehicle (the product's car, a camera, a display)  <- CarPort / CarHost ->  Convoy (links, faults, meter)
 //   Convoy  <- Network ->  Cells (queues, backhaul, cuts)  <->  relays
