@@ -11,6 +11,11 @@ write_basic_package_version_file(sidelink-config-version.cmake COMPATIBILITY Sam
 install(EXPORT sidelink NAMESPACE sidelink:: FILE sidelink-config.cmake DESTINATION ${config_folder})
 install(FILES ${PROJECT_BINARY_DIR}/sidelink-config-version.cmake DESTINATION ${config_folder})
 
+# Its paths are relative to itself, so it works wherever the package is unpacked.
+file(RELATIVE_PATH pkgconfig_to_prefix /prefix/${CMAKE_INSTALL_LIBDIR}/pkgconfig /prefix)
+configure_file(packaging/sidelink.pc.in sidelink.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/sidelink.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
 install(FILES packaging/sidelink-relay.service packaging/sidelink-car.service DESTINATION lib/systemd/system)
 install(FILES packaging/60-sidelink.conf DESTINATION lib/sysctl.d)
 install(FILES LICENSE TYPE DOC RENAME copyright)
@@ -23,7 +28,7 @@ set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/package)
 set(CPACK_PACKAGE_CONTACT "The sidelink authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Live video between cars, with its losses repaired over cellular")
 set(CPACK_PACKAGE_DESCRIPTION
-    "The car and relay programs, the ledger commands, the lab, and a C++ library\nfor a car's own software.")
+    "The car and relay programs, the ledger commands, the lab, and a C and C++ library\nfor a car's own software.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)

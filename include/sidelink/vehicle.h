@@ -1,4 +1,5 @@
 // Sidelink for a car's own software: see who offers video, watch them, and stream this car's camera.
+// It is built on the C interface, whose header explains the types that begin with Sidelink.
 // A Vehicle runs on threads of its own. Its methods may be called from any thread but a Viewer's callbacks.
 #pragma once
 
@@ -11,6 +12,8 @@
 #include <stdexcept>
 #include <string>
 #include <vector>
+
+#include "sidelink/sidelink.h"
 
 #pragma GCC visibility push(default)
 namespace sidelink {
@@ -78,12 +81,22 @@ class Vehicle {
   // Or encodes and streams the caller's pictures, of any even size from 16 to 4096. The first call starts the
   // stream.
   void send_image(const Image& image, std::chrono::steady_clock::time_point capture);
+  // Or streams the frames of the caller's encoder, which asks for advice before each picture.
+  void start_encoded(const SidelinkEncoder& encoder);
+  SidelinkAdvice advise(std::chrono::steady_clock::time_point capture);
+  void send_encoded(std::span<const uint8_t> frame, std::chrono::steady_clock::time_point capture,
+                    uint32_t reference_distance);
   void stop_streaming();
 
   std::vector<VideoOffer> offers();
   // Lasts until stop_watching(), through that car's pauses and restarts. No callback follows that call.
   void watch(uint32_t car, Viewer viewer);
   void stop_watching(uint32_t car);
+
+  SidelinkStatus status();
+
+  // For the C interface, such as sidelink_watch() with the caller's own decoder. Do not close it.
+  SidelinkVehicle* handle();
 
  private:
   struct State;

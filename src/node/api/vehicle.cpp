@@ -1,96 +1,134 @@
-// The public library: translates its plain types and exceptions to and from the car service.
+// The library's C++ interface, which is built on the C one alone.
 #include "sidelink/vehicle.h"
 
-#include "node/car/car_service.h"
+#include <map>
+#include <mutex>
 
 namespace sidelink {
 namespace {
 
-template <typename T>
-T or_throw(Result<T> result) {
-  if (!result) throw VehicleError(result.error().message);
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
+using Clock = std::chrono::steady_clock;
+
+void check(bool succeeded) {
+  if (!succeeded) throw VehicleError(sidelink_error());
 }
 
-class ViewerScreen final : public node::Screen {
- public:
-  explicit ViewerScreen(Viewer viewer) : viewer_(std::move(viewer)) {}
+int64_t nanoseconds_of(Clock::time_point time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
 
-  bool shows(Codec codec) const override { return codec != Codec::kGenerated; }
-  bool wants_pictures() const override { return true; }
+const Viewer& viewer_of(void* user) { return *static_cast<const Viewer*>(user); }
 
-  bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
-    VideoFrame out{.deadline = node::to_steady(frame.deadline)};
-    if (picture != nullptr)
-      out.image = {picture->width(), picture->height(), picture->bytes()};
-    else
-      out.h264 = frame.bytes;
-    if (viewer_.on_frame) viewer_.on_frame(out);
-    return true;
-  }
+void on_show(void* user, const SidelinkFrame* frame) {
+  VideoFrame out{.deadline = Clock::time_point(std::chrono::nanoseconds(frame->deadline_ns))};
+  if (const SidelinkImage* image = frame->image)
+    out.image = {image->width, image->height, {image->i420, image->size}};
+  else
+    out.h264 = {frame->bytes, frame->size};
+  if (viewer_of(user).on_frame) viewer_of(user).on_frame(out);
+}
 
-  void skip(const ReceivedFrame& frame) override {
-    if (frame.codec == Codec::kH264 && viewer_.on_reference) viewer_.on_reference(frame.bytes);
-  }
+void on_late(void* user, const SidelinkFrame* frame) {
+  if (frame->codec == SIDELINK_CODEC_H264 && viewer_of(user).on_reference)
+    viewer_of(user).on_reference({frame->bytes, frame->size});
+}
 
-  void blank() override {
-    if (viewer_.on_view_lost) viewer_.on_view_lost();
-  }
+void on_view_lost(void* user) {
+  if (viewer_of(user).on_view_lost) viewer_of(user).on_view_lost();
+}
 
-  void refuse(const std::string& reason) override {
-    if (viewer_.on_refused) viewer_.on_refused(reason);
-  }
-
- private:
-  Viewer viewer_;
-};
+void on_refused(void* user, const char* reason) {
+  if (viewer_of(user).on_refused) viewer_of(user).on_refused(reason);
+}
 
 }  // namespace
 
 struct Vehicle::State {
-  std::unique_ptr<node::CarService> service;
+  std::mutex watching;
+  std::map<uint32_t, std::unique_ptr<Viewer>> viewers;  // by car; they outlive the vehicle, which calls them
+  std::unique_ptr<SidelinkVehicle, decltype(&sidelink_close)> vehicle{nullptr, sidelink_close};
 };
 
-Vehicle::Vehicle(const std::string& config_path)
-    : state_(std::make_unique<State>(
-          or_throw(node::load_car_config(config_path, false).and_then(node::CarService::open)))) {}
+Vehicle::Vehicle(const std::string& config_path) : state_(std::make_unique<State>()) {
+  state_->vehicle.reset(sidelink_open(config_path.c_str()));
+  check(state_->vehicle != nullptr);
+}
 
 Vehicle::~Vehicle() = default;
 
-void Vehicle::reload() { or_throw(state_->service->reload()); }
-void Vehicle::set_site(uint16_t site) { or_throw(state_->service->set_site(SiteId{site})); }
+SidelinkVehicle* Vehicle::handle() { return state_->vehicle.get(); }
+
+void Vehicle::reload() { check(sidelink_reload(handle())); }
+void Vehicle::set_site(uint16_t site) { check(sidelink_set_site(handle(), site)); }
 
 void Vehicle::set_location(const Location& location) {
-  or_throw(state_->service->set_pose({location.latitude, location.longitude, location.heading}));
+  const SidelinkLocation plain{location.latitude, location.longitude, location.heading};
+  check(sidelink_set_location(handle(), &plain));
 }
 
-void Vehicle::start_streaming() { or_throw(state_->service->start_streaming()); }
-void Vehicle::stop_streaming() { state_->service->stop_streaming(); }
+void Vehicle::start_streaming() { check(sidelink_start_streaming(handle())); }
+void Vehicle::stop_streaming() { check(sidelink_stop_streaming(handle())); }
 
-void Vehicle::send_image(const Image& image, std::chrono::steady_clock::time_point capture) {
-  or_throw(media::check_size({image.width, image.height}));
-  if (capture > std::chrono::steady_clock::now()) throw VehicleError("the capture time is in the future");
-  media::Picture picture({image.width, image.height});
-  if (image.i420.size() != picture.bytes().size())
-    throw VehicleError(fmt::format("a {}x{} image has {} bytes, not {}", image.width, image.height,
-                                   picture.bytes().size(), image.i420.size()));
-  std::ranges::copy(image.i420, picture.bytes().begin());
-  or_throw(state_->service->send_picture(picture, node::from_steady(capture)));
+void Vehicle::send_image(const Image& image, Clock::time_point capture) {
+  const SidelinkImage plain{image.width, image.height, image.i420.data(), image.i420.size()};
+  check(sidelink_send_image(handle(), &plain, nanoseconds_of(capture)));
+}
+
+void Vehicle::start_encoded(const SidelinkEncoder& encoder) {
+  check(sidelink_start_encoded(handle(), &encoder));
+}
+
+SidelinkAdvice Vehicle::advise(Clock::time_point capture) {
+  SidelinkAdvice advice{};
+  check(sidelink_advise(handle(), nanoseconds_of(capture), &advice));
+  return advice;
+}
+
+void Vehicle::send_encoded(std::span<const uint8_t> frame, Clock::time_point capture,
+                           uint32_t reference_distance) {
+  check(sidelink_send_encoded(handle(), frame.data(), frame.size(), nanoseconds_of(capture),
+                              reference_distance));
 }
 
 std::vector<VideoOffer> Vehicle::offers() {
+  std::vector<SidelinkOffer> plain;
+  size_t count = 16;
+  while (plain.size() < count) {
+    plain.resize(count);
+    check(sidelink_offers(handle(), plain.data(), plain.size(), &count));
+  }
   std::vector<VideoOffer> all;
-  for (const car::Offer& offer : state_->service->offers()) {
-    all.push_back({.car = raw(offer.car), .full = offer.full});
-    if (offer.pose) all.back().location = {offer.pose->latitude, offer.pose->longitude, offer.pose->heading};
+  for (const SidelinkOffer& offer : std::span(plain).first(count)) {
+    all.push_back({.car = offer.car, .full = offer.full});
+    if (offer.has_location)
+      all.back().location = {offer.location.latitude, offer.location.longitude, offer.location.heading};
   }
   return all;
 }
 
 void Vehicle::watch(uint32_t car, Viewer viewer) {
-  or_throw(state_->service->watch(CarId{car}, std::make_shared<ViewerScreen>(std::move(viewer))));
+  auto kept = std::make_unique<Viewer>(std::move(viewer));
+  const SidelinkViewer plain{.user = kept.get(),
+                             .codecs = 1 << SIDELINK_CODEC_H264,
+                             .on_show = on_show,
+                             .on_late = on_late,
+                             .on_view_lost = on_view_lost,
+                             .on_refused = on_refused};
+  const std::scoped_lock lock(state_->watching);
+  check(sidelink_watch(handle(), car, &plain));
+  state_->viewers[car] = std::move(kept);
 }
 
-void Vehicle::stop_watching(uint32_t car) { state_->service->unwatch(CarId{car}); }
+void Vehicle::stop_watching(uint32_t car) {
+  const std::scoped_lock lock(state_->watching);
+  check(sidelink_stop_watching(handle(), car));
+  state_->viewers.erase(car);
+}
+
+SidelinkStatus Vehicle::status() {
+  SidelinkStatus status{};
+  check(sidelink_status(handle(), &status));
+  return status;
+}
 
 }  // namespace sidelink

@@ -206,8 +206,24 @@ Result<> CarService::send_picture(const media::Picture& picture, Instant capture
     feed_ = std::make_unique<PictureFeed>(network_.loop(), *process_, std::move(*encoder));
   }
   auto* pictures = dynamic_cast<PictureFeed*>(feed_.get());
-  if (pictures == nullptr) return fail("the config file's source is streaming; stop that first");
+  if (pictures == nullptr) return fail("another source is streaming; stop that first");
   return pictures->send(picture, capture);
+}
+
+Result<> CarService::start_encoded(const OwnEncoder& encoder) {
+  const std::scoped_lock changing(feed_change_);
+  if (feed_) return fail("another source is streaming; stop that first");
+  auto feed = EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.encoder);
+  if (!feed) return fail(feed.error());
+  const std::scoped_lock using_feed(feed_use_);
+  feed_ = std::move(*feed);
+  return {};
+}
+
+Result<> CarService::use_encoded(const std::function<Result<>(EncodedFeed&)>& use) {
+  const std::scoped_lock changing(feed_change_);
+  auto* frames = dynamic_cast<EncodedFeed*>(feed_.get());
+  return frames == nullptr ? fail("no stream of encoded frames has been started") : use(*frames);
 }
 
 void CarService::stop_streaming() {

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "node/car/camera.h"
+#include "node/car/encoded_feed.h"
 #include "node/car/keeper.h"
 #include "node/car/modem.h"
 #include "node/car/radio.h"
@@ -45,6 +45,8 @@ class CarService {
 
   Result<> start_streaming();
   Result<> send_picture(const media::Picture& picture, Instant capture);
+  Result<> start_encoded(const OwnEncoder& encoder);
+  Result<> use_encoded(const std::function<Result<>(EncodedFeed&)>& use);
   void stop_streaming();
 
   std::vector<car::Offer> offers();

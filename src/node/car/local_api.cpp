@@ -21,10 +21,7 @@ HttpReply reply(const Json& body) {
 std::string text_of(StreamId stream) { return fmt::format("{:016x}", raw(stream)); }
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
-const char* text_of(Codec codec) {
-  static constexpr std::array kNames{"generated", "vp8", "h264"};
-  return static_cast<size_t>(codec) < kNames.size() ? kNames.at(static_cast<size_t>(codec)) : "unknown";
-}
+const char* text_of(Codec codec) { return kCodecNames.at(static_cast<size_t>(codec)); }
 
 const char* state_of(const WatchStatus& watch) {
   if (!watch.refusal.empty()) return "refused";

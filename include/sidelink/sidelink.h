@@ -1,0 +1,184 @@
+// Sidelink for a car's own software, in C: see who offers video, watch them, and stream this car's camera,
+// with sidelink's codec or the car's own. Build with `pkg-config --cflags --libs sidelink`.
+//
+// A vehicle runs on threads of its own. It may be called from any thread but its viewers' callbacks. A call
+// that returns false or NULL has failed, and sidelink_error() says why. Times are nanoseconds of
+// CLOCK_MONOTONIC.
+#pragma once
+
+// NOLINTBEGIN(modernize-use-using): this header is C.
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef struct SidelinkVehicle SidelinkVehicle;
+
+// The cause of this thread's last failure. It is valid until the next.
+const char* sidelink_error(void);
+int64_t sidelink_now_ns(void);
+
+// Takes the same file as `sidelink car`.
+SidelinkVehicle* sidelink_open(const char* config_path);
+// Makes the closing reports first, which takes up to 1.5 s. NULL is allowed.
+void sidelink_close(SidelinkVehicle* vehicle);
+// Reads the city file and the identity again. If that fails, the old ones stay in use.
+bool sidelink_reload(SidelinkVehicle* vehicle);
+
+typedef struct SidelinkLocation {
+  double latitude;  // degrees
+  double longitude;
+  double heading;  // degrees clockwise from north
+} SidelinkLocation;
+
+// A location goes into this car's offer, and picks the nearest relay until sidelink_set_site() names one.
+bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location);
+bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
+
+// ---- Streaming. One source streams at a time: the config file's, your pictures, or your encoder's frames.
+
+typedef enum SidelinkCodec {
+  SIDELINK_CODEC_GENERATED,  // noise for load tests, which cannot be watched or sent through the library
+  SIDELINK_CODEC_VP8,
+  SIDELINK_CODEC_H264,            // Annex B in a fixed chain, with the SPS and PPS in every key frame
+  SIDELINK_CODEC_H264_LONG_TERM,  // the same with long-term references, so a decoder sees gaps in frame_num
+  SIDELINK_CODEC_H265,
+  SIDELINK_CODEC_VP9,
+  SIDELINK_CODEC_AV1,
+  SIDELINK_CODEC_OTHER
+} SidelinkCodec;
+
+// An uncompressed picture: planes of Y, U and V with no padding (I420). Each side is even, from 16 to 4096.
+typedef struct SidelinkImage {
+  int width;
+  int height;
+  const uint8_t* i420;
+  size_t size;
+} SidelinkImage;
+
+// Streams the config file's source.
+bool sidelink_start_streaming(SidelinkVehicle* vehicle);
+// Or encodes your picture, on this thread, and streams it. The first call starts the stream.
+bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns);
+// Ends any of the three.
+bool sidelink_stop_streaming(SidelinkVehicle* vehicle);
+
+// What your encoder can do. Its usual rate and its floor are those of the config file's [video].
+typedef struct SidelinkEncoder {
+  SidelinkCodec codec;
+  bool chained;     // each frame needs the one before it. It must be true for SIDELINK_CODEC_H264
+  bool fixed_size;  // it cannot change a frame's size at once, so it is never asked to
+} SidelinkEncoder;
+
+// References are named by their distance: 1 is the last frame sent, 2 the one before it, and 0 is none.
+typedef struct SidelinkAdvice {
+  bool watched;     // if not, skip this picture: nobody would get it
+  bool key_wanted;  // make a frame that refers to none
+  // Bit i: every receiver has decoded the frame at distance i + 1. Refer to the nearest such frame that the
+  // encoder still holds, and make a key frame if it holds none. For a chained encoder it is just bit 0.
+  uint64_t safe;
+  size_t bytes;  // come as near to this size as you can
+  bool small;    // it is under the usual size, so that a frame can be repaired: going over costs frames
+} SidelinkAdvice;
+
+// Or streams your encoder's frames. For every picture, watched or not, ask for advice just before encoding
+// it.
+bool sidelink_start_encoded(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder);
+bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvice* advice);
+// A frame has 1 to 1,000,000 bytes, which are copied. Send every frame that a later one may refer to, in
+// order of capture. If it needs several frames, name the one whose decoding implies that of the rest.
+bool sidelink_send_encoded(SidelinkVehicle* vehicle, const uint8_t* bytes, size_t size, int64_t capture_ns,
+                           uint32_t reference_distance);
+
+// ---- Watching
+
+// A car in range that offers video. The fleet's signature vouches for its number, and its own for the rest.
+typedef struct SidelinkOffer {
+  uint32_t car;
+  SidelinkCodec codec;
+  bool full;  // it has three receivers, and would refuse a fourth
+  bool has_location;
+  SidelinkLocation location;
+} SidelinkOffer;
+
+// Fills in up to `capacity` offers, and sets `count` to how many there are, which may be more.
+bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t capacity, size_t* count);
+
+// A whole frame, whose reference was handed over before it. It is valid only during the callback.
+typedef struct SidelinkFrame {
+  SidelinkCodec codec;
+  const uint8_t* bytes;
+  size_t size;
+  bool key;
+  const SidelinkImage* image;  // if sidelink decoded it, or else NULL
+  int64_t deadline_ns;         // at most 50 ms after capture. Do not put the frame on a screen after this
+} SidelinkFrame;
+
+// The callbacks come one at a time, on a thread that serves only this viewer, and must be quick. Any may be
+// NULL. For each frame, on_decode comes if the frame is for your decoder; then the clock is read, and either
+// on_show or on_late comes.
+typedef struct SidelinkViewer {
+  void* user;
+  // Bit 1 << codec for each that your decoder takes. Sidelink decodes VP8 unless that is among them, and
+  // refuses a car that sends anything else.
+  uint32_t codecs;
+  // Decode the frame, and show nothing yet. After a false, frames are withheld until a key frame, which is
+  // asked for.
+  bool (*on_decode)(void* user, const SidelinkFrame* frame);
+  void (*on_show)(void* user, const SidelinkFrame* frame);
+  void (*on_late)(void* user, const SidelinkFrame* frame);  // never show it, though later frames may need it
+  void (*on_view_lost)(void* user);  // no fresh frame for 200 ms, or watching ended: blank the screen
+  void (*on_refused)(void* user, const char* reason);
+} SidelinkViewer;
+
+// Lasts until sidelink_stop_watching(), through that car's pauses and restarts. No callback follows that
+// call.
+bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer);
+bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car);
+
+// ---- Status
+
+enum { SIDELINK_WATCHES_MAX = 8, SIDELINK_TEXT_BYTES = 512 };
+
+typedef enum SidelinkWatchState {
+  SIDELINK_WAITING,  // no offer from that car
+  SIDELINK_JOINING,
+  SIDELINK_WATCHING,
+  SIDELINK_REFUSED
+} SidelinkWatchState;
+
+typedef struct SidelinkWatchStatus {
+  uint32_t car;
+  SidelinkWatchState state;
+  bool view_lost;
+  char reason[SIDELINK_TEXT_BYTES];  // why there is no video; empty if there is, or if that is not known
+} SidelinkWatchStatus;
+
+// As the local API's /v1/status. A trouble is empty if there is none.
+typedef struct SidelinkStatus {
+  uint32_t car;
+  uint16_t site;
+  int32_t relay;  // the site of the one in use, or -1
+  bool modem_up;
+  char modem_trouble[SIDELINK_TEXT_BYTES];
+  char radio_trouble[SIDELINK_TEXT_BYTES];
+  size_t entries_held;  // ledger entries that no relay has acknowledged yet
+  bool streaming;
+  size_t receivers;
+  bool below_floor;  // so the stream gets no repairs
+  char source_trouble[SIDELINK_TEXT_BYTES];
+  size_t watch_count;
+  SidelinkWatchStatus watches[SIDELINK_WATCHES_MAX];
+} SidelinkStatus;
+
+bool sidelink_status(SidelinkVehicle* vehicle, SidelinkStatus* status);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND(modernize-use-using)
