@@ -36,4 +36,6 @@ constexpr StreamId on_day(StreamId stream, std::chrono::sys_days day) {
   return make_stream_id(day, raw(stream) << 16);
 }
 
+constexpr bool same_stream(StreamId a, StreamId b) { return raw(a) << 16 == raw(b) << 16; }
+
 }  // namespace sidelink

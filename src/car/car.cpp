@@ -4,12 +4,14 @@
 
 #include "car/receiving/watch.h"
 #include "car/sending/sender.h"
+#include "car/usage/frame_counter.h"
 
 namespace sidelink::car {
 
 struct Car::Parts {
   Context context;
   UsageLog usage{context};
+  FrameCounter frames{context, usage};
   RelayLink link{context, usage};
   OfferBoard offers{context};
   std::optional<SourceInfo> source;
@@ -30,6 +32,16 @@ struct Car::Parts {
   Receiver* find_receiver(CarId car) {
     Watch* watch = find_watch(car);
     return watch == nullptr ? nullptr : watch->receiver();
+  }
+
+  void tick_watch(Watch& watch, Instant now) {
+    const size_t handed_before = context.output.frames.size();
+    watch.tick(now);
+    for (const ReceivedFrame& frame : std::span(context.output.frames).subspan(handed_before))
+      frames.note_handed_over(frame, now);
+    const Receiver* receiver = watch.receiver();
+    receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
+                        : frames.note_silent(watch.sender());
   }
 
   void end_stream(Instant now) {
@@ -68,7 +80,11 @@ void Car::set_identity(const wire::Identity& identity) {
   parts_->context.config.identity = identity;
 }
 
-void Car::set_site(SiteId site, Instant now) { parts_->link.set_home(site, now); }
+void Car::set_site(SiteId site, Instant now) {
+  parts_->usage.set_home(site);
+  parts_->link.set_home(site, now);
+}
+
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
 void Car::set_modem_up(bool up, Instant now) { parts_->link.set_modem_up(up, now); }
 
@@ -109,7 +125,11 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   std::optional<Sender>& sender = parts_->sender;
   if (sender && !(sender->continues(frame.capture) && sender->follows(frame.number))) parts_->end_stream(now);
   if (!sender) sender.emplace(parts_->context, parts_->link, *parts_->source);
+  const uint64_t sent_before = parts_->context.counters[Counter::kStreamBytes];
+  parts_->usage.advance(now);
   sender->send_frame(frame, now);
+  if (const uint64_t sent = parts_->context.counters[Counter::kStreamBytes] - sent_before; sent > 0)
+    parts_->usage.count_video(sender->stream(), {.stream_bytes = sent});
   return {};
 }
 
@@ -130,6 +150,7 @@ Result<> Car::watch(CarId sender, Instant /*now*/) {
 }
 
 void Car::unwatch(CarId sender, Instant now) {
+  parts_->frames.forget(sender);
   if (Watch* watch = parts_->find_watch(sender)) watch->stop(now);
   parts_->watches.remove_if([&](const Watch& watch) { return watch.sender() == sender; });
 }
@@ -138,12 +159,15 @@ void Car::note_decode_time(CarId sender, Duration spent) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->note_decode_time(spent);
 }
 
+void Car::note_not_shown(CarId sender) { parts_->frames.note_not_shown(sender); }
+
 void Car::note_decode_failed(CarId sender) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->note_decode_failed();
 }
 
 void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
   Parts& parts = *parts_;
+  parts.usage.advance(now);
   const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
   if (!parsed) return parts.context.counters.add(Counter::kMalformed);
   const bool ours = parts.sender && parts.sender->stream() == parsed->stream;
@@ -175,6 +199,7 @@ void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
 
 void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
   Parts& parts = *parts_;
+  parts.usage.advance(now);
   const std::optional<RelayLink::Delivery> delivery = parts.link.on_datagram(datagram, arrived, now);
   if (!delivery) return;
   if (delivery->kind == wire::Kind::kFeedbackDown) {
@@ -196,11 +221,12 @@ void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
 
 void Car::tick(Instant now) {
   Parts& parts = *parts_;
+  parts.usage.advance(now);
   parts.enforce_trust(now);
   if (parts.sender && now >= parts.sender->ends_at()) parts.end_stream(now);
   parts.link.tick(now);
   if (parts.sender) parts.sender->tick(now);
-  for (Watch& watch : parts.watches) watch.tick(now);
+  for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
 }
 
 Instant Car::next_wakeup() const {
@@ -229,6 +255,9 @@ std::optional<SiteId> Car::relay() const { return parts_->link.site(); }
 std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
 bool Car::closed() const { return parts_->link.closed(); }
 std::optional<RoundTripSample> Car::last_round_trip() const { return parts_->link.round_trip().last(); }
+
+std::optional<std::chrono::seconds> Car::clock_error() const { return parts_->context.calendar.error(); }
+
 WriterId Car::writer() const { return parts_->context.writer; }
 const wire::Trust& Car::trust() const { return parts_->context.trust; }
 const Counters<Counter>& Car::counters() const { return parts_->context.counters; }

@@ -18,7 +18,7 @@ class Car {
   Car(Config config, Entropy& entropy, WallTime wall, Instant now);
   ~Car();
 
-  void set_wall_time(WallTime wall);  // at least once a minute
+  void set_wall_time(WallTime wall);  // about once a second
   void set_city(std::shared_ptr<const wire::City> city, Instant now);
   void set_identity(const wire::Identity& identity);  // a renewed credential of the same car
   void set_site(SiteId site, Instant now);
@@ -45,7 +45,8 @@ class Car {
   Result<> watch(CarId sender, Instant now);
   void unwatch(CarId sender, Instant now);
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time
-  void note_decode_failed(CarId sender);                // asks for a key frame
+  void note_not_shown(CarId sender);      // a frame that was handed over in time was withheld after all
+  void note_decode_failed(CarId sender);  // asks for a key frame
 
   // `arrived` is when the datagram reached the machine, which may be well before `now`.
   void on_direct(ByteView datagram, Instant arrived, Instant now);
@@ -72,6 +73,8 @@ class Car {
   std::vector<LedgerEntry> held_entries() const;
   bool closed() const;  // no stream is under way, and no closing report is still waiting for its answer
   std::optional<RoundTripSample> last_round_trip() const;  // to the relay
+  // How far its wall clock is ahead of the time that other clocks agree on, once that is known.
+  std::optional<std::chrono::seconds> clock_error() const;
   WriterId writer() const;
   const wire::Trust& trust() const;  // with the revocations learnt from relays
   const Counters<Counter>& counters() const;

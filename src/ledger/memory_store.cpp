@@ -33,6 +33,12 @@ Result<> MemoryStore::save(std::vector<Row> rows) {
   return {};
 }
 
+std::vector<Row> MemoryStore::take_outbox() {
+  std::vector<Row> rows;
+  for (const auto& [key, row] : disk_.outbox) rows.push_back(row);
+  return rows;
+}
+
 void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }
@@ -55,6 +61,10 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   for (const Row& row : job.rows) {
     merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
     sweeper_.note_written(row.key);
+  }
+  for (const Row& row : job.outbox) {
+    if (job.kind == StoreJob::Kind::kKeep) disk_.outbox[row.key] = row;
+    if (job.kind == StoreJob::Kind::kForget) disk_.outbox.erase(row.key);
   }
   return {true};
 }

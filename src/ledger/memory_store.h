@@ -16,6 +16,7 @@ namespace sidelink::ledger {
 struct MemoryDisk {
   absl::btree_map<Key, Row> totals;
   Membership membership;
+  absl::btree_map<Key, Row> outbox;
 };
 
 class MemoryStore final : public Store {
@@ -32,6 +33,7 @@ class MemoryStore final : public Store {
   Instant next_wake() const override { return queue_.empty() ? kNever : queue_.front().done; }
   Result<> save(std::vector<Row> rows) override;  // at once; only one thread at a time
   Membership membership() const override { return disk_.membership; }
+  std::vector<Row> take_outbox() override;
   uint64_t generation() const override { return 0; }
   Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override;
   Result<std::vector<Key>> days(const Range& range) const override;

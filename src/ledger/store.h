@@ -33,11 +33,14 @@ struct StoreJob {
     kCopy,  // the same for rows copied in bulk from another home
     kList,  // read `listing`. One at Level::kDay sees every earlier job; deeper ones see at least what it saw
     kRemember,  // keep `membership`
+    kKeep,      // put the rows of `outbox` in the relay's outbox, each in place of any with its key
+    kForget,    // take them out of it
   };
   Kind kind = Kind::kSave;
   std::vector<Row> rows;
   Listing listing;
   Membership membership;
+  std::vector<Row> outbox;
 };
 
 struct StoreOutcome {
@@ -73,6 +76,7 @@ class Store : public RowSource {
 
   // As it was when the store was opened.
   virtual Membership membership() const = 0;
+  virtual std::vector<Row> take_outbox() = 0;  // likewise; only once
   // Rises before the store throws a damaged file away and carries on empty. Any thread may read it.
   virtual uint64_t generation() const = 0;
 };

@@ -32,7 +32,8 @@ struct Send {
   uint32_t session = 0;      // whose account it was entered in; 0 for none
 };
 
-// Entries to save. Answer with Relay::on_ledger_saved() once they are safe, or never.
+// Entries to save. A car's report has a ticket: answer with Relay::on_ledger_saved() once it is safe, or
+// never. The relay's own have none, and are not given again.
 struct Submission {
   uint64_t ticket = 0;
   std::vector<LedgerEntry> entries;

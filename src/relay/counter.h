@@ -20,6 +20,12 @@
   X(kAttachesShed, "attaches_shed", "Handshakes dropped under load") \
   X(kGrantsShed, "grants_shed", "Uploads and releases dropped because the relay's core could not keep up") \
   X(kReportsShed, "reports_shed", "Ledger reports dropped because too many were waiting") \
+  X(kCellularBytes, "cellular_bytes", "Cellular bytes sent and received, headers included") \
+  X(kStreamBytes, "stream_bytes", "Video bytes that this site's senders have reported") \
+  X(kFramesDue, "frames_due", "Frames that this site's receivers should have shown, by their reports") \
+  X(kFramesShown, "frames_shown", "Frames that they showed") \
+  X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
+  X(kCarClocksWrong, "car_clocks_wrong", "Sessions begun by a car whose wall clock is wrong") \
   X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \

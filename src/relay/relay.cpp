@@ -232,6 +232,8 @@ bool Relay::drained(Instant now) const {
          parts_->accounts.unsaved_count() == 0;
 }
 
+WallTime Relay::agreed_time(Instant now) const { return parts_->accounts.agreed_time(now); }
+
 WriterId Relay::incarnation() const { return parts_->context.incarnation; }
 
 Load Relay::load(Instant now) const {

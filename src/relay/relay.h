@@ -17,7 +17,7 @@ class Relay {
   Relay(Config config, Entropy& entropy, WallTime wall, Instant now);
   ~Relay();
 
-  void set_wall_time(WallTime wall);                                          // at least once a minute
+  void set_wall_time(WallTime wall);                                          // about once a second
   void set_city(const std::shared_ptr<const wire::City>& city, Instant now);  // ends revoked sessions at once
   void set_identity(const wire::Identity& identity);
 
@@ -46,6 +46,7 @@ class Relay {
   void drain(Instant now);
   bool drained(Instant now) const;
 
+  WallTime agreed_time(Instant now) const;  // by which it dates bytes: its own, unless its cars outvote that
   WriterId incarnation() const;
   Load load(Instant now) const;
   const Counters<Counter>& counters() const;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "wire/fields.h"
+#include "wire/usage.h"
 
 namespace sidelink::wire {
 namespace {
@@ -61,12 +62,13 @@ Bytes encode(const Join& join) {
   ByteWriter out(payload);
   out.put(join.sent);
   out.put(join.offer_number);
+  put_wall_time(out, join.wall);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
-  const Join join{in.get<Stamp>(), in.get<uint32_t>()};
+  const Join join{in.get<Stamp>(), in.get<uint32_t>(), get_wall_time(in)};
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 
@@ -79,6 +81,7 @@ Bytes encode(const Welcome& welcome) {
   out.put_bytes(welcome.tag_key);
   put_timing(out, welcome.timing);
   out.put_varint(welcome.credit);
+  put_wall_time(out, welcome.wall);
   for (const FrameTag& tag : welcome.tags) out.put_bytes(tag);
   return payload;
 }
@@ -92,6 +95,7 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   welcome.tag_key = in.get_array<sizeof(Key)>();
   welcome.timing = get_timing(in);
   welcome.credit = in.get_varint();
+  welcome.wall = get_wall_time(in);
   while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
     welcome.tags.push_back(in.get_array<kTagBytes>());
   if (!in.ok() || welcome.codec > Codec::kH264) return {};

@@ -33,6 +33,7 @@ inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 struct Join {
   Stamp sent{};
   uint32_t offer_number = 0;
+  WallTime wall{};  // each end keeps the other's clock, as a check on its own date
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);
@@ -45,7 +46,8 @@ struct Welcome {
   Key stream_key{};
   Key tag_key{};
   Notice::Timing timing;
-  uint64_t credit = 0;         // enough to reach a relay, should the direct link fail at once
+  uint64_t credit = 0;  // enough to reach a relay, should the direct link fail at once
+  WallTime wall{};
   std::vector<FrameTag> tags;  // for the newest frames, which went out before the receiver was known
 };
 Bytes encode(const Welcome& welcome);

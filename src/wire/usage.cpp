@@ -10,25 +10,52 @@ namespace {
 // Far above any real total, and low enough that sums of totals cannot overflow.
 constexpr uint64_t kTotalMax = uint64_t{1} << 44;
 
+uint64_t get_total(ByteReader& in) {
+  const uint64_t total = in.get_varint();
+  if (total > kTotalMax) in.reject();
+  return total;
+}
+
 ReportEntry get_entry(ByteReader& in, StreamId stream) {
   bool has_stream = false;
   bool has_writer = false;
-  get_flags(in, has_stream, has_writer);
-  ReportEntry entry{.stream = has_stream ? in.get<StreamId>() : stream, .site = in.get<SiteId>()};
+  bool has_day = false;
+  bool has_frames = false;
+  bool has_stream_bytes = false;
+  get_flags(in, has_stream, has_writer, has_day, has_frames, has_stream_bytes);
+  if (has_stream) stream = in.get<StreamId>();
+  if (has_day) stream = on_day(stream, Day{std::chrono::days{in.get<uint16_t>()}});
+  ReportEntry entry{.stream = stream, .site = in.get<SiteId>()};
   if (has_writer) entry.writer = in.get<WriterId>();
-  entry.up = in.get_varint();
-  entry.down = in.get_varint();
-  if (entry.up > kTotalMax || entry.down > kTotalMax) in.reject();
+  entry.up = get_total(in);
+  entry.down = get_total(in);
+  if (has_frames) {
+    entry.video.due = get_total(in);
+    entry.video.shown = entry.video.due - get_total(in);
+    entry.video.rescued = get_total(in);
+    if (entry.video.shown > entry.video.due || entry.video.rescued > entry.video.shown) in.reject();
+  }
+  if (has_stream_bytes) entry.video.stream_bytes = get_total(in);
   return entry;
 }
 
 void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
-  put_flags(out, entry.stream != stream, entry.writer.has_value());
-  if (entry.stream != stream) out.put(entry.stream);
+  const bool has_stream = !same_stream(entry.stream, stream);
+  const bool has_day = !has_stream && entry.stream != stream;
+  const Video& video = entry.video;
+  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0);
+  if (has_stream) out.put(entry.stream);
+  if (has_day) out.put(static_cast<uint16_t>(day_of(entry.stream).time_since_epoch().count()));
   out.put(entry.site);
   if (entry.writer) out.put(*entry.writer);
   out.put_varint(entry.up);
   out.put_varint(entry.down);
+  if (video.due > 0) {
+    out.put_varint(video.due);
+    out.put_varint(video.due - video.shown);
+    out.put_varint(video.rescued);
+  }
+  if (video.stream_bytes > 0) out.put_varint(video.stream_bytes);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/ids.h"
-#include "base/time.h"
+#include "base/calendar.h"
+#include "base/ledger_entry.h"
 
 namespace sidelink::wire {
 
@@ -15,10 +15,19 @@ namespace sidelink::wire {
 // other end files it under the same day, so nothing is billed twice around midnight.
 enum class DayMark : uint8_t { kUndated = 3 };
 
+constexpr DayMark mark_of(Day day) { return static_cast<DayMark>(day.time_since_epoch().count() % 3); }
+
+// Yesterday, today or tomorrow, whichever has that mark.
+constexpr Day day_marked(DayMark mark, Day today) {
+  const Day tomorrow = today + std::chrono::days{1};
+  if (mark == DayMark::kUndated || mark == mark_of(today)) return today;
+  return mark == mark_of(tomorrow) ? tomorrow : today - std::chrono::days{1};
+}
+
 // What a car says of the date when it first reaches a relay.
 struct CarClocks {
   WallTime own{};
-  std::optional<WallTime> witness;  // what another party's clock read at the same moment
+  std::optional<WallTime> witness;  // what another car's clock read at the same moment
   DayMark day = DayMark::kUndated;  // of the datagram that carries this
 };
 inline constexpr size_t kCarClocksBytes = 9;
@@ -31,11 +40,12 @@ void put_wall_time(ByteWriter& out, WallTime time);
 
 // One of the car's own totals. The car is not named: it is the one that holds the session.
 struct ReportEntry {
-  StreamId stream{};
+  StreamId stream{};  // on the day of its bytes
   SiteId site{};
   std::optional<WriterId> writer;  // none: the run that holds the session. Otherwise an earlier run
   uint64_t up = 0;
   uint64_t down = 0;
+  Video video{};
 };
 inline constexpr size_t kReportEntriesMax = 16;
 

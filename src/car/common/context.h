@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/usage/calendar.h"
 #include "wire/cellular.h"
 
 namespace sidelink::car {
@@ -19,6 +20,7 @@ struct Context {
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
+  Calendar calendar;
   Output output;
   Counters<Counter> counters;
 

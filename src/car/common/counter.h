@@ -6,6 +6,9 @@
 // clang-format off
 #define SIDELINK_CAR_COUNTERS(X) \
   X(kFramesSent, "frames_sent", "Frames sent on the direct link") \
+  X(kFramesDue, "frames_due", "Frames that watched cars sent, those of which nothing arrived included") \
+  X(kFramesShown, "frames_shown", "Frames that were shown in time") \
+  X(kFramesRescued, "frames_rescued", "Frames that were shown, and would not have been without a repair") \
   X(kFramesReceived, "frames_received", "Whole frames handed to the decoder") \
   X(kFramesRepaired, "frames_repaired", "Whole frames that needed a repair") \
   X(kFramesIncomplete, "frames_incomplete", "Frames given up with packets missing") \

@@ -30,6 +30,7 @@ class Receiver {
   void leave(Instant now);
 
   StreamId stream() const { return stream_; }
+  FrameNumber newest_frame() const { return frame_clock_.newest_known(); }
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_heard() const { return std::max(last_direct_, last_notice_); }

@@ -54,6 +54,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   if (now - join.began > 2 * wire::kJoinLife) return;
   refused_at_ = welcome->full ? arrived : kLongAgo;
   if (welcome->full) return stop(now);
+  context_.calendar.note_witness(welcome->wall, arrived);
 
   credential_ = join.credential;
   if (receiver_ && receiver_->stream() == join.stream)
@@ -124,7 +125,7 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      entry.last_heard,
                      now,
                      now});
-  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number});
+  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number, context_.wall});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

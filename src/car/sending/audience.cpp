@@ -87,6 +87,7 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
       !advertiser.is_recent(said->offer_number, arrived)) {
     return context_.counters.add(Counter::kUnauthentic);
   }
+  context_.calendar.note_witness(said->wall, arrived);
   applicants_.push_back({std::move(*handshake), name, {said->sent, wire::stamp(arrived)}, arrived, seen});
 }
 
@@ -105,6 +106,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
     welcome = {.full = true};
   } else {
     welcome.timing.clock = applicant.clock;
+    welcome.wall = context_.wall;
     packetizer.add_keys(car, welcome);
     // Others may be about to join.
     const int64_t share =

@@ -4,82 +4,142 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kReportsKept = 12;
+constexpr size_t kStreamsKept = 16;
 
 // Saved totals are kept a while, because a car that rejoins a stream must go on from them, not from zero.
 constexpr size_t kTotalsKept = 128;
+
+// What is counted without a date is placed in time to within this.
+constexpr Duration kUndatedSpan = 2s;
+
+// Stands for the day in an entry that is stored without one. The next run files it under its own first day.
+constexpr Day kNoDay{std::chrono::days{0xffff}};
+
+// It grows whenever any of the totals does.
+uint64_t sum_of(const auto& totals) {
+  return totals.up + totals.down + totals.video.due + totals.video.shown + totals.video.stream_bytes;
+}
+
+void add_to(auto& totals, const LedgerEntry& entry) {
+  totals.up += entry.up;
+  totals.down += entry.down;
+  totals.video.due += entry.video.due;
+  totals.video.shown += entry.video.shown;
+  totals.video.rescued += entry.video.rescued;
+  totals.video.stream_bytes += entry.video.stream_bytes;
+}
 
 }  // namespace
 
 UsageLog::UsageLog(Context& context) : context_(context) {
   for (const LedgerEntry& entry : std::exchange(context.config.held_entries, {})) {
-    totals_[key_of(entry.key.stream, entry.key.site, entry.key.writer)] = {entry.up, entry.down};
+    day_of(entry.key.stream) == kNoDay ? undated_.push_back({kNever, entry}) : file(entry);
   }
 }
 
-EntryKey UsageLog::key_of(StreamId stream, SiteId site, std::optional<WriterId> writer) const {
-  return {context_.id(), stream, site, Side::kCar, writer.value_or(context_.writer)};
+void UsageLog::advance(Instant now) {
+  now_ = now;
+  // What is queued may yet be taken back, and that must come off the day under which it was filed.
+  if (context_.output.cellular.empty()) follow_calendar();
 }
 
-void UsageLog::count(StreamId stream, SiteId site, uint64_t up, uint64_t down) {
-  Totals& totals = totals_[key_of(stream, site)];
-  totals.up += up;
-  totals.down += down;
+void UsageLog::follow_calendar() {
+  context_.calendar.update(context_.wall, now_);
+  const std::optional<WallTime> time = context_.calendar.time();
+  if (!time) return;
+  today_ = day_of(*time);
+  for (auto& [from, entry] : undated_) {
+    // A relay files an undated handshake under the day of its answer.
+    const Duration age = now_ - from > kUndatedSpan ? now_ - from : 0s;
+    entry.key.stream =
+        on_day(entry.key.stream, day_of(*time - std::chrono::floor<std::chrono::seconds>(age)));
+    file(entry);
+  }
+  undated_.clear();
+}
+
+EntryKey UsageLog::key_of(StreamId stream, SiteId site, std::optional<Day> day) const {
+  return {context_.id(), on_day(stream, day.value_or(kNoDay)), site, Side::kCar, context_.writer};
+}
+
+void UsageLog::file(const LedgerEntry& entry) {
+  Totals& totals = totals_[entry.key];
+  add_to(totals, entry);
   totals.last_use = ++uses_;
-  context_.counters.add(Counter::kCellularBytes, up + down);
+}
+
+void UsageLog::add(const LedgerEntry& entry) {
+  context_.counters.add(Counter::kCellularBytes, entry.up + entry.down);
+  if (today_) return file(entry);
+  for (auto each = undated_.rbegin(); each != undated_.rend() && now_ - each->from < kUndatedSpan; ++each) {
+    if (each->entry.key == entry.key) return add_to(each->entry, entry);
+  }
+  undated_.push_back({now_, entry});
 }
 
 void UsageLog::count_sent(StreamId stream, SiteId site, size_t datagram_bytes) {
-  count(stream, site, datagram_bytes + context_.policy().overhead_bytes, 0);
+  add({.key = key_of(stream, site, today_), .up = billed(datagram_bytes)});
 }
 
-void UsageLog::count_received(StreamId stream, SiteId site, size_t datagram_bytes, wire::DayMark /*day*/) {
-  count(stream, site, 0, datagram_bytes + context_.policy().overhead_bytes);
+void UsageLog::count_received(StreamId stream, SiteId site, size_t datagram_bytes, wire::DayMark day) {
+  const std::optional<Day> marked = today_ ? std::optional(wire::day_marked(day, *today_)) : std::nullopt;
+  add({.key = key_of(stream, site, marked), .down = billed(datagram_bytes)});
 }
 
 void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes,
-                                      WallTime /*relay_time*/) {
-  count_received(stream, site, datagram_bytes, day_mark());
+                                      WallTime relay_time) {
+  context_.calendar.note_relay_time(relay_time, now_);
+  if (!today_ || context_.output.cellular.empty()) follow_calendar();
+  add({.key = key_of(stream, site, day_of(relay_time)), .down = billed(datagram_bytes)});
 }
 
 void UsageLog::take_back(StreamId stream, SiteId site, size_t datagram_bytes) {
-  const uint64_t up = datagram_bytes + context_.policy().overhead_bytes;
-  const auto found = totals_.find(key_of(stream, site));
-  if (found != totals_.end()) found->second.up -= std::min(up, found->second.up);
+  const EntryKey key = key_of(stream, site, today_);
+  const auto lower = [&](uint64_t& up) { up -= std::min<uint64_t>(billed(datagram_bytes), up); };
+  if (const auto found = totals_.find(key); found != totals_.end()) return lower(found->second.up);
+  for (auto each = undated_.rbegin(); each != undated_.rend(); ++each) {
+    if (each->entry.key == key) return lower(each->entry.up);
+  }
+}
+
+void UsageLog::count_video(StreamId stream, const Video& video) {
+  if (!context_.policy().repair) return;  // it never reports
+  const auto last =
+      std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
+  const SiteId site = last == reported_to_.end() ? home_ : last->second;
+  if (site != kNoSite) add({.key = key_of(stream, site, today_), .video = video});
 }
 
 // The driver may yet drop a repair that is still queued, and the ledger never takes a total back.
 uint64_t UsageLog::droppable(const EntryKey& key) const {
   uint64_t bytes = 0;
   for (const CellularSend& send : context_.output.cellular) {
-    if (send.send_by != kNever && send.site == key.site &&
-        wire::parse_cellular(send.bytes)->stream == key.stream)
-      bytes += send.bytes.size() + context_.policy().overhead_bytes;
+    if (send.send_by != kNever && key == key_of(wire::parse_cellular(send.bytes)->stream, send.site, today_))
+      bytes += billed(send.bytes.size());
   }
   return bytes;
 }
 
-std::vector<wire::ReportEntry> UsageLog::unsaved(StreamId stream, SiteId site, size_t count_max) const {
-  std::vector<wire::ReportEntry> entries{{stream, site}};
+// After the first come those that are unacknowledged: the same stream's, and then the oldest days'.
+std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max) const {
+  std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
   for (const auto& [key, totals] : totals_) {
+    if (key != first && sum_of(totals) <= totals.saved) continue;
     const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-    const wire::ReportEntry entry{key.stream, key.site, writer, totals.up - (writer ? 0 : droppable(key)),
-                                  totals.down};
-    if (key == key_of(stream, site)) {
-      entries.front() = entry;
-    } else if (!totals.saved()) {
-      entries.push_back(entry);
-    }
+    (key == first ? entries.front() : entries.emplace_back()) = {
+        key.stream, key.site, writer, totals.up - droppable(key), totals.down, totals.video};
   }
-  std::ranges::stable_partition(entries,
-                                [&](const wire::ReportEntry& entry) { return entry.stream == stream; });
+  std::ranges::stable_partition(
+      entries, [&](const wire::ReportEntry& entry) { return same_stream(entry.stream, first.stream); });
   entries.resize(std::min(entries.size(), count_max));
   return entries;
 }
 
 wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_bytes,
                                    size_t entries_max) const {
-  wire::UsageReport report{report_number_, unsaved(stream, site, entries_max)};
-  const uint64_t up_before = report.entries.front().up + carrier_bytes + context_.policy().overhead_bytes;
+  if (!today_) return {report_number_};
+  wire::UsageReport report{report_number_, unsaved(key_of(stream, site, today_), entries_max)};
+  const uint64_t up_before = report.entries.front().up + billed(carrier_bytes);
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
     report.entries.front().up = up_before + assumed;
@@ -91,28 +151,37 @@ wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_
 }
 
 void UsageLog::note_reported(const wire::UsageReport& report) {
+  ++report_number_;
+  if (report.entries.empty()) return;
   if (reports_.size() == kReportsKept) reports_.pop_front();
   reports_.push_back(report);
-  ++report_number_;
+
+  const wire::ReportEntry& first = report.entries.front();
+  std::erase_if(reported_to_, [&](const auto& each) { return same_stream(each.first, first.stream); });
+  if (reported_to_.size() == kStreamsKept) reported_to_.pop_back();
+  reported_to_.emplace_front(first.stream, first.site);
 }
 
 void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
   for (const wire::ReportEntry& entry : report->entries) {
-    const auto found = totals_.find(key_of(entry.stream, entry.site, entry.writer));
-    if (found == totals_.end()) continue;
-    found->second.up_saved = std::max(found->second.up_saved, entry.up);
-    found->second.down_saved = std::max(found->second.down_saved, entry.down);
+    const auto found = totals_.find(
+        {context_.id(), entry.stream, entry.site, Side::kCar, entry.writer.value_or(context_.writer)});
+    if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));
   }
   reports_.erase(report);
 }
 
 void UsageLog::trim(const std::vector<StreamId>& live) {
+  const auto may_grow = [&](const EntryKey& key) {
+    return today_ && day_of(key.stream) + std::chrono::days{1} >= *today_ &&
+           std::ranges::any_of(live, [&](StreamId stream) { return same_stream(stream, key.stream); });
+  };
   while (totals_.size() > kTotalsKept) {
     auto oldest = totals_.end();
     for (auto each = totals_.begin(); each != totals_.end(); ++each) {
-      if (!each->second.saved() || std::ranges::count(live, each->first.stream) != 0) continue;
+      if (sum_of(each->second) > each->second.saved || may_grow(each->first)) continue;
       if (oldest == totals_.end() || each->second.last_use < oldest->second.last_use) oldest = each;
     }
     if (oldest == totals_.end()) return;
@@ -123,8 +192,12 @@ void UsageLog::trim(const std::vector<StreamId>& live) {
 std::vector<LedgerEntry> UsageLog::held() const {
   std::vector<LedgerEntry> entries;
   for (const auto& [key, totals] : totals_) {
-    if (!totals.saved()) entries.push_back({key, totals.up, totals.down});
+    if (sum_of(totals) > totals.saved) entries.push_back({key, totals.up, totals.down, totals.video});
   }
+  std::map<EntryKey, LedgerEntry> undated;
+  for (const auto& [from, entry] : undated_)
+    add_to(undated.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
+  for (const auto& [key, entry] : undated) entries.push_back(entry);
   return entries;
 }
 

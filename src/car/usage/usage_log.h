@@ -1,5 +1,5 @@
-// The car's side of the ledger: what it has sent and received over cellular, and how much of that a relay has
-// acknowledged. It does not know when a report goes out, or who pays for it.
+// The car's side of the ledger: what it has sent and received over cellular, what became of its video, and
+// how much of that a relay has acknowledged. It does not know when a report goes out, or who pays for it.
 #pragma once
 
 #include <deque>
@@ -13,14 +13,20 @@ class UsageLog {
  public:
   explicit UsageLog(Context& context);
 
+  void set_home(SiteId site) { home_ = site; }
+  void advance(Instant now);  // before anything else that happens at that time
+
   // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
-  wire::DayMark day_mark() const { return wire::DayMark::kUndated; }
+  wire::DayMark day_mark() const { return today_ ? wire::mark_of(*today_) : wire::DayMark::kUndated; }
   void count_sent(StreamId stream, SiteId site, size_t datagram_bytes);
   void count_received(StreamId stream, SiteId site, size_t datagram_bytes, wire::DayMark day);
   void take_back(StreamId stream, SiteId site, size_t datagram_bytes);  // it was counted, but not sent
 
+  // It is filed under the site to which that stream last reported.
+  void count_video(StreamId stream, const Video& video);
+
   // A handshake carries the first, and its answer the relay's time.
-  wire::CarClocks clocks() const { return {context_.wall}; }
+  wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness(), day_mark()}; }
   void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WallTime relay_time);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
@@ -38,22 +44,34 @@ class UsageLog {
   struct Totals {
     uint64_t up = 0;
     uint64_t down = 0;
-    uint64_t up_saved = 0;
-    uint64_t down_saved = 0;
+    Video video;
+    uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
     uint64_t last_use = 0;
-
-    bool saved() const { return up <= up_saved && down <= down_saved; }
   };
 
-  void count(StreamId stream, SiteId site, uint64_t up, uint64_t down);
-  std::vector<wire::ReportEntry> unsaved(StreamId stream, SiteId site, size_t count_max) const;
-  EntryKey key_of(StreamId stream, SiteId site, std::optional<WriterId> writer = {}) const;
+  // What was counted in a short span while the car had no date.
+  struct Undated {
+    Instant from;
+    LedgerEntry entry;
+  };
+
+  void add(const LedgerEntry& entry);
+  void file(const LedgerEntry& entry);
+  void follow_calendar();
+  EntryKey key_of(StreamId stream, SiteId site, std::optional<Day> day) const;
+  std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max) const;
   uint64_t droppable(const EntryKey& key) const;
+  size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 
   Context& context_;
+  Instant now_;
+  std::optional<Day> today_;
+  SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
-  std::deque<wire::UsageReport> reports_;  // sent, and perhaps yet to be acknowledged
-  uint16_t report_number_ = 0;
+  std::vector<Undated> undated_;
+  std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
+  std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
+  wire::ReportNumber report_number_ = 0;
   uint64_t uses_ = 0;
 };
 

@@ -10,7 +10,7 @@ Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config co
   auto replica = Replica::start(config.site, layout_of(*config.city), store, entropy);
   if (!replica) return fail(replica.error());
   return std::unique_ptr<RelayWithLedger>(
-      new RelayWithLedger(std::move(*replica), std::move(config), entropy, wall, now));
+      new RelayWithLedger(std::move(*replica), store, std::move(config), entropy, wall, now));
 }
 
 Result<> RelayWithLedger::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {
@@ -24,16 +24,26 @@ void RelayWithLedger::tick(Instant now) {
 
 void RelayWithLedger::tick_ledger(Instant now) {
   relay::Output& output = relay_.output();
-  for (const auto& [ticket, entries] : output.submissions) replica_->submit(ticket, entries);
+  for (relay::Submission& submission : output.submissions) outbox_.submit(std::move(submission), now);
   output.submissions.clear();
   for (const auto& [from, bytes] : output.ledger_messages) replica_->receive(from, bytes, now);
   output.ledger_messages.clear();
 
+  outbox_.tick(now);
   replica_->tick(now);
-  for (const Ticket ticket : replica_->take_saved()) relay_.on_ledger_saved(ticket, now);
+  for (const Ticket ticket : outbox_.take_saved()) relay_.on_ledger_saved(ticket, now);
   for (const auto& [to, bytes] : replica_->take_messages()) relay_.send_ledger(to, bytes, now);
 }
 
-Instant RelayWithLedger::next_wakeup() const { return std::min(relay_.next_wakeup(), replica_->next_wake()); }
+Instant RelayWithLedger::next_wakeup() const {
+  return std::min({relay_.next_wakeup(), outbox_.next_wake(), replica_->next_wake()});
+}
+
+LedgerStatus RelayWithLedger::ledger_status() const {
+  LedgerStatus status = replica_->status();
+  status.entries_waiting = outbox_.entries_waiting();
+  status.shards_stalled = outbox_.shards_stalled();
+  return status;
+}
 
 }  // namespace sidelink::ledger

@@ -2,7 +2,7 @@
 // process drive: feed it a batch of datagrams, call tick(), then send and clear sends().
 #pragma once
 
-#include "ledger/replica/replica.h"
+#include "ledger/relay/outbox.h"
 #include "relay/relay.h"
 
 namespace sidelink::ledger {
@@ -33,17 +33,21 @@ class RelayWithLedger {
   // class.
   relay::Relay& relay() { return relay_; }
   const relay::Relay& relay() const { return relay_; }
-  LedgerStatus ledger_status() const { return replica_->status(); }
+  LedgerStatus ledger_status() const;
+  bool drained(Instant now) const { return relay_.drained(now) && outbox_.entries_waiting() == 0; }
 
   // The one call that any thread may make. It blocks while it reads the store.
   Result<Answer> answer(const Question& question) const { return replica_->answer(question); }
 
  private:
-  RelayWithLedger(std::unique_ptr<Replica> replica, relay::Config config, Entropy& entropy, WallTime wall,
-                  Instant now)
-      : replica_(std::move(replica)), relay_(std::move(config), entropy, wall, now) {}
+  RelayWithLedger(std::unique_ptr<Replica> replica, Store& store, relay::Config config, Entropy& entropy,
+                  WallTime wall, Instant now)
+      : replica_(std::move(replica)),
+        outbox_(*replica_, store.take_outbox()),
+        relay_(std::move(config), entropy, wall, now) {}
 
   std::unique_ptr<Replica> replica_;
+  Outbox outbox_;
   relay::Relay relay_;
 };
 

@@ -19,6 +19,7 @@ struct LedgerStatus {
   size_t peers = 0;  // the other homes of those shards
   size_t peers_reachable = 0;
   size_t entries_waiting = 0;   // accepted here, and not yet saved
+  size_t shards_stalled = 0;    // in which those have had no majority for a while
   bool moving = false;          // a site was added or retired, and some relay has not caught up since
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
   Counters counters;
@@ -37,8 +38,11 @@ class Replica {
   // has caught up or they are heard from.
   Result<> write_off(std::span<const SiteId> sites);
 
-  // Call tick() after either of these, after the store has said that it is ready, and at next_wake().
+  // Call tick() after any of these, after the store has said that it is ready, and at next_wake().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
+  void use_store(StoreJob job, Context::Continuation next) {
+    context_.submit(std::move(job), std::move(next));
+  }
   void receive(SiteId from, ByteView bytes, Instant now);
   void tick(Instant now);
   Instant next_wake() const;  // may be past

@@ -127,6 +127,27 @@ void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row
   });
 }
 
+std::vector<Row> LedgerFile::outbox() {
+  std::vector<Row> rows;
+  Statement(database_, "SELECT * FROM outbox").each([&](const Statement& result) {
+    std::ranges::move(logged_batch(result, kFileVersion), std::back_inserter(rows));
+    return true;
+  });
+  return rows;
+}
+
+void LedgerFile::change_outbox(const StoreJob& job) {
+  const bool keeping = job.kind == StoreJob::Kind::kKeep;
+  Statement change(database_,
+                   keeping ? "REPLACE INTO outbox VALUES (?, ?, ?)" : "DELETE FROM outbox WHERE key = ?");
+  for (const Row& row : job.outbox) {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    put_rows(out, {&row, 1});
+    keeping ? change.run(row.key.bytes, bytes, checksum(bytes)) : change.run(row.key.bytes);
+  }
+}
+
 Membership LedgerFile::membership() {
   Membership membership;
   Statement(database_, "SELECT * FROM membership WHERE id = 0").each([&](const Statement& result) {

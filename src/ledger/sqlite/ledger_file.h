@@ -29,6 +29,9 @@ class LedgerFile {
   void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit);
   void drop_log_before(uint64_t id) { drop_log_.run(id); }
 
+  std::vector<Row> outbox();
+  void change_outbox(const StoreJob& job);  // of kind kKeep or kForget
+
   Membership membership();
   void set_membership(const Membership& membership);
 

@@ -18,6 +18,7 @@ constexpr const char* kVersion1 = R"(
 
 constexpr const char* kAdditions = R"(
   ALTER TABLE entries ADD COLUMN extra BLOB;
+  CREATE TABLE outbox (key BLOB PRIMARY KEY, entry BLOB, checksum INTEGER) WITHOUT ROWID;
   CREATE TABLE closed (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER, extra BLOB) WITHOUT ROWID;
   CREATE TABLE closed_car_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
   CREATE TABLE closed_day_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;

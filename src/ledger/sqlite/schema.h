@@ -5,6 +5,7 @@
 //   day_digests  of each shard's day, so that comparing two homes does not read their entries
 //   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
 //   log          batches of entries that are saved, and may not be in `entries` yet
+//   outbox       the relay's own entries, while no majority of their homes has them
 //   membership   the city's sites
 //
 // Version 2 only added to version 1, so one short transaction migrates a file of any size.
@@ -20,7 +21,7 @@ inline constexpr int kFileVersion = 2;
 // Gives the file's version. For writing, it first makes the tables or migrates them.
 int open_schema(Database& database, Database::Access access);
 
-// The log and the membership have the columns (id, bytes, checksum).
+// The log, the outbox and the membership have the columns (id, bytes, checksum).
 uint64_t checksum(ByteView bytes);
 ByteReader checked_blob(const Statement& result);
 std::vector<Row> logged_batch(const Statement& result, int version);

@@ -35,6 +35,7 @@ class SqliteStore final : public Store {
   Instant next_wake() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
   Result<> save(std::vector<Row> rows) override;
   Membership membership() const override { return membership_; }
+  std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return generation_; }
   Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override {
     return read([&](LedgerFile& file) { file.scan(ranges, visit); });
@@ -55,6 +56,7 @@ class SqliteStore final : public Store {
   const SqliteOptions options_;
   const Folder folder_;
   Membership membership_;
+  std::vector<Row> outbox_;
   std::atomic<uint64_t> generation_ = 0;
 
   // Only the store's thread touches these two, once it runs.
@@ -81,6 +83,7 @@ class SqliteStore final : public Store {
 Result<> SqliteStore::open() {
   try {
     membership_ = writer_.emplace(folder_.file(), options_.vfs).membership();
+    outbox_ = writer_->outbox();
   } catch (const DatabaseError& error) {
     // With a damaged file or a full disk the relay still starts, for its repairs.
     if (!error.damaged() && !error.full()) return fail("{}: {}", folder_.file().string(), error.what());

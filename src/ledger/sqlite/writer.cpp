@@ -93,7 +93,9 @@ void Writer::write(std::span<const StoreJob> jobs) {
       log_needed = std::min(log_needed, unfolded.log_first);
     }
   }
-  if (synced_ && saved.empty() && merged.empty() && membership == nullptr) return;
+  const bool outbox_changes =
+      std::ranges::any_of(jobs, [](const StoreJob& job) { return !job.outbox.empty(); });
+  if (synced_ && !outbox_changes && saved.empty() && merged.empty() && membership == nullptr) return;
   std::ranges::copy_if(saved, std::back_inserter(merged),
                        [&](const Row& row) { return folds[row.key.shard()]; });
   normalize(merged);
@@ -104,6 +106,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   if (!synced_) file_.database().execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
   if (!saved.empty()) file_.append_log(log_next_, saved);
   if (membership != nullptr) file_.set_membership(*membership);
+  for (const StoreJob& job : jobs) file_.change_outbox(job);
   file_.merge(merged);
   if (folds.any()) file_.drop_log_before(log_needed);
   transaction.commit();

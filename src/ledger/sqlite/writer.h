@@ -18,6 +18,7 @@ class Writer {
   Writer(const std::filesystem::path& path, const std::string& vfs);
 
   Membership membership() { return file_.membership(); }
+  std::vector<Row> outbox() { return file_.outbox(); }
 
   // Also folds what is due, so an empty batch is useful too.
   std::vector<StoreOutcome> perform(std::span<const StoreJob> jobs);

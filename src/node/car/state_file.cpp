@@ -11,7 +11,8 @@
 namespace sidelink::node {
 namespace {
 
-constexpr uint8_t kFormat = 1;
+constexpr uint8_t kFormat = 2;
+constexpr uint8_t kFormatWithoutVideo = 1;
 
 std::string encode(const CarState& state) {
   Bytes body;
@@ -25,6 +26,8 @@ std::string encode(const CarState& state) {
     out.put(key.writer);
     out.put_varint(up);
     out.put_varint(down);
+    for (const uint64_t total : {video.due, video.shown, video.rescued, video.stream_bytes})
+      out.put_varint(total);
   }
   for (const Bytes& record : state.revocations) {
     out.put_varint(record.size());
@@ -35,13 +38,16 @@ std::string encode(const CarState& state) {
   return std::string(hash.begin(), hash.end()).append(body.begin(), body.end());
 }
 
-CarState decode(ByteReader& in) {
+CarState decode(ByteReader& in, uint8_t format) {
   CarState state;
-  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count)
+  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) {
     state.entries.push_back(
         {{in.get<CarId>(), in.get<StreamId>(), in.get<SiteId>(), Side::kCar, in.get<WriterId>()},
          in.get_varint(),
          in.get_varint()});
+    if (format != kFormatWithoutVideo)
+      state.entries.back().video = {in.get_varint(), in.get_varint(), in.get_varint(), in.get_varint()};
+  }
   while (in.remaining() > 0) {
     const ByteView record = in.get_bytes(in.get_varint());
     state.revocations.emplace_back(record.begin(), record.end());
@@ -70,9 +76,11 @@ Result<CarState> load(const std::filesystem::path& path, CarId car) {
   if (body.empty() || hash != content_hash(body)) return set_aside(path);
 
   ByteReader in(body);
-  if (const auto format = in.get<uint8_t>(); format != kFormat)
-    return fail("{}: format {} is from a newer release; this one reads {}", path.string(), format, kFormat);
-  CarState state = decode(in);
+  const auto format = in.get<uint8_t>();
+  if (format > kFormat)
+    return fail("{}: format {} is from a newer release; this one reads up to {}", path.string(), format,
+                kFormat);
+  CarState state = decode(in, format);
   if (!in.finished()) return set_aside(path);
   for (const LedgerEntry& entry : state.entries)
     if (entry.key.car != car)

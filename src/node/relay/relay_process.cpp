@@ -114,7 +114,7 @@ void RelayProcess::transmit() {
 
 Instant RelayProcess::follow_hand_over() {
   if (!on_handed_over_) return kNever;
-  const bool complete = core_->relay().drained(now_);
+  const bool complete = core_->drained(now_);
   if (complete || now_ >= hand_over_by_) std::exchange(on_handed_over_, nullptr)(complete);
   return now_ + kHandOverPoll;
 }

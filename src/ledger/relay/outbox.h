@@ -1,0 +1,74 @@
+// Stands between a relay and its replica, and sees to it that the relay's own totals are saved. Nobody else
+// knows of a downlink that was lost, so a total that no majority has taken at once goes to this relay's own
+// disk, and is submitted again until one has, after a restart too. Cars repeat their own reports.
+//
+// Timers:
+//   round  every 100 ms, so that one datagram to a home carries many entries
+//   keep   a total that has waited for 200 ms is written to the disk
+//   retry  and one that has for 500 ms is submitted again
+//   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "ledger/replica/replica.h"
+#include "relay/config.h"
+
+namespace sidelink::ledger {
+
+class Outbox {
+ public:
+  // `kept` is what an earlier run left on the disk.
+  Outbox(Replica& replica, const std::vector<Row>& kept);
+
+  void submit(relay::Submission submission, Instant now);
+  void tick(Instant now);            // before the replica's
+  std::vector<Ticket> take_saved();  // after it; gives the tickets of cars' reports
+  Instant next_wake() const;
+
+  size_t entries_waiting() const { return waiting_.size(); }
+  size_t shards_stalled() const;
+
+ private:
+  struct Waiting {
+    Row row;
+    Instant sent = kLongAgo;
+    Instant keep_at = kNever;  // when its newest totals are due on the disk
+    bool on_disk = false;      // with some totals, or on its way there
+  };
+  struct ShardState {
+    size_t waiting = 0;
+    Key retried_last;
+    Instant unanswered_since = kNever;
+  };
+  struct InFlight {
+    Instant sent;
+    Ticket report = 0;  // or else it is this row, of the relay's own
+    Row row;
+  };
+
+  bool stalled(Shard shard, Instant now) const;
+  void add(const Row& row, Instant now);
+  void send(Waiting& waiting, Instant now);
+  void send(const relay::Submission& report, Instant now);
+  void plan_to_keep(Waiting& waiting, Instant now);
+  void note_saved(const Row& row);
+  size_t retry(Shard shard, size_t count_max, Instant now);
+  void retry_shards(Instant now);
+  void write_to_disk(Instant now);
+
+  Replica& replica_;
+  absl::btree_map<Key, Waiting> waiting_;
+  std::array<ShardState, kShards> shards_;
+  std::vector<Key> fresh_;
+  std::vector<relay::Submission> reports_;
+  std::deque<std::pair<Instant, Key>> keep_queue_;  // by Waiting::keep_at
+  std::vector<Row> to_keep_;                        // for which there was no room in memory
+  std::vector<Row> to_forget_;
+  std::deque<InFlight> in_flight_;
+  Ticket ticket_first_ = 1;
+  Shard probe_next_ = 0;
+  Instant last_round_ = kLongAgo;
+};
+
+}  // namespace sidelink::ledger
