@@ -17,7 +17,7 @@ constexpr Duration kKilledPartyLoses = 1s;
 // A car's last report counts its own acknowledgement before that is sent, and it may never be.
 constexpr uint64_t kAcknowledgementBytesMax = 100;
 
-// One direction of one car's bytes for one stream at one site.
+// One direction of one car's bytes for one stream at one site, on whichever days.
 struct Line {
   StreamId stream{};
   SiteId site{};
@@ -30,8 +30,8 @@ using Amounts = std::map<Line, uint64_t>;
 
 template <typename Visit>
 void for_each_line(const LedgerRow& row, Visit visit) {
-  visit(Line{row.stream, row.site, Direction::kUp}, row.up);
-  visit(Line{row.stream, row.site, Direction::kDown}, row.down);
+  visit(Line{on_day(row.stream, {}), row.site, Direction::kUp}, row.up);
+  visit(Line{on_day(row.stream, {}), row.site, Direction::kDown}, row.down);
 }
 
 void add_row(Amounts& amounts, const LedgerRow& row) {
@@ -44,7 +44,7 @@ uint64_t amount(const Amounts& amounts, const Line& line) {
 }
 
 Line line_of(const CellularDatagram& datagram) {
-  return {datagram.stream.value_or(StreamId{}), datagram.relay, datagram.direction};
+  return {on_day(datagram.stream.value_or(StreamId{}), {}), datagram.relay, datagram.direction};
 }
 
 // The acknowledged totals of one line. A car names its earlier runs but not its present one, so the meter
@@ -84,8 +84,9 @@ class CarLedger {
     for (const LedgerRow& row : answer.rows) add_row(answered, row);
     for (; acknowledged_next_ < datagrams_.size() && datagrams_[acknowledged_next_]->at < answer.at;)
       note_acknowledgement(*datagrams_[acknowledged_next_++]);
-    for (const auto& [line, acknowledged] : acknowledged_) {
-      const uint64_t bytes = acknowledged.at_least();
+    for (const auto& [line, days] : acknowledged_) {
+      uint64_t bytes = 0;
+      for (const auto& [day, acknowledged] : days) bytes += acknowledged.at_least();
       if (amount(answered, line) < bytes)
         violate(kAcknowledgedLost, answer, line, answered, bytes, "acknowledged");
     }
@@ -143,7 +144,7 @@ class CarLedger {
     for (const ReportedEntry& entry : report->second->entries) {
       ++tally_.ledger.acknowledgements;
       for_each_line(entry.totals, [&](const Line& line, uint64_t bytes) {
-        acknowledged_[line].add(run, entry.writer, bytes);
+        acknowledged_[line][day_of(entry.totals.stream)].add(run, entry.writer, bytes);
       });
     }
   }
@@ -185,7 +186,7 @@ class CarLedger {
   size_t acknowledged_next_ = 0;
   size_t carried_next_ = 0;
   std::map<std::pair<SiteId, uint16_t>, const CellularDatagram*> reports_;
-  std::map<Line, Acknowledged> acknowledged_;
+  std::map<Line, std::map<std::chrono::sys_days, Acknowledged>> acknowledged_;
   Amounts carried_;
 
   std::optional<Amounts> settled_;
