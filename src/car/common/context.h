@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/random.h"
+#include "car/common/calendar.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
-#include "car/usage/calendar.h"
 #include "wire/cellular.h"
 
 namespace sidelink::car {

@@ -1,4 +1,4 @@
-#include "car/usage/calendar.h"
+#include "car/common/calendar.h"
 
 namespace sidelink::car {
 
