@@ -106,7 +106,7 @@ void Car::stop_streaming(Instant now) {
 void Car::set_radio_queue(size_t bytes) { parts_->context.radio_queue_bytes = bytes; }
 
 ReferenceState Car::references(Instant capture) const {
-  const std::optional<Sender>& sender = parts_->sender;
+  std::optional<Sender>& sender = parts_->sender;
   return sender && sender->continues(capture) ? sender->references(capture) : ReferenceState{};
 }
 

@@ -7,7 +7,7 @@ namespace sidelink::wire {
 namespace {
 
 constexpr Duration kDecodeTimeUnit = 200us;
-constexpr Duration kDownDelayUnit = 250us;
+constexpr Duration kSpacingUnit = 100us;
 constexpr Duration kSinceShownUnit = 8ms;
 
 bool names_receiver(Kind kind) {
@@ -22,12 +22,25 @@ void put_span(ByteWriter& out, Duration span, Duration unit) {
 Request get_request(ByteReader& in) {
   Request request{.frame = in.get<FrameNumber>()};
   bool has_doubtful = false;
-  get_flags(in, request.in_burst, has_doubtful);
+  get_flags(in, has_doubtful);
   request.packets = get_indexes(in, kPacketsMax);
   request.whole = request.packets.empty();
   if (has_doubtful) request.doubtful = get_indexes(in, kPacketsMax);
   if (!std::ranges::includes(request.packets, request.doubtful)) in.reject();
   return request;
+}
+
+Feedback::Delivered get_delivered(ByteReader& in) {
+  bool repair = false;
+  get_flags(in, repair);
+  return {repair, in.get<uint16_t>(), in.get<Stamp>(), in.get<uint8_t>() * kSpacingUnit};
+}
+
+void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
+  put_flags(out, delivered.repair);
+  out.put(delivered.number);
+  out.put(delivered.arrived);
+  put_span(out, delivered.spacing, kSpacingUnit);
 }
 
 // Bytes after the known fields are ignored, so that a later release can add some.
@@ -84,14 +97,16 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   Feedback feedback{.counter = in.get<uint32_t>()};
   bool has_decoded = false;
   bool has_requests = false;
+  bool has_delivered = false;
   get_flags(in, feedback.leaving, feedback.key_wanted, feedback.unreachable, feedback.searching,
-            feedback.notice_wanted, has_decoded, has_requests);
+            feedback.notice_wanted, has_decoded, has_requests, has_delivered);
   feedback.sent = in.get<Stamp>();
   feedback.spent = in.get_varint();
+  feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
   if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
+  if (has_delivered) feedback.delivered = get_delivered(in);
   if (has_requests) {
     feedback.decode_time = in.get<uint8_t>() * kDecodeTimeUnit;
-    feedback.down_delay = in.get<uint8_t>() * kDownDelayUnit;
     feedback.since_shown = in.get<uint8_t>() * kSinceShownUnit;
     const auto count = in.get<uint8_t>();
     if (count > kRequestsMax) return {};
@@ -104,21 +119,23 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
 void put_feedback(ByteWriter& out, const Feedback& feedback) {
   out.put(feedback.counter);
   put_flags(out, feedback.leaving, feedback.key_wanted, feedback.unreachable, feedback.searching,
-            feedback.notice_wanted, feedback.decoded.has_value(), !feedback.requests.empty());
+            feedback.notice_wanted, feedback.decoded.has_value(), !feedback.requests.empty(),
+            feedback.delivered.has_value());
   out.put(feedback.sent);
   out.put_varint(feedback.spent);
+  out.put(static_cast<uint8_t>(std::clamp(feedback.burst_loss, 0.0, 1.0) * UINT8_MAX));
   if (feedback.decoded) {
     out.put(feedback.decoded->newest);
     out.put(feedback.decoded->mask);
   }
+  if (feedback.delivered) put_delivered(out, *feedback.delivered);
   if (feedback.requests.empty()) return;
   put_span(out, feedback.decode_time, kDecodeTimeUnit);
-  put_span(out, feedback.down_delay, kDownDelayUnit);
   put_span(out, feedback.since_shown, kSinceShownUnit);
   out.put(static_cast<uint8_t>(feedback.requests.size()));
   for (const Request& request : feedback.requests) {
     out.put(request.frame);
-    put_flags(out, request.in_burst, !request.doubtful.empty());
+    put_flags(out, !request.doubtful.empty());
     put_indexes(out, request.packets);
     if (!request.doubtful.empty()) put_indexes(out, request.doubtful);
   }

@@ -53,7 +53,6 @@ struct Request {
   FrameNumber frame = 0;
   bool whole = false;             // nothing of the frame arrived, so its size is unknown
   std::vector<uint16_t> packets;  // ascending; empty if `whole`
-  bool in_burst = false;          // the frames before it lost packets too
   // Those of `packets` that may only be late. They are wanted if every other receiver misses them too.
   std::vector<uint16_t> doubtful;
 };
@@ -65,6 +64,13 @@ struct Feedback {
     FrameNumber newest = 0;
     uint32_t mask = 0;  // bit i: frame newest - i
   };
+  // The newest notice, or first repair of a frame, that came over cellular.
+  struct Delivered {
+    bool repair = false;
+    uint16_t number = 0;  // the low bits of the repair's frame, or of the notice's counter
+    Stamp arrived{};
+    Duration spacing{};  // between the full packets of one repair, usually
+  };
 
   uint32_t counter = 0;
   Stamp sent{};
@@ -74,11 +80,12 @@ struct Feedback {
   bool unreachable = false;    // a repair would not reach it now: no relay, no modem, or a spike
   bool searching = false;      // it is looking for a relay, which takes more credit
   bool notice_wanted = false;  // answer on the link that this came by
+  double burst_loss = 0;       // the share of packets that a collision burst is taking, or 0
   std::optional<Decoded> decoded;
+  std::optional<Delivered> delivered;
 
-  // These three travel only with requests.
+  // These two travel only with requests.
   Duration decode_time{};
-  Duration down_delay{};   // expected, from its relay to it; zero if unknown
   Duration since_shown{};  // from the capture of its last whole frame, up to 2 s
   std::vector<Request> requests;
 };

@@ -11,7 +11,7 @@ namespace {
 struct BuyerTest : testing::Test {
   double value(double dependants, bool in_burst) {
     const SentFrame frame{.deadline = now + kFrameDeadline, .dependants = dependants};
-    Ask ask{.in_burst = in_burst, .since_shown = 33ms};
+    Ask ask{.in_burst = in_burst, .since_shown = 33ms, .chance = 1};
     buyer.choose(frame, {&ask}, 0, now);
     return ask.value;
   }
@@ -24,7 +24,7 @@ struct BuyerTest : testing::Test {
   Budget budget{0.08, 250'000};
   UsageLog usage{context};
   RelayLink link{context, usage};
-  Buyer buyer{context, budget, link};
+  Buyer buyer{context, budget, link, false};
   Instant now{1h};
 };
 

@@ -116,7 +116,8 @@ struct FrameClockTest : testing::Test {
     for (int i = 0; i < count; ++i) {
       capture += period;
       clock.observe_capture(++number, wire::stamp(capture));
-      clock.observe_end(wire::stamp(capture), capture + 7ms);
+      clock.observe_size({.count = 11, .capture = wire::stamp(capture)});
+      clock.observe_end({.index = 10, .capture = wire::stamp(capture)}, capture + 7ms, 500us);
     }
   }
 
@@ -139,6 +140,16 @@ TEST_F(FrameClockTest, EachFrameIsOverdueOnceJustAfterItShouldBeOver) {
     EXPECT_EQ(guess.capture, wire::stamp(over - 7ms));
     EXPECT_FALSE(clock.take_overdue(over + 1ms));
   }
+}
+
+TEST_F(FrameClockTest, AfterAFrameOfOnePacketTheNextIsOverdueThatMuchSoonerForAWhile) {
+  frames(100, 40ms);
+  const Duration usual = clock.next_overdue(capture) - capture;
+  clock.observe_size({.count = 1, .capture = wire::stamp(capture)});
+  frames(1, 40ms);
+  EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual - 5ms), 0.01);
+  frames(5, 40ms);
+  EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual), 0.01);
 }
 
 TEST_F(FrameClockTest, AStallIsNoNewRhythmButFourEvenIntervalsAre) {
@@ -260,13 +271,6 @@ TEST_F(MarketTest, ABurstLowersThePriceOnlyWhileItLasts) {
   burst(30);
   EXPECT_LT(price(8), usual * 2 / 3);
   EXPECT_GT(price(8, 3s), usual * 0.9);
-}
-
-TEST_F(MarketTest, ItLearnsHowLongBurstsLast) {
-  for (int i = 0; i < 40; ++i, now += 1s) burst(5);
-  EXPECT_LT(market.burst_seconds(), 0.5);
-  burst(60);
-  EXPECT_GT(market.burst_seconds(), 1.9);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ TEST(FuzzFinding, ACaptureTimeFarInThePastImpliesFewLostFrames) {
   const Instant start{1h};
   FrameClock clock(0, wire::stamp(start));
   clock.observe_capture(1, wire::stamp(start + 33ms));
-  clock.observe_end(wire::stamp(start + 33ms), start + 45ms);
+  clock.observe_end({.capture = wire::stamp(start + 33ms)}, start + 45ms, 0us);
   clock.observe_capture(2, wire::stamp(start - 30min));
   int guesses = 0;
   while (clock.take_overdue(start + 80ms)) ++guesses;

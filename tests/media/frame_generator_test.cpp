@@ -46,7 +46,7 @@ TEST(FrameGenerator, MakesTheSizeWantedButNeverLessThanAPacket) {
 TEST(FrameGenerator, TakesNoSecondPastATenthOverItsRateWhateverIsWanted) {
   const auto frames = generate({{}, 1, CarId{7}}, 300, {.bytes_wanted = 20'000});
   for (auto first = frames.begin(); frames.end() - first >= 31; ++first) {
-    EXPECT_LE(mean_size({first, first + 31}) * 31, 550'000);
+    EXPECT_LT(mean_size({first, first + 31}) * 31, 550'001);
   }
   EXPECT_GT(mean_size(frames), 17'000);
 }

@@ -127,23 +127,25 @@ TEST(Layout, Packet) {
 
 TEST(Layout, Feedback) {
   expect_layout(Feedback{.counter = 7, .sent = kSent, .leaving = true, .searching = true},
-                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00") + tag());
-  const Feedback full{.counter = 7,
-                      .sent = kSent,
-                      .spent = 300,
-                      .key_wanted = true,
-                      .unreachable = true,
-                      .notice_wanted = true,
-                      .decoded = Feedback::Decoded{kFrame, 0x0d},
-                      .decode_time = 2ms,
-                      .down_delay = 8ms,
-                      .since_shown = 40ms,
-                      .requests = {{.frame = 1, .whole = true, .in_burst = true},
-                                   {.frame = 2, .packets = {3, 4, 12}, .doubtful = {12}}}};
-  expect_layout(full, tagged(put_feedback), parse_feedback,
-                hex("00000007 76 21222324 ac02 41424344 0000000d 0a 20 05 02  00000001 01 00  00000002 02 "
-                    "02030302 010c01") +
-                    tag());
+                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00") + tag());
+  const Feedback full{
+      .counter = 7,
+      .sent = kSent,
+      .spent = 300,
+      .key_wanted = true,
+      .unreachable = true,
+      .notice_wanted = true,
+      .burst_loss = 1,
+      .decoded = Feedback::Decoded{kFrame, 0x0d},
+      .delivered = Feedback::Delivered{true, 0x0506, kSent, 2ms},
+      .decode_time = 2ms,
+      .since_shown = 40ms,
+      .requests = {{.frame = 1, .whole = true}, {.frame = 2, .packets = {3, 4, 12}, .doubtful = {12}}}};
+  expect_layout(
+      full, tagged(put_feedback), parse_feedback,
+      hex("00000007 f6 21222324 ac02 ff 41424344 0000000d 01 0506 21222324 14  0a 05 02  00000001 00 00  "
+          "00000002 01 02030302 010c01") +
+          tag());
 }
 
 TEST(Layout, Notice) {
@@ -294,7 +296,7 @@ TEST(Limits, TheLargestOfEachMessageFitsInADatagram) {
   const Feedback feedback{
       .spent = UINT64_MAX,
       .decoded = Feedback::Decoded{},
-      .requests = std::vector(kRequestsMax, Request{1, false, every_index(), true, every_index()})};
+      .requests = std::vector(kRequestsMax, Request{1, false, every_index(), every_index()})};
   const Bytes sealed = written(put_feedback, feedback) + tag();
   const ReportEntry entry{StreamId{2}, kSite, kWriter, UINT64_MAX, UINT64_MAX};
   const Heartbeat heartbeat{Heartbeat::Binding{kCar, UINT32_MAX},
@@ -336,11 +338,13 @@ TEST(Limits, CountsPastTheirLimitsAreRefused) {
 }
 
 TEST(Limits, SpansRoundUpAndSaturate) {
-  const Feedback feedback{
-      .decode_time = 1us, .down_delay = -1ms, .since_shown = 1h, .requests = {{.whole = true}}};
+  const Feedback feedback{.delivered = Feedback::Delivered{.spacing = -1ms},
+                          .decode_time = 1us,
+                          .since_shown = 1h,
+                          .requests = {{.whole = true}}};
   const Feedback parsed = parse_feedback(written(put_feedback, feedback) + tag()).value();
   EXPECT_EQ(parsed.decode_time, 200us);
-  EXPECT_EQ(parsed.down_delay, 0us);
+  EXPECT_EQ(parsed.delivered->spacing, 0us);
   EXPECT_EQ(parsed.since_shown, 2040ms);
 }
 

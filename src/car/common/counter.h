@@ -9,6 +9,7 @@
   X(kFramesDue, "frames_due", "Frames that watched cars sent, those of which nothing arrived included") \
   X(kFramesShown, "frames_shown", "Frames that were shown in time") \
   X(kFramesRescued, "frames_rescued", "Frames that were shown, and would not have been without a repair") \
+  X(kFramesSmall, "frames_small", "Frames that the source was asked to make small") \
   X(kFramesReceived, "frames_received", "Whole frames handed to the decoder") \
   X(kFramesRepaired, "frames_repaired", "Whole frames that needed a repair") \
   X(kFramesIncomplete, "frames_incomplete", "Frames given up with packets missing") \
@@ -25,6 +26,7 @@
   X(kRefusedPremature, "refused_premature", "Requests for a whole frame that had only been slow to encode") \
   X(kRefusedPrice, "refused_price", "Requests refused as not worth their bytes") \
   X(kRefusedBudget, "refused_budget", "Requests refused for lack of budget") \
+  X(kRefusedHalf, "refused_half", "Requests refused because half of the last second's packets were repaired") \
   X(kRefusedFloor, "refused_floor", "Requests refused because the source is under its floor rate") \
   X(kRefusedNoPath, "refused_no_path", "Requests refused because a car has no working relay") \
   X(kRefusedCrowded, "refused_crowded", "Requests refused because the cell is crowded") \

@@ -5,6 +5,9 @@
 
 namespace sidelink::car {
 
+// A display with no fresh frame for this long says that the view is lost.
+inline constexpr Duration kBlankAfter = 200ms;
+
 // How long a repair takes from the sender to a receiver, outside spikes.
 struct Journey {
   Duration mean{};

@@ -44,8 +44,15 @@ void FrameClock::observe_interval(double interval) {
   interval_ += error / interval_weight_;
 }
 
-void FrameClock::observe_end(wire::Stamp capture, Instant end) {
-  const Duration lag = wire::stamp(end) - capture;
+void FrameClock::observe_size(const wire::PacketHeader& header) {
+  if (count_ > 0 && header.count >= 2 * count_ && header.capture - counted_ < kCaptureGapMax) return;
+  count_ = header.count;
+  counted_ = header.capture;
+}
+
+void FrameClock::observe_end(const wire::PacketHeader& last, Instant end, Duration spacing) {
+  spacing_ = spacing;
+  const Duration lag = wire::stamp(end - last.index * spacing) - last.capture;
   if (!lag_) lag_ = lag;
   // Through stamps, so that a lag near the ends of their range wraps as they do.
   const Duration error = (wire::Stamp{} + lag) - (wire::Stamp{} + *lag_);
@@ -61,8 +68,10 @@ FrameClock::Guess FrameClock::guess(uint32_t ahead) const {
 
 Instant FrameClock::next_overdue(Instant now) const {
   if (!lag_ || interval_weight_ == 0) return kNever;
-  const Duration doubt{std::lround(1.5 * lag_deviation_ + 3 * interval_deviation_ + 300)};
-  return std::max(suspended_until_, wire::unwrap(guess(guessed_ + 1).capture + *lag_ + doubt, now));
+  const Duration doubt{std::lround(1.5 * lag_deviation_ + 3 * interval_deviation_ + 600)};
+  return std::max(
+      suspended_until_,
+      wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));
 }
 
 std::optional<FrameClock::Guess> FrameClock::take_overdue(Instant now) {

@@ -19,8 +19,12 @@ class FrameClock {
   // That frame exists. True if it is the newest so far.
   bool observe_capture(FrameNumber number, wire::Stamp capture);
 
-  // Its last packet came, or would have come, at `end` on our clock.
-  void observe_end(wire::Stamp capture, Instant end);
+  // Its last packet came at `end` on our clock, and the others took `spacing` each before it.
+  void observe_end(const wire::PacketHeader& last, Instant end, Duration spacing);
+
+  // While frames shrink and grow, the next is expected to have as few packets as the smallest of late.
+  void observe_size(const wire::PacketHeader& header);
+  int count() const { return count_; }
 
   // The camera has stalled, and guesses are useless until it is heard from again.
   void suspend(Instant until) { suspended_until_ = until; }
@@ -37,6 +41,9 @@ class FrameClock {
   Guess guess(uint32_t ahead) const;
 
   Guess known_;
+  int count_ = 0;
+  wire::Stamp counted_{};  // the capture of the frame that had so many packets
+  Duration spacing_{};
   uint32_t guessed_ = 0;  // frames past the known one that have been given
   Instant suspended_until_ = kLongAgo;
 
@@ -45,8 +52,8 @@ class FrameClock {
   double interval_deviation_ = 0;
   double interval_weight_ = 0;
   double interval_last_ = 0;
-  int odd_repeats_ = 0;  // intervals in a row that were like the one before, and unlike the mean
-  std::optional<Duration> lag_;
+  int odd_repeats_ = 0;          // intervals in a row that were like the one before, and unlike the mean
+  std::optional<Duration> lag_;  // of a frame's first packet
   double lag_deviation_ = 1500;
 };
 

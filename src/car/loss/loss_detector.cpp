@@ -62,7 +62,7 @@ void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived
   std::fill(frame.passed_at.begin() + frame.highest + 1, frame.passed_at.begin() + index, arrived);
   frame.highest = index;
   frame.highest_at = arrived;
-  if (index + 1 == header.count) frame_clock_.observe_end(header.capture, arrived);
+  if (index + 1 == header.count) frame_clock_.observe_end(header, arrived, model_.spacing());
 }
 
 // A frame teaches the model once it is whole, or once no original can be expected any more.
@@ -77,7 +77,7 @@ void LossDetector::retire(Instant now) {
         frame.highest < 0 && open == nullptr && wire::ahead(frame.number, frame_clock_.newest_known()) > 0;
     if (!frame.counted && !imagined && (whole || now - quiet_since > LinkModel::kWaitMax * 3 / 4)) {
       frame.counted = true;
-      model_.observe_frame(frame.arrived);
+      model_.observe_frame(frame.arrived.empty() ? std::vector<bool>(frame_clock_.count()) : frame.arrived);
     }
     return whole || imagined || (open == nullptr && now - quiet_since > LinkModel::kWaitMax);
   });
@@ -135,7 +135,7 @@ bool LossDetector::judge_run(Track& frame, int begin, int end, const Race& race,
   Plan& plan = frame.plans[begin];
   if (plan.end != end) {
     plan = {end, best_time_to_ask(run, since, 0, race, now),
-            companions_ > 0 ? best_time_to_ask(run, since, companions_, race, now) : kNever};
+            companions_ > 0 && 1 > 0 ? best_time_to_ask(run, since, companions_, race, now) : kNever};
   }
   if (plan.ask_at <= now) {
     std::fill(frame.lost.begin() + begin, frame.lost.begin() + end, true);
@@ -182,7 +182,7 @@ std::vector<wire::Request> LossDetector::requests(Duration journey_min, Instant 
     const OpenFrame* open = assembler_.find(frame.number);
     if (!frame.told || open == nullptr || now + journey_min >= assembler_.deadline(*open, now)) continue;
     if (!assembler_.could_be_shown(*open, now)) continue;
-    wire::Request request{.frame = frame.number, .whole = open->count == 0, .in_burst = loss_now() > 0};
+    wire::Request request{.frame = frame.number, .whole = open->count == 0};
     for (uint16_t index = 0; index < open->count; ++index) {
       if (open->present[index]) continue;
       const bool lost = frame.overdue || frame.lost[index];

@@ -68,12 +68,17 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (kind == wire::Kind::kResend) router_.note_resend();
   const Assembler::Outcome outcome = assembler_.add(*header, packet, key_, kind != wire::Kind::kVideo);
   if (outcome == Assembler::Outcome::kForged) context_.counters.add(Counter::kUnauthentic);
+  if (kind == wire::Kind::kRepair &&
+      (outcome == Assembler::Outcome::kNew ||
+       (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_))))
+    deliveries_.note_repair(*header, arrived);
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
                              detector_.awaits(*header) && is_genuine(*header, packet, key_);
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
   observe_frame(header->frame, header->capture);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
   credit_.note_heard(arrived);
+  frame_clock_.observe_size(*header);
   if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
   wakeup_ = kLongAgo;
 }
@@ -90,6 +95,7 @@ void Receiver::on_notice(ByteView sealed, bool direct, Instant arrived) {
   if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
   last_notice_ = notice->rejoin ? kLongAgo : arrived;
   if (direct) last_direct_ = last_direct_notice_ = arrived;
+  if (!direct) deliveries_.note_notice(notice->counter, arrived);
   if (!direct && notice->answer && prober_.note_answer(notice->echo)) link_.note_peer_heard(stream_);
   prober_.note_called();
   if (notice->timing) {
@@ -134,6 +140,7 @@ void Receiver::tick(Instant now) {
   const bool news = (acknowledges_ && assembler_.delivered_count() != delivered_told_) ||
                     (assembler_.key_wanted() && !key_wanted_told_);
   if (news || now >= feedback_at_) send_direct(compose(now), now);
+  for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
   key_wanted_told_ = assembler_.key_wanted();
 
   const Instant probe_at = probe(now);
@@ -162,7 +169,8 @@ Instant Receiver::probe(Instant now) {
 
 Journey Receiver::journey() const {
   const RoundTrip& trip = link_.round_trip();
-  return {kDirectTrip + decode_time_ + trip.mean(), trip.deviation()};
+  if (context_.policy().request_copy) return {kDirectTrip + decode_time_ + trip.mean(), trip.deviation()};
+  return {decode_time_ + 2 * trip.mean(), trip.deviation() * 3 / 2};
 }
 
 void Receiver::ask(bool fresh, Instant now) {
@@ -176,7 +184,7 @@ void Receiver::ask(bool fresh, Instant now) {
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   if (feedback.requests.empty()) return;
   feedback.decode_time = decode_time_;
-  feedback.down_delay = link_.round_trip().down(now);
+  feedback.delivered = deliveries_.newest();
   const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
   feedback.since_shown =
       shown ? assembler_.find(feedback.requests.back().frame)->capture - *shown : now - joined_at_;
@@ -209,6 +217,7 @@ wire::Feedback Receiver::compose(Instant now) const {
           .key_wanted = assembler_.key_wanted(),
           .unreachable = !link_.usable(stream_, now),
           .searching = link_.searching(),
+          .burst_loss = detector_.loss_now(),
           .decoded = acknowledges_ ? assembler_.decoded() : std::nullopt};
 }
 
@@ -224,6 +233,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
   }
   feedback.counter = channel_.counter();
   feedback.spent = credit_.spent();
+  feedback.delivered = deliveries_.newest();
   delivered_told_ = assembler_.delivered_count();
   Bytes& datagram =
       context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id()));

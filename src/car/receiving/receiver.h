@@ -7,6 +7,7 @@
 
 #include "car/path/prober.h"
 #include "car/path/relay_link.h"
+#include "car/receiving/deliveries.h"
 #include "car/receiving/request_router.h"
 #include "wire/joining.h"
 
@@ -59,6 +60,7 @@ class Receiver {
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};
   RequestRouter router_{context_, assembler_, frame_clock_, detector_};
+  Deliveries deliveries_;
 
   Instant over_at_ = kNever;
   bool holding_ = false;

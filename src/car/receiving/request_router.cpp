@@ -29,20 +29,35 @@ void RequestRouter::note_fresh_loss() {
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
 
+int RequestRouter::copies_needed() const {
+  const double loss = std::clamp(detector_.loss_now(), kLossLeast, 0.95);
+  return static_cast<int>(std::ceil(std::log(kRequestLossMax) / std::log(loss)));
+}
+
+int RequestRouter::take_burst_news() {
+  const bool in_burst = detector_.loss_now() > 0;
+  if (in_burst == std::exchange(in_burst_told_, in_burst)) return 0;
+  return std::min(copies_needed(), kCopiesUrgent);
+}
+
 // Enough copies that one is very likely to get through. But a burst's frames are dear and its channel is
 // crowded, so only a frame that is cheap or would prevent a freeze gets many; and on a dead link copies are
 // only noise.
 int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sender, Instant now) {
   const bool in_burst = detector_.loss_now() > kLossLeast;
-  const double loss = std::clamp(detector_.loss_now(), kLossLeast, 0.95);
-  const int needed = static_cast<int>(std::ceil(std::log(kRequestLossMax) / std::log(loss)));
+  const int needed = copies_needed();
   const bool dead = now - sender.last_direct > 2 * frame_clock_.interval();
-  const bool young_outage =
-      now - sender.last_direct > frame_clock_.interval() && now - sender.last_direct < kOutageShort;
+  const bool outage_long = now - sender.last_direct >= kOutageShort;
+  const bool young_outage = now - sender.last_direct > frame_clock_.interval() && !outage_long;
   const wire::Request& newest = request.requests.back();
   const bool small = expects_resend() || (!newest.whole && newest.packets.size() <= kSmallPacketsMax);
   const bool urgent = request.since_shown > kUrgentAfter && !sender.holding;
-  const int copies = std::min(needed, dead ? 1 : urgent ? kCopiesUrgent : small ? kCopiesMax : kCopiesFew);
+  const int copies_max = in_burst && frames_small() ? (outage_long ? 1 : kCopiesUrgent)
+                         : dead                     ? 1
+                         : urgent                   ? kCopiesUrgent
+                         : small                    ? kCopiesMax
+                                                    : kCopiesFew;
+  const int copies = std::min(needed, copies_max);
   const int least = repeats_ == 0 ? copies_least() : 1;
   const int copies_now = (copies + 2) / 3;
   repeats_ += copies_now;
@@ -68,6 +83,9 @@ size_t RequestRouter::missing_at_end(const wire::Request& request) const {
 }
 
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
+  // Between frames of one packet, silence is the rule.
+  if (context_.policy().request_copy && detector_.loss_now() > 0 && frames_small())
+    return !sender.holding && copies_needed() > kCopiesUrgent;
   const bool silent =
       now - sender.last_direct > frame_clock_.interval() * 3 / 4 ||
       (detector_.loss_now() == 0 && missing_at_end(request.requests.back()) >= kSilentPackets);

@@ -32,12 +32,19 @@ class RequestRouter {
 
   // How many copies to send now. It sets repeat_at() if more should follow.
   int take_copies(const wire::Feedback& request, const Heard& sender, Instant now);
+
+  // A burst has begun or ended: how many copies of plain feedback will tell the sender so.
+  int take_burst_news();
+
   Instant repeat_at() const { return repeat_at_; }
   void cancel_repeat() { repeat_at_ = kNever; }
 
  private:
   static constexpr int kLossesUnresentMax = 6;
+  static constexpr int kSmallFramePackets = 3;
 
+  int copies_needed() const;
+  bool frames_small() const { return frame_clock_.count() <= kSmallFramePackets; }
   size_t missing_at_end(const wire::Request& request) const;
 
   const Context& context_;
@@ -46,6 +53,7 @@ class RequestRouter {
   const LossDetector& detector_;
   Instant repeat_at_ = kNever;
   int repeats_ = 0;
+  bool in_burst_told_ = false;
   int losses_unresent_ = 0;  // in a row
 };
 

@@ -12,7 +12,7 @@ constexpr int64_t kFailoverBytes = 3000;
 
 }  // namespace
 
-void Budget::on_frame(Instant capture, size_t bytes, Instant now) {
+void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   // A mark stands for the windows that begin before the next one, so it stays until those have closed too.
   while (marks_.size() > 1 && marks_[1].capture + kBudgetWindow < capture) marks_.pop_front();
 
@@ -20,27 +20,34 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now) {
   const auto gone = std::find_if(marks_.rbegin(), marks_.rend(), [&](const Mark& mark) {
     return mark.handed_over <= capture - kFrameDeadline;
   });
-  const Duration interval = marks_.empty() ? 0us : capture - marks_.back().capture;
+  const Mark last = marks_.empty() ? Mark{capture} : marks_.back();
+  const double seconds = small ? 0 : to_seconds(capture - last.capture);
+  const auto usual_bytes = static_cast<int64_t>(small ? 0 : bytes);
   streamed_ += static_cast<int64_t>(bytes);
-  marks_.push_back({capture, now, streamed_, spent_, gone == marks_.rend() ? 0 : gone->spent});
+  marks_.push_back({capture, now, streamed_, spent_, gone == marks_.rend() ? 0 : gone->spent,
+                    last.usual_bytes + usual_bytes, last.usual_seconds + seconds});
 
-  const Mark& oldest = marks_.front();
-  const double span = to_seconds(capture - oldest.capture);
-  rate_ = span > 0 ? static_cast<double>(streamed_ - oldest.streamed) / span : floor_;
-  shortfall_ = std::max(0.0, shortfall_ + floor_ * to_seconds(interval) - static_cast<double>(bytes));
+  const Mark& newest = marks_.back();
+  const double span = newest.usual_seconds - marks_.front().usual_seconds;
+  rate_ = span > 0 ? static_cast<double>(newest.usual_bytes - marks_.front().usual_bytes) / span : floor_;
+  shortfall_ = std::max(0.0, shortfall_ + floor_ * seconds - static_cast<double>(usual_bytes));
   if (!below_floor()) return;
   // What fell short before the oldest open window is forgiven.
   shortfall_ = 0;
   for (const Mark& mark : marks_) {
-    shortfall_ = std::max(shortfall_, floor_ * to_seconds(capture - mark.capture) -
-                                          static_cast<double>(streamed_ - mark.streamed));
+    shortfall_ = std::max(shortfall_, floor_ * (newest.usual_seconds - mark.usual_seconds) -
+                                          static_cast<double>(newest.usual_bytes - mark.usual_bytes));
   }
 }
 
 bool Budget::below_floor() const { return shortfall_ > floor_ * to_seconds(kCaptureGapMax); }
 
 int64_t Budget::room(double future_bytes_per_s, Instant now) const {
-  double least = share_ * static_cast<double>(streamed_) - 1;
+  return std::min(room_in_life(), room_in_windows(future_bytes_per_s, now));
+}
+
+int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now) const {
+  double least = INT32_MAX;
   const double future_bytes_per_us = future_bytes_per_s / 1e6;
   auto open = marks_.begin();
   while (marks_.end() - open > 1 && (open + 1)->capture + kBudgetWindow < now) ++open;
@@ -58,10 +65,18 @@ int64_t Budget::available(Instant now) const {
   return room(share_ * floor_, now);
 }
 
-int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
+double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) const {
   // Video above the floor is not counted on, so it is likely to pay for the upkeep of a young window.
   const double surplus = std::max(0.0, share_ * (rate_ - floor_) / 2);
-  return room(share_ * floor_ - std::max(0.0, upkeep_bytes_per_s - surplus), now) - kFailoverBytes;
+  return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s - surplus);
+}
+
+int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
+  return room(future_income(expected_, upkeep_bytes_per_s), now) - kFailoverBytes;
+}
+
+int64_t Budget::available_for_shrinking(double upkeep_bytes_per_s, Instant now) const {
+  return room_in_windows(future_income(floor_, upkeep_bytes_per_s), now) - kFailoverBytes;
 }
 
 int64_t Budget::available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "car/common/purse.h"
 
@@ -12,9 +13,16 @@ inline constexpr Duration kBudgetWindow = 10s;
 
 class Budget final : public Purse {
  public:
-  Budget(double share, double floor_bytes_per_s) : share_(share), floor_(floor_bytes_per_s) {}
+  Budget(double share, double floor_bytes_per_s)
+      : share_(share), floor_(floor_bytes_per_s), expected_(floor_bytes_per_s) {}
 
-  void on_frame(Instant capture, size_t bytes, Instant now);
+  // A frame that was asked to be `small` earns only what it holds, but says nothing of the source's rate.
+  void on_frame(Instant capture, size_t bytes, Instant now, bool small = false);
+
+  // Frames will be kept to this rate for a while, so repairs must not count on more.
+  void expect_at_most(std::optional<double> bytes_per_s) {
+    expected_ = std::min(floor_, bytes_per_s.value_or(floor_));
+  }
 
   // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
   int64_t available(Instant now) const override;
@@ -22,6 +30,9 @@ class Budget final : public Purse {
 
   // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
   int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
+
+  // The same, but for the windows alone. A small frame takes from that, and not from what has been earned.
+  int64_t available_for_shrinking(double upkeep_bytes_per_s, Instant now) const;
 
   // A forecast, not a promise: what repairs could take between now and then, if the video keeps its rate.
   int64_t available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const;
@@ -48,12 +59,19 @@ class Budget final : public Purse {
     int64_t streamed = 0;        // this frame included
     int64_t spent = 0;           // when it was handed over
     int64_t spent_and_gone = 0;  // of that, what had surely left the relay by its capture
+    // Both leave out the frames that were asked to be small.
+    int64_t usual_bytes = 0;
+    double usual_seconds = 0;
   };
 
+  int64_t room_in_windows(double future_bytes_per_s, Instant now) const;
+  int64_t room_in_life() const { return earned() - 1 - spent_ - lent_; }
+  double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
 
   double share_;
   double floor_;
+  double expected_;
   double rate_ = 0;
   int64_t streamed_ = 0;
   int64_t spent_ = 0;

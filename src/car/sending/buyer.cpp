@@ -3,59 +3,46 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kChanceMin = 0.25;
+// Chances of being in time.
+constexpr double kChanceMin = 0.1;
+constexpr double kLongShot = 3 * kChanceMin;
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
-// them.
+// them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
-constexpr double kWasteSavedSeconds = 30;
 
-// A purchase raises the price of the next, so a large one is judged at a lower price than a small one.
-constexpr double kSizeDiscount = 0.26;
+// The rest are amounts of budget, as the time that a stream takes to earn them.
 
-// Unless there is plenty, an ordinary frame of a long burst may cost only so much, to leave some against a
+// The market sees only the demand of the moment. This much is kept from it for the start of the next burst.
+constexpr Duration kKeptForBursts = 400ms;
+
+// Unless there is plenty, a burst's frames of fixed size may cost only so much, to leave some against a
 // freeze.
-constexpr double kLongBurstSeconds = 1.5;
-constexpr double kPlentySeconds = 5.5;
-constexpr double kBurstPriceSeconds = 0.5;
+constexpr Duration kBurstPriceMax = 500ms;
+
+// To shrink a frame gains more for each byte than to repair it. So a small frame's repair leaves enough to
+// shrink the next few, unless the display is about to go blank.
+constexpr Duration kKeptForShrinking = kBlankAfter;
 
 }  // namespace
-
-double Buyer::chance(const SentFrame& frame, const Ask& ask, Instant now) const {
-  const RoundTrip& ours = link_.round_trip();
-  const Duration down = ask.down_delay > 0us ? ask.down_delay : ours.mean() / 2;
-  return chance_in_time({ours.up(now) + down, ours.deviation()}, frame.time_left(ask, now));
-}
 
 Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now) {
   absl::InlinedVector<Deal, kReceiversMax> singles;
   for (Ask* ask : asks) {
-    const double in_time = chance(frame, *ask, now);
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
-    const double value = worth(ask->since_shown) * in_time + later * std::sqrt(in_time);
-    if (ask->value == 0) {
-      ask->value = value;
-      ask->chance = in_time;
-    }
-    if (in_time >= kChanceMin) {
-      singles.push_back({{ask}, value, in_time});
-    } else {
+    const double value = worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance);
+    if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
+      continue;
     }
+    if (ask->value == 0) ask->value = value;
+    singles.push_back({{ask}, value, ask->chance});
   }
   if (singles.empty()) return {};
 
-  Market::Supply supply{};
-  Market::Supply waste_supply{};
-  for (size_t i = 0; i < supply.size(); ++i) {
-    const Duration horizon = Market::kHorizons[i];
-    supply[i] = static_cast<double>(budget_.available_within(horizon, upkeep_bytes_per_s, now));
-    waste_supply[i] = waste_left_ + kWasteShare * budget_.income_per_s() * to_seconds(horizon);
-  }
-  const Limits limits{budget_.available_for_repairs(upkeep_bytes_per_s, now),
-                      waste_market_.price(waste_supply, now)};
-  const double price = market_.price(supply, now);
+  const int64_t available = budget_.available_for_repairs(upkeep_bytes_per_s, now);
+  const double frame_price = price(frame, asks, upkeep_bytes_per_s, now);
   Deal best;
   double gain_best = 0;
   Counter reason = Counter::kRefusedPrice;
@@ -68,11 +55,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
       deal.chance += singles[i].chance / std::popcount(set);
     }
     deal.bytes = frame.cost(deal.asks, context_);
-    const auto bytes = static_cast<double>(deal.bytes);
-    const double share_of_available = bytes / std::max(bytes, static_cast<double>(limits.available));
-    const double gain = deal.value * price * std::exp(-kSizeDiscount * share_of_available) - bytes;
+    const double gain = deal.value * frame_price - static_cast<double>(deal.bytes);
     if (gain <= gain_best) continue;
-    if (const std::optional<Counter> against = objection(frame, deal, limits)) {
+    if (const std::optional<Counter> against = objection(frame, deal, available)) {
       reason = *against;
     } else {
       best = deal;
@@ -87,16 +72,31 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
   return best.asks;
 }
 
-std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal,
-                                        const Limits& limits) const {
-  const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
-  if (deal.bytes > limits.available) return Counter::kRefusedBudget;
-  if (deal.waste() > std::min(waste_left_, limits.waste_price * deal.value)) return Counter::kRefusedLate;
-  const bool saving = in_burst && market_.burst_seconds() > kLongBurstSeconds &&
-                      static_cast<double>(limits.available) < kPlentySeconds * budget_.income_per_s();
-  if (saving && static_cast<double>(deal.bytes) > kBurstPriceSeconds * budget_.income_per_s() * deal.value)
-    return Counter::kRefusedPrice;
+// The most to pay for each frame rescued.
+double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now) {
+  Market::Supply supply{};
+  for (size_t i = 0; i < supply.size(); ++i)
+    supply[i] = static_cast<double>(budget_.available_within(Market::kHorizons[i], upkeep_bytes_per_s, now)) -
+                income(kKeptForBursts);
+  const double market = market_.price(supply, now);
+  const bool in_burst = std::ranges::all_of(asks, &Ask::in_burst);
+  // A small frame costs two legs, and about as much as a third in the income that it gives up. Once that is
+  // given up, it is worth a long shot; and no other frame of a burst is worth more.
+  constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
+  if (frame.small) return std::max(market, kSmallFrameCost / kLongShot);
+  if (in_burst && can_shrink_) return std::min(market, kSmallFrameCost);
+  const bool plenty = supply.front() > income(kBudgetWindow / 2);
+  return in_burst && !plenty ? std::min(market, income(kBurstPriceMax)) : market;
+}
 
+std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
+  const auto near_blank = [](const Ask* ask) { return ask->since_shown > kBlankAfter - 2 * kFrameDeadline; };
+  const double kept =
+      frame.small && std::ranges::none_of(deal.asks, near_blank) ? income(kKeptForShrinking) : 0;
+  if (static_cast<double>(available - deal.bytes) < kept) return Counter::kRefusedBudget;
+  if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
+
+  const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
   const wire::Room room = link_.room();
   const double uploads =
       static_cast<double>(frame.upload_count(deal.asks)) / static_cast<double>(deal.asks.size());
@@ -112,10 +112,8 @@ double Buyer::draw(const SentFrame& frame) const {
 }
 
 void Buyer::learn_from(const SentFrame& frame, Instant now) {
-  const double share = kWasteShare * context_.policy().budget_share;
-  for (const SentPacket& packet : frame.packets)
-    waste_left_ += share * static_cast<double>(packet.bytes.size());
-  waste_left_ = std::min(waste_left_, kWasteShare * budget_.income_per_s() * kWasteSavedSeconds);
+  const double earned = context_.policy().budget_share * static_cast<double>(frame.sealed.size());
+  waste_left_ = std::min(waste_left_ + kWasteShare * earned, kWasteShare * income(3 * kBudgetWindow));
 
   for (const Ask& ask : frame.asks) {
     double bytes = 0;
@@ -126,14 +124,13 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
       const auto leg = static_cast<double>(context_.billed_down(frame.packets[index].bytes.size()));
       bytes += leg + leg / static_cast<double>(sharers);
     }
-    if (bytes == 0 || ask.chance < kChanceMin) continue;
-    market_.observe(bytes, ask.value, ask.in_burst, now);
-    waste_market_.observe(std::max(1.0, bytes * (1 - ask.chance)), ask.value, ask.in_burst, now);
+    if (bytes > 0 && ask.value > 0) market_.observe(bytes, ask.value, ask.in_burst, now);
   }
 }
 
 bool Buyer::holding(const SentFrame& frame, double upkeep_bytes_per_s, Instant now) const {
-  const auto bytes = static_cast<int64_t>(2 * frame.packets.size() * wire::kDatagramBytesMax);
+  const auto bytes =
+      static_cast<int64_t>(2 * (can_shrink_ ? 0 : frame.packets.size()) * wire::kDatagramBytesMax);
   return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(link_.room()) ||
          budget_.available_for_repairs(upkeep_bytes_per_s, now) < bytes;
 }

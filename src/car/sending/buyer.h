@@ -15,8 +15,8 @@ namespace sidelink::car {
 
 class Buyer {
  public:
-  Buyer(Context& context, const Budget& budget, const RelayLink& link)
-      : context_(context), budget_(budget), link_(link) {}
+  Buyer(Context& context, const Budget& budget, const RelayLink& link, bool can_shrink)
+      : context_(context), budget_(budget), link_(link), can_shrink_(can_shrink) {}
 
   // The others are refused, each with its reason.
   Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
@@ -36,21 +36,18 @@ class Buyer {
 
     double waste() const { return static_cast<double>(bytes) * (1 - chance); }  // expected
   };
-  struct Limits {
-    int64_t available = 0;
-    double waste_price = 0;
-  };
 
-  double chance(const SentFrame& frame, const Ask& ask, Instant now) const;
-  std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, const Limits& limits) const;
+  double price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
+  std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, int64_t available) const;
   double draw(const SentFrame& frame) const;
+  double income(Duration span) const { return budget_.income_per_s() * to_seconds(span); }
 
   Context& context_;
   const Budget& budget_;
   const RelayLink& link_;
+  bool can_shrink_;
   Market market_;
-  Market waste_market_;  // the same, for the bytes that are expected to come late
-  double waste_left_ = 0;
+  double waste_left_ = 0;  // how many bytes may still be expected to come late
 };
 
 }  // namespace sidelink::car

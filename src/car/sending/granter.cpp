@@ -6,9 +6,44 @@ namespace {
 // By then a frame's first packet has reached a receiver, even as read through our bound on its clock.
 constexpr Duration kFirstPacketSeen = 6ms;
 
+// A receiver that has not been heard for this long cannot ask for a repair either.
+constexpr Duration kBurstNewsLife = 4 * kBlankAfter;
+
 }  // namespace
 
+size_t Granter::size_wanted(Instant capture) {
+  if (!sizer_.can_shrink()) return 0;
+  absl::InlinedVector<double, kReceiversMax> losses;
+  bool capped = false;
+  bool trouble = context_.radio_queue_bytes > 0 || sizer_.radio_bytes_per_s();
+  for (const Watcher& watcher : audience_.watchers()) {
+    // One that is not heard cannot ask for a repair either.
+    losses.push_back(capture - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0);
+    capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + 10ms) == 0);
+    trouble = trouble || losses.back() > 0;
+  }
+  if (!trouble) return 0;
+  const size_t bytes = sizer_.choose(
+      capture,
+      {.burst_losses = losses,
+       .radio_queue_bytes = context_.radio_queue_bytes,
+       .room = budget_.available_for_shrinking(audience_.upkeep_bytes_per_s(), capture),
+       .room_for_repairs = budget_.available_for_repairs(audience_.upkeep_bytes_per_s(), capture),
+       .packet_leg_bytes = static_cast<int64_t>(wire::kDatagramBytesMax + context_.policy().overhead_bytes),
+       .repairs_capped = capped});
+  budget_.expect_at_most(sizer_.radio_bytes_per_s());
+  return bytes;
+}
+
 void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now) {
+  const bool small = sizer_.asked_small(frame.capture);
+  sizer_.note_sent(frame.capture, frame.bytes.size());
+  std::erase_if(journeys_, [&](const auto& each) {
+    return std::ranges::count(audience_.watchers(), each.first, &Watcher::car) == 0;
+  });
+  quota_.note_sent(packets.size(), now);
+  if (small) small_last_ = now;
+  if (small) context_.counters.add(Counter::kFramesSmall);
   for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
     buyer_.learn_from(frames_.front(), now);
     resender_.learn_from(frames_.front(), audience_.watchers().size());
@@ -17,24 +52,41 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
   const Duration usual = encode_time_.value_or(took);
   encode_time_ = usual + (took - usual) / 8;
   const Duration gap = frame.capture - std::exchange(last_capture_, frame.capture);
-  const Duration lateness = took - usual + std::max(gap - std::exchange(last_gap_, gap), 0us);
+  Duration lateness = took - usual + std::max(gap - std::exchange(last_gap_, gap), 0us);
+  // After small frames, receivers expect this one to be over sooner than it can be.
+  if (!small && now - small_last_ < kCaptureGapMax) lateness = kFirstPacketSeen;
   frames_.push_back({.number = frame.number,
                      .deadline = frame.capture + kFrameDeadline,
                      .sealed = std::move(sealed),
                      .packets = std::move(packets),
+                     .small = small,
                      .dependants = chain_ ? chain_->dependants(!frame.reference) : 0,
                      .unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen)});
   resender_.earn(frame.bytes.size(), budget_.stream_bytes_per_s());
 }
 
-void Granter::on_request(const Watcher& watcher, const wire::Feedback& feedback, const wire::Request& request,
-                         bool direct) {
-  const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
-  if (frame == frames_.end()) return;
-  // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
-  if (request.whole && feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us)
-    return context_.counters.add(Counter::kRefusedPremature);
-  frame->take(watcher.car, feedback, request, direct);
+void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct) {
+  if (feedback.delivered) journeys_[watcher.car].observe(*feedback.delivered, feedback.sent);
+  for (const wire::Request& request : feedback.requests) {
+    const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
+    if (frame == frames_.end()) continue;
+    // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
+    if (request.whole && feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us) {
+      context_.counters.add(Counter::kRefusedPremature);
+    } else {
+      frame->take(watcher.car, feedback, request, direct);
+    }
+  }
+}
+
+void Granter::note_cellular_notice(const Watcher& watcher, uint32_t counter, Instant now) {
+  journeys_[watcher.car].note_sent(false, counter, watcher.clock.to_peer(wire::stamp(now)), now);
+}
+
+double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
+  const RoundTrip& trip = link_.round_trip();
+  return journeys_[ask.car].chance(frame.time_left(ask, now), ask.wanted.size(),
+                                   {trip.mean(), trip.deviation()}, now);
 }
 
 void Granter::decide(Instant now) {
@@ -47,6 +99,7 @@ void Granter::decide(Instant now) {
       if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
+        ask.chance = chance(frame, ask, now);
         asks.push_back(&ask);
       }
     }
@@ -58,6 +111,7 @@ void Granter::decide(Instant now) {
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
   if (ask.unreachable || !link_.usable(stream_, now)) return Counter::kRefusedNoPath;
+  if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= link_.round_trip().least()) return Counter::kRefusedLate;
   return {};
 }
@@ -119,7 +173,14 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
     send(wire::Kind::kRelease);
   }
   budget_.spend(static_cast<int64_t>(bytes));
-  for (Ask* ask : asks) ask->wanted.clear();
+  for (const Watcher& watcher : audience_.watchers()) {
+    if (std::ranges::count(asks, watcher.car, &Ask::car) > 0)
+      journeys_[watcher.car].note_sent(true, frame.number, watcher.clock.to_peer(wire::stamp(now)), now);
+  }
+  for (Ask* ask : asks) {
+    quota_.note_granted(ask->car, ask->wanted.size(), now);
+    ask->wanted.clear();
+  }
 }
 
 }  // namespace sidelink::car

@@ -3,31 +3,40 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "car/sending/audience.h"
 #include "car/sending/buyer.h"
+#include "car/sending/frame_sizer.h"
+#include "car/sending/journeys.h"
+#include "car/sending/repair_quota.h"
 #include "car/sending/resender.h"
 
 namespace sidelink::car {
 
 class Granter {
  public:
-  Granter(Context& context, StreamId stream, bool chained, Budget& budget, RelayLink& link,
+  Granter(Context& context, StreamId stream, const SourceInfo& source, Budget& budget, RelayLink& link,
           const Audience& audience)
       : context_(context),
         stream_(stream),
         budget_(budget),
         link_(link),
         audience_(audience),
-        chain_(chained ? std::optional(Chain{}) : std::nullopt),
-        buyer_(context, budget, link),
+        chain_(source.chained ? std::optional(Chain{}) : std::nullopt),
+        sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0),
+        buyer_(context, budget, link, sizer_.can_shrink()),
         resender_(context, stream) {}
+
+  // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
+  size_t size_wanted(Instant capture);
+  bool asked_small(Instant capture) const { return sizer_.asked_small(capture); }
 
   void keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now);
   void forget_all() { frames_.clear(); }
 
-  void on_request(const Watcher& watcher, const wire::Feedback& feedback, const wire::Request& request,
-                  bool direct);
+  void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
+  void note_cellular_notice(const Watcher& watcher, uint32_t counter, Instant now);
 
   // Acts on the requests that came since the last call. Those that came together are judged together.
   void decide(Instant now);
@@ -41,6 +50,7 @@ class Granter {
 
  private:
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
+  double chance(const SentFrame& frame, const Ask& ask, Instant now);
   void grant(SentFrame& frame, const Asks& asks, Instant now);
 
   Context& context_;
@@ -49,12 +59,16 @@ class Granter {
   RelayLink& link_;
   const Audience& audience_;
   std::optional<Chain> chain_;
+  FrameSizer sizer_;
+  RepairQuota quota_;
+  std::map<CarId, Journeys> journeys_;
   Buyer buyer_;
   Resender resender_;
   std::deque<SentFrame> frames_;
   std::optional<Duration> encode_time_;  // from capture to sending, smoothed
   Instant last_capture_ = kLongAgo;
   Duration last_gap_{};
+  Instant small_last_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

@@ -12,10 +12,7 @@ constexpr double kPriceRatio = 1.2;  // from each bin to the next
 constexpr double kSteadyMemorySeconds = 30;
 
 constexpr double kBurstMemorySeconds = 0.3;
-constexpr Duration kBurstGap = 300ms;
-constexpr double kBurstShareLeft = 0.5;  // what is expected of one that is under way
-constexpr Duration kBurstUnseen = 60ms;  // its first frames pass for fades
-constexpr double kBurstsRemembered = 20;
+constexpr double kBurstLeftSeconds = 1.5;  // what is expected of one that is under way
 
 // The price is where the chances of running dry at each horizon, so weighted, add up to 1.
 constexpr Market::Supply kRiskWeights{2.45, 0.72};
@@ -46,18 +43,9 @@ void Market::age(Instant now) {
   for (Demand& demand : burst_) demand.fade(burst_kept);
 }
 
-void Market::note_burst(Instant now) {
-  const Instant seen = std::exchange(burst_seen_, now);
-  if (now - seen <= kBurstGap) return;
-  const Instant began = std::exchange(burst_began_, now);
-  if (seen == kLongAgo) return;
-  bursts_weight_ = std::min(bursts_weight_ + 1, kBurstsRemembered);
-  burst_seconds_ += (to_seconds(seen - began + kBurstUnseen) - burst_seconds_) / bursts_weight_;
-}
-
 void Market::observe(double bytes, double value, bool in_burst, Instant now) {
   age(now);
-  if (in_burst) note_burst(now);
+  if (in_burst && to_seconds(now - std::exchange(burst_seen_, now)) > kBurstMemorySeconds) burst_began_ = now;
   const double position = std::log(bytes / value / kPriceLeast) / std::log(kPriceRatio);
   const auto bin = static_cast<size_t>(std::clamp(position, 0.0, kBins - 1.0));
   (in_burst ? burst_[bin] : steady_[bin]).add({bytes, bytes * bytes});
@@ -67,10 +55,9 @@ double Market::price(const Supply& supply, Instant now) {
   age(now);
   const double steady_span = seconds_covered(to_seconds(now - began_ + 1s), kSteadyMemorySeconds);
   const double burst_span = seconds_covered(to_seconds(now - burst_began_ + 30ms), kBurstMemorySeconds);
-  const double burst_left = burst_seconds() * kBurstShareLeft;
   Supply burst_times{};
   for (size_t i = 0; i < kHorizons.size(); ++i)
-    burst_times[i] = seconds_covered(to_seconds(kHorizons[i]), burst_left) / burst_span;
+    burst_times[i] = seconds_covered(to_seconds(kHorizons[i]), kBurstLeftSeconds) / burst_span;
 
   std::array<Demand, kHorizons.size()> coming{};
   double risk_below = 0;

@@ -22,9 +22,6 @@ class Market {
   // The most to pay for a frame.
   double price(const Supply& supply, Instant now);
 
-  // How long bursts last here, or the latest has if that is longer.
-  double burst_seconds() const { return std::max(burst_seconds_, to_seconds(burst_seen_ - burst_began_)); }
-
  private:
   static constexpr size_t kBins = 48;
 
@@ -38,7 +35,6 @@ class Market {
   };
 
   void age(Instant now);
-  void note_burst(Instant now);
 
   // Fades come steadily, but a burst says little beyond its own end.
   std::array<Demand, kBins> steady_{};
@@ -47,8 +43,6 @@ class Market {
   Instant aged_at_;
   Instant burst_began_ = kLongAgo;
   Instant burst_seen_ = kLongAgo;
-  double burst_seconds_ = 2.8;  // how long they last here; at first a guess
-  double bursts_weight_ = 2;
 };
 
 }  // namespace sidelink::car

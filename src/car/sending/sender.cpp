@@ -74,7 +74,7 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   newest_ = frame.number;
   newest_capture_ = frame.capture;
   if (!frame.reference) last_key_capture_ = frame.capture;
-  budget_.on_frame(frame.capture, frame.bytes.size(), now);
+  budget_.on_frame(frame.capture, frame.bytes.size(), now, granter_.asked_small(frame.capture));
   context_.counters.add(Counter::kFramesSent);
   context_.counters.add(Counter::kStreamBytes, frame.bytes.size());
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
@@ -93,7 +93,7 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   }
 }
 
-ReferenceState Sender::references(Instant capture) const {
+ReferenceState Sender::references(Instant capture) {
   if (!begun()) return {};
   ReferenceState state{.key_wanted = granter_.chain_broken(),
                        .newest = newest_,
@@ -104,6 +104,8 @@ ReferenceState Sender::references(Instant capture) const {
     const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
     state.decoded &= behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
   }
+  state.bytes_wanted = granter_.size_wanted(capture);
+  state.small = state.bytes_wanted > 0;
   return state;
 }
 
@@ -131,11 +133,10 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   (direct ? watcher->last_direct : watcher->last_cellular) = arrived;
   if (watcher->state.searching && !was_searching) link_.check_relay(now);
 
-  bool asks_ahead = false;
-  for (const wire::Request& request : feedback->requests) {
-    granter_.on_request(*watcher, *feedback, request, direct);
-    asks_ahead = asks_ahead || wire::ahead(request.frame, newest_) > 0;
-  }
+  granter_.on_feedback(*watcher, *feedback, direct);
+  const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
+    return wire::ahead(request.frame, newest_) > 0;
+  });
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link.
   if (feedback->notice_wanted || (asks_ahead && direct)) {
     notify(*watcher, {.echo = static_cast<uint16_t>(feedback->counter), .answer = true}, direct, now);
@@ -169,6 +170,7 @@ void Sender::notify(Watcher& watcher, wire::Notice notice, bool direct, Instant 
     context_.output.direct.push_back(std::move(datagram));
   } else if (budget_.try_spend(context_.billed_carried(datagram.size()), now)) {
     link_.carry(wire::Kind::kNoticeUp, stream_, watcher.car, datagram, now);
+    granter_.note_cellular_notice(watcher, notice.counter, now);
   }
 }
 

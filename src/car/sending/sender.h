@@ -19,7 +19,7 @@ class Sender {
   bool follows(FrameNumber number) const;
   void send_frame(const SourceFrame& frame, Instant now);
   void skip_frame(Instant now);
-  ReferenceState references(Instant capture) const;
+  ReferenceState references(Instant capture);
   void stop() { stopped_ = true; }  // no frame will follow
   void end(Instant now);
 
@@ -54,7 +54,7 @@ class Sender {
   Packetizer packetizer_{context_.entropy};
   Budget budget_;
   Audience audience_{context_, stream_, budget_};
-  Granter granter_{context_, stream_, source_.chained, budget_, link_, audience_};
+  Granter granter_{context_, stream_, source_, budget_, link_, audience_};
 
   uint64_t frame_count_ = 0;
   FrameNumber newest_ = 0;

@@ -7,9 +7,6 @@ namespace {
 
 constexpr size_t kAsksMax = 8;
 
-// A receiver's idea of the deadline is early by its quickest message's delay, which no one can measure.
-constexpr Duration kClockDoubt = 2ms;
-
 }  // namespace
 
 void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct) {
@@ -36,10 +33,9 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
   }
   ask->counter = feedback.counter;
   ask->direct = direct;
-  ask->in_burst = request.in_burst;
+  ask->in_burst = feedback.burst_loss > 0;
   ask->unreachable = feedback.unreachable;
   ask->decode_time = feedback.decode_time;
-  ask->down_delay = feedback.down_delay;
   ask->since_shown = feedback.since_shown;
   has_news = has_news || !ask->wanted.empty() || !ask->doubtful.empty();
 }
@@ -58,9 +54,7 @@ void SentFrame::settle_doubts(size_t receivers) {
   }
 }
 
-Duration SentFrame::time_left(const Ask& ask, Instant now) const {
-  return deadline - ask.decode_time - kClockDoubt - now;
-}
+Duration SentFrame::time_left(const Ask& ask, Instant now) const { return deadline - ask.decode_time - now; }
 
 size_t SentFrame::upload_count(const Asks& chosen) const {
   size_t count = 0;

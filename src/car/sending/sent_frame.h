@@ -27,12 +27,10 @@ struct Ask {
   bool in_burst = false;
   bool unreachable = false;
   Duration decode_time{};
-  Duration down_delay{};
   Duration since_shown{};
 
-  // When it was first priced.
-  double value = 0;  // in frames
-  double chance = 0;
+  double chance = 0;  // of a repair being in time, as last judged
+  double value = 0;   // in frames, when it was first priced
   bool refused = false;
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
@@ -50,6 +48,7 @@ struct SentFrame {
   Instant deadline;
   Bytes sealed;  // the packets, end to end
   std::vector<SentPacket> packets;
+  bool small = false;     // it was asked to be, so that it could be repaired
   double dependants = 0;  // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;

@@ -1,0 +1,93 @@
+#include "car/sending/frame_sizer.h"
+
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "base/frame.h"
+namespace sidelink::car {
+namespace {
+
+// In a mild burst a frame may have more than one packet, so long as it is expected to lose only this many.
+constexpr double kPacketsLostPerFrame = 0.3;
+
+// In a heavier burst than this, a small frame that cannot be repaired is not worth the income that it gives
+// up.
+constexpr double kLossUnaidedMax = 0.7;
+
+// For how long one receiver's bad link may soften the picture of the others. A pause ends a stretch.
+constexpr Duration kStretchMax = 4800ms;
+constexpr Duration kStretchPause = 1200ms;
+constexpr Duration kSofteningWindow = 60s;
+constexpr Duration kSoftenedMax = 3 * kStretchMax;
+static_assert(kSoftenedMax < kSofteningWindow / 4);
+
+// A frame is given this share of what the radio carried while it was busy. Once the queue empties, the rate
+// grows by that factor each second.
+constexpr double kRadioShare = 0.7;
+constexpr double kRadioGrowth = 1.5;
+
+}  // namespace
+
+size_t FrameSizer::choose(Instant capture, const Conditions& conditions) {
+  const Duration interval = capture - std::exchange(last_capture_, capture);
+  if (interval <= 0us || interval > kCaptureGapMax) return 0;
+  gauge_radio(conditions.radio_queue_bytes, interval);
+  if (conditions.room < 0) return 0;
+
+  const double usual = nominal_ * to_seconds(interval);
+  double wanted = usual;
+  if (radio_rate_)
+    wanted = *radio_rate_ * to_seconds(interval) - static_cast<double>(conditions.radio_queue_bytes);
+  if (const size_t bytes = size_for_bursts(capture, interval, conditions); bytes > 0)
+    wanted = std::min(wanted, static_cast<double>(bytes));
+  wanted = std::max<double>(wanted, kSmallestFrameBytes);
+  if (wanted >= usual) return 0;
+  asked_small_.push_back(capture);
+  return static_cast<size_t>(wanted);
+}
+
+void FrameSizer::note_sent(Instant capture, size_t bytes) {
+  radio_bytes_ = queue_bytes_ + bytes;
+  last_capture_ = std::max(last_capture_, capture);
+  while (!asked_small_.empty() && asked_small_.front() <= capture) asked_small_.pop_front();
+}
+
+void FrameSizer::gauge_radio(size_t queue_bytes, Duration interval) {
+  const double carried = static_cast<double>(radio_bytes_) - static_cast<double>(queue_bytes);
+  queue_bytes_ = queue_bytes;
+  // Less than a packet may be just feedback or an offer.
+  if (queue_bytes > kSmallestFrameBytes) {
+    radio_rate_ = std::clamp(kRadioShare * carried / to_seconds(interval),
+                             kSmallestFrameBytes / to_seconds(interval), nominal_);
+  } else if (radio_rate_) {
+    *radio_rate_ *= std::pow(kRadioGrowth, to_seconds(interval));
+    if (*radio_rate_ >= nominal_) radio_rate_.reset();
+  }
+}
+
+size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Conditions& conditions) {
+  const std::span<const double> losses = conditions.burst_losses;
+  const auto troubled = std::ranges::count_if(losses, [](double loss) { return loss > 0; });
+  if (troubled == 0) return 0;
+  const double loss_mean = std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(troubled);
+  const bool repairable = conditions.room_for_repairs >= (1 + troubled) * conditions.packet_leg_bytes &&
+                          !conditions.repairs_capped;
+  if (loss_mean > kLossUnaidedMax && !repairable) return 0;
+  if (troubled < std::ssize(losses)) {
+    if (!may_soften(capture)) return 0;
+    softened_.push_back({capture, interval});
+    softened_total_ += interval;
+  }
+  return kSmallestFrameBytes *
+         std::max<size_t>(1, static_cast<size_t>(kPacketsLostPerFrame / std::ranges::max(losses)));
+}
+
+bool FrameSizer::may_soften(Instant capture) {
+  for (; !softened_.empty() && capture - softened_.front().capture > kSofteningWindow; softened_.pop_front())
+    softened_total_ -= softened_.front().interval;
+  if (softened_.empty() || capture - softened_.back().capture > kStretchPause) stretch_began_ = capture;
+  return capture - stretch_began_ < kStretchMax && softened_total_ < kSoftenedMax;
+}
+
+}  // namespace sidelink::car

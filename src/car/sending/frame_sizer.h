@@ -1,0 +1,65 @@
+// Chooses the size of each frame. It sends and spends nothing.
+//
+// In a collision burst a frame of many packets never arrives whole, and costs far more to repair than the cap
+// allows. A frame of one packet often arrives, and is cheap when it does not. But a small frame also earns
+// little budget, so frames shrink only while the budget can bear both that and their repair. They also shrink
+// to what the radio can carry, when its queue has not emptied since the last frame.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "car/sending/budget.h"
+
+namespace sidelink::car {
+
+class FrameSizer {
+ public:
+  // What is known of the links as a frame is about to be encoded.
+  struct Conditions {
+    std::span<const double> burst_losses;  // for each receiver, the share that a burst is taking, or 0
+    size_t radio_queue_bytes = 0;
+    int64_t room = 0;  // what the budget would have left in every window, were the frame to earn nothing
+    int64_t room_for_repairs = 0;
+    int64_t packet_leg_bytes = 0;  // what one leg of a full packet's repair is billed
+    bool repairs_capped = false;   // a receiver in a burst has had all the repairs that it may this second
+  };
+
+  explicit FrameSizer(double nominal_bytes_per_s) : nominal_(nominal_bytes_per_s) {}
+
+  // The size to ask the source for, or 0 for its usual one.
+  size_t choose(Instant capture, const Conditions& conditions);
+
+  bool asked_small(Instant capture) const { return std::ranges::count(asked_small_, capture) > 0; }
+  void note_sent(Instant capture, size_t bytes);
+
+  bool can_shrink() const { return nominal_ > 0; }
+
+  // What the radio is thought to carry, if that is under the nominal rate.
+  std::optional<double> radio_bytes_per_s() const { return radio_rate_; }
+
+ private:
+  struct Softened {
+    Instant capture;
+    Duration interval;
+  };
+
+  void gauge_radio(size_t queue_bytes, Duration interval);
+  size_t size_for_bursts(Instant capture, Duration interval, const Conditions& conditions);
+  bool may_soften(Instant capture);
+
+  double nominal_;
+  Instant last_capture_ = kLongAgo;
+  std::deque<Instant> asked_small_;  // captures that are still in the encoder
+
+  std::optional<double> radio_rate_;
+  size_t queue_bytes_ = 0;  // at the last capture
+  size_t radio_bytes_ = 0;  // those, and the frame sent since
+
+  // Frames made small while some receiver had no need of it.
+  std::deque<Softened> softened_;
+  Duration softened_total_{};
+  Instant stretch_began_;
+};
+
+}  // namespace sidelink::car
