@@ -9,12 +9,13 @@ std::string to_string(Day day) {
 
 Range ballots_of(Shard shard) { return branch(car_day_key(shard, Section::kClosings, {}), Level::kCar); }
 
-// The stage only rises and the statement is set once, so the row merges as an entry does.
-Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, Ballot statement) {
+// The stage only rises and the proposal is set once, so the row merges as an entry does.
+Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, const Proposal& proposal) {
   const auto number = static_cast<SiteId>(day.time_since_epoch().count());
   Key key = to_key({.site = number, .writer = WriterId{ballot}}, Section::kClosings);
   key.bytes[0] = shard;
-  return {key, raw(stage), statement};
+  return {key, uint64_t{raw(stage)} << 16 | proposal.complete_from.time_since_epoch().count(),
+          proposal.statement};
 }
 
 Day day_of_ballot(const Row& row) { return Day{std::chrono::days{raw(to_entry_key(row.key).site)}}; }
@@ -22,9 +23,10 @@ Day day_of_ballot(const Row& row) { return Day{std::chrono::days{raw(to_entry_ke
 ClosedDays::ClosedDays(std::span<const Row> ballots) {
   for (const Row& row : ballots) {
     State& day = days_[day_of_ballot(row)];
-    const auto stage = static_cast<Stage>(row.up);
+    const auto stage = static_cast<Stage>(row.up >> 16);
     day.highest = raw(to_entry_key(row.key).writer);
-    if (stage >= Stage::kAccepted && day.stage < Stage::kDecided) day.statement = row.down;
+    if (stage >= Stage::kAccepted && day.stage < Stage::kDecided)
+      day.proposal = {row.down, Day{std::chrono::days{row.up & 0xffff}}};
     day.stage = std::max(day.stage, stage);
   }
 }
@@ -37,7 +39,8 @@ ClosedDays::State ClosedDays::state(Day day) const {
 std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
   std::vector<StreamId> ids;
   for (auto it = days_.lower_bound(first); it != days_.end() && it->first <= last; ++it) {
-    if (it->second.stage >= Stage::kDecided) ids.push_back(statement_id(it->first, it->second.statement));
+    if (it->second.stage >= Stage::kDecided)
+      ids.push_back(statement_id(it->first, it->second.proposal.statement));
   }
   return ids;
 }

@@ -23,8 +23,15 @@ enum class Stage : uint8_t { kOpen, kPrepared, kAccepted, kDecided, kArchived };
 // The stream field in the keys of a statement's rows, and of its details'.
 constexpr StreamId statement_id(Day day, Ballot ballot) { return make_stream_id(day, ballot << 16); }
 
+struct Proposal {
+  Ballot statement = 0;
+  // Every entry from this day to the statement's own, if it was saved before the ballot began, is in this
+  // statement or in an earlier day's.
+  Day complete_from{};
+};
+
 Range ballots_of(Shard shard);
-Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, Ballot statement);
+Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, const Proposal& proposal);
 Day day_of_ballot(const Row& row);
 
 class ClosedDays {
@@ -32,7 +39,7 @@ class ClosedDays {
   struct State {
     Stage stage = Stage::kOpen;  // the furthest that any ballot has come
     Ballot highest = 0;
-    Ballot statement = 0;  // the one decided; before that, the one accepted in the highest ballot
+    Proposal proposal;  // the one decided; before that, the one accepted in the highest ballot
   };
 
   explicit ClosedDays(std::span<const Row> ballots = {});
@@ -40,7 +47,7 @@ class ClosedDays {
   State state(Day day) const;
   const std::map<Day, State>& begun() const { return days_; }
   bool closed(Day day) const { return state(day).stage >= Stage::kDecided; }
-  StreamId statement(Day day) const { return statement_id(day, state(day).statement); }
+  StreamId statement(Day day) const { return statement_id(day, state(day).proposal.statement); }
   std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
 
   // The nearest days after and before which have not reached that stage; `day` itself if it has not.

@@ -13,22 +13,22 @@ class Attempt {
  public:
   Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask)
       : layout_(layout), shard_(shard), ask_(ask) {
-    for (const Day day : days) statements_[day] = 0;
+    for (const Day day : days) proposals_[day] = {};
   }
 
   Result<bool> run(Entropy& entropy) {
     if (const Result<> read = read_ballots(); !read) return fail(read.error());
     Ballot highest = 0;
-    for (const auto& [day, statement] : statements_) highest = std::max(highest, known_.state(day).highest);
+    for (const auto& [day, proposal] : proposals_) highest = std::max(highest, known_.state(day).highest);
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
     for (const Stage stage : {Stage::kPrepared, Stage::kAccepted}) {
-      if (statements_.empty()) return true;
+      if (proposals_.empty()) return true;
       const Result<> reached = (stage == Stage::kAccepted ? propose() : Result<>{})
                                    .and_then([&] { return write_ballots(stage); })
                                    .and_then([&] { return read_ballots(); });
       if (!reached) return fail(reached.error());
-      if (std::ranges::any_of(statements_,
+      if (std::ranges::any_of(proposals_,
                               [&](const auto& day) { return known_.state(day.first).highest > ballot_; }))
         return false;
     }
@@ -39,25 +39,25 @@ class Attempt {
   Result<> read_ballots() {
     return read_closed_days(layout_, shard_, ask_).map([&](ClosedDays days) {
       known_ = std::move(days);
-      std::erase_if(statements_, [&](const auto& day) { return known_.closed(day.first); });
+      std::erase_if(proposals_, [&](const auto& day) { return known_.closed(day.first); });
     });
   }
 
   Result<> write_ballots(Stage stage) const {
     std::vector<Row> rows;
-    for (const auto& [day, statement] : statements_)
-      rows.push_back(ballot_row(shard_, day, ballot_, stage, statement));
+    for (const auto& [day, proposal] : proposals_)
+      rows.push_back(ballot_row(shard_, day, ballot_, stage, proposal));
     return write_rows(layout_, shard_, rows, ask_);
   }
 
   Result<> propose() {
-    const Filter period{statements_.begin()->first, statements_.rbegin()->first};
+    const Filter period{proposals_.begin()->first, proposals_.rbegin()->first};
     const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
     if (!car_days) return fail(car_days.error());
-    for (auto& [day, statement] : statements_) {
-      statement = known_.state(day).statement;
-      if (statement != 0) continue;
-      statement = ballot_;
+    for (auto& [day, proposal] : proposals_) {
+      proposal = known_.state(day).proposal;
+      if (proposal.statement != 0) continue;
+      proposal = {ballot_, known_.previous_open(day - kOneDay) + kOneDay};
       const auto cars = std::ranges::equal_range(*car_days, day, {}, &Key::day);
       if (Result<> written = write_statement(day, cars); !written) return written;
     }
@@ -105,7 +105,7 @@ class Attempt {
   const Ask& ask_;
   ClosedDays known_;
   Ballot ballot_ = 0;
-  std::map<Day, Ballot> statements_;  // proposed, for the days that are not closed yet
+  std::map<Day, Proposal> proposals_;  // for the days that are not closed yet
 };
 
 }  // namespace
@@ -122,7 +122,7 @@ Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> d
       const ClosedDays::State state = known.state(day);
       if (state.stage < Stage::kDecided) return fail("{} is not closed in shard {}", to_string(day), shard);
       if (state.stage == Stage::kDecided)
-        rows.push_back(ballot_row(shard, day, state.statement, Stage::kArchived, state.statement));
+        rows.push_back(ballot_row(shard, day, state.proposal.statement, Stage::kArchived, state.proposal));
     }
     return write_rows(layout, shard, rows, ask);
   });

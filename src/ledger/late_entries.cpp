@@ -24,7 +24,7 @@ std::vector<BillLine> lines_of(std::span<const Row> entries) {
 }
 
 // `history` is one car's statements and then its details, from the day of its first entry on.
-LateEntries judge(std::vector<Row> entries, std::span<const Row> history, Day open) {
+LateEntries judge(std::vector<Row> entries, std::span<const Row> history, const ClosedDays& days, Day open) {
   const std::span<const Row> details(
       std::ranges::find(history, Section::kDetails, [](const Row& row) { return row.key.section(); }),
       history.end());
@@ -33,19 +33,25 @@ LateEntries judge(std::vector<Row> entries, std::span<const Row> history, Day op
   for (const Row& row : details) {
     if (++details_held[row.key.day()] == row.up) details_whole.insert(row.key.day());
   }
-  Day first = entries.front().key.day();
   std::set<Day> reported;
+  std::set<Day> details_gone;
   for (const Row& row : history.first(history.size() - details.size())) {
     if (car_reported_in(row)) reported.insert(row.key.day());
-    // A backup of one period lacks the later days that let its details go.
-    if (!details_whole.contains(row.key.day())) first = row.key.day() + kOneDay;
+    if (!details_whole.contains(row.key.day())) details_gone.insert(row.key.day());
   }
-  first = first_unsettled(first, open, [&](Day day) { return reported.contains(day); });
+  // Details go only once they are settled. A backup of one period lacks the later days that would show it.
+  const auto settled = [&](Day day) {
+    const auto held_it = [&](Day gone) {
+      return days.state(gone).proposal.complete_from <= day && day <= gone;
+    };
+    return std::ranges::any_of(details_gone, held_it) ||
+           is_settled(day, days, Stage::kDecided, [&](Day later) { return reported.contains(later); });
+  };
 
   LateEntries late;
   std::vector<Row> closed = closed_entries(details);
   for (Row& entry : entries) {
-    if (entry.key.day() >= first && exceeds(closed, entry)) late.entries.push_back(entry);
+    if (exceeds(closed, entry) && !settled(entry.key.day())) late.entries.push_back(entry);
   }
   if (late.entries.empty()) return late;
   const std::vector<BillLine> before = lines_of(closed);
@@ -65,12 +71,15 @@ LateEntries judge(std::vector<Row> entries, std::span<const Row> history, Day op
 
 }  // namespace
 
-Day first_unsettled(Day first, Day open, const std::function<bool(Day)>& car_reported_on) {
+bool is_settled(Day day, const ClosedDays& days, Stage stage,
+                const std::function<bool(Day)>& car_reported_on) {
+  Day last = days.next_short_of(stage, day) - kOneDay;
+  while (last > day && days.state(last).proposal.complete_from > day) last -= kOneDay;
   int reports = 0;
-  for (Day day = open - kOneDay - kSettlingTime; day > first; day -= kOneDay) {
-    if (car_reported_on(day) && ++reports == kLaterReports) return day;
+  for (Day later = last - kSettlingTime; later > day; later -= kOneDay) {
+    if (car_reported_on(later) && ++reports == kLaterReports) return true;
   }
-  return first;
+  return false;
 }
 
 bool car_reported_in(const Row& statement) {
@@ -125,7 +134,7 @@ Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Sha
         !read)
       return fail(read.error());
     for (auto it = batch; it != next; ++it) {
-      LateEntries judged = judge(std::move(it->second), histories[it->first], open);
+      LateEntries judged = judge(std::move(it->second), histories[it->first], days, open);
       if (!judged.entries.empty()) late[it->first] = std::move(judged);
     }
   }

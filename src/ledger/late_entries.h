@@ -11,13 +11,15 @@
 
 namespace sidelink::ledger {
 
-// A day is settled for a car that has reported on this many later days, with an unbroken run of closed days
-// to this long after them. The wait is for counts that a stopped relay still has on its disk.
+// A day is settled for a car that has reported on this many later days, once a day this long after those has
+// been closed, and took in what had come until then. The wait is for counts that a stopped relay has on its
+// disk.
 inline constexpr int kLaterReports = 2;
 inline constexpr std::chrono::days kSettlingTime{7};
 
-// The days from `first` up to `open` are closed. Gives the first of them that is not settled.
-Day first_unsettled(Day first, Day open, const std::function<bool(Day)>& car_reported_on);
+// It counts only the days that have reached `stage`.
+bool is_settled(Day day, const ClosedDays& days, Stage stage,
+                const std::function<bool(Day)>& car_reported_on);
 bool car_reported_in(const Row& statement);
 
 // The entries of these details rows, merged.

@@ -54,11 +54,10 @@ Range Sweeper::decided_rows(Section section, Day day, CarId car) const {
 // It counts only archived days. Their decisions are on a majority, so every query finds the day settled too.
 bool Sweeper::settled(const Key& car_day) const {
   const CarId car = to_entry_key(car_day).car;
-  const Day day = car_day.day();
   const auto reported = [&](Day later) {
     return std::ranges::any_of(rows_in(decided_rows(Section::kStatements, later, car)), car_reported_in);
   };
-  return day < first_unsettled(day, closed_[shard_]->next_short_of(Stage::kArchived, day), reported);
+  return is_settled(car_day.day(), *closed_[shard_], Stage::kArchived, reported);
 }
 
 std::vector<Row> Sweeper::needless_entries(const Key& car_day) const {

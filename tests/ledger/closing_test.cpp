@@ -147,6 +147,18 @@ TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
   EXPECT_EQ(total(0, 1).billed.up, 15);
 }
 
+TEST_F(Closing, AnEntryThatMissedAHalfClosedDayIsNotTakenForARepeatWhenThatIsFinishedLate) {
+  const Ask never_deciding = [&](SiteId home, const Question& question) -> Result<Answer> {
+    if (!question.rows.empty() && ClosedDays(question.rows).closed(day(0))) return fail("stopped");
+    return city_.ask()(home, question);
+  };
+  ASSERT_FALSE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, never_deciding));
+  for (int on = 0; on < 5; ++on) save({count(on, Side::kCar, 10, 0)});
+  close(1, 12);
+  close(0, 0);
+  EXPECT_EQ(total(13, 13).adjustment, 10);
+}
+
 TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
   const ScratchFolder folder;
   const auto connect = [&] {
@@ -167,7 +179,7 @@ TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
   EXPECT_TRUE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
   EXPECT_FALSE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
   EXPECT_EQ(days_to_close(layout_, day(10), connect()).value(), std::vector{day(10)});
-  city_.run_for(25s);
+  close(10, 10);
   ASSERT_EQ(rows_held(Section::kDetails, 0), 0);
   EXPECT_EQ(bill_from_backup(folder / "archive.db", {}, kBySite).value(), lines(0, 9).value());
   EXPECT_EQ(bill_from_backup(folder / "archive.db", {day(0), day(0)}, {}).value().size(), 2);
@@ -207,6 +219,9 @@ class ClosingStorm {
 
   void run() {
     for (today_ = 0; today_ < kDays; ++today_) {
+      for (int on = 0; diligent_ && on < today_ - 1; ++on) {
+        if (!closed_.contains(day(on))) close(on, on);
+      }
       for (int step = 0; step < 8; ++step) act();
     }
     calm_ = true;
@@ -230,7 +245,7 @@ class ClosingStorm {
   }
 
  private:
-  static constexpr int kDays = 16;
+  static constexpr int kDays = 20;
 
   int draw(int bound) { return static_cast<int>(city_.entropy.next() % bound); }
 
@@ -322,6 +337,7 @@ class ClosingStorm {
   ModelCity city_;
   const Layout layout_{first_sites(5)};
   std::vector<CarId> cars_;
+  const bool diligent_ = draw(2) == 0;  // old days are closed, so that details get settled and dropped
   int today_ = 0;
   int depth_ = 0;
   bool calm_ = false;
