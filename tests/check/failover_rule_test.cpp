@@ -175,13 +175,13 @@ TEST(FailoverRule, APathThatRescuesNothingIsNoPath) {
 }
 
 TEST(FailoverRule, ReceiversWithFewChancesAreJudgedTogether) {
-  Tally tally;
-  tally.failover.rescues["a fault"] = {49, 0};
-  conclude_rescues({}, tally);
-  EXPECT_THAT(tally.violations, nothing());
-  tally.failover.rescues["a fault"] = {50, 0};
-  conclude_rescues({}, tally);
-  EXPECT_EQ(tally.violations["failover"]["no_rescues"].count, 1);
+  Findings findings;
+  findings.failover.rescues["a fault"] = {49, 0};
+  conclude_rescues({}, findings);
+  EXPECT_THAT(findings.violations, nothing());
+  findings.failover.rescues["a fault"] = {50, 0};
+  conclude_rescues({}, findings);
+  EXPECT_EQ(findings.violations["failover"]["no_rescues"].count, 1);
 }
 
 // From 4 s on, every fifth frame lacks a packet. Those of the first 2 s are not held against anyone.

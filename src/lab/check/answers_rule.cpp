@@ -23,7 +23,7 @@ Totals totals_in(const LedgerAnswer& answer) {
 }
 
 // They are of one car and one column of its bill, in the order in which they were asked for.
-void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& asked, Tally& tally) {
+void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& asked, Findings& findings) {
   std::vector<const LedgerAnswer*> come = asked;
   std::ranges::stable_sort(come, {}, &LedgerAnswer::answered);
   auto earlier = come.begin();
@@ -36,7 +36,7 @@ void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& 
     for (const auto& [line, bytes] : highest) {
       if (totals[line] >= bytes) continue;
       const auto& [stream, site, direction] = line;
-      tally.violate(
+      findings.violate(
           kTotalFell, answer->at,
           fmt::format("a query gave {} bytes {} for {}, stream {:016x}, site {}, and an earlier one {}",
                       totals[line], direction == Direction::kUp ? "up" : "down", convoy.name_of(answer->car),
@@ -47,14 +47,14 @@ void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& 
 
 }  // namespace
 
-void check_answers(const Convoy& convoy, Tally& tally) {
+void check_answers(const Convoy& convoy, Findings& findings) {
   std::map<std::pair<CarId, bool>, std::vector<const LedgerAnswer*>> series;
   std::set<std::tuple<CarId, Instant, Instant, bool>> queries;
   for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>()) {
     const bool billed = queries.emplace(answer.car, answer.at, answer.answered, answer.settled).second;
     series[{answer.car, billed}].push_back(&answer);
   }
-  for (const auto& [name, answers] : series) check_series(convoy, answers, tally);
+  for (const auto& [name, answers] : series) check_series(convoy, answers, findings);
 }
 
 }  // namespace sidelink::lab::check

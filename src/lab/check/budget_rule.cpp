@@ -59,11 +59,11 @@ double floor_shortfall(const Stream& stream, Instant end) {
 
 class StreamBudget {
  public:
-  StreamBudget(const Convoy& convoy, const Stream& stream, Tally& tally)
+  StreamBudget(const Convoy& convoy, const Stream& stream, Findings& findings)
       : convoy_(convoy),
         stream_(stream),
-        tally_(tally),
-        figures_(tally.groups[convoy.info().group].cellular) {
+        findings_(findings),
+        figures_(findings.groups[convoy.info().group].cellular) {
     for (const Frame& frame : stream.frames)
       if (frame.sent != nullptr) video_.emplace_back(frame.capture(), frame.captured->bytes);
     for (const CellularDatagram* datagram : stream.cellular)
@@ -98,7 +98,7 @@ class StreamBudget {
     }
     report(kOverWindow, worst, "in the 10 s before");
     if (excused.spend > 0)
-      tally_.set_aside(
+      findings_.set_aside(
           kSourceFell, excused.at,
           fmt::format(
               "the source of {} fell below its floor, which took the 10 s before {:.0f} bytes over the cap",
@@ -128,7 +128,7 @@ class StreamBudget {
     ++figures_.streams_below_floor;
     for (const CellularDatagram* datagram : stream_.cellular) {
       if (!is_grant(*datagram) || !starved(std::min(datagram->at, stream_.last_capture()))) continue;
-      tally_.violate(
+      findings_.violate(
           kRepairBelowFloor, datagram->at,
           convoy_.name_of(stream_.sender) + " granted a repair while its source was below its floor");
       return;
@@ -161,33 +161,34 @@ class StreamBudget {
 
   void note(Worst& worst, const Worst& now) {
     if (now.share() > worst.share()) worst = now;
-    tally_.timeline.worst_window_share[second_of(now.at)].raise(now.share());
+    findings_.timeline.worst_window_share[second_of(now.at)].raise(now.share());
   }
 
   void report(const Rule& rule, const Worst& worst, const char* when) {
     figures_.worst_window_share.raise(worst.share());
     if (!over(worst.spend, worst.video)) return;
-    tally_.violate(rule, worst.at,
-                   fmt::format("the stream that {} began at {:.3f} s was billed {} bytes for {} of video {}",
-                               convoy_.name_of(stream_.sender), seconds_at(stream_.first_capture()),
-                               worst.spend, worst.video, when));
+    findings_.violate(
+        rule, worst.at,
+        fmt::format("the stream that {} began at {:.3f} s was billed {} bytes for {} of video {}",
+                    convoy_.name_of(stream_.sender), seconds_at(stream_.first_capture()), worst.spend,
+                    worst.video, when));
   }
 
   const Convoy& convoy_;
   const Stream& stream_;
-  Tally& tally_;
-  CellularTally& figures_;
+  Findings& findings_;
+  CellularSums& figures_;
   Total::Steps video_;
   Total::Steps spend_;
 };
 
 // Sizes that the scenario draws are not the sender's doing, so only frames of a size that it asked for count.
-void check_generated_sizes(const Convoy& convoy, const Stream& stream, Tally& tally) {
+void check_generated_sizes(const Convoy& convoy, const Stream& stream, Findings& findings) {
   if (!convoy.group().generated) return;
   for (const Frame& frame : stream.frames) {
     if (frame.asked == nullptr || frame.sent == nullptr) continue;
     const auto violate = [&](const Rule& rule, const std::string& what) {
-      tally.violate(
+      findings.violate(
           rule, frame.capture(),
           fmt::format("frame {} of {} {}", frame.captured->number, convoy.name_of(stream.sender), what));
     };
@@ -214,20 +215,21 @@ bool below_floor(const Stream& stream, Instant at, Duration span) {
   return given < floor_bytes(stream, std::min(span, at - stream.first_capture()) - kCaptureGapMax);
 }
 
-void check_budget(const Convoy& convoy, Tally& tally) {
+void check_budget(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
-    StreamBudget budget(convoy, stream, tally);
+    StreamBudget budget(convoy, stream, findings);
     budget.check_windows();
     budget.check_from_start();
     budget.check_life();
     budget.check_floor();
-    check_generated_sizes(convoy, stream, tally);
+    check_generated_sizes(convoy, stream, findings);
   }
   for (const CellularDatagram* datagram : convoy.unclaimed())
-    tally.violate(kNoStream, datagram->at,
-                  fmt::format("{} was billed {} bytes {} relay {} that name no stream of its own",
-                              convoy.name_of(datagram->car), datagram->bytes,
-                              datagram->direction == Direction::kUp ? "to" : "from", raw(datagram->relay)));
+    findings.violate(
+        kNoStream, datagram->at,
+        fmt::format("{} was billed {} bytes {} relay {} that name no stream of its own",
+                    convoy.name_of(datagram->car), datagram->bytes,
+                    datagram->direction == Direction::kUp ? "to" : "from", raw(datagram->relay)));
 }
 
 }  // namespace sidelink::lab::check

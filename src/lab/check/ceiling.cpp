@@ -101,8 +101,8 @@ uint64_t buy(const std::vector<Purchase>& purchases, Room room) {
 
 }  // namespace
 
-void measure_ceiling(const Convoy& convoy, Tally& tally) {
-  FrameTally& figures = tally.groups[convoy.info().group].frames;
+void measure_ceiling(const Convoy& convoy, Findings& findings) {
+  FrameSums& figures = findings.groups[convoy.info().group].frames;
   for (const Stream& stream : convoy.streams()) {
     std::map<const Frame*, Losses> losses;
     uint64_t missed = 0;

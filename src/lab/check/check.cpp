@@ -19,11 +19,11 @@ constexpr const char* kPartExtension = ".tally";
 struct Part {
   std::string scenario;
   uint64_t seed = 0;
-  Tally tally;
-  SIDELINK_FIELDS(scenario, seed, tally)
+  Findings findings;
+  SIDELINK_FIELDS(scenario, seed, findings)
 };
 
-Result<Tally> read_part(const fs::path& file, const RunInfo& run) {
+Result<Findings> read_part(const fs::path& file, const RunInfo& run) {
   const auto places = list_blocks(file);
   if (!places) return fail(places.error());
   if (places->size() != 1) return fail("{}: it is cut short", file.string());
@@ -36,13 +36,13 @@ Result<Tally> read_part(const fs::path& file, const RunInfo& run) {
   if (!in.ok() || !in.empty()) return fail("{}: another version of this program wrote it", file.string());
   if (part.scenario != run.scenario || part.seed != run.seed)
     return fail("{}: it is of another run: {}, seed {}", file.string(), part.scenario, part.seed);
-  return std::move(part.tally);
+  return std::move(part.findings);
 }
 
 // A convoy that is missing would break no promise, so it must not go unnoticed.
-Result<> check_coverage(const fs::path& folder, const RunInfo& run, const Tally& tally) {
+Result<> check_coverage(const fs::path& folder, const RunInfo& run, const Findings& findings) {
   std::vector<size_t> times(run.convoys.size());
-  for (const uint32_t convoy : tally.convoys) {
+  for (const uint32_t convoy : findings.convoys) {
     if (convoy >= times.size()) return fail("{}: convoy {} is not in run.json", folder.string(), convoy);
     if (++times[convoy] > 1)
       return fail("{}: convoy {} is there twice; keep a machine's records or its .tally file, not both",
@@ -58,19 +58,19 @@ Result<> check_coverage(const fs::path& folder, const RunInfo& run, const Tally&
 Result<Judgement> judge(const fs::path& folder, unsigned threads) {
   const auto run = read_run_info(folder);
   if (!run) return fail(run.error());
-  auto tally = survey(folder, *run, threads);
-  if (!tally) return fail(tally.error());
+  auto findings = survey(folder, *run, threads);
+  if (!findings) return fail(findings.error());
   const auto parts = find_files(folder, kPartExtension);
   if (!parts) return fail(parts.error());
   for (const fs::path& file : *parts) {
     const auto part = read_part(file, *run);
     if (!part) return fail(part.error());
-    merge(*tally, *part);
+    merge(*findings, *part);
   }
-  if (const auto covered = check_coverage(folder, *run, *tally); !covered) return fail(covered.error());
-  conclude(*run, *tally);
-  const Json summary = summarise(*run, *tally);
-  return Judgement{tally->violations.empty(), write_verdict(summary), summary, chart(*tally, summary)};
+  if (const auto covered = check_coverage(folder, *run, *findings); !covered) return fail(covered.error());
+  conclude(*run, *findings);
+  const Json summary = summarise(*run, *findings);
+  return Judgement{findings->violations.empty(), write_verdict(summary), summary, chart(*findings, summary)};
 }
 
 Result<> judge_part(const fs::path& folder, const fs::path& file, unsigned threads) {
@@ -78,10 +78,10 @@ Result<> judge_part(const fs::path& folder, const fs::path& file, unsigned threa
     return fail("{}: its name must end in {}", file.string(), kPartExtension);
   const auto run = read_run_info(folder);
   if (!run) return fail(run.error());
-  auto tally = survey(folder, *run, threads);
-  if (!tally) return fail(tally.error());
+  auto findings = survey(folder, *run, threads);
+  if (!findings) return fail(findings.error());
   Encoder out;
-  out.put(Part{run->scenario, run->seed, std::move(*tally)});
+  out.put(Part{run->scenario, run->seed, std::move(*findings)});
   std::error_code absent;
   fs::remove(file, absent);
   const auto writer = BlockWriter::create(file);

@@ -46,7 +46,7 @@ bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {
   return true;
 }
 
-void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Tally& tally) {
+void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   Duration waited{};
   Instant previous = viewing.from;
   for (const Frame& frame : viewing.frames) {
@@ -60,13 +60,13 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
     waited += interval;
     if (waited > kStartWithin &&
         (!viewing.stream->chained || frame.delivery(viewing.receiver).shown == kNever))
-      return tally.violate(kNeverStarted, frame.capture(),
-                           fmt::format("{} had asked to watch at {:.3f} s, and still had no frame",
-                                       convoy.name_of(viewing.receiver), seconds_at(viewing.from)));
+      return findings.violate(kNeverStarted, frame.capture(),
+                              fmt::format("{} had asked to watch at {:.3f} s, and still had no frame",
+                                          convoy.name_of(viewing.receiver), seconds_at(viewing.from)));
   }
 }
 
-void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Tally& tally) {
+void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   const Duration margin = time_to_show(convoy, viewing);
   for (const Frame& frame : viewing.frames) {
     if (frame.delivery(viewing.receiver).shown != kNever || frame.capture() < viewing.first_shown ||
@@ -74,20 +74,21 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
         !showable(frame, viewing.receiver, margin) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
-    tally.violate(kDirectInterrupted, frame.deadline(),
-                  fmt::format("{} did not show frame {}, which was whole on the direct link after {:.1f} ms",
-                              convoy.name_of(viewing.receiver), frame.captured->number,
-                              to_ms(frame.delivery(viewing.receiver).whole_first_sent - frame.capture())));
+    findings.violate(
+        kDirectInterrupted, frame.deadline(),
+        fmt::format("{} did not show frame {}, which was whole on the direct link after {:.1f} ms",
+                    convoy.name_of(viewing.receiver), frame.captured->number,
+                    to_ms(frame.delivery(viewing.receiver).whole_first_sent - frame.capture())));
   }
 }
 
 }  // namespace
 
-void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
+void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings) {
-      check_start(convoy, viewing, faults, tally);
-      check_flow(convoy, viewing, faults, tally);
+      check_start(convoy, viewing, faults, findings);
+      check_flow(convoy, viewing, faults, findings);
     }
   }
 }

@@ -14,7 +14,7 @@ const char* size_of_loss(const Frame& frame, const Delivery& delivery) {
   return lost == 0 ? "0" : lost == 1 ? "1" : lost == 2 ? "2" : lost <= 5 ? "3_to_5" : "6_or_more";
 }
 
-void count_shown(const Frame& frame, const Delivery& delivery, FrameTally& figures, Timeline& timeline) {
+void count_shown(const Frame& frame, const Delivery& delivery, FrameSums& figures, Timeline& timeline) {
   ++figures.shown;
   figures.ages.add(delivery.shown - frame.capture());
   // An encoder that follows acknowledgements would have chosen another reference, so only a chained source's
@@ -28,7 +28,7 @@ void count_shown(const Frame& frame, const Delivery& delivery, FrameTally& figur
   }
 }
 
-void measure_waits(const Viewing& viewing, FrameTally& figures) {
+void measure_waits(const Viewing& viewing, FrameSums& figures) {
   Instant last_shown = viewing.from;
   const auto end_gap = [&](Instant at) {
     if (at - last_shown > kFrozenAfter) figures.frozen_us += (at - last_shown).count();
@@ -50,7 +50,7 @@ void measure_waits(const Viewing& viewing, FrameTally& figures) {
 }
 
 // A display that has had no frame yet has no view either, once it has waited as long as it would keep one.
-void measure_blanks(const Convoy& convoy, const Viewing& viewing, FrameTally& figures) {
+void measure_blanks(const Convoy& convoy, const Viewing& viewing, FrameSums& figures) {
   std::set<Instant> blanks;
   if (viewing.first_shown > viewing.from + kBlankAfter) blanks.insert(viewing.from + kBlankAfter);
   for (const record::Blanked& blanked : convoy.all<record::Blanked>())
@@ -73,8 +73,8 @@ void measure_blanks(const Convoy& convoy, const Viewing& viewing, FrameTally& fi
 
 }  // namespace
 
-void measure_frames(const Convoy& convoy, Tally& tally) {
-  FrameTally& figures = tally.groups[convoy.info().group].frames;
+void measure_frames(const Convoy& convoy, Findings& findings) {
+  FrameSums& figures = findings.groups[convoy.info().group].frames;
   std::map<CarId, ReceiverCount> receivers;
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings) {
@@ -85,14 +85,14 @@ void measure_frames(const Convoy& convoy, Tally& tally) {
       figures.due += viewing.frames.size();
       for (const Frame& frame : viewing.frames) {
         const Delivery& delivery = frame.delivery(viewing.receiver);
-        ++tally.timeline.due[second_of(frame.capture())];
+        ++findings.timeline.due[second_of(frame.capture())];
         figures.due_in_burst += delivery.in_burst() ? 1 : 0;
         if (delivery.shown != kNever) {
-          count_shown(frame, delivery, figures, tally.timeline);
+          count_shown(frame, delivery, figures, findings.timeline);
           continue;
         }
         ++receiver.missed;
-        ++tally.timeline.missed[second_of(frame.capture())];
+        ++findings.timeline.missed[second_of(frame.capture())];
         Counts& causes = delivery.in_burst() ? figures.causes_in_burst : figures.causes_outside_bursts;
         ++causes[cause_of_miss(convoy, viewing, frame)];
         ++figures.missed_by_packets_lost[size_of_loss(frame, delivery)];

@@ -32,12 +32,12 @@ struct Display {
   Moments closed;
 };
 
-void check_each_frame(const Convoy& convoy, const Display& display, Tally& tally) {
+void check_each_frame(const Convoy& convoy, const Display& display, Findings& findings) {
   const Frame* newest = nullptr;
   for (const Shown* shown : display.shown) {
     const auto violate = [&](const Rule& rule, const std::string& how) {
-      tally.violate(rule, shown->at,
-                    fmt::format("{} showed frame {}{}", convoy.name_of(shown->car), shown->number, how));
+      findings.violate(rule, shown->at,
+                       fmt::format("{} showed frame {}{}", convoy.name_of(shown->car), shown->number, how));
     };
     const Frame* frame = convoy.find_frame(shown->sender, shown->number, shown->at);
     if (frame == nullptr) {
@@ -73,7 +73,7 @@ Instant blank_due(const Convoy& convoy, const Shown& shown) {
   return due + kTimerSlack;
 }
 
-void check_blanking(const Convoy& convoy, const Display& display, Tally& tally) {
+void check_blanking(const Convoy& convoy, const Display& display, Findings& findings) {
   for (size_t i = 0; i < display.shown.size(); ++i) {
     const Shown& shown = *display.shown[i];
     Instant replaced = i + 1 < display.shown.size() ? display.shown[i + 1]->at : kNever;
@@ -82,16 +82,17 @@ void check_blanking(const Convoy& convoy, const Display& display, Tally& tally) 
     replaced = std::min({replaced, display.blanked.first_from(shown.at + 1us),
                          display.closed.first_from(shown.at - kFrameDeadline)});
     if (replaced <= blank_due(convoy, shown)) continue;
-    tally.violate(kNotBlanked, shown.at + kBlankAfter,
-                  fmt::format("{} kept frame {} on its display {}", convoy.name_of(shown.car), shown.number,
-                              replaced == kNever ? "to the end"
-                                                 : fmt::format("for {:.1f} ms", to_ms(replaced - shown.at))));
+    findings.violate(
+        kNotBlanked, shown.at + kBlankAfter,
+        fmt::format(
+            "{} kept frame {} on its display {}", convoy.name_of(shown.car), shown.number,
+            replaced == kNever ? "to the end" : fmt::format("for {:.1f} ms", to_ms(replaced - shown.at))));
   }
 }
 
 }  // namespace
 
-void check_frames(const Convoy& convoy, Tally& tally) {
+void check_frames(const Convoy& convoy, Findings& findings) {
   std::map<std::pair<CarId, CarId>, Display> displays;
   for (const Shown& shown : convoy.all<Shown>()) displays[{shown.car, shown.sender}].shown.push_back(&shown);
   for (const Blanked& blanked : convoy.all<Blanked>())
@@ -99,8 +100,8 @@ void check_frames(const Convoy& convoy, Tally& tally) {
   for (const Watching& watching : convoy.all<Watching>())
     if (!watching.wanted) displays[{watching.car, watching.sender}].closed.add(watching.at);
   for (const auto& [cars, display] : displays) {
-    check_each_frame(convoy, display, tally);
-    check_blanking(convoy, display, tally);
+    check_each_frame(convoy, display, findings);
+    check_blanking(convoy, display, findings);
   }
 }
 

@@ -56,7 +56,7 @@ std::vector<Instant> find_grants(const Viewing& viewing) {
   return grants;
 }
 
-void check_viewing(const Convoy& convoy, const Viewing& viewing, Duration time, Tally& tally) {
+void check_viewing(const Convoy& convoy, const Viewing& viewing, Duration time, Findings& findings) {
   const Leg sender(convoy, viewing.stream->sender);
   const Leg receiver(convoy, viewing.receiver);
   const std::vector<Instant> grants = find_grants(viewing);
@@ -76,7 +76,7 @@ void check_viewing(const Convoy& convoy, const Viewing& viewing, Duration time, 
     }
     for (; grant != grants.end() && *grant < slot + kLegSlot; ++grant)
       if (hopeless_from != kNever && ++frames > kLateFramesMax && *grant > hopeless_from + kNoticeWithin)
-        tally.violate(
+        findings.violate(
             kHopeless, *grant,
             fmt::format("{} was granted repairs for {} frames since {:.3f} s, when none could be in time",
                         convoy.name_of(viewing.receiver), frames, seconds_at(hopeless_from)));
@@ -85,10 +85,10 @@ void check_viewing(const Convoy& convoy, const Viewing& viewing, Duration time, 
 
 }  // namespace
 
-void check_hopeless(const Convoy& convoy, Tally& tally) {
+void check_hopeless(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
     const Duration time = time_for_repair(convoy, stream);
-    for (const Viewing& viewing : stream.viewings) check_viewing(convoy, viewing, time, tally);
+    for (const Viewing& viewing : stream.viewings) check_viewing(convoy, viewing, time, findings);
   }
 }
 

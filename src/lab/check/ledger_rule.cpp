@@ -72,14 +72,15 @@ class Acknowledged {
 
 class CarLedger {
  public:
-  CarLedger(const Convoy& convoy, CarId car, Tally& tally) : convoy_(convoy), car_(car), tally_(tally) {
+  CarLedger(const Convoy& convoy, CarId car, Findings& findings)
+      : convoy_(convoy), car_(car), findings_(findings) {
     for (const CellularDatagram& datagram : convoy.all<CellularDatagram>())
       if (datagram.car == car) datagrams_.push_back(&datagram);
   }
 
   // Answers must come in the order in which they were asked.
   void check_answer(const LedgerAnswer& answer) {
-    ++tally_.ledger.answers;
+    ++findings_.ledger.answers;
     Amounts answered;
     for (const LedgerRow& row : answer.rows) add_row(answered, row);
     for (; acknowledged_next_ < datagrams_.size() && datagrams_[acknowledged_next_]->at < answer.at;)
@@ -111,7 +112,7 @@ class CarLedger {
       metered[line_of(*datagram)] += datagram->bytes;
       if (in_last_second(*datagram, faults)) set_aside[line_of(*datagram)] += datagram->bytes;
     }
-    LedgerTally& figures = tally_.ledger;
+    LedgerSums& figures = findings_.ledger;
     if (!settled_) {
       figures.cars_unanswered += metered.empty() ? 0 : 1;
       return;
@@ -142,7 +143,7 @@ class CarLedger {
     if (report == reports_.end()) return;
     const size_t run = restarts_by(report->second->at);
     for (const ReportedEntry& entry : report->second->entries) {
-      ++tally_.ledger.acknowledgements;
+      ++findings_.ledger.acknowledgements;
       for_each_line(entry.totals, [&](const Line& line, uint64_t bytes) {
         acknowledged_[line][day_of(entry.totals.stream)].add(run, entry.writer, bytes);
       });
@@ -173,15 +174,16 @@ class CarLedger {
 
   void violate(const Rule& rule, const LedgerAnswer& answer, const Line& line, const Amounts& answered,
                uint64_t bytes, const char* how) {
-    tally_.violate(rule, answer.at,
-                   fmt::format("a query gave {} bytes {} for {}, stream {:016x}, site {}, and {} had been {}",
-                               amount(answered, line), line.direction == Direction::kUp ? "up" : "down",
-                               convoy_.name_of(car_), raw(line.stream), raw(line.site), bytes, how));
+    findings_.violate(
+        rule, answer.at,
+        fmt::format("a query gave {} bytes {} for {}, stream {:016x}, site {}, and {} had been {}",
+                    amount(answered, line), line.direction == Direction::kUp ? "up" : "down",
+                    convoy_.name_of(car_), raw(line.stream), raw(line.site), bytes, how));
   }
 
   const Convoy& convoy_;
   const CarId car_;
-  Tally& tally_;
+  Findings& findings_;
   std::vector<const CellularDatagram*> datagrams_;
   size_t acknowledged_next_ = 0;
   size_t carried_next_ = 0;
@@ -194,36 +196,36 @@ class CarLedger {
 
 }  // namespace
 
-void check_ledger(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
+void check_ledger(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   for (const CarId car : convoy.info().cars) {
-    CarLedger ledger(convoy, car, tally);
+    CarLedger ledger(convoy, car, findings);
     for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>())
       if (answer.car == car) ledger.check_answer(answer);
     ledger.measure_gap(faults);
   }
 }
 
-double ledger_gap_share(const LedgerTally& ledger) {
+double ledger_gap_share(const LedgerSums& ledger) {
   return share_of(ledger.short_bytes + ledger.over_bytes, ledger.metered_bytes);
 }
 
-void conclude_ledger(const RunInfo& run, Tally& tally) {
+void conclude_ledger(const RunInfo& run, Findings& findings) {
   const Instant end{run.duration};
-  const double limit = tally.faults.empty() ? kGapShareMax : kGapShareMaxWithFaults;
-  const LedgerTally& ledger = tally.ledger;
+  const double limit = findings.faults.empty() ? kGapShareMax : kGapShareMaxWithFaults;
+  const LedgerSums& ledger = findings.ledger;
   if (ledger_gap_share(ledger) > limit)
-    tally.violate(kIncomplete, end,
-                  fmt::format("the settled ledger is {} bytes short and {} over, of {}; {}% is allowed",
-                              ledger.short_bytes, ledger.over_bytes, ledger.metered_bytes, 100 * limit));
+    findings.violate(kIncomplete, end,
+                     fmt::format("the settled ledger is {} bytes short and {} over, of {}; {}% is allowed",
+                                 ledger.short_bytes, ledger.over_bytes, ledger.metered_bytes, 100 * limit));
 
   // With a relay gone for good, "I cannot be sure" may be the right last answer.
-  const bool relay_gone = std::ranges::any_of(tally.faults, [](const FaultSpan& fault) {
+  const bool relay_gone = std::ranges::any_of(findings.faults, [](const FaultSpan& fault) {
     using enum SiteTrouble;
     const auto is = [&](SiteTrouble trouble) { return fault.what == name_of(trouble); };
     return fault.until == kNever && (is(kKilled) || is(kPaused) || is(kCut) || is(kFullDisk));
   });
   if (ledger.cars_unanswered > 0 && !relay_gone)
-    tally.violate(
+    findings.violate(
         kNoAnswer, end,
         fmt::format("no query answered for {} cars once the run had settled", ledger.cars_unanswered));
 }

@@ -50,7 +50,7 @@ std::set<Instant> find_strikes(const Convoy& convoy, const Stream& stream, const
 
 // Gives the moment from which repairs should flow again.
 Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant from, const SiteFault& fault,
-                       Tally& tally) {
+                       Findings& findings) {
   const Viewing& viewing = path.viewing();
   const Instant restored = path.first_round_trip(from);
   const Span wait{from, std::min(restored, viewing.until)};
@@ -63,26 +63,26 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
                     convoy.name_of(viewing.receiver), to_ms(waited), name_of(fault.trouble), raw(fault.site));
     waited = path.longest_existence(wait, path.find_unaffordable());
     if (waited > kFailoverWithin) {
-      tally.violate(kNoRepairPath, from, what);
+      findings.violate(kNoRepairPath, from, what);
     } else {
-      tally.set_aside(kCapWins, from,
-                      what + ": it had lost the direct link before its stream could pay for one");
+      findings.set_aside(kCapWins, from,
+                         what + ": it had lost the direct link before its stream could pay for one");
     }
   }
-  if (restored == wait.until || waited > kFailoverWithin) tally.failover.times.add(waited);
+  if (restored == wait.until || waited > kFailoverWithin) findings.failover.times.add(waited);
   return std::min(restored, from + kFailoverWithin);
 }
 
 // When frames should be being rescued again; from kNever if they need not be.
 Span check_fault(const Convoy& convoy, const RepairPath& path, const SiteFault& fault,
-                 const std::set<Instant>& strikes, Tally& tally) {
+                 const std::set<Instant>& strikes, Findings& findings) {
   Instant restored = kNever;
   Instant checked = kLongAgo;
   for (const Instant strike : strikes) {
     // A receiver has no one to reach before it has joined the stream.
     const Instant from = std::max(strike, path.viewing().first_shown);
     if (from < fault.until && from > std::exchange(checked, from))
-      restored = std::min(restored, check_recovery(convoy, path, from, fault, tally));
+      restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
   }
   return {restored, std::max(fault.until, restored + kRescuesWatchedFor)};
 }
@@ -101,17 +101,18 @@ RescueCount count_rescues(const RepairPath& path, std::span<const Span> spans, R
 
 using Strikes = std::map<const SiteFault*, std::set<Instant>>;
 
-void check_after_faults(const Convoy& convoy, const RepairPath& path, const Strikes& strikes, Tally& tally) {
+void check_after_faults(const Convoy& convoy, const RepairPath& path, const Strikes& strikes,
+                        Findings& findings) {
   std::vector<Span> spans;
   const auto demand_rescues = [&](std::span<const Span> during, const std::string& faults) {
-    const RescueCount count = count_rescues(path, during, tally.failover.rescues[faults]);
+    const RescueCount count = count_rescues(path, during, findings.failover.rescues[faults]);
     if (count.repairable < kChancesOfOne || count.rescued > 0) return;
-    tally.violate(kNoRescues, during.back().from,
-                  fmt::format("after {}, {} had no frame rescued, though {} were easy to repair", faults,
-                              convoy.name_of(path.viewing().receiver), count.repairable));
+    findings.violate(kNoRescues, during.back().from,
+                     fmt::format("after {}, {} had no frame rescued, though {} were easy to repair", faults,
+                                 convoy.name_of(path.viewing().receiver), count.repairable));
   };
   for (const auto& [fault, moments] : strikes) {
-    spans.push_back(check_fault(convoy, path, *fault, moments, tally));
+    spans.push_back(check_fault(convoy, path, *fault, moments, findings));
     demand_rescues({&spans.back(), 1}, fmt::format("the {} of relay {} at {:.1f} s", name_of(fault->trouble),
                                                    raw(fault->site), seconds_at(fault->at)));
   }
@@ -132,7 +133,7 @@ bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
 
 // Whatever stopped them, known to the checker or not: a relay that answers and serves nothing, a session gone
 // astray, or a sender that has not noticed a slow path recover. Each is allowed the time of a failover.
-void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Tally& tally) {
+void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings& findings) {
   const Viewing& viewing = path.viewing();
   Instant first_chance = kNever;
   Instant last_chance = kNever;
@@ -151,16 +152,16 @@ void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Tally& ta
     if (at < first_chance + kFailoverWithin || !has_room(convoy, *viewing.stream, at) ||
         ++chances != kChancesOfOne)
       continue;
-    tally.violate(kRescuesStopped, first_chance,
-                  fmt::format("{} had no frame rescued until {:.3f} s or later, though {} were easy to "
-                              "repair and the cap had room",
-                              convoy.name_of(viewing.receiver), seconds_at(at), chances));
+    findings.violate(kRescuesStopped, first_chance,
+                     fmt::format("{} had no frame rescued until {:.3f} s or later, though {} were easy to "
+                                 "repair and the cap had room",
+                                 convoy.name_of(viewing.receiver), seconds_at(at), chances));
   }
 }
 
 }  // namespace
 
-void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
+void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   if (!convoy.run().repair) return;
   for (const Stream& stream : convoy.streams()) {
     Strikes strikes;
@@ -169,18 +170,18 @@ void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Tally& t
         strikes[&fault] = std::move(found);
     for (const Viewing& viewing : stream.viewings) {
       const RepairPath path(convoy, viewing, faults);
-      if (!strikes.empty()) check_after_faults(convoy, path, strikes, tally);
-      check_rescues_go_on(convoy, path, tally);
+      if (!strikes.empty()) check_after_faults(convoy, path, strikes, findings);
+      check_rescues_go_on(convoy, path, findings);
     }
   }
 }
 
-void conclude_rescues(const RunInfo& run, Tally& tally) {
-  for (const auto& [fault, count] : tally.failover.rescues)
+void conclude_rescues(const RunInfo& run, Findings& findings) {
+  for (const auto& [fault, count] : findings.failover.rescues)
     if (count.repairable >= kChancesOfAll && count.rescued == 0)
-      tally.violate(kNoRescues, Instant{run.duration},
-                    fmt::format("after {}, no frame was rescued, though {} were easy to repair", fault,
-                                count.repairable));
+      findings.violate(kNoRescues, Instant{run.duration},
+                       fmt::format("after {}, no frame was rescued, though {} were easy to repair", fault,
+                                   count.repairable));
 }
 
 }  // namespace sidelink::lab::check

@@ -14,11 +14,11 @@ constexpr uint64_t kBatchDatagramsMax = 64;
 constexpr Duration kHalfOver = 1s;
 
 void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint16_t packet,
-                 const PacketStory& story, Tally& tally) {
+                 const PacketStory& story, Findings& findings) {
   const auto violate = [&](const Rule& rule, const CellularDatagram& datagram, const char* how) {
-    tally.violate(rule, datagram.at,
-                  fmt::format("packet {} of frame {} was {} {}, through relay {}", packet,
-                              frame.captured->number, how, convoy.name_of(receiver), raw(datagram.relay)));
+    findings.violate(rule, datagram.at,
+                     fmt::format("packet {} of frame {} was {} {}, through relay {}", packet,
+                                 frame.captured->number, how, convoy.name_of(receiver), raw(datagram.relay)));
   };
   for (size_t i = 1; i < story.grants.size(); ++i)
     violate(kGrantedTwice, *story.grants[i], "granted again for");
@@ -31,7 +31,7 @@ void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint1
 }
 
 // Packets granted to one receiver, against half of those that went out on the direct link, over each second.
-void check_half(const Convoy& convoy, const Stream& stream, Tally& tally) {
+void check_half(const Convoy& convoy, const Stream& stream, Findings& findings) {
   std::map<CarId, std::deque<Instant>> granted;
   for (const CellularDatagram* grant : stream.cellular) {
     if (!is_grant(*grant)) continue;
@@ -45,9 +45,9 @@ void check_half(const Convoy& convoy, const Stream& stream, Tally& tally) {
       while (!packets.empty() && packets.front() <= from) packets.pop_front();
       packets.insert(packets.end(), convoy.packets_of(*grant).size(), grant->at);
       if (2 * packets.size() > sent)
-        tally.violate(kOverHalf, grant->at,
-                      fmt::format("{} was granted {} packets in a second in which {} were sent",
-                                  convoy.name_of(receiver), packets.size(), sent));
+        findings.violate(kOverHalf, grant->at,
+                         fmt::format("{} was granted {} packets in a second in which {} were sent",
+                                     convoy.name_of(receiver), packets.size(), sent));
     }
   }
 }
@@ -72,27 +72,27 @@ std::optional<Instant> freeze_before(const Convoy& convoy, const SiteFaults& fau
 
 }  // namespace
 
-void check_once(const Convoy& convoy, Tally& tally) {
+void check_once(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
     for (const Frame& frame : stream.frames)
       for (const Delivery& delivery : frame.deliveries)
         for (const auto& [packet, story] : delivery.stories)
-          check_story(convoy, frame, delivery.receiver, packet, story, tally);
-    check_half(convoy, stream, tally);
+          check_story(convoy, frame, delivery.receiver, packet, story, findings);
+    check_half(convoy, stream, findings);
     for (const CellularDatagram* datagram : stream.cellular) {
       if (!is_repair(*datagram)) continue;
       if (convoy.packets_of(*datagram).empty()) {
-        tally.violate(kUnknownPacket, datagram->at,
-                      convoy.name_of(datagram->car) + " was billed for a repair of no packet on record");
+        findings.violate(kUnknownPacket, datagram->at,
+                         convoy.name_of(datagram->car) + " was billed for a repair of no packet on record");
       } else if (is_grant(*datagram) && datagram->receivers.empty()) {
-        tally.violate(kUnasked, datagram->at,
-                      convoy.name_of(datagram->car) + " made a grant for no receiver");
+        findings.violate(kUnasked, datagram->at,
+                         convoy.name_of(datagram->car) + " made a grant for no receiver");
       }
     }
   }
 }
 
-void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
+void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
     if (!is_repair(datagram)) continue;
     const bool up = datagram.direction == Direction::kUp;
@@ -105,20 +105,20 @@ void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Tally& tall
     const std::string party =
         up ? convoy.name_of(datagram.car) : fmt::format("relay {}", raw(datagram.relay));
     if (const auto freeze = freeze_before(convoy, faults, datagram, send_by)) {
-      ++tally.late_sent_by_freeze[fmt::format("{} at {:.6f} s", party, seconds_at(*freeze))];
+      ++findings.late_sent_by_freeze[fmt::format("{} at {:.6f} s", party, seconds_at(*freeze))];
       continue;
     }
-    tally.violate(up ? kLateUplink : kLateDownlink, datagram.at,
-                  fmt::format("{} sent a repair of frame {} with {:.3f} ms left", party,
-                              datagram.packets.front().frame, to_ms(deadline - datagram.at)));
+    findings.violate(up ? kLateUplink : kLateDownlink, datagram.at,
+                     fmt::format("{} sent a repair of frame {} with {:.3f} ms left", party,
+                                 datagram.packets.front().frame, to_ms(deadline - datagram.at)));
   }
 }
 
-void conclude_late_sent(const RunInfo& run, Tally& tally) {
-  for (const auto& [freeze, datagrams] : tally.late_sent_by_freeze)
+void conclude_late_sent(const RunInfo& run, Findings& findings) {
+  for (const auto& [freeze, datagrams] : findings.late_sent_by_freeze)
     if (datagrams > kBatchDatagramsMax)
-      tally.violate(kSecondBatch, Instant{run.duration},
-                    fmt::format("{} late repairs followed the freeze of {}", datagrams, freeze));
+      findings.violate(kSecondBatch, Instant{run.duration},
+                       fmt::format("{} late repairs followed the freeze of {}", datagrams, freeze));
 }
 
 }  // namespace sidelink::lab::check

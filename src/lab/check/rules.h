@@ -1,12 +1,12 @@
-// The promises, clause by clause (docs/promises.md). Each check looks at one convoy and adds to a tally; each
-// conclusion looks at the whole run's tally.
+// The promises, clause by clause (docs/promises.md). Each check looks at one convoy and adds to the findings;
+// each conclusion looks at the whole run's findings.
 #pragma once
 
 #include <array>
 
 #include "lab/check/convoy.h"
 #include "lab/check/faults.h"
-#include "lab/check/tally.h"
+#include "lab/check/findings.h"
 
 namespace sidelink::lab::check {
 
@@ -55,24 +55,24 @@ inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
 inline constexpr Rule kSourceFell{"budget", "source_below_floor"};
 inline constexpr Rule kCapWins{"failover", "cap_wins"};
 
-void check_frames(const Convoy& convoy, Tally& tally);
-void check_once(const Convoy& convoy, Tally& tally);
-void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
-void check_hopeless(const Convoy& convoy, Tally& tally);
-void check_budget(const Convoy& convoy, Tally& tally);
-void check_ledger(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
-void check_answers(const Convoy& convoy, Tally& tally);
-void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
-void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Tally& tally);
+void check_frames(const Convoy& convoy, Findings& findings);
+void check_once(const Convoy& convoy, Findings& findings);
+void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
+void check_hopeless(const Convoy& convoy, Findings& findings);
+void check_budget(const Convoy& convoy, Findings& findings);
+void check_ledger(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
+void check_answers(const Convoy& convoy, Findings& findings);
+void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
+void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 
-void conclude_late_sent(const record::RunInfo& run, Tally& tally);
-void conclude_ledger(const record::RunInfo& run, Tally& tally);
-void conclude_rescues(const record::RunInfo& run, Tally& tally);
+void conclude_late_sent(const record::RunInfo& run, Findings& findings);
+void conclude_ledger(const record::RunInfo& run, Findings& findings);
+void conclude_rescues(const record::RunInfo& run, Findings& findings);
 
 // Whether the stream's last `span` fell short of its declared floor, by more than a stall of the camera can.
 bool below_floor(const Stream& stream, Instant at, Duration span);
 
-double ledger_gap_share(const LedgerTally& ledger);
+double ledger_gap_share(const LedgerSums& ledger);
 
 inline double share_of(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);

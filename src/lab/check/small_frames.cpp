@@ -29,7 +29,7 @@ bool in_trouble(const Convoy& convoy, const Frame& frame, CarId receiver) {
 // Takes a receiver's softened frames, in order.
 class Softening {
  public:
-  Softening(Duration interval, FrameTally& figures) : interval_(interval), figures_(figures) {}
+  Softening(Duration interval, FrameSums& figures) : interval_(interval), figures_(figures) {}
 
   void add(Instant at) {
     if (minute_.empty() || at - minute_.back() > kStretchBreak) stretch_from_ = at;
@@ -42,12 +42,12 @@ class Softening {
 
  private:
   Duration interval_;
-  FrameTally& figures_;
+  FrameSums& figures_;
   Instant stretch_from_;
   std::deque<Instant> minute_;
 };
 
-void measure_stream(const Convoy& convoy, const Stream& stream, FrameTally& figures) {
+void measure_stream(const Convoy& convoy, const Stream& stream, FrameSums& figures) {
   std::map<CarId, Instant> troubled;  // when each receiver last was
   std::map<CarId, Softening> softenings;
   for (const Frame& frame : stream.frames) {
@@ -72,10 +72,10 @@ void measure_stream(const Convoy& convoy, const Stream& stream, FrameTally& figu
 
 }  // namespace
 
-void measure_small_frames(const Convoy& convoy, Tally& tally) {
+void measure_small_frames(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams())
     if (std::ranges::any_of(stream.frames, &Frame::shrunk))
-      measure_stream(convoy, stream, tally.groups[convoy.info().group].frames);
+      measure_stream(convoy, stream, findings.groups[convoy.info().group].frames);
 }
 
 }  // namespace sidelink::lab::check

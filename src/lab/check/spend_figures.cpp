@@ -54,7 +54,7 @@ const char* cause_of_needless(const PacketName& packet, CarId receiver) {
   return delivery.whole_first_sent <= packet.frame->deadline() ? "nothing_lost" : "others_lost";
 }
 
-void count_repair(const Convoy& convoy, const CellularDatagram& datagram, CellularTally& figures) {
+void count_repair(const Convoy& convoy, const CellularDatagram& datagram, CellularSums& figures) {
   figures.repair_bytes += datagram.bytes;
   const std::vector<PacketName> packets = convoy.packets_of(datagram);
   for (const PacketName& packet : packets) {
@@ -92,7 +92,7 @@ const char* use_of(const CellularDatagram& datagram) {
 }
 
 // A failover is a car's taking up a relay other than its own site's.
-void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverTally& figures) {
+void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverSums& figures) {
   std::map<CarId, SiteId> relays;
   for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
     if (datagram.direction != Direction::kUp || datagram.kind != CellularKind::kHeartbeat) continue;
@@ -115,14 +115,14 @@ void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverTal
 
 }  // namespace
 
-void measure_spend(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
-  CellularTally& figures = tally.groups[convoy.info().group].cellular;
+void measure_spend(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
+  CellularSums& figures = findings.groups[convoy.info().group].cellular;
   for (const Stream& stream : convoy.streams()) {
     if (stream.first_sent == nullptr) continue;
     ++figures.streams;
     for (const Frame& frame : stream.frames) {
       figures.stream_bytes += frame.bytes_sent();
-      tally.timeline.stream_bytes[second_of(frame.capture())] += frame.bytes_sent();
+      findings.timeline.stream_bytes[second_of(frame.capture())] += frame.bytes_sent();
     }
     const Duration last_frame = convoy.group().fps > 0 ? from_seconds(1 / convoy.group().fps) : 0us;
     figures.stream_us += (stream.last_capture() - stream.first_capture() + last_frame).count();
@@ -132,16 +132,16 @@ void measure_spend(const Convoy& convoy, const SiteFaults& faults, Tally& tally)
     ++figures.datagrams;
     figures.bytes += datagram.bytes;
     figures.bytes_by_use[use_of(datagram)] += datagram.bytes;
-    tally.timeline.cellular_bytes[second_of(datagram.at)] += datagram.bytes;
+    findings.timeline.cellular_bytes[second_of(datagram.at)] += datagram.bytes;
     if (is_repair(datagram)) count_repair(convoy, datagram, figures);
   }
   for (const DirectTotals& totals : convoy.all<DirectTotals>()) {
-    tally.direct.video_bytes += totals.video_bytes;
-    tally.direct.other_bytes += totals.other_bytes;
-    tally.direct.carried += totals.carried;
-    tally.direct.lost += totals.lost;
+    findings.direct.video_bytes += totals.video_bytes;
+    findings.direct.other_bytes += totals.other_bytes;
+    findings.direct.carried += totals.carried;
+    findings.direct.lost += totals.lost;
   }
-  count_failovers(convoy, faults, tally.failover);
+  count_failovers(convoy, faults, findings.failover);
 }
 
 }  // namespace sidelink::lab::check

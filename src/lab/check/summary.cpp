@@ -30,7 +30,7 @@ double worst_missed_share(std::vector<ReceiverCount> receivers) {
   return share_of(worst.missed, worst.due);
 }
 
-Json describe(const FrameTally& frames) {
+Json describe(const FrameSums& frames) {
   Counts causes = frames.causes_outside_bursts;
   for (const auto& [cause, count] : frames.causes_in_burst) causes[cause] += count;
   return {{"due", frames.due},
@@ -63,7 +63,7 @@ Json describe(const FrameTally& frames) {
             {"missed_share_no_window", share_of(frames.missed_with_foresight_no_window, frames.due)}}}};
 }
 
-Json describe(const CellularTally& cellular, uint64_t rescued) {
+Json describe(const CellularSums& cellular, uint64_t rescued) {
   return {{"bytes", cellular.bytes},
           {"share", share_of(cellular.bytes, cellular.stream_bytes)},
           {"worst_window_share", cellular.worst_window_share.value},
@@ -82,11 +82,11 @@ Json describe(const CellularTally& cellular, uint64_t rescued) {
           {"spurious_bytes_by_cause", ranked(cellular.spurious_bytes_by_cause)}};
 }
 
-Json describe_video(const CellularTally& cellular) {
+Json describe_video(const CellularSums& cellular) {
   return {{"mbps_mean", share_of(8 * cellular.stream_bytes, cellular.stream_us)}};
 }
 
-Json describe(const GroupTally& group) {
+Json describe(const GroupSums& group) {
   return {{"frames", describe(group.frames)},
           {"video", describe_video(group.cellular)},
           {"cellular", describe(group.cellular, group.frames.rescued)}};
@@ -107,14 +107,14 @@ Json describe(const record::RunInfo& run) {
           {"adaptive", std::ranges::any_of(run.groups, &record::GroupInfo::adaptive)}};
 }
 
-Json describe(const LedgerTally& ledger) {
+Json describe(const LedgerSums& ledger) {
   return {{"gap_share", ledger_gap_share(ledger)},    {"short_bytes", ledger.short_bytes},
           {"over_bytes", ledger.over_bytes},          {"set_aside_bytes", ledger.set_aside_bytes},
           {"answers_checked", ledger.answers},        {"acknowledgements_checked", ledger.acknowledgements},
           {"cars_unanswered", ledger.cars_unanswered}};
 }
 
-Json describe(const FailoverTally& failover) {
+Json describe(const FailoverSums& failover) {
   Json rescues = Json::object();
   for (const auto& [fault, count] : failover.rescues)
     rescues[fault] = {{"repairable", count.repairable}, {"rescued", count.rescued}};
@@ -127,8 +127,8 @@ Json describe(const FailoverTally& failover) {
           {"rescues", rescues}};
 }
 
-Json describe_busiest(const std::map<SiteId, RelayTally>& relays) {
-  std::pair<SiteId, RelayTally> busiest;
+Json describe_busiest(const std::map<SiteId, RelaySums>& relays) {
+  std::pair<SiteId, RelaySums> busiest;
   uint64_t cpu_us = 0;
   uint64_t backhaul_bytes = 0;
   for (const auto& [site, relay] : relays) {
@@ -161,9 +161,9 @@ Json list_cases(const std::map<std::string, std::map<std::string, Breaches>>& ca
   return list;
 }
 
-Json count_violations(const Tally& tally) {
+Json count_violations(const Findings& findings) {
   Counts counts;
-  for (const auto& [promise, clauses] : tally.violations)
+  for (const auto& [promise, clauses] : findings.violations)
     for (const auto& [clause, breaches] : clauses) counts[promise] += breaches.count;
   Json in_order;
   for (const char* promise : kPromises) in_order[promise] = counts[promise];
@@ -182,46 +182,46 @@ Json series(const std::map<uint32_t, T>& values, uint32_t seconds, Read read) {
 
 }  // namespace
 
-Json summarise(const record::RunInfo& run, const Tally& tally) {
-  GroupTally all;
+Json summarise(const record::RunInfo& run, const Findings& findings) {
+  GroupSums all;
   Json groups = Json::array();
   for (uint32_t number = 0; number < run.groups.size(); ++number) {
-    const GroupTally group = tally.groups.contains(number) ? tally.groups.at(number) : GroupTally{};
+    const GroupSums group = findings.groups.contains(number) ? findings.groups.at(number) : GroupSums{};
     merge(all, group);
     groups.push_back(describe(group));
   }
   return {{"version", kSummaryVersion},
           {"run", describe(run)},
-          {"passed", tally.violations.empty()},
-          {"violations", count_violations(tally)},
-          {"violation_details", list_cases(tally.violations)},
-          {"set_aside", list_cases(tally.exemptions)},
-          {"late_sent_excused", tally.late_sent_by_freeze},
+          {"passed", findings.violations.empty()},
+          {"violations", count_violations(findings)},
+          {"violation_details", list_cases(findings.violations)},
+          {"set_aside", list_cases(findings.exemptions)},
+          {"late_sent_excused", findings.late_sent_by_freeze},
           {"frames", describe(all.frames)},
           {"video", describe_video(all.cellular)},
           {"cellular", describe(all.cellular, all.frames.rescued)},
           {"direct",
-           {{"loss", share_of(tally.direct.lost, tally.direct.carried)},
-            {"extra_airtime_share", share_of(tally.direct.other_bytes, tally.direct.video_bytes)}}},
-          {"ledger", describe(tally.ledger)},
-          {"failover_ms_max", tally.failover.times.max_ms.value},
-          {"failovers", describe(tally.failover)},
-          {"relay", describe_busiest(tally.relays)},
-          {"harness_lag_ms_p99", tally.harness_lag_ms_p99.value},
+           {{"loss", share_of(findings.direct.lost, findings.direct.carried)},
+            {"extra_airtime_share", share_of(findings.direct.other_bytes, findings.direct.video_bytes)}}},
+          {"ledger", describe(findings.ledger)},
+          {"failover_ms_max", findings.failover.times.max_ms.value},
+          {"failovers", describe(findings.failover)},
+          {"relay", describe_busiest(findings.relays)},
+          {"harness_lag_ms_p99", findings.harness_lag_ms_p99.value},
           {"groups", groups}};
 }
 
-Json chart(const Tally& tally, const Json& summary) {
+Json chart(const Findings& findings, const Json& summary) {
   Json phrases;
   for (const char* promise : kPromises) phrases[promise] = evidence(summary, promise);
-  const Timeline& timeline = tally.timeline;
+  const Timeline& timeline = findings.timeline;
   const uint32_t seconds = timeline.stream_bytes.empty() ? 0 : timeline.stream_bytes.rbegin()->first + 1;
   std::vector<uint64_t> ages(kFrameDeadline / 1ms + 1);  // by millisecond; the last holds all that were stale
-  for (const auto& [number, group] : tally.groups)
+  for (const auto& [number, group] : findings.groups)
     for (const auto& [age, count] : group.frames.ages.counts)
       ages[std::min<size_t>((age - 1us) / 1ms, ages.size() - 1)] += count;
   Json faults = Json::array();
-  for (const FaultSpan& fault : tally.faults)
+  for (const FaultSpan& fault : findings.faults)
     faults.push_back({{"at_s", seconds_at(fault.at)},
                       {"until_s", fault.until == kNever ? Json() : Json(seconds_at(fault.until))},
                       {"where", fault.where},

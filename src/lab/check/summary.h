@@ -1,10 +1,10 @@
-// Puts a run's tally into the forms that people and scripts read.
+// Puts a run's findings into the forms that people and scripts read.
 #pragma once
 
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "lab/check/tally.h"
+#include "lab/check/findings.h"
 #include "lab/record/run_info.h"
 
 namespace sidelink::lab::check {
@@ -12,10 +12,10 @@ namespace sidelink::lab::check {
 using Json = nlohmann::ordered_json;
 
 // summary.json. docs/promises.md explains every key.
-Json summarise(const record::RunInfo& run, const Tally& tally);
+Json summarise(const record::RunInfo& run, const Findings& findings);
 
 // The series that the report draws.
-Json chart(const Tally& tally, const Json& summary);
+Json chart(const Findings& findings, const Json& summary);
 
 // The figures that stand beside a promise, as a phrase.
 std::string evidence(const Json& summary, const std::string& promise);

@@ -13,45 +13,45 @@ namespace {
 
 using namespace record;
 
-void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Tally& tally) {
-  check_frames(convoy, tally);
-  check_once(convoy, tally);
-  check_late_sent(convoy, faults, tally);
-  check_hopeless(convoy, tally);
-  check_budget(convoy, tally);
-  check_ledger(convoy, faults, tally);
-  check_answers(convoy, tally);
-  check_direct_video(convoy, faults, tally);
-  check_repair_paths(convoy, faults, tally);
-  measure_frames(convoy, tally);
-  measure_small_frames(convoy, tally);
-  measure_spend(convoy, faults, tally);
-  measure_ceiling(convoy, tally);
+void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
+  check_frames(convoy, findings);
+  check_once(convoy, findings);
+  check_late_sent(convoy, faults, findings);
+  check_hopeless(convoy, findings);
+  check_budget(convoy, findings);
+  check_ledger(convoy, faults, findings);
+  check_answers(convoy, findings);
+  check_direct_video(convoy, faults, findings);
+  check_repair_paths(convoy, faults, findings);
+  measure_frames(convoy, findings);
+  measure_small_frames(convoy, findings);
+  measure_spend(convoy, faults, findings);
+  measure_ceiling(convoy, findings);
   for (const CarFault& fault : convoy.all<CarFault>())
     if (fault.trouble != CarTrouble::kStalled)
-      tally.faults.push_back({fault.at, fault.until, convoy.name_of(fault.car), name_of(fault.trouble)});
+      findings.faults.push_back({fault.at, fault.until, convoy.name_of(fault.car), name_of(fault.trouble)});
 }
 
-Tally survey_machines(const RunRecords& records, const SiteFaults& faults) {
-  Tally tally;
+Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
+  Findings findings;
   for (const RelayFigures& figures : records.all<RelayFigures>()) {
-    RelayTally& relay = tally.relays[figures.site];
+    RelaySums& relay = findings.relays[figures.site];
     relay.datagrams += figures.datagrams;
     relay.cpu_us += figures.cpu.count();
     relay.backhaul_bytes += figures.backhaul_bytes;
     relay.hold_ms_p99.raise(to_ms(figures.hold_p99));
     relay.rss_mb.raise(static_cast<double>(figures.rss_bytes_max) / 1e6);
   }
-  for (const HarnessLag& lag : records.all<HarnessLag>()) tally.harness_lag_ms_p99.raise(to_ms(lag.p99));
+  for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
   for (const SiteFault& fault : faults.injected())
-    tally.faults.push_back(
+    findings.faults.push_back(
         {fault.at, fault.until, fmt::format("site {}", raw(fault.site)), name_of(fault.trouble)});
-  return tally;
+  return findings;
 }
 
 }  // namespace
 
-Result<Tally> survey(const std::filesystem::path& folder, const RunInfo& run, unsigned threads) {
+Result<Findings> survey(const std::filesystem::path& folder, const RunInfo& run, unsigned threads) {
   const auto archive = Archive::open(folder);
   if (!archive) return fail(archive.error());
   const auto run_records = archive->read_run();
@@ -62,23 +62,23 @@ Result<Tally> survey(const std::filesystem::path& folder, const RunInfo& run, un
     return fail("{}: there are records of convoy {}, which run.json does not list", folder.string(),
                 convoys.back());
 
-  Result<Tally> total = survey_machines(*run_records, faults);
+  Result<Findings> total = survey_machines(*run_records, faults);
   total->convoys = convoys;
   std::mutex total_mutex;
   std::atomic<size_t> next = 0;
   const auto work = [&] {
-    Tally tally;
+    Findings findings;
     std::optional<Error> error;
     for (size_t i = next++; i < convoys.size() && !error; i = next++) {
       if (auto records = archive->read_convoy(convoys[i])) {
-        survey_convoy(Convoy(run, convoys[i], std::move(*records)), faults, tally);
+        survey_convoy(Convoy(run, convoys[i], std::move(*records)), faults, findings);
       } else {
         error = records.error();
       }
     }
     const std::lock_guard lock(total_mutex);
     if (error) total = fail(*error);
-    if (total) merge(*total, tally);
+    if (total) merge(*total, findings);
   };
   {
     const size_t count =
@@ -90,11 +90,11 @@ Result<Tally> survey(const std::filesystem::path& folder, const RunInfo& run, un
   return total;
 }
 
-void conclude(const RunInfo& run, Tally& tally) {
-  sort_distinct(tally.faults);
-  conclude_late_sent(run, tally);
-  conclude_ledger(run, tally);
-  conclude_rescues(run, tally);
+void conclude(const RunInfo& run, Findings& findings) {
+  sort_distinct(findings.faults);
+  conclude_late_sent(run, findings);
+  conclude_ledger(run, findings);
+  conclude_rescues(run, findings);
 }
 
 }  // namespace sidelink::lab::check

@@ -1,18 +1,18 @@
-// Applies every rule and measure to records, and gives a tally.
+// Applies every rule and measure to records, and gives a findings.
 #pragma once
 
 #include <filesystem>
 
-#include "lab/check/tally.h"
+#include "lab/check/findings.h"
 #include "lab/record/records.h"
 #include "lab/record/run_info.h"
 
 namespace sidelink::lab::check {
 
 // Each thread holds one convoy at a time, so memory does not grow with the city.
-Result<Tally> survey(const std::filesystem::path& folder, const record::RunInfo& run, unsigned threads);
+Result<Findings> survey(const std::filesystem::path& folder, const record::RunInfo& run, unsigned threads);
 
-// Decides what only the whole run's tally can.
-void conclude(const record::RunInfo& run, Tally& tally);
+// Decides what only the whole run's findings can.
+void conclude(const record::RunInfo& run, Findings& findings);
 
 }  // namespace sidelink::lab::check

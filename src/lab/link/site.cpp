@@ -32,8 +32,8 @@ std::optional<RunTime> CellQueue::admit(RunTime now, size_t billed_bytes, double
 
 void Airtime::count(RunTime now, size_t bytes, bool first_sent_video) {
   const int64_t slot = now / kSlot;
-  Tally& tally = first_sent_video ? video_ : other_;
-  std::atomic<uint64_t>& word = tally[slot % tally.size()];
+  Slots& slots = first_sent_video ? video_ : other_;
+  std::atomic<uint64_t>& word = slots[slot % slots.size()];
   uint64_t seen = word.load();
   while (!word.compare_exchange_weak(seen, stamp_of(slot) | (count_in(seen, slot) + bytes))) {
   }

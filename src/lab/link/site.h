@@ -31,9 +31,9 @@ class Airtime {
 
  private:
   // The slot's number in the high bits, so that a stale count is recognised without a sweep.
-  using Tally = std::array<std::atomic<uint64_t>, 16>;
-  Tally video_{};
-  Tally other_{};
+  using Slots = std::array<std::atomic<uint64_t>, 16>;
+  Slots video_{};
+  Slots other_{};
 };
 
 struct SiteShare {

@@ -125,7 +125,7 @@ class CarWorker final : public Worker {
 
   void report() {
     report_next_ = clock_.now() + kReportEvery;
-    post_.parent.send({{"is", "figures"}, {"tally", crew_.tally()}});
+    post_.parent.send({{"is", "figures"}, {"counts", crew_.counts()}});
     if (Result<> cameras = crew_.check_cameras(); !cameras) post_.leave(std::move(cameras));
   }
 

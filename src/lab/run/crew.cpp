@@ -15,12 +15,12 @@ Vehicle& Crew::add(const ConvoyPlan& convoy, uint32_t position, CarHost& host, c
                                 std::move(options));
 }
 
-Tally Crew::tally() const {
+NamedCounts Crew::counts() const {
   Counters<car::Counter> sum;
   for (const Vehicle& vehicle : vehicles_) {
     if (vehicle.car() != nullptr) sum += vehicle.car()->counters();
   }
-  return tally_of(sum);
+  return counts_of(sum);
 }
 
 Result<> Crew::check_cameras() const {

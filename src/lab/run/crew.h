@@ -16,7 +16,7 @@ class Crew {
   Vehicle& add(const ConvoyPlan& convoy, uint32_t position, CarHost& host, const RunClock& clock,
                VehicleOptions options = {});
 
-  Tally tally() const;
+  NamedCounts counts() const;
   Result<> check_cameras() const;
   void record_held_entries();
 

@@ -180,8 +180,8 @@ void RelayKeeper::record_figures(Message& figures) {
   if (figures.is_null()) return;
   recorder_.add(record::RelayFigures{setup_.site, figures.at("datagrams"), span_in(figures, "cpu"),
                                      span_in(figures, "hold_p99"), figures.at("rss_bytes_max"),
-                                     figures.at("tally").at("backhaul_bytes")});
-  add_to(tally_of_past_lives_, figures.at("tally"));
+                                     figures.at("counts").at("backhaul_bytes")});
+  add_to(counts_of_past_lives_, figures.at("counts"));
   figures = {};
 }
 
@@ -205,9 +205,9 @@ RelayView RelayKeeper::view() const {
   return {setup_.site, RelayState::kRunning, figures_.at("cars")};
 }
 
-Tally RelayKeeper::tally() const {
-  Tally sum = tally_of_past_lives_;
-  if (!figures_.is_null()) add_to(sum, figures_.at("tally"));
+NamedCounts RelayKeeper::counts() const {
+  NamedCounts sum = counts_of_past_lives_;
+  if (!figures_.is_null()) add_to(sum, figures_.at("counts"));
   return sum;
 }
 

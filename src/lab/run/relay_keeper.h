@@ -43,7 +43,7 @@ class RelayKeeper {
   bool ready() const { return ready_; }
   bool finished() const { return !child_ || child_->ended(); }
   RelayView view() const;
-  Tally tally() const;
+  NamedCounts counts() const;
 
  private:
   struct Change {
@@ -80,7 +80,7 @@ class RelayKeeper {
   bool ready_ = false;
   bool frozen_ = false;
   Message figures_;  // the last that this life of the process sent
-  Tally tally_of_past_lives_;
+  NamedCounts counts_of_past_lives_;
   node::Task task_;
 };
 

@@ -88,15 +88,15 @@ class RelayWorker final : public Worker {
     const relay::Relay& relay = process_->core().relay();
     const ledger::Counters ledger = process_->core().ledger_status().counters;
     const node::PortCounters port = socket_->counters();
-    Tally tally = tally_of(relay.counters());
-    add_to(tally, {{"backhaul_bytes", port_->bytes()},
-                   {"kernel_drops", port.kernel_drops},
-                   {"ledger_entries_saved", ledger.entries_saved},
-                   {"ledger_rows_copied", ledger.rows_copied},
-                   {"ledger_store_failures", ledger.store_failures}});
+    NamedCounts counts = counts_of(relay.counters());
+    add_to(counts, {{"backhaul_bytes", port_->bytes()},
+                    {"kernel_drops", port.kernel_drops},
+                    {"ledger_entries_saved", ledger.entries_saved},
+                    {"ledger_rows_copied", ledger.rows_copied},
+                    {"ledger_store_failures", ledger.store_failures}});
     resident_bytes_max_ = std::max(resident_bytes_max_, node::resident_bytes());
     post_.parent.send({{"is", "figures"},
-                       {"tally", tally},
+                       {"counts", counts},
                        {"cars", relay.load(machine_clock_.now()).cars},
                        {"datagrams", port.datagrams_in + port.datagrams_out},
                        {"cpu", from_seconds(node::process_cpu_s()).count()},

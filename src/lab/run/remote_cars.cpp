@@ -46,7 +46,7 @@ class RemoteCars::Car final : public CarPort {
   }
   void kill() override {
     process_.child_.reset();
-    add_to(process_.tally_of_past_lives_, std::exchange(process_.tally_, {}));
+    add_to(process_.counts_of_past_lives_, std::exchange(process_.counts_, {}));
   }
   void set_paused(bool paused) override { process_.set_frozen(paused); }
   RunTime advance() override { return kEndOfTime; }
@@ -114,7 +114,7 @@ Result<> RemoteCars::spawn() {
 
 void RemoteCars::hear(const Message& message) {
   const std::string kind = message.at("is");
-  if (kind == "figures") tally_ = message.at("tally");
+  if (kind == "figures") counts_ = message.at("counts");
   if (kind == "held") held_ = entries_from_message(message.at("entries"));
   if (kind == "ready" && !std::exchange(ready_, true)) on_change_();
 }
@@ -150,9 +150,9 @@ void RemoteCars::finish() {
   }
 }
 
-Tally RemoteCars::tally() const {
-  Tally sum = tally_of_past_lives_;
-  add_to(sum, tally_);
+NamedCounts RemoteCars::counts() const {
+  NamedCounts sum = counts_of_past_lives_;
+  add_to(sum, counts_);
   return sum;
 }
 

@@ -38,7 +38,7 @@ class RemoteCars {
   void finish();
   bool finished() const { return !child_ || child_->ended(); }
 
-  Tally tally() const;
+  NamedCounts counts() const;
 
  private:
   class Car;
@@ -61,8 +61,8 @@ class RemoteCars {
   bool ready_ = false;
   bool mortal_ = false;
   std::vector<LedgerEntry> held_;  // the street stands in for the disk of a car that may be killed
-  Tally tally_;
-  Tally tally_of_past_lives_;
+  NamedCounts counts_;
+  NamedCounts counts_of_past_lives_;
 };
 
 }  // namespace sidelink::lab::run

@@ -196,10 +196,10 @@ class StreetWorker final : public Worker {
 
   void report() {
     report_next_ = clock_.now() + kReportEvery;
-    Tally tally = crew_.tally();
-    tally["downlinks_lost_on_the_wire"] = network_.lost_on_the_wire();
-    for (const auto& [name, process] : processes_) add_to(tally, process.tally());
-    post_.parent.send({{"is", "figures"}, {"tally", tally}, {"lag_p99", lag_.figures().p99.count()}});
+    NamedCounts counts = crew_.counts();
+    counts["downlinks_lost_on_the_wire"] = network_.lost_on_the_wire();
+    for (const auto& [name, process] : processes_) add_to(counts, process.counts());
+    post_.parent.send({{"is", "figures"}, {"counts", counts}, {"lag_p99", lag_.figures().p99.count()}});
     if (Result<> cameras = crew_.check_cameras(); !cameras) post_.leave(std::move(cameras));
   }
 

@@ -84,7 +84,7 @@ void Streets::tell(const Message& message) {
 
 void Streets::hear(Street& street, const Message& message) {
   if (message.at("is") == "figures") {
-    street.tally = message.at("tally");
+    street.counts = message.at("counts");
     street.lag_p99 = Duration(message.at("lag_p99").get<int64_t>());
   } else {
     street.ready = true;
@@ -107,9 +107,9 @@ bool Streets::finished() const {
   return std::ranges::all_of(streets_, [](const Street& street) { return street.child->ended(); });
 }
 
-Tally Streets::tally() const {
-  Tally sum;
-  for (const Street& street : streets_) add_to(sum, street.tally);
+NamedCounts Streets::counts() const {
+  NamedCounts sum;
+  for (const Street& street : streets_) add_to(sum, street.counts);
   return sum;
 }
 

@@ -25,14 +25,14 @@ class Streets {
   std::vector<CarId> cars() const;
   bool ready() const;
   bool finished() const;
-  Tally tally() const;
+  NamedCounts counts() const;
   Duration lag_p99() const;  // of the worst
 
  private:
   struct Street {
     std::unique_ptr<Child> child;
     bool ready = false;
-    Tally tally;
+    NamedCounts counts;
     Duration lag_p99{};
   };
 

@@ -170,10 +170,10 @@ Instant Supervisor::watch_patience() {
 }
 
 Progress Supervisor::progress() const {
-  Progress progress{.cars = streets_.tally(), .lag_p99 = streets_.lag_p99(), .end = cameras_until_};
+  Progress progress{.cars = streets_.counts(), .lag_p99 = streets_.lag_p99(), .end = cameras_until_};
   if (clock_) progress.now = clock_->now();
   for (const auto& [site, relay] : relays_) {
-    add_to(progress.relays, relay.tally());
+    add_to(progress.relays, relay.counts());
     progress.sites.push_back(relay.view());
   }
   return progress;

@@ -17,8 +17,8 @@ namespace sidelink::lab::run {
 // The run as its processes see it, up to a quarter of a second ago. The verdict uses none of this.
 struct Progress {
   std::optional<RunTime> now;  // none until every process is ready; then negative until the start
-  Tally cars;                  // by the names in car/common/counter.h
-  Tally relays;                // by the names in relay/counter.h, and "backhaul_bytes"
+  NamedCounts cars;            // by the names in car/common/counter.h
+  NamedCounts relays;          // by the names in relay/counter.h, and "backhaul_bytes"
   std::vector<RelayView> sites;
   Duration lag_p99{};
   RunTime end{};  // when the cameras stop

@@ -54,7 +54,7 @@ Result<> work(Channel& parent, const Message& orders) {
 
 }  // namespace
 
-void add_to(Tally& sum, const Tally& part) {
+void add_to(NamedCounts& sum, const NamedCounts& part) {
   for (const auto& [name, count] : part) sum[name] += count;
 }
 

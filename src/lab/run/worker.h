@@ -15,15 +15,15 @@ namespace sidelink::lab::run {
 inline constexpr Duration kReportEvery = 250ms;
 
 // The product's own counters by name, summed. They feed the progress line, and never the verdict.
-using Tally = std::map<std::string, uint64_t>;
+using NamedCounts = std::map<std::string, uint64_t>;
 
-void add_to(Tally& sum, const Tally& part);
+void add_to(NamedCounts& sum, const NamedCounts& part);
 
 template <typename Counter>
-Tally tally_of(const Counters<Counter>& counters) {
-  Tally tally;
-  counters.for_each([&](const CounterInfo& info, uint64_t value) { tally[std::string(info.name)] = value; });
-  return tally;
+NamedCounts counts_of(const Counters<Counter>& counters) {
+  NamedCounts counts;
+  counters.for_each([&](const CounterInfo& info, uint64_t value) { counts[std::string(info.name)] = value; });
+  return counts;
 }
 
 // A worker's surroundings. They outlive it.

@@ -1,4 +1,4 @@
-// All that the checker keeps of the convoys that it has judged. Tallies add up, whether they come from two
+// All that the checker keeps of the convoys that it has judged. Findings add up, whether they come from two
 // convoys, two threads or two machines, and all that needs the whole run is decided from their sum.
 #pragma once
 
@@ -41,7 +41,7 @@ struct ReceiverCount {
   SIDELINK_FIELDS(due, missed)
 };
 
-struct FrameTally {
+struct FrameSums {
   uint64_t due = 0;
   uint64_t shown = 0;
   uint64_t rescued = 0;
@@ -70,7 +70,7 @@ struct FrameTally {
                   missed_with_foresight, missed_with_foresight_no_window, receivers)
 };
 
-struct CellularTally {
+struct CellularSums {
   uint64_t streams = 0;
   uint64_t streams_below_floor = 0;
   uint64_t stream_bytes = 0;
@@ -89,13 +89,13 @@ struct CellularTally {
                   worst_window_share)
 };
 
-struct GroupTally {
-  FrameTally frames;
-  CellularTally cellular;
+struct GroupSums {
+  FrameSums frames;
+  CellularSums cellular;
   SIDELINK_FIELDS(frames, cellular)
 };
 
-struct DirectTally {
+struct DirectSums {
   uint64_t video_bytes = 0;
   uint64_t other_bytes = 0;
   uint64_t carried = 0;
@@ -103,7 +103,7 @@ struct DirectTally {
   SIDELINK_FIELDS(video_bytes, other_bytes, carried, lost)
 };
 
-struct LedgerTally {
+struct LedgerSums {
   uint64_t metered_bytes = 0;
   uint64_t short_bytes = 0;
   uint64_t over_bytes = 0;
@@ -122,7 +122,7 @@ struct RescueCount {
   SIDELINK_FIELDS(repairable, rescued)
 };
 
-struct FailoverTally {
+struct FailoverSums {
   Histogram times;
   uint64_t moves_with_fault = 0;  // a car took up a relay other than its site's
   uint64_t moves_without_fault = 0;
@@ -131,7 +131,7 @@ struct FailoverTally {
   SIDELINK_FIELDS(times, moves_with_fault, moves_without_fault, first_attaches, rescues)
 };
 
-struct RelayTally {
+struct RelaySums {
   uint64_t datagrams = 0;
   uint64_t cpu_us = 0;
   uint64_t backhaul_bytes = 0;
@@ -173,16 +173,16 @@ struct Breaches {
   SIDELINK_FIELDS(count, examples)
 };
 
-struct Tally {
+struct Findings {
   std::vector<uint32_t> convoys;
   std::map<std::string, std::map<std::string, Breaches>> violations;  // by promise, then by clause
   std::map<std::string, std::map<std::string, Breaches>> exemptions;
-  std::map<uint32_t, GroupTally> groups;
-  DirectTally direct;
-  LedgerTally ledger;
-  FailoverTally failover;
+  std::map<uint32_t, GroupSums> groups;
+  DirectSums direct;
+  LedgerSums ledger;
+  FailoverSums failover;
   Counts late_sent_by_freeze;
-  std::map<SiteId, RelayTally> relays;
+  std::map<SiteId, RelaySums> relays;
   Peak harness_lag_ms_p99;
   Timeline timeline;
   std::vector<FaultSpan> faults;
@@ -193,7 +193,7 @@ struct Tally {
   void set_aside(const Rule& rule, Instant at, std::string detail);  // a case that the promise exempts
 };
 
-void merge(GroupTally& into, const GroupTally& from);
-void merge(Tally& into, const Tally& from);
+void merge(GroupSums& into, const GroupSums& from);
+void merge(Findings& into, const Findings& from);
 
 }  // namespace sidelink::lab::check

@@ -1,4 +1,4 @@
-#include "lab/check/tally.h"
+#include "lab/check/findings.h"
 
 #include <cmath>
 
@@ -68,15 +68,15 @@ double Histogram::quantile_ms(double share) const {
   return 0;
 }
 
-void Tally::violate(const Rule& rule, Instant at, std::string detail) {
+void Findings::violate(const Rule& rule, Instant at, std::string detail) {
   Merger::add(violations[rule.promise][rule.clause], Breaches{1, {{at, std::move(detail)}}});
 }
 
-void Tally::set_aside(const Rule& rule, Instant at, std::string detail) {
+void Findings::set_aside(const Rule& rule, Instant at, std::string detail) {
   Merger::add(exemptions[rule.promise][rule.clause], Breaches{1, {{at, std::move(detail)}}});
 }
 
-void merge(GroupTally& into, const GroupTally& from) { Merger::add(into, from); }
-void merge(Tally& into, const Tally& from) { Merger::add(into, from); }
+void merge(GroupSums& into, const GroupSums& from) { Merger::add(into, from); }
+void merge(Findings& into, const Findings& from) { Merger::add(into, from); }
 
 }  // namespace sidelink::lab::check
