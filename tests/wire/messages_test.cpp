@@ -274,7 +274,8 @@ TEST(Layout, BetweenRelays) {
 }
 
 TEST(Compatibility, UnknownFlagsAndTrailingBytesAreIgnored) {
-  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 9999") + tag()).value().spent, 5);
+  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 fe 0000 21222324 00 9999") + tag()).value().spent,
+            5);
   EXPECT_EQ(parse_notice(hex("00000007 80 0000 05 ffff 00 9999") + tag()).value().credit, 5);
   EXPECT_TRUE(read_heartbeat(hex("f0 9999")).value().closing);
   EXPECT_TRUE(parse_reply(hex("c0 0009 21222324 ff 9999")).value().revocations.empty());
