@@ -29,27 +29,44 @@ bool write_all(int descriptor, std::string_view content) {
 
 }  // namespace
 
-Result<std::string> read_file(const std::filesystem::path& path, size_t bytes_max) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+Result<Descriptor> open_to_read(const std::filesystem::path& path) {
+  Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return system_failure(path, "read it");
-  std::string content;
+  return file;
+}
+
+Result<bool> read_more(const Descriptor& file, const std::filesystem::path& path, size_t bytes,
+                       std::string& content) {
   std::array<char, 1 << 16> block{};
-  while (const ssize_t count = read(file.get(), block.data(), block.size())) {
+  while (content.size() <= bytes) {
+    const ssize_t count = read(file.get(), block.data(), block.size());
+    if (count == 0) return false;
     if (count < 0 && errno != EINTR) return system_failure(path, "read it");
     if (count > 0) content.append(block.data(), count);
-    if (content.size() > bytes_max)
-      return fail("{}: larger than the limit of {} bytes", path.string(), bytes_max);
   }
+  return true;
+}
+
+Result<> drop_byte_order_mark(const std::filesystem::path& path, std::string& text) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff"))
+    return fail("{}:1: the file is UTF-16; save it as UTF-8", path.string());
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return {};
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t bytes_max) {
+  std::string content;
+  const Result<bool> more = open_to_read(path).and_then(
+      [&](const Descriptor& file) { return read_more(file, path, bytes_max, content); });
+  if (!more) return fail(more.error());
+  if (*more) return fail("{}: larger than the limit of {} bytes", path.string(), bytes_max);
   return content;
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t bytes_max) {
-  Result<std::string> text = read_file(path, bytes_max);
-  if (!text) return text;
-  if (text->starts_with("\xff\xfe") || text->starts_with("\xfe\xff"))
-    return fail("{}:1: the file is UTF-16; save it as UTF-8", path.string());
-  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
-  return text;
+  return read_file(path, bytes_max).and_then([&](std::string text) {
+    return drop_byte_order_mark(path, text).map([&] { return std::move(text); });
+  });
 }
 
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,

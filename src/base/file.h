@@ -1,10 +1,11 @@
-// Whole files, read and replaced. Errors name the file and the cause.
+// Files, read and replaced. Errors name the file and the cause.
 #pragma once
 
 #include <filesystem>
 #include <string>
 #include <string_view>
 
+#include "base/descriptor.h"
 #include "base/result.h"
 
 namespace sidelink {
@@ -18,6 +19,14 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t bytes_ma
 
 // The same for UTF-8 text, without its byte order mark.
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t bytes_max = kFileBytesMax);
+
+// For a file that need not fit in memory.
+Result<Descriptor> open_to_read(const std::filesystem::path& path);
+// Appends to `content` until it has over `bytes`, or the file has ended, which gives false.
+Result<bool> read_more(const Descriptor& file, const std::filesystem::path& path, size_t bytes,
+                       std::string& content);
+// Takes the byte order mark off the beginning of a text file, which must not be UTF-16.
+Result<> drop_byte_order_mark(const std::filesystem::path& path, std::string& text);
 
 // Synced before it returns. After a crash the file is the old one or the new one, never a mix.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,

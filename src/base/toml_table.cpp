@@ -16,6 +16,7 @@ namespace sidelink {
 namespace {
 
 constexpr size_t kTomlBytesMax = 16 << 20;
+constexpr size_t kKeyPartsMax = 8;
 constexpr std::string_view kUnknownKey = "unknown key";
 
 // Each of these converts one value, or says what it must be.
@@ -64,6 +65,32 @@ bool is_misspelling(std::string_view typed, std::string_view meant) {
     }
   }
   return edits.back() <= (meant.size() < 5 ? 1 : 2);
+}
+
+// Where the string or comment that begins at `start` ends.
+size_t end_of_literal(std::string_view text, size_t start) {
+  if (text[start] == '#') return std::min(text.find('\n', start), text.size());
+  const char quote = text[start];
+  const std::string mark(text.substr(start, 3) == std::string(3, quote) ? 3 : 1, quote);
+  size_t at = start + mark.size();
+  while (at < text.size() && !text.substr(at).starts_with(mark))
+    at += quote == '"' && text[at] == '\\' ? 2 : 1;
+  return std::min(mark.size() == 1 ? at + 1 : text.find_first_not_of(quote, at), text.size());
+}
+
+// The library limits how deep brackets nest, but takes stack for each part of a dotted key without a limit.
+Result<> check_key_lengths(std::string_view text, const std::filesystem::path& name) {
+  size_t parts = 1;
+  for (size_t at = 0; at < text.size();) {
+    const char letter = text[at];
+    if (letter == '=' || letter == ',' || letter == '\n') parts = 1;
+    if (letter == '.' && ++parts > kKeyPartsMax) {
+      return fail("{}:{}: a key has over {} dotted parts", name.string(),
+                  1 + std::ranges::count(text.substr(0, at), '\n'), kKeyPartsMax);
+    }
+    at = letter == '#' || letter == '"' || letter == '\'' ? end_of_literal(text, at) : at + 1;
+  }
+  return {};
 }
 
 struct UnknownKey {
@@ -184,6 +211,7 @@ Result<TomlTable> TomlTable::load(const std::filesystem::path& path) {
 }
 
 Result<TomlTable> TomlTable::parse(std::string_view text, const std::filesystem::path& name) {
+  if (const Result<> checked = check_key_lengths(text, name); !checked) return fail(checked.error());
   auto document = std::make_shared<Document>();
   document->path = name;
   try {

@@ -14,14 +14,31 @@ struct Options {
   double tolerance_percent = 0.5;
 };
 
+template <typename T>
+void add_choice(CLI::App& app, const char* name, T& value, const char* help,
+                const std::map<std::string, T>& choices) {
+  app.add_option_function<std::string>(
+         name, [&value, choices](const std::string& word) { value = choices.at(word); }, help)
+      ->check(CLI::IsMember(choices));
+}
+
 Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& options) {
-  const Result<SimMap> sims = CsvFile::load(options.sims, "sim").and_then(read_sim_map);
+  const Result<Filter> filter = filter_of(shared);
+  if (!filter) return fail(filter.error());
+  const Period period{filter->day_first, filter->day_last};
+  const Result<SimMap> sims = CsvFile::load(options.sims, "sim").and_then([&](CsvFile file) {
+    return read_sim_map(file, period, options.columns.date_order);
+  });
   if (!sims) return fail(sims.error());
   const Result<CarrierUsage> usage =
-      CsvFile::load(options.usage, options.columns.sim).and_then([&](const CsvFile& file) {
-        return read_carrier_usage(file, options.columns);
+      CsvFile::load(options.usage, options.columns.sim).and_then([&](CsvFile file) {
+        return read_carrier_usage(file, options.columns, *sims, period);
       });
   if (!usage) return fail(usage.error());
+  if (usage->rows_outside_period + usage->rows_of_totals > 0) {
+    fmt::print(stderr, "rows left out: {} outside the period; {} of totals or text\n",
+               usage->rows_outside_period, usage->rows_of_totals);
+  }
   return with_bill(
       shared, {.stream = false, .site = false, .day = false}, [&](const std::vector<BillLine>& lines) {
         const auto [differences, agreeing] =
@@ -40,14 +57,23 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
   CLI::App* app = add_action(parent, "reconcile",
                              "List where a carrier's usage differs from the ledger; exits 1 if it does",
                              "usage.csv --sims sims.csv --month 2027-01");
-  app->add_option("usage", options.usage, "The carrier's CSV for the same period")->required();
-  app->add_option("--sims", options.sims, "A CSV with the columns car and sim")->required();
+  app->add_option("usage", options.usage, "The carrier's CSV")->required();
+  app->add_option("--sims", options.sims,
+                  "A CSV with the columns car and sim, and from and to for SIMs that moved")
+      ->required();
   app->add_option("--sim-column", options.columns.sim, "The carrier's column of SIMs")->capture_default_str();
   app->add_option("--usage-columns", options.columns.usage,
                   "The carrier's columns of usage, which are summed")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->capture_default_str();
+  app->add_option("--date-column", options.columns.date,
+                  "The carrier's column of dates, by which rows outside the period are left out; or none");
+  add_choice(*app, "--date-order", options.columns.date_order, "How 01/02/2027 is read, in both files",
+             {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}});
+  add_choice(*app, "--decimal-mark", options.columns.decimal_mark,
+             "The carrier's; the other one marks thousands",
+             {{"point", DecimalMark::kPoint}, {"comma", DecimalMark::kComma}});
   app->add_option("--unit-bytes", options.columns.unit_bytes, "Bytes in one unit of that usage")
       ->check(between(1, 1e12))
       ->capture_default_str();

@@ -3,6 +3,7 @@
 
 #include "base/csv.h"
 #include "base/file.h"
+#include "base/random.h"
 #include "base/toml_table.h"
 #include "support/scratch_folder.h"
 
@@ -76,16 +77,46 @@ TEST(TomlTable, QuotedTextStaysTextAndPathsFollowTheFile) {
   EXPECT_EQ(file.path("absent", ""), "");
 }
 
+TEST(TomlTable, AKeyOfTooManyPartsIsRefusedWhereverItStands) {
+  for (const std::string part : {"a.", "'a'.", "\"=\" . ", "\"\\\"#\"."}) {
+    std::string key;
+    for (int count = 0; count < 100'000; ++count) key += part;
+    key += "a";
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", "[[" + key + "]]", "t = {" + key + " = 1}"}) {
+      EXPECT_EQ(TomlTable::parse("s = '''it's \"'''' # don't\n" + line, "f").error().message,
+                "f:2: a key has over 8 dotted parts");
+    }
+  }
+  EXPECT_TRUE(TomlTable::parse(
+      "# ..........\nb = '..........'\na = [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9]", "f"));
+}
+
+Result<std::vector<CsvRow>> rows_of(CsvFile& file) {
+  std::vector<CsvRow> rows;
+  const auto keep = [&](const CsvRow& row) {
+    rows.push_back(row);
+    return Result<>();
+  };
+  return file.for_each_row(keep).map([&] { return rows; });
+}
+
+Result<double> number_in(const std::string& text, DecimalMark mark = DecimalMark::kUnknown) {
+  CsvFile file = CsvFile::parse(text, "f", "a").value();
+  return file.number(rows_of(file).value().at(0), 0, mark);
+}
+
 TEST(Csv, UntidyFilesReadLikeCleanOnes) {
-  const auto file = CsvFile::parse("\xef\xbb\xbf\r\nName, Loss,\r\n,,\r\n\"a,\"\"b\"\"\nc\" , 0.5\r\n\r\nd,x",
-                                   "f.csv", "name")
-                        .value();
-  ASSERT_EQ(file.rows().size(), 2);
-  EXPECT_THAT(file.rows()[0].fields, ElementsAre("a,\"b\"\nc", "0.5"));
+  auto file = CsvFile::parse("\xef\xbb\xbf\r\nName, Loss,\r\n,,\r\n\"a,\"\"b\"\"\nc\" , 0.5\r\n\r\nd,x",
+                             "f.csv", "name")
+                  .value();
+  const std::vector<CsvRow> rows = rows_of(file).value();
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_THAT(rows[0].fields, ElementsAre("a,\"b\"\nc", "0.5"));
   EXPECT_EQ(file.column("loss").value(), 1);
-  EXPECT_EQ(file.number(file.rows()[0], 1).value(), 0.5);
-  EXPECT_EQ(file.number(file.rows()[1], 1).error().message, "f.csv:7: Loss: 'x' is not a number");
-  EXPECT_FALSE(file.whole_number(file.rows()[0], 1));
+  EXPECT_EQ(file.number(rows[0], 1).value(), 0.5);
+  EXPECT_EQ(file.number(rows[1], 1).error().message, "f.csv:7: Loss: 'x' is not a number");
+  EXPECT_FALSE(file.whole_number(rows[0], 1));
   EXPECT_EQ(file.column("time").error().message, "f.csv:2: the header has no column 'time'");
 }
 
@@ -93,30 +124,64 @@ TEST(Csv, FindsTheHeaderAndItsSeparatorBelowTitles) {
   for (const char* text : {"Usage, January\nTime ms\nTime ms,,bytes\n7,,1.5\n",
                            "sep=;\n\"Usage\";;\n\"time_ms\";note;bytes\n7;a, b;1,5\n",
                            "Usage\n\ntime_ms\tnote\tbytes\n7\t\t1.5\n"}) {
-    const auto file = CsvFile::parse(text, "f", "time_ms").value();
-    ASSERT_EQ(file.rows().size(), 1) << text;
-    EXPECT_EQ(file.rows()[0].line, 4) << text;
-    EXPECT_EQ(file.number(file.rows()[0], file.column("bytes").value()).value(), 1.5) << text;
+    auto file = CsvFile::parse(text, "f", "time_ms").value();
+    const std::vector<CsvRow> rows = rows_of(file).value();
+    ASSERT_EQ(rows.size(), 1) << text;
+    EXPECT_EQ(rows[0].line, 4) << text;
+    EXPECT_EQ(file.number(rows[0], file.column("bytes").value()).value(), 1.5) << text;
   }
 }
 
 TEST(Csv, DoesNotGuessWhetherAMarkMeansThousands) {
-  const auto number_in = [](const char* text) {
-    const auto file = CsvFile::parse(text, "f", "a").value();
-    return file.number(file.rows()[0], 0);
-  };
-  for (const char* text : {"a;b\n6.881;", "a;b\n6,881;", "a\tb\n6,881\t", "a,b\n\"6,881\","})
+  for (const char* text : {"a;b\n6.881;", "a;b\n-6,881;", "a\tb\n6,881\t", "a,b\n\"6,881\","})
     EXPECT_THAT(number_in(text).error().message, HasSubstr("881' could be thousands or a fraction")) << text;
-  EXPECT_FALSE(number_in("a;b\n1.204,5;"));
   EXPECT_EQ(number_in("a;b\n0,125;").value(), 0.125);
   EXPECT_EQ(number_in("a,b\n6.125,").value(), 6.125);
+  EXPECT_EQ(number_in("a;b\n6,125;", DecimalMark::kComma).value(), 6.125);
+  EXPECT_EQ(number_in("a;b\n6,125;", DecimalMark::kPoint).value(), 6125);
+  EXPECT_FALSE(number_in("a;b\n0,125;", DecimalMark::kPoint));
+}
+
+TEST(Csv, ReadsNumbersOfAnyCountryThatCanBeReadOnlyOneWay) {
+  for (const std::string text :
+       {"1.204.000,5", "1,204,000.5", "1 204 000,5", "1\u00a0204\u202f000,5", "1'204'000.5"}) {
+    EXPECT_EQ(number_in("a;b\n" + text).value(), 1'204'000.5) << text;
+    for (const std::string& negative : {"-" + text, "\u2212" + text, text + "-", "(" + text + ")"})
+      EXPECT_EQ(number_in("a;b\n" + negative).value(), -1'204'000.5) << negative;
+  }
+  EXPECT_EQ(number_in("a;b\n1.204.000").value(), 1'204'000);
+  EXPECT_EQ(number_in("a;b\n2,5E-1").value(), 0.25);
+  for (const std::string text : {"1,20,4", "1.2.3", "--5", "-", "()", "nan", "1,2.5", "5 MB"})
+    EXPECT_FALSE(number_in("a;b\n" + text)) << text;
+}
+
+TEST(Csv, ALongFileReadsWholeWhereverItsBlocksEnd) {
+  const ScratchFolder folder;
+  SeededEntropy draw(1);
+  std::vector<std::string> notes;
+  std::string text = "a,note\r\n";
+  while (text.size() < 40 * CsvFile::kRowBytesMax) {
+    notes.emplace_back(1 + draw.next() % (draw.next() % 50 == 0 ? 30'000 : 40), "x,\"\n"[draw.next() % 4]);
+    text += "1," + csv_text(notes.back()) + "\r\n";
+  }
+  ASSERT_TRUE(write_file_atomically(folder / "f", text));
+  CsvFile file = CsvFile::load(folder / "f", "a").value();
+  const std::vector<CsvRow> rows = rows_of(file).value();
+  EXPECT_TRUE(std::ranges::equal(rows, notes, {}, [](const CsvRow& row) { return row.fields[1]; }));
 }
 
 TEST(Csv, BrokenFilesNameTheLine) {
-  EXPECT_THAT(CsvFile::parse("1,2\n", "f", "a").error().message, StartsWith("f:1: there is no header"));
-  EXPECT_EQ(CsvFile::parse("a,b\n1,2,3", "f", "a").error().message, "f:2: 3 fields, but the header has 2");
-  EXPECT_THAT(CsvFile::parse("a,b\n\"1", "f", "a").error().message, StartsWith("f:2: a quoted field"));
-  EXPECT_THAT(CsvFile::parse("\n", "f", "a").error().message, HasSubstr("empty"));
+  const auto error_in = [](const std::string& text) {
+    return CsvFile::parse(text, "f", "a")
+        .and_then([](CsvFile file) { return rows_of(file); })
+        .error()
+        .message;
+  };
+  EXPECT_THAT(error_in("1,2\n"), StartsWith("f:1: there is no header"));
+  EXPECT_EQ(error_in("a,b\n1,2,3"), "f:2: 3 fields, but the header has 2");
+  EXPECT_THAT(error_in("a,b\n\"1"), StartsWith("f:2: a quoted field"));
+  EXPECT_EQ(error_in("a,b\n" + std::string(70'000, '1')), "f:2: the row is over 65536 bytes");
+  EXPECT_THAT(error_in("\n"), HasSubstr("empty"));
 }
 
 TEST(Csv, WrittenTextIsNeverAFormula) {

@@ -4,10 +4,15 @@
 #include "lab/scenario/keys.h"
 
 namespace sidelink::lab {
+namespace {
+
+constexpr size_t kRowsMax = 50'000'000;
+
+}  // namespace
 
 Result<Trace> load_trace(const std::filesystem::path& file, TraceKind kind) {
   const bool direct = kind == TraceKind::kDirect;
-  const auto csv = CsvFile::load(file, "time_ms");
+  auto csv = CsvFile::load(file, "time_ms");
   if (!csv) return fail(csv.error());
   const auto time_column = csv->column("time_ms");
   if (!time_column) return fail(time_column.error());
@@ -16,27 +21,35 @@ Result<Trace> load_trace(const std::filesystem::path& file, TraceKind kind) {
 
   Trace trace{.file = std::filesystem::absolute(file).lexically_normal()};
   double first_ms = 0;
-  for (const CsvRow& row : csv->rows()) {
+  size_t last_line = 1;
+  std::optional<Error> unreadable;  // forgiven in the last row if it is empty, since that only marks the end
+  const Result<> read = csv->for_each_row([&](const CsvRow& row) -> Result<> {
+    if (unreadable) return fail(*unreadable);
+    last_line = row.line;
     const auto ms = csv->number(row, *time_column);
     if (!ms) return fail(ms.error());
     if (trace.times.empty()) first_ms = *ms;
     if (*ms - first_ms > kMsMax)
       return fail(csv->error(row, *time_column, "a trace may last 30 days at most"));
+    if (trace.times.size() == kRowsMax)
+      return fail(csv->error(row, *time_column, fmt::format("a trace may have {} rows at most", kRowsMax)));
     if (*ms < first_ms || (!trace.times.empty() && from_ms(*ms - first_ms) < trace.times.back()))
       return fail(csv->error(row, *time_column, "is before the row above"));
     trace.times.push_back(from_ms(*ms - first_ms));
-    if (&row == &csv->rows().back() && row.fields[*value_column].empty()) break;  // it only marks the end
 
     const auto value = csv->number(row, *value_column);
-    if (!value) return fail(value.error());
+    if (!value) unreadable = value.error();
+    if (!value) return row.fields[*value_column].empty() ? Result<>() : fail(value.error());
     if (*value < 0 || *value > (direct ? 1 : kMsMax))
       return fail(
           csv->error(row, *value_column, direct ? "must be from 0 to 1" : "must be from 0 to 30 days"));
     trace.values.push_back(*value);
-  }
+    return {};
+  });
+  if (!read) return fail(read.error());
   if (trace.times.empty() || trace.length() == Duration{}) {
     return fail("{}:{}: time_ms: a trace needs rows at two different times; the last row marks its end",
-                file.string(), csv->rows().empty() ? 1 : csv->rows().back().line);
+                file.string(), last_line);
   }
   trace.values.resize(trace.times.size() - 1);
   return trace;

@@ -1,30 +1,11 @@
 // Compares the ledger with a carrier's statement of each SIM's usage.
 #pragma once
 
-#include <map>
-
-#include "base/csv.h"
+#include "ledger/billing/carrier_file.h"
 #include "ledger/billing/sheet.h"
 #include "ledger/query.h"
 
 namespace sidelink::ledger {
-
-// From the columns `car` and `sim`. A car may have had several SIMs, but a SIM only one car.
-using SimMap = std::map<std::string, CarId>;
-Result<SimMap> read_sim_map(const CsvFile& file);
-
-struct CarrierColumns {
-  std::string sim = "sim";
-  std::vector<std::string> usage = {"bytes"};  // summed
-  double unit_bytes = 1;
-};
-
-struct Usage {
-  uint64_t bytes = 0;
-  uint64_t records = 0;  // rows, each of which the carrier may have rounded
-};
-using CarrierUsage = std::map<std::string, Usage>;
-Result<CarrierUsage> read_carrier_usage(const CsvFile& file, const CarrierColumns& columns);
 
 // A car agrees if it is within the sum of both.
 struct Tolerance {

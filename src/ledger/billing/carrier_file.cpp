@@ -1,0 +1,162 @@
+#include "ledger/billing/carrier_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <cmath>
+
+#include "ledger/row.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr size_t kRowsSearchedForDates = 100;
+constexpr size_t kDatesRemembered = 100'000;
+
+bool says_total(const std::string& cell) {
+  static constexpr std::array kWords{"total", "totals", "subtotal", "sum",    "summe",
+                                     "summa", "totalt", "totale",   "totaal", "gesamt"};
+  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-"));
+  return std::ranges::find_first_of(words, kWords) != words.end();
+}
+
+class Reader {
+ public:
+  Reader(const CsvFile& file, const CarrierColumns& columns, const SimMap& sims, const Period& period)
+      : file_(file), columns_(columns), sims_(sims), period_(period), has_dates_(file.header().size()) {}
+
+  Result<> find_columns() {
+    const auto find = [&](const std::string& name, size_t& place) {
+      return file_.column(name).map([&](size_t found) { place = found; });
+    };
+    Result<> found = find(columns_.sim, sim_column_);
+    for (const std::string& name : columns_.usage)
+      found = found.and_then([&] { return find(name, usage_columns_.emplace_back()); });
+    if (columns_.date.empty() || columns_.date == "none") return found;
+    return found.and_then([&] { return find(columns_.date, date_column_.emplace()); });
+  }
+
+  Result<> take(const CsvRow& row) {
+    if (!is_record(row)) {
+      ++usage_.rows_of_totals;
+      return {};
+    }
+    const Result<std::string> sim = read_sim(file_, row, sim_column_);
+    if (!sim) return fail(sim.error());
+    const Result<Period> days = days_of(row);
+    if (!days) return fail(days.error());
+    if (!overlap(period_, *days)) {
+      ++usage_.rows_outside_period;
+      return {};
+    }
+    if (!covers(period_, *days))
+      return fail(file_.error(row, *date_column_, "only a part of this month is in the period"));
+    return account_of(row, *sim, *days).and_then([&](Usage* sum) { return add(row, *sum); });
+  }
+
+  CarrierUsage finish() { return std::move(usage_); }
+
+ private:
+  bool is_record(const CsvRow& row) const {
+    const std::string& sim = row.fields[sim_column_];
+    if (sims_.contains(sim)) return true;
+    if (sim.empty() ? std::ranges::any_of(row.fields, says_total) : says_total(sim)) return false;
+    const bool no_usage =
+        std::ranges::all_of(usage_columns_, [&](size_t column) { return row.fields[column].empty(); });
+    const bool text = sim.empty() || absl::ascii_isalpha(sim[0]);
+    return row.fields != file_.header() && !(no_usage && text);
+  }
+
+  const std::vector<Period>& readings(const std::string& text) {
+    if (const auto known = dates_.find(text); known != dates_.end()) return known->second;
+    if (dates_.size() == kDatesRemembered) dates_.clear();
+    return dates_[text] = readings_of(text, columns_.date_order);
+  }
+
+  Result<Period> days_of(const CsvRow& row) {
+    if (!date_column_)
+      return (columns_.date.empty() ? check_other_dates(row) : Result<>()).map([&] { return period_; });
+    const std::vector<Period>& read = readings(row.fields[*date_column_]);
+    return read.size() == 1 ? read[0] : read_date(file_, row, *date_column_, columns_.date_order);
+  }
+
+  // Which column dates the usage is for the user to say: a file may also give the day of its invoice.
+  Result<> check_other_dates(const CsvRow& row) {
+    const bool searching = ++rows_checked_ <= kRowsSearchedForDates;
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      if (!searching && !has_dates_[column]) continue;
+      const std::string& text = row.fields[column];
+      const std::string& name = file_.header()[column];
+      const bool named_so = absl::StrContains(absl::AsciiStrToLower(name), "dat");
+      if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0 ||
+          (std::ranges::all_of(text, absl::ascii_isdigit) && !named_so))
+        continue;
+      for (const Period& days : readings(text)) {
+        has_dates_[column] = true;
+        if (covers(period_, days)) continue;
+        return fail(file_.error(
+            row, column,
+            fmt::format("'{}' may be outside the period; give --date-column '{}' to leave such rows "
+                        "out, or --date-column none to add them all",
+                        text, name)));
+      }
+    }
+    return {};
+  }
+
+  Result<Usage*> account_of(const CsvRow& row, const std::string& sim, const Period& days) {
+    std::optional<CarId> car;
+    if (const auto known = find_sim(sims_, sim); known != sims_.end()) {
+      for (const Fitting& fitting : known->second) {
+        if (!overlap(fitting.days, days)) continue;
+        if (car.value_or(fitting.car) != fitting.car)
+          return fail(file_.error(row, sim_column_,
+                                  "this SIM moved between cars, so its rows need days; give --date-column"));
+        car = fitting.car;
+      }
+    }
+    if (car) return &usage_.by_car[*car];
+    if (usage_.without_car.size() == kSimsMax)
+      return fail(file_.error(row, sim_column_, fmt::format("over {} SIMs have no car", kSimsMax)));
+    return &usage_.without_car[sim];
+  }
+
+  Result<> add(const CsvRow& row, Usage& sum) const {
+    ++sum.records;
+    for (const size_t column : usage_columns_) {
+      const Result<double> amount = file_.number(row, column, columns_.decimal_mark,
+                                                 "give --decimal-mark point or --decimal-mark comma");
+      if (!amount) return fail(amount.error());
+      const double bytes = *amount * columns_.unit_bytes;
+      if (std::abs(static_cast<double>(sum.bytes) + bytes) > static_cast<double>(kTotalMax))
+        return fail(file_.error(row, column, "usage must be under 280 TB a car"));
+      sum.bytes += std::llround(bytes);
+    }
+    return {};
+  }
+
+  const CsvFile& file_;
+  const CarrierColumns& columns_;
+  const SimMap& sims_;
+  Period period_;
+  size_t sim_column_ = 0;
+  std::vector<size_t> usage_columns_;
+  std::optional<size_t> date_column_;
+  std::vector<bool> has_dates_;  // by column
+  size_t rows_checked_ = 0;
+  absl::flat_hash_map<std::string, std::vector<Period>> dates_;
+  CarrierUsage usage_;
+};
+
+}  // namespace
+
+Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& columns, const SimMap& sims,
+                                        const Period& period) {
+  Reader reader(file, columns, sims, period);
+  return reader.find_columns()
+      .and_then([&] { return file.for_each_row([&](const CsvRow& row) { return reader.take(row); }); })
+      .map([&] { return reader.finish(); });
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,77 @@
+#include "ledger/billing/dates.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+
+namespace sidelink::ledger {
+namespace {
+
+using namespace std::chrono;
+
+struct Form {
+  const char* pattern;
+  DateOrder order = DateOrder::kUnknown;  // unless the form says it itself
+  bool month = false;
+};
+
+// The library's %Y would take "27" for a year, so those of four digits are %E4Y.
+constexpr auto kDay = DateOrder::kDayFirst;
+constexpr auto kMonth = DateOrder::kMonthFirst;
+constexpr auto kForms = std::to_array<Form>({{"%E4Y-%m-%d"},
+                                             {"%E4Y/%m/%d"},
+                                             {"%E4Y.%m.%d"},
+                                             {"%d.%m.%E4Y"},
+                                             {"%d.%m.%y"},
+                                             {"%d/%m/%E4Y", kDay},
+                                             {"%m/%d/%E4Y", kMonth},
+                                             {"%d-%m-%E4Y", kDay},
+                                             {"%m-%d-%E4Y", kMonth},
+                                             {"%d/%m/%y", kDay},
+                                             {"%m/%d/%y", kMonth},
+                                             {"%d %b %E4Y"},
+                                             {"%d-%b-%E4Y"},
+                                             {"%d-%b-%y"},
+                                             {"%b %d, %E4Y"},
+                                             {"%E4Y%m%d"},
+                                             {.pattern = "%E4Y-%m", .month = true},
+                                             {.pattern = "%m/%E4Y", .month = true},
+                                             {.pattern = "%b %E4Y", .month = true}});
+constexpr std::array kTimesOfDay{"%ET%H:%M:%E*S%Ez", "%ET%H:%M:%E*S",   " %H:%M:%E*S", " %H:%M",
+                                 " %H:%M:%E*S %Ez",  " %H:%M:%E*S UTC", "%ET%H:%M%Ez", "%ET%H:%M",
+                                 " %I:%M:%S %p",     " %I:%M %p"};
+
+std::optional<sys_days> read(std::string_view text, const std::string& pattern) {
+  absl::Time time;
+  if (!absl::ParseTime(pattern, {text.data(), text.size()}, &time, nullptr)) return {};
+  const int64_t day = absl::ToUnixSeconds(time) / 86'400;
+  return day >= 0 && day <= UINT16_MAX ? std::optional(sys_days{days{day}}) : std::nullopt;
+}
+
+std::optional<Period> read(std::string_view text, const Form& form) {
+  std::optional<sys_days> day;
+  if (text.find(':') == std::string_view::npos) {
+    day = read(text, std::string(form.pattern));
+  } else if (!form.month) {
+    for (size_t each = 0; each < kTimesOfDay.size() && !day; ++each)
+      day = read(text, std::string(form.pattern) + kTimesOfDay.at(each));
+  }
+  if (!day) return {};
+  const year_month_day date(*day);
+  return Period{*day, form.month ? sys_days{date.year() / date.month() / last} : *day};
+}
+
+}  // namespace
+
+std::vector<Period> readings_of(std::string_view text, DateOrder order) {
+  std::vector<Period> readings;
+  for (const Form& form : kForms) {
+    if (!readings.empty() && form.order != kMonth) break;
+    if (order != DateOrder::kUnknown && form.order != DateOrder::kUnknown && form.order != order) continue;
+    const std::optional<Period> period = read(text, form);
+    if (period && (readings.empty() || readings[0].first != period->first)) readings.push_back(*period);
+  }
+  return readings;
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,123 @@
+#include "ledger/billing/reconcile.h"
+
+#include <gmock/gmock.h>
+
+namespace sidelink::ledger {
+namespace {
+
+using namespace std::chrono;
+using testing::HasSubstr;
+
+constexpr Period kMarch{2027y / 3 / 1, 2027y / 3 / 31};
+const std::string kIccid = "89014103211118510720";  // its last digit is the check digit
+
+Result<SimMap> sims_in(const std::string& text) {
+  CsvFile file = CsvFile::parse(text, "f.csv", "sim").value();
+  return read_sim_map(file, kMarch, DateOrder::kUnknown);
+}
+
+Result<CarrierUsage> usage_in(const std::string& text, const CarrierColumns& columns = {},
+                              const std::string& sims = "car,sim\n1,a\n1," + kIccid) {
+  CsvFile file = CsvFile::parse(text, "f.csv", columns.sim).value();
+  return read_carrier_usage(file, columns, sims_in(sims).value(), kMarch);
+}
+
+// What car 1 used, or the error.
+std::string used(const std::string& text, const CarrierColumns& columns = {}) {
+  Result<CarrierUsage> usage = usage_in(text, columns);
+  if (!usage) return usage.error().message;
+  return usage->without_car.empty() ? std::to_string(usage->by_car[CarId{1}].bytes) : "a SIM has no car";
+}
+
+TEST(Reconcile, ListsEachKindOfDifferenceAndAllowsForRounding) {
+  const std::string sims =
+      "\xEF\xBB\xBF"
+      "Car,SIM\r\n1,a\r\n\r\n1,a 2\r\n2,b\r\n3,c\r\n4,d\r\n";
+  const CarrierUsage usage = usage_in("iccid,up,down\na,5,1\na2,4,2\nb,10,2\nc,1,0\n=1+1,1.5,0\n",
+                                      {"iccid", {"up", "down"}, 1000}, sims)
+                                 .value();
+  std::vector<BillLine> lines;
+  for (uint32_t car = 1; car <= 5; ++car) lines.push_back({.car = CarId{car}, .billed = {9000, 1000}});
+  const Reconciliation result = reconcile(lines, sims_in(sims).value(), usage, {.bytes_per_record = 1000});
+  EXPECT_EQ(result.cars_agreeing, 1);
+  EXPECT_EQ(render(result.differences, Format::kCsv),
+            "car,sim,ledger_bytes,carrier_bytes,difference,finding\n"
+            "2,b,10000,12000,2000,\"carrier bills more\"\n"
+            "3,c,10000,1000,-9000,\"carrier bills less\"\n"
+            "4,d,10000,0,-10000,\"not on the carrier's file\"\n"
+            "5,,10000,0,-10000,\"car has no SIM\"\n," +
+                csv_text("=1+1") + ",0,1500,1500,\"SIM has no car\"\n");
+  EXPECT_EQ(reconcile(lines, sims_in(sims).value(), usage, {1000, 0.1}).cars_agreeing, 2);
+}
+
+TEST(Reconcile, AnIccidMatchesHoweverItIsWritten) {
+  for (const std::string& written :
+       {"=\"" + kIccid + "\"", "\"=\"\"" + kIccid + "\"\"\"", "'" + kIccid, kIccid + "F",
+        kIccid.substr(0, 19) + "f", std::string("8901 4103 2111 1851 0720"),
+        std::string("89014-10321\u00a01118510720")})
+    EXPECT_EQ(used("sim,bytes\n" + written + ",7"), "7") << written;
+  EXPECT_EQ(used("sim,bytes\n89014103211118510721,7"), "a SIM has no car");
+}
+
+TEST(Reconcile, RowsOutsideThePeriodAreLeftOutInEveryFormOfDate) {
+  const std::vector<std::pair<std::string, std::string>> inside_and_outside{
+      {"2027-03-31", "2027-04-01"},
+      {"2027/3/1", "2027/2/28"},
+      {"31.03.2027", "03.04.2027"},
+      {"31/03/2027 23:59", "28/02/27"},
+      {"3/31/2027 11:59 PM", "4/30/2027"},
+      {"20270301", "20270401"},
+      {"1 Mar 2027", "01-Apr-27"},
+      {"March 5, 2027", "Apr 2027"},
+      {"2027-03", "2027-02"},
+      {"2027-04-01T01:30:00+02:00", "2027-03-31T23:30:00-05:00"},
+      {"2027-03-01 00:00:00", "2027-02-28T23:59:59.9Z"}};
+  for (const auto& [inside, outside] : inside_and_outside) {
+    const std::string file = "sim;Date;bytes\na;" + inside + ";5\n";
+    EXPECT_EQ(used(file), "5") << inside;
+    EXPECT_EQ(used(file + "a;" + outside + ";100", {.date = "date"}), "5") << outside;
+    EXPECT_EQ(used(file + "a;" + outside + ";100", {.date = "none"}), "105") << outside;
+    EXPECT_THAT(used(file + "a;" + outside + ";100"), HasSubstr("give --date-column 'Date'")) << outside;
+  }
+}
+
+TEST(Reconcile, ADateThatCouldBeEitherOfTwoNeedsTheOrder) {
+  const std::string file = "sim,day,bytes\na,03/04/2027,5\n";
+  EXPECT_THAT(used(file, {.date = "day"}),
+              HasSubstr("f.csv:2: day: '03/04/2027' could be either of two days; give --date-order"));
+  EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kMonthFirst}), "5");
+  EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kDayFirst}), "0");
+}
+
+TEST(Reconcile, TotalsHeadersAndFootersAreLeftOutAndCreditsSubtracted) {
+  EXPECT_EQ(
+      used(
+          "note,sim,bytes\n,a,500\nSubtotal,,500\nnote,sim,bytes\n,a,(30)\n,Grand total:,470\nEnd of report"),
+      "470");
+  EXPECT_EQ(used("sim,bytes\na,-5\n"), "-5");
+  EXPECT_THAT(used("sim,bytes\n,5\n"), HasSubstr("f.csv:2: sim: it is empty"));
+}
+
+TEST(Reconcile, ASimThatMovedCountsForEachCarOnItsOwnDays) {
+  const std::string sims = "car,sim,from,to\n1,a,,2027-03-14\n2,a,2027-03-15,2027-03-20\n";
+  const std::string file = "sim,day,bytes\na,2027-03-14,1\na,2027-03-15,20\na,2027-03-21,300\n";
+  CarrierUsage usage = usage_in(file, {.date = "day"}, sims).value();
+  EXPECT_EQ(usage.by_car[CarId{1}].bytes, 1);
+  EXPECT_EQ(usage.by_car[CarId{2}].bytes, 20);
+  EXPECT_EQ(usage.without_car["a"].bytes, 300);
+  EXPECT_THAT(usage_in(file, {}, sims).error().message,
+              HasSubstr("moved between cars, so its rows need days"));
+}
+
+TEST(Reconcile, BadFilesGetTheLineAndTheCause) {
+  EXPECT_THAT(sims_in("car,sim\n1,a\n2,a\n").error().message,
+              HasSubstr("f.csv:3: sim: this SIM already belongs to car 1"));
+  EXPECT_THAT(used("sim,bytes\na,x\n"), HasSubstr("f.csv:2: bytes"));
+  EXPECT_THAT(used("sim;bytes\na;2,774\n"), HasSubstr("give --decimal-mark"));
+  EXPECT_THAT(used("sim,bytes\n8.94607E+18,5\n"),
+              HasSubstr("f.csv:2: sim: '8.94607E+18' was rewritten as a quantity"));
+  EXPECT_THAT(used("sim,kb\na,5\n"), HasSubstr("bytes"));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
