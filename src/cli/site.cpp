@@ -11,6 +11,7 @@ struct Options {
   std::string address;
   std::vector<double> position;
   std::vector<uint16_t> neighbours;
+  std::string domain;
   int days = 0;
 };
 
@@ -27,13 +28,19 @@ Result<> add(FleetFolder& folder, const Options& options) {
   if (!address) return fail(address.error());
   const Result<wire::Position> position = parse_position(options.position);
   if (!position) return fail(position.error());
+  if (const Result<> named = wire::check_domain_name(options.domain); !named)
+    return fail("--domain {}", named.error().message);
   std::vector<wire::Site>& sites = folder.city().sites;
   if (folder.site(options.id)) return fail("there is a site {} already", options.id);
   if (std::ranges::count(sites, *address, &wire::Site::address) > 0)
     return fail("another site is at {}", options.address);
   if (sites.size() == wire::kSitesMax) return fail("a city has at most {} sites", wire::kSitesMax);
 
-  wire::Site site{.id = SiteId{options.id}, .address = *address, .position = *position, .query = *address};
+  wire::Site site{.id = SiteId{options.id},
+                  .address = *address,
+                  .position = *position,
+                  .query = *address,
+                  .domain = options.domain};
   for (const uint16_t id : options.neighbours) {
     const Result<wire::Site*> neighbour = folder.site(id);
     if (!neighbour) return fail(neighbour.error());
@@ -46,8 +53,9 @@ Result<> add(FleetFolder& folder, const Options& options) {
 }
 
 Result<> retire(FleetFolder& folder, const Options& options) {
-  if (!options.address.empty() || !options.position.empty() || !options.neighbours.empty())
-    return fail("--address, --position and --neighbours are for a new site");
+  if (!options.address.empty() || !options.position.empty() || !options.neighbours.empty() ||
+      !options.domain.empty())
+    return fail("--address, --position, --neighbours and --domain are for a new site");
   const Result<wire::Site*> found = folder.site(options.id);
   if (!found) return fail(found.error());
   std::vector<wire::Site>& sites = folder.city().sites;
@@ -92,6 +100,7 @@ Action define(CLI::App& app) {
   app.add_option("--position", options->position, "Its LATITUDE,LONGITUDE")->delimiter(',')->expected(2);
   app.add_option("--neighbours", options->neighbours, "The sites whose relays its cars can also reach")
       ->delimiter(',');
+  app.add_option("--domain", options->domain, "Its failure domain, such as its power feed");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };

@@ -1,11 +1,12 @@
 // `sidelink status`: asks every relay in the city how it is doing.
-#include <future>
+#include <fmt/format.h>
+
+#include <set>
 
 #include "cli/command.h"
 #include "cli/operator_files.h"
+#include "cli/relay_reports.h"
 #include "ledger/billing/sheet.h"
-#include "ledger/service/query_client.h"
-#include "node/relay/relay_status.h"
 
 namespace sidelink::cli {
 namespace {
@@ -19,36 +20,51 @@ struct Options {
   double timeout_s = 3;
 };
 
-struct Report {
-  SiteId site{};
-  Result<node::RelayStatus> status;
-
-  bool ready() const { return status && status->trouble.empty(); }
-  std::string state() const { return ready() ? "ready" : status ? "not ready" : "no answer"; }
-  std::string reason() const { return status ? status->trouble : status.error().message; }
-};
-
-Result<node::RelayStatus> parse_status(const std::string& text) {
-  try {
-    return Json::parse(text).get<node::RelayStatus>();
-  } catch (const Json::exception& error) {
-    return fail("its answer was not understood: {}", error.what());
+// Troubles that a relay cannot see for itself. With the last two it serves well, but the next change of the
+// city must wait for it.
+void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
+  std::map<uint16_t, std::string> twins;
+  for (const RelayReport& report : reports) {
+    if (report.status) twins.insert(report.status->twins.begin(), report.status->twins.end());
+  }
+  for (RelayReport& report : reports) {
+    const auto twin = twins.find(raw(report.site));
+    if (twin != twins.end() && !report.status) report.status = fail("{}; {}", report.reason(), twin->second);
+    if (!report.status) continue;
+    std::string& trouble = report.status->trouble;
+    if (twin != twins.end()) trouble = twin->second;
+    if (trouble.empty() && report.status->city_version < city.version) trouble = "it has an older city file";
+    if (trouble.empty() && report.status->moving)
+      trouble = "a change of sites has not finished on every relay";
   }
 }
 
-// Such a relay serves well, but the next change of the city must wait for it.
-node::RelayStatus with_changes_noted(node::RelayStatus status, const wire::City& city) {
-  if (status.trouble.empty() && status.city_version < city.version)
-    status.trouble = "it has an older city file";
-  if (status.trouble.empty() && status.moving)
-    status.trouble = "a change of sites has not finished on every relay";
-  return status;
+void print_advice(const std::vector<RelayReport>& reports, const wire::City& city) {
+  std::set<uint16_t> missing;
+  for (const RelayReport& report : reports) {
+    if (report.status) missing.insert(report.status->missing.begin(), report.status->missing.end());
+  }
+  for (const RelayReport& report : reports) {
+    if (report.status && missing.erase(raw(report.site)) > 0)
+      fmt::print("Site {} is running, but relays that need it cannot reach it. Check the backhaul.\n",
+                 raw(report.site));
+  }
+  if (!missing.empty()) {
+    fmt::print(
+        "The ledger cannot be sure without site {}. Start it, with its disk if it has one. If it cannot be "
+        "back "
+        "soon, count that disk as lost:\n  sidelink recover --without {}\n",
+        fmt::join(missing, " and site "), fmt::join(missing, ","));
+  }
+  if (city.homes_per_domain >= ledger::layout_of(city).majority())
+    fmt::print(
+        "One failure domain may still hold most of a shard's homes: lower `homes_per_domain` by one.\n");
 }
 
-void print_table(const std::vector<Report>& reports) {
+void print_table(const std::vector<RelayReport>& reports) {
   ledger::Sheet sheet{.columns = {"site", "state", "cars", "streams", "datagrams/s", "cpu", "hold p99",
                                   "peers", "caught up", "unsaved", "city"}};
-  for (const Report& report : reports) {
+  for (const RelayReport& report : reports) {
     auto& row =
         sheet.rows.emplace_back(std::vector<ledger::Cell>{uint64_t{raw(report.site)}, report.state()});
     if (const auto& is = report.status)
@@ -61,13 +77,13 @@ void print_table(const std::vector<Report>& reports) {
     row.resize(sheet.columns.size());
   }
   fmt::print("{}", ledger::render(sheet, ledger::Format::kTable));
-  for (const Report& report : reports)
+  for (const RelayReport& report : reports)
     if (!report.ready()) fmt::print("site {}: {}\n", raw(report.site), report.reason());
 }
 
-void print_json(const std::vector<Report>& reports) {
+void print_json(const std::vector<RelayReport>& reports) {
   Json all = Json::array();
-  for (const Report& report : reports) {
+  for (const RelayReport& report : reports) {
     Json& item = all.emplace_back(report.status ? Json(*report.status) : Json::object());
     item.update({{"site", raw(report.site)}, {"state", report.state()}, {"trouble", report.reason()}});
   }
@@ -79,20 +95,12 @@ Result<int> run(const Options& options) {
   if (!member) return fail(member.error());
   const std::shared_ptr<const wire::City>& city = member->city;
 
-  // All at once, so that sixty dead relays take no longer than one.
   const ledger::QueryClient client(*city, member->identity, from_seconds(options.timeout_s));
-  std::vector<std::future<Report>> asked;
-  asked.reserve(city->sites.size());
-  for (const wire::Site& site : city->sites)
-    asked.push_back(std::async(std::launch::async, [&client, &city, id = site.id] {
-      const auto note = [&](const node::RelayStatus& status) { return with_changes_noted(status, *city); };
-      return Report{id, client.status(id).and_then(parse_status).map(note)};
-    }));
-  std::vector<Report> reports(asked.size());
-  std::ranges::transform(asked, reports.begin(), &std::future<Report>::get);
-
+  std::vector<RelayReport> reports = ask_all_relays(client, *city);
+  add_troubles(reports, *city);
   (options.format == "json" ? print_json : print_table)(reports);
-  return std::ranges::all_of(reports, &Report::ready) ? kExitOk : kExitFailed;
+  if (options.format != "json") print_advice(reports, *city);
+  return std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
 }
 
 Action define(CLI::App& app) {

@@ -91,7 +91,8 @@ void Backhaul::ping(Peer& peer, Instant now) {
   send(peer.site.id, wire::Topic::kPing, body);
 }
 
-std::optional<Backhaul::Message> Backhaul::on_datagram(ByteView datagram, Instant arrived, Instant now) {
+std::optional<Backhaul::Message> Backhaul::on_datagram(const Address& from, ByteView datagram,
+                                                       Instant arrived, Instant now) {
   const std::optional<wire::BackhaulDatagram> parsed = wire::parse_backhaul(datagram);
   const auto found = parsed ? peers_.find(parsed->from) : peers_.end();
   if (found == peers_.end()) {
@@ -100,12 +101,13 @@ std::optional<Backhaul::Message> Backhaul::on_datagram(ByteView datagram, Instan
   }
   Peer& peer = found->second;
   if (parsed->kind == wire::Kind::kLink) {
-    on_link(peer, *parsed);
+    on_link(peer, *parsed, from, now);
   } else if (parsed->kind == wire::Kind::kLinked) {
     on_linked(peer, *parsed, now);
   } else if (!open(peer, *parsed, datagram, now)) {
     context_.counters.add(Counter::kUnauthentic);
   } else {
+    twin_watch_.note(parsed->from, peer.in->incarnation, from, now);
     const Message message{parsed->from, static_cast<wire::Topic>(plain_[0]), ByteView(plain_).subspan(1)};
     if (message.topic != wire::Topic::kPing) return message;
     on_ping(peer, message.body, arrived, now);
@@ -113,11 +115,15 @@ std::optional<Backhaul::Message> Backhaul::on_datagram(ByteView datagram, Instan
   return {};
 }
 
-void Backhaul::on_link(Peer& peer, const wire::BackhaulDatagram& parsed) {
+void Backhaul::on_link(Peer& peer, const wire::BackhaulDatagram& parsed, const Address& from, Instant now) {
   const uint64_t name = wire::handshake_name(parsed.body);
   if (peer.in && name == peer.in_name) return;
   const auto known = std::ranges::find(peer.answers, name, &Answer::name);
-  if (known != peer.answers.end()) return transmit(peer, known->datagram);
+  if (known != peer.answers.end()) {
+    // A twin at another address never hears the answer, so its repeated handshake is all that shows of it.
+    twin_watch_.note(parsed.from, known->link.incarnation, from, now);
+    return transmit(peer, known->datagram);
+  }
 
   const std::optional<wire::Responder> responder = wire::Responder::read_first(
       context_.config.identity, context_.config.city->trust, context_.wall, parsed.header, parsed.body);

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "relay/context.h"
+#include "relay/twin_watch.h"
 #include "wire/backhaul.h"
 #include "wire/channel.h"
 
@@ -28,7 +29,7 @@ class Backhaul {
 
   void follow_city(Instant now);
   void note_new_identity();
-  std::optional<Message> on_datagram(ByteView datagram, Instant arrived, Instant now);
+  std::optional<Message> on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now);
   void tick(Instant now);
   Instant next_wakeup() const { return ping_at_; }
 
@@ -37,6 +38,7 @@ class Backhaul {
   // Never later than the truth. Nothing until that relay's clock is known.
   std::optional<wire::Stamp> to_clock_of(SiteId peer, Instant ours) const;
 
+  std::vector<Twins> twins(Instant now) const { return twin_watch_.twins(now); }
   bool reaches(SiteId peer, Instant now) const;
   size_t reachable_count(Instant now) const;
   bool isolated(Instant now) const { return !peers_.empty() && now - last_echo_ > kSilenceMax; }
@@ -80,7 +82,7 @@ class Backhaul {
   void drop_lapsed(Peer& peer) const;
   void dial(Peer& peer, Instant now);
   void ping(Peer& peer, Instant now);
-  void on_link(Peer& peer, const wire::BackhaulDatagram& parsed);
+  void on_link(Peer& peer, const wire::BackhaulDatagram& parsed, const Address& from, Instant now);
   void on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Instant now);
   bool open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now);
   void on_ping(Peer& peer, ByteView body, Instant arrived, Instant now);
@@ -93,6 +95,7 @@ class Backhaul {
   Instant ping_at_;
   Instant last_echo_;
   Bytes plain_;
+  TwinWatch twin_watch_;
 };
 
 }  // namespace sidelink::relay

@@ -40,7 +40,7 @@ struct Relay::Parts {
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
   bool would_shed(const wire::CellularDatagram& datagram) const;
   bool shed(const wire::CellularDatagram& datagram);
-  bool on_backhaul(ByteView datagram, Moment moment);
+  bool on_backhaul(const Address& from, ByteView datagram, Moment moment);
   bool on_heartbeat(Session& session, const wire::CellularDatagram& datagram, Moment moment);
   void reply(Session& session, StreamId stream, wire::Reply reply, Instant arrived, Instant now);
 };
@@ -126,8 +126,9 @@ void Relay::Parts::reply(Session& session, StreamId stream, wire::Reply reply, I
   sessions.send(session, stream, {.bytes = std::move(datagram), .arrived = arrived}, now);
 }
 
-bool Relay::Parts::on_backhaul(ByteView datagram, Moment moment) {
-  const std::optional<Backhaul::Message> message = backhaul.on_datagram(datagram, moment.arrived, moment.now);
+bool Relay::Parts::on_backhaul(const Address& from, ByteView datagram, Moment moment) {
+  const std::optional<Backhaul::Message> message =
+      backhaul.on_datagram(from, datagram, moment.arrived, moment.now);
   if (!message) return true;
   switch (message->topic) {
     case wire::Topic::kForward:
@@ -181,7 +182,7 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   parts_->context.backlog.observe(now - arrived, now);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
   const bool understood =
-      kind && (wire::is_backhaul(*kind) ? parts_->on_backhaul(datagram, {arrived, now})
+      kind && (wire::is_backhaul(*kind) ? parts_->on_backhaul(from, datagram, {arrived, now})
                                         : parts_->on_uplink(from, datagram, {arrived, now}));
   if (!understood) parts_->context.counters.add(Counter::kMalformed);
 }
@@ -224,6 +225,8 @@ void Relay::send_ledger(SiteId to, ByteView message, Instant /*now*/) {
 }
 
 bool Relay::reaches(SiteId peer, Instant now) const { return parts_->backhaul.reaches(peer, now); }
+
+std::vector<Twins> Relay::twins(Instant now) const { return parts_->backhaul.twins(now); }
 
 void Relay::drain(Instant /*now*/) { parts_->context.draining = true; }
 

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "relay/config.h"
 #include "relay/counter.h"
+#include "relay/twin_watch.h"
 
 namespace sidelink::relay {
 
@@ -48,6 +49,7 @@ class Relay {
 
   WallTime agreed_time(Instant now) const;  // by which it dates bytes: its own, unless its cars outvote that
   WriterId incarnation() const;
+  std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;
   const Counters<Counter>& counters() const;
 

@@ -33,6 +33,14 @@ TEST_F(AnswersRule, QueriesThatOverlapHaveNoOrder) {
   EXPECT_THAT(drive.broken(), only(kTotalFell));
 }
 
+TEST_F(AnswersRule, ARehearsalMustKeepUpButBindsNothing) {
+  answer(3s, 40'000).rehearsed = true;
+  answer(4s, 30'000);
+  EXPECT_THAT(drive.broken(), nothing());
+  answer(5s, 20'000).rehearsed = true;
+  EXPECT_THAT(drive.broken(), only(kTotalFell));
+}
+
 TEST_F(AnswersRule, TheCarsOwnCountIsComparedOnlyWithItself) {
   answer(3s, 40'000);
   answer(3s, 30'000);

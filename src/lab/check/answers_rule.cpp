@@ -30,6 +30,7 @@ void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& 
   Totals highest;
   for (const LedgerAnswer* answer : asked) {
     for (; *earlier != answer && (*earlier)->answered <= answer->at; ++earlier) {
+      if ((*earlier)->rehearsed) continue;
       for (const auto& [line, bytes] : totals_in(**earlier)) highest[line] = std::max(highest[line], bytes);
     }
     Totals totals = totals_in(*answer);

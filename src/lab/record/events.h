@@ -154,7 +154,9 @@ struct LedgerAnswer {
   Instant answered;
   bool settled = false;  // the last query, after the run has settled; every car needs one
   std::vector<LedgerRow> rows;
-  SIDELINK_FIELDS(at, car, answered, settled, rows)
+  bool rehearsed = false;  // it wrote nothing back, so later answers need not keep up with it
+  static constexpr size_t kFieldsInVersion1 = 5;
+  SIDELINK_FIELDS(at, car, answered, settled, rows, rehearsed)
 };
 
 // An entry that a car still holds, unacknowledged, when the run has settled.

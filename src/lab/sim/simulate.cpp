@@ -17,6 +17,7 @@ constexpr uint32_t kCarsPerThread = 400;
 constexpr uint32_t kCarsForHugePages = 200;
 
 constexpr Duration kAuditEvery = 200ms;
+constexpr Duration kAuditSpell = 3s;  // for which audits either write back, or leave the ledger as it is
 constexpr size_t kAuditCars = 16;
 
 size_t thread_count(const Scenario& scenario, const Options& options) {
@@ -115,10 +116,12 @@ class Simulation {
   void audit() {
     const uint64_t round = now_ / kAuditEvery;
     const Dice dice = Dice(scenario_.seed).of("audit")[round];
-    audit_->sample(kAuditCars, [&](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
+    const auto ask = [&](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
       if (round % 2 == 1 && dice[raw(site)][question.shard].chance(0.3)) return fail("out of reach");
       return sites_[raw(site)]->machine().answer(question);
-    });
+    };
+    const bool writes_back = Dice(scenario_.seed).of("audit writes")[now_ / kAuditSpell].chance(0.4);
+    writes_back ? audit_->sample(kAuditCars, ask) : audit_->rehearse(kAuditCars, ask);
   }
 
   Result<> ask_until_answered() {

@@ -54,6 +54,15 @@ size_t LedgerAudit::sample(size_t count, const ledger::Ask& ask) {
   return answered;
 }
 
+size_t LedgerAudit::rehearse(size_t count, const ledger::Ask& ask) {
+  rehearsing_ = true;
+  const size_t answered = sample(count, [&](SiteId site, const ledger::Question& question) {
+    return question.want == ledger::Question::Want::kWrite ? ledger::Answer{} : ask(site, question);
+  });
+  rehearsing_ = false;
+  return answered;
+}
+
 Result<> LedgerAudit::settle(const ledger::Ask& ask, size_t threads) {
   if (whole_fleet_) return query(cars_, true, ask, threads);
   for (; settled_ < cars_.size(); ++settled_) {
@@ -73,7 +82,7 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
   const Instant answered = recorded(now_());
   auto line = lines->begin();
   for (const CarId car : cars) {
-    record::LedgerAnswer answer{asked, car, answered, settled};
+    record::LedgerAnswer answer{asked, car, answered, settled, {}, rehearsing_};
     // In the billed figure, a relay's count can hide the loss of a car's acknowledged entry.
     record::LedgerAnswer by_cars = answer;
     for (; line != lines->end() && line->car == car; ++line) {

@@ -24,6 +24,9 @@ class LedgerAudit {
 
   // Each call takes the next `count` cars in turn, one query each. Gives how many were answered.
   size_t sample(size_t count, const ledger::Ask& ask);
+  // The same, but what a query would write back is dropped, so that it does not mend the ledger that it
+  // checks.
+  size_t rehearse(size_t count, const ledger::Ask& ask);
 
   // The last query, for every car. An error says why the ledger could not be sure; call it again later.
   Result<> settle(const ledger::Ask& ask, size_t threads = 1);
@@ -37,6 +40,7 @@ class LedgerAudit {
   ledger::Layout layout_;
   record::Recorder& recorder_;
   std::function<RunTime()> now_;
+  bool rehearsing_ = false;
   size_t sampled_ = 0;
   size_t settled_ = 0;
 };

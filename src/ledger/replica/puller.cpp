@@ -138,6 +138,9 @@ void Puller::descend(const Step& step, std::span<const Summary> theirs, const Pa
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
+    // Background repair must not bring back what the closing of a day has just dropped here.
+    if (context_.caught_up[summary.key.shard()] && ours.closed && ours.closed->being_dropped(summary.key))
+      continue;
     const Range range = branch(summary.key, step.level);
     const Level level = present ? below(step.level) : Level::kEntry;
     // Neighbours share a fetch, to fill its replies. Days do not, so that they come side by side.

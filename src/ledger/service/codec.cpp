@@ -93,6 +93,20 @@ Result<Question> decode_question(std::string_view body) {
   return question;
 }
 
+std::string encode(std::span<const SiteId> sites) {
+  Bytes bytes;
+  for (const SiteId site : sites) ByteWriter(bytes).put(site);
+  return {bytes.begin(), bytes.end()};
+}
+
+Result<std::vector<SiteId>> decode_sites(std::string_view body) {
+  ByteReader in(bytes_of(body));
+  std::vector<SiteId> sites;
+  while (in.remaining() > 0) sites.push_back(in.get<SiteId>());
+  if (!in.finished() || sites.size() > wire::kSitesMax) return fail("the list of sites is malformed");
+  return sites;
+}
+
 std::string encode(const Answer& answer) {
   Bytes bytes;
   ByteWriter out(bytes);

@@ -8,11 +8,14 @@ namespace sidelink::ledger {
 // The paths carry the format's version.
 inline constexpr const char* kQuestionPath = "/v2/ledger";
 inline constexpr const char* kStatusPath = "/v1/status";
+inline constexpr const char* kWriteOffPath = "/v2/write-off";
 inline constexpr const char* kBodyType = "application/octet-stream";
 inline constexpr size_t kQuestionBytesMax = 4096 + std::max(kCarDaysMax * kKeyBytes, kWriteBytesMax);
 
 std::string encode(const Question& question);
 std::string encode(const Answer& answer);
+std::string encode(std::span<const SiteId> sites);
+Result<std::vector<SiteId>> decode_sites(std::string_view body);
 Result<Question> decode_question(std::string_view body);
 Result<Answer> decode_answer(std::string_view body);
 

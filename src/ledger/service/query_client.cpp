@@ -111,6 +111,13 @@ Result<> QueryClient::rows(const Filter& filter, const RowSink& take) const {
   return read_sections(layout_of(city_), filter, ask(), take);
 }
 
+Result<> QueryClient::write_off(SiteId site, std::span<const SiteId> missing) const {
+  const auto post = [&](httplib::SSLClient& http) {
+    return http.Post(kWriteOffPath, encode(missing), kBodyType);
+  };
+  return Session(*this).call(site, post).map([](const std::string&) {});
+}
+
 Result<std::string> QueryClient::status(SiteId site) const {
   return Session(*this).call(site, [](httplib::SSLClient& http) { return http.Get(kStatusPath); });
 }

@@ -23,6 +23,8 @@ class QueryClient {
 
   Layout layout() const { return layout_of(city_); }
   Result<std::string> status(SiteId site) const;
+  // Tells one relay to catch up without the missing sites.
+  Result<> write_off(SiteId site, std::span<const SiteId> missing) const;
 
  private:
   class Session;

@@ -45,6 +45,10 @@ struct QueryServer::State {
       return refuse(kForbidden, "the credential is no longer valid");
     if (request.method == "GET" && request.path == kStatusPath)
       return {.body = options.status ? options.status() : "{}"};
+    if (request.method == "POST" && request.path == kWriteOffPath && options.write_off) {
+      const Result<> done = decode_sites(request.body).and_then(options.write_off);
+      return done ? http::Response{} : refuse(kBadRequest, done.error().message);
+    }
     if (request.method != "POST" || request.path != kQuestionPath)
       return refuse(kNotFound, "there is no such path");
     const Result<Question> question = decode_question(request.body);

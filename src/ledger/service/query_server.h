@@ -1,5 +1,5 @@
-// A relay's door for operators: ledger questions and its status, over TLS on threads of its own. Only a
-// holder of an operator's credential gets in.
+// What a relay serves to operators: ledger questions, its status and the write-off of a site, over TLS on
+// threads of its own. Only a holder of an operator's credential gets in.
 #pragma once
 
 #include <memory>
@@ -15,8 +15,9 @@ class QueryServer {
     Address listen;  // port 0 picks a free one
     wire::Identity identity;
     wire::Trust trust;
-    std::function<Result<Answer>(const Question&)> answer;  // RelayWithLedger::answer
-    std::function<std::string()> status;                    // what QueryClient::status() gets; optional
+    std::function<Result<Answer>(const Question&)> answer;   // RelayWithLedger::answer
+    std::function<std::string()> status;                     // what QueryClient::status() gets; optional
+    std::function<Result<>(std::vector<SiteId>)> write_off;  // optional
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);

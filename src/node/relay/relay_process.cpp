@@ -35,6 +35,11 @@ Result<> RelayProcess::set_city(const std::shared_ptr<const wire::City>& city) {
   return core_->set_city(city, now_ = clock_.now());
 }
 
+Result<> RelayProcess::write_off(std::span<const SiteId> sites) {
+  wake();
+  return core_->write_off(sites);
+}
+
 void RelayProcess::hand_over(std::function<void(bool)> done) {
   if (handing_over()) return;
   core_->relay().drain(now_ = clock_.now());

@@ -26,6 +26,7 @@ class RelayProcess {
   void wake() { task_.wake(); }
 
   Result<> set_city(const std::shared_ptr<const wire::City>& city);
+  Result<> write_off(std::span<const SiteId> sites);
   void set_identity(const wire::Identity& identity) { core_->relay().set_identity(identity); }
 
   // Sends its cars elsewhere and saves its entries, serving all the while. `done` is told, within

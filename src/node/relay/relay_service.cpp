@@ -1,8 +1,10 @@
 #include "node/relay/relay_service.h"
 
+#include <fmt/format.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/read.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
 #include "node/io/usage.h"
@@ -13,13 +15,21 @@ namespace {
 
 // Enough for a busy relay to ride out a stall for as long as any datagram stays useful.
 constexpr Duration kSampleEvery = 5s;
+constexpr Duration kAlarmsEvery = 1s;
+constexpr Duration kOpenDaysEvery = 1min;
+
+std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
+  std::vector<uint16_t> numbers(sites.size());
+  std::ranges::transform(sites, numbers.begin(), raw<SiteId>);
+  return numbers;
+}
 
 void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   const ledger::Counters& count = ledger.counters;
   out.gauge("ledger_shards", "Shards at home here", ledger.shards);
   out.gauge("ledger_shards_caught_up", "Shards for which this relay votes and answers",
             ledger.shards_caught_up);
-  out.gauge("ledger_peers", "The other relays of the city", ledger.peers);
+  out.gauge("ledger_peers", "The other homes of its shards", ledger.peers);
   out.gauge("ledger_peers_reachable", "Those of them that it reaches", ledger.peers_reachable);
   out.gauge("ledger_entries_waiting", "Entries accepted and not yet saved", ledger.entries_waiting);
   out.gauge("ledger_moving", "Whether shards are moving after a change of sites", ledger.moving);
@@ -33,6 +43,9 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.counter("ledger_writes_shed", "Writes dropped because the disk was behind", count.writes_shed);
   out.counter("ledger_store_failures", "Jobs that the disk failed", count.store_failures);
   out.counter("ledger_files_lost", "Damaged files set aside", count.files_lost);
+  out.counter("ledger_superseded", "Times that it learnt that another process had run as this site",
+              count.superseded);
+  out.gauge("ledger_sites_missing", "Sites without which it cannot catch up", ledger.missing.size());
   out.counter("ledger_rows_copied", "Rows fetched from other homes", count.rows_copied);
   out.counter("ledger_pulls_abandoned", "Copies broken off by the other home", count.pulls_abandoned);
   out.counter("ledger_messages_malformed", "Unreadable messages from other homes", count.messages_malformed);
@@ -46,7 +59,9 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, Membership membe
       config_(std::move(config)),
       membership_(std::move(membership)),
       site_(static_cast<SiteId>(membership_.identity.credential.id)),
-      sampler_(loop, [this] { return keep_sample(); }) {}
+      sampler_(loop, [this] { return keep_sample(); }),
+      alarm_reviewer_(loop, [this] { return review_alarms(); }),
+      open_day_seeker_(loop, [this] { return look_for_open_days(); }) {}
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
   Result<Membership> membership = load_membership(config.member, wire::Role::kRelay, Clock().wall());
@@ -106,12 +121,17 @@ Result<> RelayService::start_servers() {
     const auto now = ask(loop_, kLoopPatience, [this] { return status(); });
     return nlohmann::json(now.value_or(RelayStatus{.trouble = "the event loop is not answering"})).dump();
   };
+  const auto write_off = [this](std::vector<SiteId> sites) {
+    return ask(loop_, kLoopPatience, [this, sites = std::move(sites)] { return process_->write_off(sites); })
+        .value_or(fail("the event loop is not answering"));
+  };
   auto queries = ledger::QueryServer::start(
       {.listen = config_.query_listen.value_or(site().query),
        .identity = membership_.identity,
        .trust = membership_.city->trust,
        .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
-       .status = tell_status});
+       .status = tell_status,
+       .write_off = write_off});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
@@ -170,12 +190,28 @@ Instant RelayService::keep_sample() {
   return samples_[1].at + kSampleEvery;
 }
 
+Instant RelayService::review_alarms() {
+  alarms_.review(site_, process_->core().ledger_status(), twins());
+  return system_now() + kAlarmsEvery;
+}
+
+// Reading the store blocks, so it is done off the loop.
+Instant RelayService::look_for_open_days() {
+  files_.loop().post([this, city = membership_.city] {
+    const auto day = ledger::oldest_open_day(*store_, ledger::layout_of(*city).shards_of(site_));
+    loop_.post([this, day] { oldest_open_day_ = day.value_or(std::nullopt); });
+  });
+  return system_now() + kOpenDaysEvery;
+}
+
 Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->handing_over()) return fail("handing its cars over");
   if (!membership_.city->trust.still_valid(membership_.identity.credential, clock_.wall()))
     return fail("its credential has expired");
   if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
+  if (!ledger.missing.empty())
+    return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
   if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
   if (!ledger.ready()) return fail("catching up");
   return {};
@@ -188,6 +224,8 @@ RelayStatus RelayService::status() const {
   const relay::Load load = process_->core().relay().load(now.at);
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   const Result<> ready = readiness();
+  std::map<uint16_t, std::string> twinned;
+  for (const relay::Twins& pair : twins()) twinned[raw(pair.site)] = node::describe(pair);
   return {.trouble = ready ? "" : ready.error().message,
           .city_version = membership_.city->version,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
@@ -199,6 +237,8 @@ RelayStatus RelayService::status() const {
           .shards_caught_up = ledger.shards_caught_up,
           .entries_waiting = ledger.entries_waiting,
           .moving = ledger.moving,
+          .missing = numbers_of(ledger.missing),
+          .twins = std::move(twinned),
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = (now.cpu_s - before.cpu_s) / seconds,
           .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
@@ -218,6 +258,13 @@ Metrics RelayService::metrics() const {
   out.gauge("streams", "Streams with a car attached", load.streams);
   out.gauge("cache_bytes", "Packets held for other receivers", load.cache_bytes);
   out.gauge("cell_room_ratio", "The share of large repairs that the cell has room for", load.room);
+  for (const relay::Twins& pair : twins())
+    out.gauge("twins", "Two live relays have this site's identity", 1,
+              {{"site", std::to_string(raw(pair.site))}});
+  if (oldest_open_day_) {
+    out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
+              to_seconds(oldest_open_day_->time_since_epoch()));
+  }
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }

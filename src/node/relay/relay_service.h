@@ -5,6 +5,7 @@
 #include "ledger/service/query_server.h"
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
+#include "node/relay/ledger_alarms.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
@@ -41,8 +42,11 @@ class RelayService {
   Result<> adopt(const Membership& membership);
   const wire::Site& site() const { return *membership_.city->find(site_); }
 
+  std::vector<relay::Twins> twins() const { return process_->core().relay().twins(clock_.now()); }
   Sample sample() const;
   Instant keep_sample();
+  Instant review_alarms();
+  Instant look_for_open_days();
   Result<> readiness() const;
   RelayStatus status() const;
   Metrics metrics() const;
@@ -59,6 +63,10 @@ class RelayService {
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
   Task sampler_;
+  LedgerAlarms alarms_;
+  Task alarm_reviewer_;
+  std::optional<std::chrono::sys_days> oldest_open_day_;
+  Task open_day_seeker_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
   LoopThread files_;

@@ -1,0 +1,90 @@
+// `sidelink recover`: lets the relays catch up without a site that will not be back soon.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/operator_files.h"
+#include "cli/relay_reports.h"
+
+namespace sidelink::cli {
+namespace {
+
+constexpr Duration kAnswerTimeout = 3s;
+constexpr Duration kPollInterval = 500ms;
+
+struct Options {
+  std::string city = "city.toml";
+  std::string identity = "operator-1.key";
+  std::vector<uint16_t> without;
+  double wait_s = 60;
+};
+
+bool is_behind(const RelayReport& report) {
+  return report.status && report.status->shards_caught_up < report.status->shards;
+}
+
+// A site that answers is only cut off from the others, and may hold entries that they lack.
+Result<> check_missing(const std::vector<RelayReport>& reports, SiteId site) {
+  const auto report = std::ranges::find(reports, site, &RelayReport::site);
+  if (report == reports.end()) return fail("the city file has no site {}", raw(site));
+  if (report->status)
+    return fail("site {} is running; mend its backhaul, or stop it if it must be done without", raw(site));
+  return {};
+}
+
+Result<int> run(const Options& options) {
+  const Result<node::Membership> member = load_operator(options.city, options.identity);
+  if (!member) return fail(member.error());
+  const ledger::QueryClient client(*member->city, member->identity, kAnswerTimeout);
+  std::vector<SiteId> sites(options.without.size());
+  std::ranges::transform(options.without, sites.begin(), [](uint16_t site) { return SiteId{site}; });
+
+  std::vector<RelayReport> reports = ask_all_relays(client, *member->city);
+  for (const SiteId site : sites) {
+    if (const Result<> missing = check_missing(reports, site); !missing) return fail(missing.error());
+  }
+  if (std::ranges::none_of(reports, [](const RelayReport& report) { return report.status.has_value(); })) {
+    fmt::print(stderr, "No relay answers. Start those that you can, with their disks, and run this again.\n");
+    return kExitFailed;
+  }
+  const auto give_up = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
+  for (; std::ranges::any_of(reports, is_behind); reports = ask_all_relays(client, *member->city)) {
+    if (std::chrono::steady_clock::now() >= give_up) {
+      fmt::print(stderr,
+                 "Some relays have not caught up yet. They go on trying; `sidelink status` says what "
+                 "they wait for.\n");
+      return kExitFailed;
+    }
+    for (const RelayReport& report : reports) {
+      if (!is_behind(report)) continue;
+      if (const Result<> told = client.write_off(report.site, sites); !told)
+        fmt::print(stderr, "site {}: {}\n", raw(report.site), told.error().message);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  fmt::print(
+      "Every relay that answers has caught up. The disk of site {} counts as lost until that site is back, "
+      "with it or with an empty folder, or is retired.\n",
+      fmt::join(options.without, " and of site "));
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--without", options->without, "The missing sites. Each counts as one lost disk")
+      ->required()
+      ->delimiter(',');
+  app.add_option("--city", options->city, "The city file")->capture_default_str();
+  app.add_option("--identity", options->identity, "An operator's identity file")->capture_default_str();
+  app.add_option("--wait", options->wait_s, "Seconds to wait for the relays to catch up")
+      ->check(CLI::Range(1.0, 86'400.0))
+      ->capture_default_str();
+  return [options] { return run(*options); };
+}
+
+const Registration kRegistration({"recover", "Let the ledger catch up without a site that is missing",
+                                  "sidelink recover --without 4", define});
+
+}  // namespace
+}  // namespace sidelink::cli

@@ -1,0 +1,157 @@
+"""Real relays that are replaced, doubled, cut off or missing, and what the ledger says meanwhile."""
+
+import re
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Collection
+from pathlib import Path
+
+from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
+
+
+class ReplicaTest(FleetTest):
+    """Each relay has its own copy of the city file. One that gives a peer a deaf address cuts the backhaul."""
+
+    def found(self, sites: int) -> None:
+        self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(sites)]
+        self.found_city(cars=2, addresses=self.addresses)
+        self.city = (self.folder / "city.toml").read_text()
+        self.version = 1
+        self.relays = [self.relay(site, f"relay-{site}") for site in range(sites)]
+        self.rewire()
+        for relay in self.relays:
+            relay.start()
+        self.await_ready(self.relays)
+
+    def relay(self, site: int, name: str, settings: str = "") -> Member:
+        relay = self.member("relay", site)
+        relay.config, relay.log = self.folder / f"{name}.config.toml", self.folder / f"{name}.log"
+        relay.config.write_text(
+            f'city = "city-{site}.toml"\nidentity = "relay-{site}.key"\ndata = "data/{name}"\n'
+            f'http = "{relay.http}"\n{settings}\n'
+        )
+        return relay
+
+    def write_city(self, name: str, deaf: Collection[int], moved: str) -> Path:
+        text = re.sub(r"^version = \d+", f"version = {self.version}", self.city, flags=re.M)
+        for site in deaf:
+            unread = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+            unread.bind(("127.0.0.1", free_port()))
+            text = text.replace(self.addresses[site], f"127.0.0.1:{unread.getsockname()[1]}")
+        (self.folder / name).write_text(text.replace(self.addresses[0], moved or self.addresses[0]))
+        return self.folder / name
+
+    def rewire(self, cut: Collection[int] = (), moved: str = "") -> None:
+        """Cuts those sites off from all others. `moved` is where site 0 is now."""
+        self.version += 1
+        for site, relay in enumerate(self.relays):
+            others = set(range(len(self.relays))) - {site}
+            self.write_city(f"city-{site}.toml", others if site in cut else cut, moved)
+            if relay.process and relay.process.poll() is None and not (site == 0 and moved):
+                relay.send(signal.SIGHUP)
+                until("it has reloaded", lambda: relay.metric("city_version") == self.version)
+
+    def await_ready(self, relays: list[Member]) -> None:
+        until("the relays are ready", lambda: all(relay.ready() for relay in relays))
+
+    def total(self, without: Collection[int] = (), moved: str = "") -> int | None:
+        """None if the ledger cannot be sure."""
+        city = self.write_city("city-operator.toml", without, moved)
+        command = [str(SIDELINK), "ledger", "--city", str(city), "--format", "csv"]
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=120)
+        self.assertIn(done.returncode, (0, 1), done.stderr)
+        rows = [line.split(",") for line in done.stdout.splitlines()]
+        return None if done.returncode else sum(int(row[rows[0].index("bytes")]) for row in rows[1:])
+
+    def start_cars(self) -> list[Member]:
+        return [self.loopback_car(1, GENERATED).start(), self.loopback_car(2, watching(1)).start()]
+
+    def status(self) -> str:
+        return subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True).stdout
+
+    def test_a_replaced_process_that_wakes_is_not_believed_until_it_has_caught_up(self) -> None:
+        self.found(5)
+        old, moved = self.relays[0], f"127.0.0.1:{free_port()}"
+        old.send(signal.SIGSTOP)
+        self.rewire(moved=moved)
+        self.relays[0] = self.relay(0, "replacement").start()
+        self.await_ready(self.relays)
+        self.rewire(cut={3, 4}, moved=moved)
+        self.write_city("city-0.toml", {3, 4}, moved)
+        cars = self.start_cars()
+        until("the cars are billed", lambda: (self.total({3, 4}, moved) or 0) > 5000)
+        for car in cars:
+            car.stop()
+        total = self.total({3, 4}, moved)
+        self.relays[0].stop(signal.SIGKILL)
+
+        self.relays[0] = old
+        old.send(signal.SIGCONT)
+        self.assertIsNone(self.total(without={1, 2}))
+        self.rewire()
+        until("it says so", lambda: "another process has run as site 0" in old.log.read_text())
+        self.assertGreaterEqual(until("the ledger is sure", lambda: self.total(without={1, 2})), total)
+        self.assertEqual(old.metric("ledger_superseded_total"), 1)
+
+    def test_twins_are_named_in_the_log_the_status_and_the_metrics(self) -> None:
+        self.found(3)
+        elsewhere = f"127.0.0.1:{free_port()}"
+        twin = self.relay(0, "twin", f'listen = "{elsewhere}"\nquery_listen = "{elsewhere}"').start()
+        alarm = "two live relays have the identity of site 0"
+        until("a peer logs it", lambda: alarm in self.relays[1].log.read_text())
+        self.assertEqual(self.relays[1].metric('twins{site="0"}'), 1)
+        status = self.sidelink("status", expect=1)
+        for words in (f"site 0: {alarm}", elsewhere, self.addresses[0]):
+            self.assertIn(words, status)
+        twin.stop(signal.SIGKILL)
+        until("the alarm has ended", lambda: alarm not in self.status())
+
+    def test_a_total_that_only_a_cut_off_relay_held_outlives_that_relay(self) -> None:
+        self.found(3)
+        cars = self.start_cars()
+        until("the cars are billed", self.total)
+        site = max(range(3), key=lambda site: self.relays[site].metric("cars"))
+        self.rewire(cut={site})
+        time.sleep(2)
+        for car in cars:
+            car.stop(signal.SIGKILL)
+        first = self.total(without={(site + 1) % 3})
+        self.relays[site].stop(signal.SIGKILL)
+        second = self.total()
+        assert first and second
+        self.assertGreaterEqual(second, first)
+
+    def restart_all_but_the_last(self, sites: int) -> int:
+        self.found(sites)
+        cars = self.start_cars()
+        total: int = until("the cars are billed", self.total)
+        for member in cars + self.relays:
+            member.stop(signal.SIGKILL)
+        for relay in self.relays[:-1]:
+            relay.start()
+        return total
+
+    def test_four_relays_recover_alone_without_one(self) -> None:
+        total = self.restart_all_but_the_last(4)
+        self.assertGreaterEqual(until("the ledger is sure", self.total), total)
+
+    def test_five_relays_name_the_missing_one_and_the_command_that_does_without_it(self) -> None:
+        total = self.restart_all_but_the_last(5)
+        advice = until("status advises", lambda: re.search(r"^  sidelink (.*)$", self.status(), re.M))
+        self.assertIn("cannot be sure without site 4", advice.string)
+        self.assertIsNone(self.total())
+        self.assertIn("site 3 is running", self.sidelink("recover", "--without", "3", expect=2))
+        self.assertIn("has no site 9", self.sidelink("recover", "--without", "9", expect=2))
+        self.sidelink(*advice[1].split())
+        self.assertGreaterEqual(self.total() or 0, total)
+        self.await_ready([self.relays[4].start()])
+        self.sidelink("status")
+
+    def test_idle_connections_to_the_query_port_keep_nobody_out(self) -> None:
+        self.found(3)
+        host, port = self.addresses[0].split(":")
+        for _ in range(300):
+            self.enterContext(socket.create_connection((host, int(port))))
+        self.sidelink("status")
