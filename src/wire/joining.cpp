@@ -48,7 +48,7 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   if (has_pose) offer.pose = Pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits};
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
-  if (in.remaining() < sizeof(Signature) || offer.codec > Codec::kH264) return {};
+  if (in.remaining() < sizeof(Signature) || offer.codec > Codec::kOther) return {};
   return offer;
 }
 
@@ -98,7 +98,7 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   welcome.wall = get_wall_time(in);
   while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
     welcome.tags.push_back(in.get_array<kTagBytes>());
-  if (!in.ok() || welcome.codec > Codec::kH264) return {};
+  if (!in.ok() || welcome.codec > Codec::kOther) return {};
   return welcome;
 }
 

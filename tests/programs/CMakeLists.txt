@@ -2,10 +2,18 @@
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-foreach(example sender receiver)
+foreach(example sender receiver h264_sender h264_receiver)
   add_executable(example_${example} ${PROJECT_SOURCE_DIR}/examples/${example}.cpp)
   target_link_libraries(example_${example} PRIVATE sidelink::sidelink)
 endforeach()
+
+target_sources(example_h264_sender PRIVATE ${PROJECT_SOURCE_DIR}/examples/h264_encoder.cpp)
+target_link_libraries(example_h264_sender PRIVATE PkgConfig::openh264)
+target_link_libraries(example_h264_receiver PRIVATE PkgConfig::openh264)
+
+enable_language(C)
+add_executable(example_status ${PROJECT_SOURCE_DIR}/examples/status.c)
+target_link_libraries(example_status PRIVATE sidelink::sidelink)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})

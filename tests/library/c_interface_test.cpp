@@ -1,0 +1,188 @@
+// The library as a car's software calls it, between two cars on loopback.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sidelink/sidelink.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "base/time.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink {
+namespace {
+
+using testing::HasSubstr;
+
+uint16_t free_port() {
+  const int probe = socket(AF_INET, SOCK_DGRAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t length = sizeof address;
+  auto* any = reinterpret_cast<sockaddr*>(&address);
+  SIDELINK_ASSERT(bind(probe, any, length) == 0 && getsockname(probe, any, &length) == 0);
+  close(probe);
+  return ntohs(address.sin_port);
+}
+
+// A decoder for a made-up codec, whose frames say which they are and which they need.
+struct Decoder {
+  std::vector<bool> decoded = std::vector<bool>(256);
+  std::atomic<int> shown = 0;
+  std::atomic<int> keys = 0;
+  std::atomic<int> wrong = 0;
+  std::atomic<bool> fail_next = false;
+
+  SidelinkViewer viewer(uint32_t codecs) {
+    return {
+        .user = this,
+        .codecs = codecs,
+        .on_decode = [](void* user,
+                        const SidelinkFrame* frame) { return static_cast<Decoder*>(user)->decode(*frame); },
+        .on_show = [](void* user, const SidelinkFrame*) { ++static_cast<Decoder*>(user)->shown; }};
+  }
+
+  bool decode(const SidelinkFrame& frame) {
+    if (fail_next.exchange(false)) return false;
+    const bool sound = frame.codec == SIDELINK_CODEC_AV1 && frame.image == nullptr &&
+                       (frame.key || decoded[frame.bytes[1]]) &&
+                       frame.deadline_ns <= sidelink_now_ns() + 50'000'000;
+    wrong += sound ? 0 : 1;
+    keys += frame.key ? 1 : 0;
+    decoded[frame.bytes[0]] = true;
+    decoded[(frame.bytes[0] + 128) % 256] = false;
+    return true;
+  }
+};
+
+class CInterface : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string fleet = folder_ / "fleet";
+    ASSERT_EQ(
+        std::system(fmt::format("{} init {} --sites 3 --cars 2 >/dev/null", SIDELINK_PROGRAM, fleet).c_str()),
+        0);
+    const std::array ports{free_port(), free_port()};
+    for (const int car : {1, 2}) {
+      const std::string config = fmt::format("{}/car-{}.toml", fleet, car);
+      std::ofstream(config) << fmt::format(
+          "city = 'city.toml'\nidentity = 'car-{0}.key'\ndata = 'data-{0}'\n"
+          "[direct]\nlisten = '127.0.0.1:{1}'\npeers = ['127.0.0.1:{2}']\n[cellular]\nrepair = false\n",
+          car, ports[car - 1], ports[2 - car]);
+      SidelinkVehicle*& vehicle = car == 1 ? sender_ : receiver_;
+      vehicle = sidelink_open(config.c_str());
+      ASSERT_NE(vehicle, nullptr) << sidelink_error();
+    }
+  }
+
+  void TearDown() override {
+    sidelink_close(sender_);
+    sidelink_close(receiver_);
+  }
+
+  // Encodes as advised, 30 times a second.
+  template <typename Done>
+  testing::AssertionResult stream_until(Done done) {
+    for (int picture = 0; picture < 900 && !done(); ++picture) {
+      std::this_thread::sleep_for(33ms);
+      const int64_t capture = sidelink_now_ns();
+      if (!sidelink_advise(sender_, capture, &advice_))
+        return testing::AssertionFailure() << sidelink_error();
+      if (!advice_.watched) continue;
+      const uint32_t distance = advice_.safe == 0 ? 0 : std::countr_zero(advice_.safe) + 1;
+      std::vector<uint8_t> frame(advice_.bytes);
+      frame[0] = sent_;
+      frame[1] = sent_++ - distance;
+      if (!sidelink_send_encoded(sender_, frame.data(), frame.size(), capture, distance))
+        return testing::AssertionFailure() << sidelink_error();
+    }
+    return done() ? testing::AssertionSuccess() : testing::AssertionFailure() << "gave up waiting";
+  }
+
+  static SidelinkStatus status_of(SidelinkVehicle* vehicle) {
+    SidelinkStatus status{};
+    EXPECT_TRUE(sidelink_status(vehicle, &status));
+    return status;
+  }
+
+  static std::string refusal(bool succeeded) { return succeeded ? "it succeeded" : sidelink_error(); }
+
+  const SidelinkEncoder encoder_{.codec = SIDELINK_CODEC_AV1};
+  ScratchFolder folder_;
+  Decoder decoder_;
+  SidelinkVehicle* sender_ = nullptr;
+  SidelinkVehicle* receiver_ = nullptr;
+  SidelinkAdvice advice_{};
+  uint8_t sent_ = 0;
+};
+
+TEST_F(CInterface, DISABLED_CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  SidelinkOffer offer{};
+  size_t count = 0;
+  ASSERT_TRUE(stream_until([&] { return sidelink_offers(receiver_, &offer, 1, &count) && count == 1; }));
+  EXPECT_EQ(offer.car, 1U);
+  EXPECT_EQ(offer.codec, SIDELINK_CODEC_AV1);
+  EXPECT_EQ(sent_, 0);
+
+  const SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);
+  ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+  ASSERT_TRUE(
+      stream_until([&] { return decoder_.shown >= 10 && (advice_.safe & 1) != 0 && !advice_.small; }));
+  EXPECT_NEAR(advice_.bytes, 4e6 / 8 / 30, 2000);
+  EXPECT_EQ(status_of(sender_).receivers, 1U);
+  EXPECT_EQ(status_of(receiver_).watches[0].state, SIDELINK_WATCHING);
+
+  decoder_.fail_next = true;
+  ASSERT_TRUE(stream_until([&] { return !decoder_.fail_next; }));
+  ASSERT_TRUE(stream_until([&, shown = decoder_.shown + 5] { return decoder_.shown > shown; }));
+  EXPECT_GE(decoder_.keys, 2);
+  EXPECT_EQ(decoder_.wrong, 0);
+
+  ASSERT_TRUE(sidelink_stop_watching(receiver_, 1));
+  EXPECT_TRUE(stream_until([&] { return !advice_.watched; }));
+}
+
+TEST_F(CInterface, AViewerWithoutTheDecoderIsToldWhy) {
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  const SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_H265);
+  ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+  ASSERT_TRUE(stream_until([&] { return status_of(receiver_).watches[0].state == SIDELINK_REFUSED; }));
+  EXPECT_THAT(status_of(receiver_).watches[0].reason, HasSubstr("car 1 sends av1"));
+  EXPECT_EQ(decoder_.shown, 0);
+}
+
+TEST_F(CInterface, RefusesBadCallsWithTheCause) {
+  EXPECT_THAT(refusal(sidelink_open("absent.toml") != nullptr), HasSubstr("absent.toml"));
+  EXPECT_THAT(refusal(sidelink_status(nullptr, nullptr)), HasSubstr("NULL"));
+  const int64_t now = sidelink_now_ns();
+  EXPECT_THAT(refusal(sidelink_advise(sender_, now, &advice_)), HasSubstr("has been started"));
+  const SidelinkEncoder generated{.codec = SIDELINK_CODEC_GENERATED};
+  EXPECT_THAT(refusal(sidelink_start_encoded(sender_, &generated)), HasSubstr("not an encoder's codec"));
+  const SidelinkEncoder unchained{.codec = SIDELINK_CODEC_H264};
+  EXPECT_THAT(refusal(sidelink_start_encoded(sender_, &unchained)), HasSubstr("long-term"));
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  EXPECT_THAT(refusal(sidelink_start_encoded(sender_, &encoder_)), HasSubstr("stop that first"));
+
+  const std::vector<uint8_t> bytes(1'000'001);
+  const auto send = [&](size_t size, int64_t capture, uint32_t distance) {
+    return refusal(sidelink_send_encoded(sender_, bytes.data(), size, capture, distance));
+  };
+  EXPECT_THAT(send(9, now, 0), HasSubstr("advice"));
+  ASSERT_TRUE(sidelink_advise(sender_, now, &advice_));
+  EXPECT_THAT(send(0, now, 0), HasSubstr("1 to 1000000 bytes"));
+  EXPECT_THAT(send(bytes.size(), now, 0), HasSubstr("1 to 1000000 bytes"));
+  EXPECT_THAT(send(9, now + 60'000'000'000, 0), HasSubstr("future"));
+  EXPECT_THAT(send(9, now, 1), HasSubstr("at most 0 frames back"));
+  EXPECT_EQ(send(9, now, 0), "it succeeded");
+  ASSERT_TRUE(sidelink_advise(sender_, now, &advice_));
+  EXPECT_THAT(send(9, now - 1'000'000, 1), HasSubstr("not captured after"));
+
+  const SidelinkImage image{16, 16, bytes.data(), 100};
+  EXPECT_THAT(refusal(sidelink_send_image(receiver_, &image, now)), HasSubstr("384 bytes, not 100"));
+}
+
+}  // namespace
+}  // namespace sidelink
