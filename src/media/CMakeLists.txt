@@ -5,3 +5,5 @@ find_library(YUV_LIBRARY yuv REQUIRED)
 
 sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfig::turbojpeg ${YUV_LIBRARY}
   absl::strings Threads::Threads)
+
+add_subdirectory(decoding)

@@ -10,6 +10,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <cstdio>
 #include <cstring>
 
 namespace sidelink::media {
@@ -93,6 +94,13 @@ Result<> Ffmpeg::read(std::span<uint8_t> out, Duration patience) {
   return {};
 }
 
+Result<std::string> Ffmpeg::read_line(Duration patience) {
+  std::string line;
+  for (uint8_t byte = 0; byte != '\n'; line += static_cast<char>(byte))
+    if (Result<> done = read({&byte, 1}, patience); !done) return fail(done.error());
+  return line;
+}
+
 Result<> Ffmpeg::write(ByteView bytes) {
   while (!bytes.empty()) {
     const ssize_t count = send(data_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -124,12 +132,30 @@ void Ffmpeg::kill() {
 }
 
 Error Ffmpeg::failure(std::string_view otherwise) {
+  const std::scoped_lock lock(failing_);
   kill();
   std::string said(400, '\0');
   said.resize(std::max<ssize_t>(::read(messages_, said.data(), said.size()), 0));
   said.erase(said.find_last_not_of('\n') + 1);
   std::ranges::replace(said, '\n', ' ');
   return {said.empty() ? std::string(otherwise) : "ffmpeg says: " + said};
+}
+
+std::vector<std::string> y4m_output(PictureSize most, std::string_view filters) {
+  const std::string scale = fmt::format("min(min(iw,{})/(iw*sar),min(ih,{})/ih)", most.width, most.height);
+  const std::string chain = fmt::format(
+      "{0}scale='trunc(round(iw*sar*{1})/2)*2':'trunc(round(ih*{1})/"
+      "2)*2':out_range=tv,setsar=1,format=yuv420p",
+      filters, scale);
+  return {"-map", "0:v:0",          "-vf", chain, "-fps_mode",    "passthrough", "-threads",
+          "1",    "-flush_packets", "1",   "-f",  "yuv4mpegpipe", "pipe:1"};
+}
+
+Result<PictureSize> parse_y4m_header(const std::string& line) {
+  PictureSize size;
+  if (std::sscanf(line.c_str(), "YUV4MPEG2 W%5d H%5d", &size.width, &size.height) != 2)
+    return fail("ffmpeg's output was not understood");
+  return check_size(size).map([&] { return size; });
 }
 
 }  // namespace sidelink::media

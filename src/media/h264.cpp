@@ -1,7 +1,5 @@
 #include "media/h264.h"
 
-#include <absl/strings/escaping.h>
-
 #include <cstring>
 
 #include "media/h264_bits.h"
@@ -24,16 +22,34 @@ std::optional<SliceStart> parse_slice(ByteView unit) {
   return in.ok() ? std::optional(slice) : std::nullopt;
 }
 
+// 7.3.2.3 and D.1.8
+std::optional<uint32_t> parse_recovery_point(ByteView sei) {
+  constexpr uint32_t kRecoveryPoint = 6;
+  BitReader in(sei);
+  const auto get_sum = [&in] {
+    uint32_t sum = 0;
+    for (uint32_t byte = 255; byte == 255; sum += byte) byte = in.get(8);
+    return sum;
+  };
+  while (in.has_more()) {
+    const uint32_t type = get_sum();
+    uint32_t size = get_sum();
+    if (type == kRecoveryPoint) return in.get_golomb(UINT16_MAX);
+    for (; size > 0 && in.ok(); --size) in.skip(8);
+  }
+  return std::nullopt;
+}
+
 void append_unit(Bytes& frame, ByteView unit) {
   ByteWriter out(frame);
   out.put_bytes(kStartCode);
   out.put_bytes(unit);
 }
 
-std::vector<ByteView> split_units(ByteView frame) {
+std::vector<ByteView> split_units(ByteView frame, bool begun) {
   constexpr ByteView kShortCode = ByteView(kStartCode).subspan(1);
   std::vector<ByteView> units;
-  for (bool inside = false; !frame.empty(); inside = true) {
+  for (bool inside = begun; !frame.empty(); inside = true) {
     const auto* code =
         static_cast<const uint8_t*>(memmem(frame.data(), frame.size(), kShortCode.data(), kShortCode.size()));
     ByteView unit = frame.first(code == nullptr ? frame.size() : code - frame.data());
@@ -42,26 +58,6 @@ std::vector<ByteView> split_units(ByteView frame) {
     if (inside && !unit.empty()) units.push_back(unit);
   }
   return units;
-}
-
-Result<ParameterSets> ParameterSets::from_sdp(std::string_view text) {
-  constexpr std::string_view kKey = "sprop-parameter-sets=";
-  if (text.find("m=video") == std::string_view::npos)
-    return fail("1: not an SDP with video: it has no m=video line");
-  ParameterSets sets;
-  const size_t key = text.find(kKey);
-  if (key == std::string_view::npos) return sets;
-  const auto line = 1 + std::ranges::count(text.substr(0, key), '\n');
-  std::string_view list = text.substr(key + kKey.size());
-  list = list.substr(0, list.find_first_of("; \t\r\n"));
-  while (!list.empty()) {
-    const std::string word(list.substr(0, list.find(',')));
-    list.remove_prefix(std::min(list.size(), word.size() + 1));
-    std::string unit;
-    if (!absl::Base64Unescape(word, &unit) || sets.add(Bytes(unit.begin(), unit.end())) == Change::kInvalid)
-      return fail("{}: \"{}\" in sprop-parameter-sets is not an SPS or PPS in base64", line, word);
-  }
-  return sets;
 }
 
 ParameterSets::Change ParameterSets::add(ByteView unit) {

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -15,6 +14,7 @@ namespace sidelink::media::h264 {
 enum class UnitType : uint8_t {
   kSlice = 1,
   kKeySlice = 5,
+  kSei = 6,
   kSps = 7,
   kPps = 8,
   kDelimiter = 9,
@@ -44,16 +44,17 @@ struct SliceStart {
 };
 std::optional<SliceStart> parse_slice(ByteView unit);
 
+// If this SEI unit marks a recovery point, the number of frames after it that are not yet right.
+std::optional<uint32_t> parse_recovery_point(ByteView sei);
+
 // A frame travels as Annex B: each NAL unit behind a start code.
 void append_unit(Bytes& frame, ByteView unit);
-std::vector<ByteView> split_units(ByteView frame);
+// With `begun`, what comes before the first start code is a unit too.
+std::vector<ByteView> split_units(ByteView frame, bool begun = false);
 
 // The newest SPS and PPS of each id.
 class ParameterSets {
  public:
-  // Takes those of an SDP's sprop-parameter-sets, if it has any. An error starts with the line's number.
-  static Result<ParameterSets> from_sdp(std::string_view text);
-
   enum class Change : uint8_t { kInvalid, kNone, kChanged };
   Change add(ByteView unit);
 

@@ -23,7 +23,7 @@ void skip_scaling_lists(BitReader& in) {
 }
 
 // 7.3.2.1.1
-bool read_sps(BitReader in, SliceFormat& format) {
+bool read_sps(BitReader& in, SliceFormat& format) {
   const uint32_t profile = in.get(8);
   in.skip(16);         // constraints and level
   in.skip_golombs(1);  // id
@@ -43,7 +43,7 @@ bool read_sps(BitReader in, SliceFormat& format) {
     in.skip_golombs(in.get_golomb(255));
   }
   in.skip_golombs(1);  // the most references
-  in.skip(1);          // gaps in frame numbers
+  format.frame_number_gaps = in.get_flag();
   format.width = in.get_golomb(kSideMax) + 1;
   format.macroblocks = format.width * (in.get_golomb(kSideMax) + 1);
   return in.get_flag() && in.ok();  // progressive
@@ -93,9 +93,27 @@ void skip_reference_marking(BitReader& in, bool key) {
 
 }  // namespace
 
+std::optional<VideoSignal> parse_plain_signal(ByteView sps) {
+  BitReader in(sps);
+  if (SliceFormat unused; !read_sps(in, unused)) return std::nullopt;
+  in.skip(1);                             // direct prediction
+  if (in.get_flag()) in.skip_golombs(4);  // cropping
+  return read_video_signal(in);
+}
+
+std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps) {
+  SliceFormat format;
+  if (BitReader in(sps); !read_sps(in, format)) return std::nullopt;
+  BitReader in(slice.first(std::min<size_t>(slice.size(), 48)));
+  in.skip_golombs(3);  // first macroblock, type and PPS
+  return FrameCount{in.get(format.frame_number_bits), 1U << format.frame_number_bits,
+                    format.frame_number_gaps};
+}
+
 std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps) {
   SliceFormat format;
-  if (!read_sps(BitReader(sps), format) || !read_pps(BitReader(pps), format)) return std::nullopt;
+  BitReader in(sps);
+  if (!read_sps(in, format) || !read_pps(BitReader(pps), format)) return std::nullopt;
   return format;
 }
 

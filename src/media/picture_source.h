@@ -1,4 +1,5 @@
-// Where uncompressed pictures come from: a clip, a camera, or a road that we draw ourselves.
+// Where uncompressed pictures come from when we keep the frame clock: a clip, or a road that we draw
+// ourselves.
 #pragma once
 
 #include <memory>
@@ -19,18 +20,13 @@ class PictureSource {
  public:
   virtual ~PictureSource() = default;
 
-  // The next picture, valid until the next call. A live source waits for it; others have it at once, for
-  // ever.
+  // The next picture, valid until the next call.
   virtual Result<const Picture*> read() = 0;
-
-  // Whether the source keeps the frame clock itself.
-  virtual bool live() const { return false; }
 };
 
-// `name` is "road" for the drawn road, a V4L2 device under /dev/, an rtsp:// address, or else a file that
-// ffmpeg reads, which loops. Pictures are shrunk to fit the format's size, and never enlarged: that would
-// only cost encoding time. A source that gives no first picture is an error here. A stop, from any thread,
-// makes a waiting open or read fail.
+// `name` is "road" for the drawn road, or else a file that ffmpeg reads, which loops. Pictures are shrunk to
+// fit the format's size, and never enlarged: that would only cost encoding time. A source that gives no first
+// picture is an error here. A stop, from any thread, makes a waiting open or read fail.
 Result<std::unique_ptr<PictureSource>> open_pictures(const std::string& name, const PictureFormat& format,
                                                      std::stop_token stop = {});
 

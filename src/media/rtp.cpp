@@ -1,5 +1,8 @@
 #include "media/rtp.h"
 
+#include "media/h264.h"
+#include "media/h265.h"
+
 namespace sidelink::media {
 namespace {
 
@@ -53,6 +56,29 @@ Bytes write_rtp(const RtpPacket& packet) {
   out.put(packet.ssrc);
   out.put_bytes(packet.payload);
   return bytes;
+}
+
+std::string_view name_of(CameraCodec codec) {
+  return codec == CameraCodec::kH264 ? "H.264" : codec == CameraCodec::kH265 ? "H.265" : "JPEG";
+}
+
+std::optional<CameraCodec> recognise_codec(ByteView datagram) {
+  const std::optional<RtpPacket> packet = is_rtcp(datagram) ? std::nullopt : parse_rtp(datagram);
+  if (!packet || packet->payload.size() < 3) return std::nullopt;
+  if (packet->payload_type == kJpegPayloadType) return CameraCodec::kJpeg;
+  if (packet->payload_type < kFreePayloadTypeMin || packet->payload[0] >= 0x80) return std::nullopt;
+  // Read as H.264, these would be slices in partitions or reserved types, which no camera sends.
+  const uint8_t header = packet->payload[0];
+  const int type = h265::type_of(header);
+  if (header % 2 == 0 && packet->payload[1] == 1 &&
+      (type == h265::kVps || type == h265::kAggregate || type == h265::kFragment))
+    return CameraCodec::kH265;
+  using enum h264::UnitType;
+  const h264::UnitType unit = h264::type_of(header);
+  if (h264::is_reference(header) &&
+      (unit == kSps || unit == kKeySlice || unit == kAggregate || unit == kFragment))
+    return CameraCodec::kH264;
+  return std::nullopt;
 }
 
 Bytes write_key_request(uint32_t ssrc_own, uint32_t ssrc_source) {

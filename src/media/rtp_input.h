@@ -8,21 +8,21 @@
 
 #include "base/frame.h"
 #include "media/capture_clock.h"
+#include "media/depacketiser.h"
 #include "media/frame_end_finder.h"
 #include "media/h264.h"
-#include "media/h264_depacketiser.h"
-#include "media/rtp.h"
+#include "media/rtp_sequence.h"
 
 namespace sidelink::media {
 
 struct RtpInputSettings {
-  Duration encoder_delay{};            // from capture to a frame's first packet, at the least
-  h264::ParameterSets parameter_sets;  // from the camera's SDP; needed only if the stream has none
+  CaptureTiming timing;
+  std::vector<Bytes> parameter_sets;  // from the camera's SDP; needed only if the stream has none
   double floor_bytes_per_s = 0.25 * 4e6 / 8;
   uint32_t ssrc = 1;  // ours, in key frame requests
 };
 
-class RtpInput {
+class RtpInput : RtpSequence::Reader {
  public:
   static constexpr size_t kDatagramBytesMax = 65'535;  // read the socket with this much room
 
@@ -30,6 +30,8 @@ class RtpInput {
   SourceInfo info() const;
 
   void on_datagram(ByteView datagram, Instant arrived);
+  void tick(Instant now) { sequence_.tick(now_ = now); }
+  Instant next_wakeup() const { return sequence_.next_wakeup(); }
 
   // Call these three after each batch of datagrams, in this order.
   std::vector<SourceFrame> take_frames() { return std::exchange(frames_, {}); }
@@ -42,10 +44,12 @@ class RtpInput {
   struct Frame {
     uint32_t timestamp = 0;
     Instant arrived;
-    Bytes bytes;  // the units that have come
-    bool has_slices = false;
+    Bytes bytes;                            // the units that have come
+    std::vector<uint32_t> slices;           // the first macroblock of each
+    std::optional<h264::FrameCount> count;  // set if its slices can be read, which proves it whole or not
     bool key = false;
     bool reference = false;
+    bool counted = false;  // it moves frame_num on
     bool damaged = false;
     bool passed = false;
   };
@@ -58,10 +62,15 @@ class RtpInput {
     bool lossy = false;
   };
 
-  bool admit(const RtpPacket& packet);
+  void on_new_source(Instant now) override;
+  void on_packet(const RtpPacket& packet, Instant arrived) override;
+  void on_loss(std::string_view cause) override;
+  void on_ignored(std::string what) override { report(std::move(what)); }
+
   void on_unit(ByteView unit);
   void on_slice(ByteView unit);
-  void begin_frame(uint32_t timestamp);
+  void check_count(const h264::FrameCount& count);
+  void end_frame();
   bool fits(size_t frame_bytes);
   void pass_frame();
   void damage(std::string_view cause);
@@ -69,20 +78,22 @@ class RtpInput {
 
   RtpInputSettings settings_;
   CaptureClock clock_;
-  h264::Depacketiser depacketiser_;
+  RtpSequence sequence_{*this};
+  Depacketiser depacketiser_;
+  h264::ParameterSets sets_;
   FrameEndFinder end_finder_;
   Instant now_ = kLongAgo;
 
-  std::optional<uint32_t> ssrc_;
-  uint8_t payload_type_ = 0;
-  uint16_t sequence_next_ = 0;
-  Instant heard_ = kLongAgo;
+  uint32_t timestamp_ = 0;
+  Instant timestamp_arrived_ = kLongAgo;  // with its first packet
+  std::vector<uint32_t> slices_before_;   // of the last frame that could not be counted
 
   Prelude prelude_;
   bool keys_bring_sets_ = false;
   Frame frame_;
   FrameNumber number_ = 0;
   std::optional<FrameNumber> reference_;  // none: nothing passes until a key frame
+  uint32_t reference_count_ = 0;          // its frame_num
   Instant key_request_at_ = kLongAgo;
   Instant problem_at_ = kLongAgo;
 

@@ -1,5 +1,6 @@
 add_subdirectory(io)
 add_subdirectory(service)
 add_subdirectory(relay)
+add_subdirectory(camera)
 add_subdirectory(car)
 add_subdirectory(api)

@@ -1,1 +1,1 @@
-sidelink_tests(media sidelink_media)
+sidelink_tests(media sidelink_decoding)

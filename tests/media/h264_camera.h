@@ -78,6 +78,8 @@ struct H264Camera {
   size_t payload_max = 400;
   uint32_t ssrc = 0xcafe;
   uint16_t sequence = 65'500;
+  bool h265 = false;
+  uint32_t ticks_between_units = 0;
 
   std::vector<Sent> send(const std::vector<Units>& frames, Instant start = {}) {
     std::vector<Sent> sent;
@@ -89,13 +91,15 @@ struct H264Camera {
             (markers == Markers::kAlsoOnSps && h264::type_of(unit[0]) == h264::UnitType::kSps);
         const Units payloads = fragments(unit);
         for (const Bytes& payload : payloads)
-          sent.push_back({n, std::exchange(at, at + 10us),
-                          write_rtp({.marker = marked && &payload == &payloads.back(),
-                                     .payload_type = 96,
-                                     .sequence = sequence++,
-                                     .timestamp = static_cast<uint32_t>(3000 * n - 20'000),
-                                     .ssrc = ssrc,
-                                     .payload = payload})});
+          sent.push_back(
+              {n, std::exchange(at, at + 10us),
+               write_rtp({.marker = marked && &payload == &payloads.back(),
+                          .payload_type = 96,
+                          .sequence = sequence++,
+                          .timestamp = static_cast<uint32_t>(
+                              3000 * n - 20'000 + ticks_between_units * (&unit - frames[n].data())),
+                          .ssrc = ssrc,
+                          .payload = payload})});
       }
     }
     return sent;
@@ -104,12 +108,17 @@ struct H264Camera {
   Units fragments(const Bytes& unit) const {
     if (unit.size() <= payload_max) return {unit};
     Units payloads;
-    for (ByteReader in(ByteView(unit).subspan(1)); in.remaining() > 0;) {
-      payloads.push_back({static_cast<uint8_t>((unit[0] & 0xe0) | 28), static_cast<uint8_t>(unit[0] & 0x1f)});
-      ByteWriter(payloads.back()).put_bytes(in.get_bytes(std::min(in.remaining(), payload_max - 2)));
+    const Bytes header =
+        h265 ? Bytes{49 << 1, unit[1], static_cast<uint8_t>(unit[0] >> 1)}
+             : Bytes{static_cast<uint8_t>((unit[0] & 0xe0) | 28), static_cast<uint8_t>(unit[0] & 0x1f)};
+    const size_t flags = header.size() - 1;
+    for (ByteReader in(ByteView(unit).subspan(flags)); in.remaining() > 0;) {
+      payloads.push_back(header);
+      ByteWriter(payloads.back())
+          .put_bytes(in.get_bytes(std::min(in.remaining(), payload_max - header.size())));
     }
-    payloads.front()[1] |= 0x80;
-    payloads.back()[1] |= 0x40;
+    payloads.front()[flags] |= 0x80;
+    payloads.back()[flags] |= 0x40;
     return payloads;
   }
 };

@@ -44,6 +44,13 @@ TEST(Pictures, AClipLoopsAtOurRateAndIsNeverEnlarged) {
   expect_ramp(path, {.size = {64, 64}, .fps = 15}, {64, 48}, 1);
 }
 
+TEST(Pictures, AClipWithWidePixelsKeepsItsShape) {
+  const Scratch scratch;
+  write_ramp(scratch.path("a.mp4"), 30);
+  run_ffmpeg({"-i", scratch.path("a.mp4"), "-vf", "setsar=4/3", scratch.path("b.mp4")});
+  expect_ramp(scratch.path("b.mp4"), {}, {128, 72}, 1);
+}
+
 TEST(Pictures, AClipThatCannotBeRewoundLoopsToo) {
   const Scratch scratch;
   write_ramp(scratch.path("a.mp4"), 25);
@@ -58,7 +65,6 @@ TEST(Pictures, AnErrorNamesTheSourceAndTheCause) {
   EXPECT_THAT(error(scratch.write("junk.mp4", Bytes(999, 7))), HasSubstr("Invalid data"));
   run_ffmpeg({"-f", "lavfi", "-i", "sine=d=0.1", scratch.path("sound.wav")});
   EXPECT_THAT(error(scratch.path("sound.wav")), HasSubstr("matches no streams"));
-  EXPECT_THAT(error("/dev/null"), HasSubstr("VIDIOC_QUERYCAP")) << "a device is opened as a camera";
   EXPECT_THAT(open_pictures("road", {.size = {641, 360}}).error().message, HasSubstr("must be even"));
 
   MovieWriter movie(scratch.path("no/folder.mp4"), 30);

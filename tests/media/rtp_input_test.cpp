@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "media/h264_camera.h"
+#include "media/sdp.h"
 
 namespace sidelink::media {
 namespace {
@@ -33,6 +34,10 @@ Outcome feed(const std::vector<Sent>& sent, const RtpInputSettings& settings = {
     for (std::string& problem : input.take_problems()) outcome.problems.push_back(std::move(problem));
   };
   for (const Sent& packet : sent) {
+    if (const Instant due = input.next_wakeup(); due < packet.at) {
+      input.tick(due);
+      collect(due, previous);
+    }
     input.on_datagram(packet.datagram, packet.at);
     collect(packet.at, packet.at - previous > 1ms ? previous : packet.at);
     previous = packet.at;
@@ -91,8 +96,7 @@ TEST(RtpInput, AJoinerDecodesThoughParameterSetsAreOnlyInTheSdp) {
   std::vector<Units> bare = camera;
   for (Units& frame : bare) std::erase_if(frame, is_parameter_set);
   const std::vector<Sent> sent = H264Camera{}.send(bare);
-  expect_joiner_decodes(
-      feed(sent, {.parameter_sets = h264::ParameterSets::from_sdp(sdp_of(camera[0])).value()}), camera);
+  expect_joiner_decodes(feed(sent, {.parameter_sets = parse_sdp(sdp_of(camera[0]))->parameter_sets}), camera);
 
   const Outcome without = feed(sent);
   EXPECT_THAT(without.frames, IsEmpty());
@@ -100,10 +104,9 @@ TEST(RtpInput, AJoinerDecodesThoughParameterSetsAreOnlyInTheSdp) {
 }
 
 TEST(RtpInput, ABadSdpNamesItsLine) {
-  EXPECT_THAT(
-      h264::ParameterSets::from_sdp("v=0\nm=video 1\na=fmtp:96 sprop-parameter-sets=!!").error().message,
-      testing::StartsWith("3: "));
-  EXPECT_FALSE(h264::ParameterSets::from_sdp("hello"));
+  EXPECT_THAT(parse_sdp("v=0\nm=video 1\na=fmtp:96 sprop-parameter-sets=!!").error().message,
+              testing::StartsWith("3: "));
+  EXPECT_FALSE(parse_sdp("hello"));
 }
 
 TEST(RtpInput, FramesAreWholeAndPromptWhateverTheMarkersAndSlices) {
@@ -139,6 +142,32 @@ TEST_P(EitherCoding, APictureWithAHoleIsNotTakenForWhole) {
   camera.resize(4);
   camera[3].erase(camera[3].begin() + 1);
   EXPECT_EQ(passed(feed(H264Camera{}.send(camera)), camera), range(0, 3));
+}
+
+TEST_P(EitherCoding, WhatTheCameraItselfLeavesOutIsNoticed) {
+  const std::vector<Units> camera = encode_h264("slices=4:" + GetParam());
+  for (int kept = 0; kept < 16; ++kept) {  // a bit for each slice of one frame; the next has the others
+    std::vector<Units> partial = camera;
+    partial[13] = partial[14] = {};
+    for (int i = 0; i < 4; ++i) partial[14 - (kept >> i & 1)].push_back(camera[14 - (kept >> i & 1)][i]);
+    const Outcome outcome = feed(H264Camera{}.send(partial));
+    EXPECT_EQ(passed(outcome, camera), range(20, 40, range(0, kept == 15 ? 14 : 13))) << kept;
+    EXPECT_FALSE(outcome.problems.empty());
+  }
+}
+
+TEST_P(EitherCoding, SlicesMayEachHaveATimestamp) {
+  const std::vector<Units> camera = encode_h264("slices=4:" + GetParam());
+  const Outcome outcome = feed(H264Camera{.ticks_between_units = 200}.send(camera));
+  EXPECT_EQ(passed(outcome, camera), range(0, 40));
+  EXPECT_THAT(outcome.waits, testing::Each(0us));
+}
+
+TEST(RtpInput, AFrameThatCannotBeReadMustHaveTheSlicesOfTheLast) {
+  const std::vector<Units> camera = encode_h264("slices=4:qp=0");
+  std::vector<Units> partial = camera;
+  partial[13].pop_back();
+  EXPECT_EQ(passed(feed(H264Camera{}.send(partial)), camera), range(20, 39, range(0, 13)));
 }
 
 TEST_P(EitherCoding, ASliceThatNeverEndsDoesNotDelayTheNext) {
@@ -210,7 +239,7 @@ TEST(RtpInput, ParameterSetsBetweenSlicesDoNotEndAFrame) {
 
 TEST(RtpInput, InputThatStartsInsideAKeyFrameWaitsForTheNext) {
   const std::vector<Units> camera = encode_h264("slices=4");
-  const RtpInputSettings settings{.parameter_sets = h264::ParameterSets::from_sdp(sdp_of(camera[0])).value()};
+  const RtpInputSettings settings{.parameter_sets = parse_sdp(sdp_of(camera[0]))->parameter_sets};
   std::vector<Sent> sent = H264Camera{.payload_max = 2000}.send(camera);
   sent.erase(sent.begin(), sent.begin() + 3);  // the SPS, PPS and SEI
   while (sent.erase(sent.begin())->frame == 0) {
@@ -321,32 +350,6 @@ TEST(Rtp, SkipsContributorsExtensionsAndPadding) {
                        1,    1,    0xbe, 0xde, 0, 1, 2, 2, 2, 2, 42, 0, 2};
   EXPECT_THAT(parse_rtp(datagram).value().payload, testing::ElementsAre(42));
   EXPECT_FALSE(parse_rtp(ByteView(datagram).first(22)));
-}
-
-TEST(CaptureClock, AFrameThatWasHeldUpIsThatMuchOlder) {
-  CaptureClock clock(10ms);
-  clock.capture(-3000, Instant{40ms});
-  EXPECT_EQ(clock.capture(0, Instant{50ms}), Instant{40ms}) << "the quickest so far";
-  EXPECT_NEAR(to_ms(clock.capture(9000, Instant{175ms}) - Instant{140ms}), 0, 0.3);
-}
-
-TEST(CaptureClock, FollowsACameraWhoseClockDriftsForAnHour) {
-  for (const Duration interval : {33'300us, 33'367us}) {
-    CaptureClock clock(0ms);
-    for (int n = 0; n < 108'000; ++n)
-      ASSERT_EQ(clock.capture(3000U * n, Instant{n * interval}), Instant{n * interval});
-  }
-}
-
-TEST(CaptureClock, ABacklogIsStaleButAPauseIsForgiven) {
-  CaptureClock stalled(0ms), paused(0ms);
-  for (int n = 0; n < 200; ++n) {
-    const Instant due{n * 40ms};
-    const Instant arrived = n < 10 ? due : std::max(due, Instant{3s} + n * 10ms);
-    EXPECT_LE(stalled.capture(3600 * n, arrived), due + 20ms) << n;
-    const Instant resumed = n < 10 ? due : due + 3s;
-    EXPECT_EQ(paused.capture(3600 * n, resumed) == resumed, n < 10 || n >= 35) << n;
-  }
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "media/depacketiser.h"
 #include "media/h264_camera.h"
-#include "media/h264_depacketiser.h"
 #include "media/lost_view.h"
 #include "media/side_by_side.h"
 #include "media/vp8_decoder.h"
@@ -49,7 +49,7 @@ class RtpOutputTest : public testing::Test {
   static Units unit(uint8_t fill, size_t size = 9) { return {Bytes(size, fill)}; }
 
   RtpOutput output{Codec::kH264, 1};
-  h264::Depacketiser depacketiser;
+  Depacketiser depacketiser;
   uint16_t sequence = 0;
   uint32_t timestamp = 0;
 };

@@ -1,1 +1,1 @@
-sidelink_library(car_node sidelink_car sidelink_media sidelink_service)
+sidelink_library(car_node sidelink_car sidelink_camera sidelink_service)

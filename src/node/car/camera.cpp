@@ -1,146 +1,90 @@
 #include "node/car/camera.h"
 
-#include <spdlog/spdlog.h>
-
-#include <condition_variable>
-
 #include "media/frame_generator.h"
-#include "node/io/ask.h"
+#include "node/car/thread_feed.h"
 
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kRetry = 1s;
-
-// Waits for the instants of a frame clock, skipping those that were missed.
-class Pacer {
- public:
-  explicit Pacer(double fps) : interval_(from_seconds(1 / fps)) {}
-
-  Instant next(const std::stop_token& stop) {
-    due_ = std::max(due_ + interval_, system_now());
-    sleep_until(due_, stop);
-    return due_;
-  }
-
-  void sleep_until(Instant at, const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    never_.wait_until(lock, stop, to_steady(at), [] { return false; });
-  }
-
- private:
-  Duration interval_;
-  Instant due_ = kLongAgo;
-  std::mutex mutex_;
-  std::condition_variable_any never_;
-};
-
-// Takes one `step` after another, each of which waits for a frame and sends it.
-class ThreadFeed final : public Feed {
- public:
-  using Step = std::function<Result<>(Pacer&, const std::stop_token&)>;
-
-  ThreadFeed(double fps, Step step, std::stop_source stop)
-      : pacer_(fps),
-        step_(std::move(step)),
-        stop_(std::move(stop)),
-        thread_([this] { run(stop_.get_token()); }) {}
-  ~ThreadFeed() override { stop_.request_stop(); }
-
- private:
-  void run(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      const Result<> outcome = step_(pacer_, stop);
-      if (stop.stop_requested()) return;
-      note(outcome);
-      if (!outcome) pacer_.sleep_until(system_now() + kRetry, stop);
-    }
-  }
-
-  Pacer pacer_;
-  Step step_;
-  std::stop_source stop_;
-  std::jthread thread_;
-};
-
-ThreadFeed::Step generated_step(EventLoop& loop, CarProcess& car, const media::EncoderSettings& settings,
-                                CarId own) {
+ThreadFeed::Step generated_step(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
+                                const media::EncoderSettings& settings, CarId own) {
   const auto generator =
       std::make_shared<media::FrameGenerator>(media::GeneratorSettings{.bitrate_mbps = settings.bitrate_mbps,
                                                                        .fps = settings.format.fps,
                                                                        .floor_share = settings.floor_share},
                                               0, own);
-  const auto stream = std::make_shared<StreamHandle>(loop, car, generator->info());
-  return [generator, stream](Pacer& pacer, const std::stop_token& stop) {
-    const Instant capture = pacer.next(stop);
-    return stop.stop_requested() ? Result<>()
-                                 : stream->send(generator->next(capture, stream->references(capture)));
+  const auto stream = std::make_shared<StreamHandle>(loop, car, feed, generator->info());
+  return [&feed, generator, stream] {
+    const std::optional<Instant> capture = feed.await_frame();
+    return capture ? stream->send(generator->next(*capture, stream->references(*capture))) : Result<>();
   };
 }
 
-Result<ThreadFeed::Step> encoded_step(EventLoop& loop, CarProcess& car, const VideoConfig& config,
-                                      const std::stop_source& ending) {
-  auto opened = media::open_pictures(config.source, config.encoder.format, ending.get_token());
+Result<ThreadFeed::Step> clip_step(ThreadFeed& feed, const std::string& source,
+                                   const std::shared_ptr<PictureStream>& stream) {
+  auto opened = media::open_pictures(source, feed.settings().format, feed.settings().stop);
   if (!opened) return fail(opened.error());
+  return [&feed, pictures = std::shared_ptr(std::move(*opened)), stream] {
+    return pictures->read().and_then([&](const media::Picture* picture) {
+      const std::optional<Instant> capture = feed.await_frame();
+      return capture ? stream->send(*picture, *capture) : Result<>();
+    });
+  };
+}
+
+// The camera is read even while nobody watches, so that a joiner's first picture is at most a frame away.
+class LiveStep {
+ public:
+  LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream)
+      : feed_(feed), source_(std::move(source)), stream_(std::move(stream)) {}
+
+  Result<> open() {
+    return named(open_live_camera(source_, feed_.settings()).map([this](auto opened) {
+      camera_ = std::move(opened);
+    }));
+  }
+
+  Result<> operator()() {
+    if (!camera_) return open();
+    Result<> outcome = named(feed_.forward(*camera_, *stream_));
+    feed_.set_counters(camera_->counters());
+    if (!outcome) camera_.reset();
+    return outcome;
+  }
+
+ private:
+  Result<> named(const Result<>& outcome) const {
+    if (outcome) return {};
+    return fail("{}: cannot read pictures: {}", without_password(source_), outcome.error().message);
+  }
+
+  ThreadFeed& feed_;
+  std::string source_;
+  std::shared_ptr<PictureStream> stream_;
+  std::shared_ptr<LiveCamera> camera_;
+};
+
+Result<ThreadFeed::Step> encoded_step(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
+                                      const VideoConfig& config) {
   auto encoder = media::Vp8Encoder::create(config.encoder);
   if (!encoder) return fail(encoder.error());
-  const std::shared_ptr<media::PictureSource> pictures = std::move(*opened);
-  const auto feed = std::make_shared<PictureFeed>(loop, car, std::move(*encoder));
-  return
-      [pictures, feed, delay = config.capture_delay](Pacer& pacer, const std::stop_token& stop) -> Result<> {
-        const Result<const media::Picture*> picture = pictures->read();
-        if (!picture) return fail(picture.error());
-        const Instant capture = pictures->live() ? system_now() - delay : pacer.next(stop);
-        return stop.stop_requested() ? Result<>() : feed->send(**picture, capture);
-      };
+  const auto stream = std::make_shared<PictureStream>(loop, car, feed, std::move(*encoder));
+  if (!is_live_camera(config.source)) return clip_step(feed, config.source, stream);
+  LiveStep step(feed, config.source, stream);
+  return step.open().map([&] { return ThreadFeed::Step(std::move(step)); });
 }
 
 }  // namespace
 
-StreamHandle::StreamHandle(EventLoop& loop, CarProcess& car, const SourceInfo& source)
-    : loop_(loop), car_(car) {
-  ask(loop_, [&] { car_.change().start_streaming(source); });
-}
-
-StreamHandle::~StreamHandle() {
-  ask(loop_, [&] { car_.change().stop_streaming(car_.now()); });
-}
-
-ReferenceState StreamHandle::references(Instant capture) {
-  return ask(loop_, [&] { return car_.references(capture); });
-}
-
-Result<> StreamHandle::send(Result<SourceFrame> frame) {
-  if (!frame) return fail(frame.error());
-  Result<> last = sent_;
-  loop_.post([this, frame = std::move(*frame)] { sent_ = car_.send_frame(frame); });
-  return last;
-}
-
-std::string Feed::trouble() const {
-  const std::scoped_lock lock(mutex_);
-  return trouble_;
-}
-
-void Feed::note(const Result<>& outcome) {
-  const std::string trouble = outcome ? "" : outcome.error().message;
-  const std::scoped_lock lock(mutex_);
-  if (!trouble.empty() && trouble != trouble_) spdlog::warn("no video: {}", trouble);
-  trouble_ = trouble;
-}
-
-Result<> PictureFeed::send(const media::Picture& picture, Instant capture) {
-  return stream_.send(encoder_->encode(picture, capture, stream_.references(capture)));
-}
-
-Result<std::unique_ptr<Feed>> open_camera(EventLoop& loop, CarProcess& car, const VideoConfig& config,
+Result<std::unique_ptr<Feed>> open_camera(EventLoop& loop, CarProcess& car, const CarConfig& config,
                                           CarId own) {
-  const std::stop_source ending;
-  Result<ThreadFeed::Step> step = config.source == kGeneratedSource
-                                      ? generated_step(loop, car, config.encoder, own)
-                                      : encoded_step(loop, car, config, ending);
+  auto feed = std::make_unique<ThreadFeed>(config);
+  Result<ThreadFeed::Step> step = config.video.source == kGeneratedSource
+                                      ? generated_step(*feed, loop, car, config.video.encoder, own)
+                                      : encoded_step(*feed, loop, car, config.video);
   if (!step) return fail(step.error());
-  return std::make_unique<ThreadFeed>(config.encoder.format.fps, std::move(*step), ending);
+  feed->start(std::move(*step));
+  return feed;
 }
 
 }  // namespace sidelink::node

@@ -60,14 +60,16 @@ VideoConfig read_video(const TomlTable& table) {
                     .rtp = optional_address(table, "rtp"),
                     .sdp = table.path("sdp", ""),
                     .rtcp = optional_address(table, "rtcp"),
-                    .capture_delay = from_ms(table.number("capture_delay_ms", 0, 0, 40)),
+                    .reencode = table.boolean("reencode", false),
+                    .timing = {from_ms(table.number("capture_delay_ms", 0, 0, 40)),
+                               table.boolean("counted_timestamps", false)},
                     .autostart = table.boolean("autostart", false),
                     .table = table};
   if (video.source != "road" && video.source != kGeneratedSource &&
       video.source.find("://") == std::string::npos)
     video.source = table.path("source", "");
   if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
-  for (const char* key : {"sdp", "rtcp"})
+  for (const char* key : {"sdp", "rtcp", "reencode"})
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
   if (video.autostart && !video.rtp && video.source.empty()) table.reject("autostart", "needs source or rtp");
 

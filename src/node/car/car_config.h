@@ -2,6 +2,7 @@
 #pragma once
 
 #include "car/common/config.h"
+#include "media/capture_clock.h"
 #include "media/vp8_encoder.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
@@ -9,12 +10,13 @@
 namespace sidelink::node {
 
 struct VideoConfig {
-  // As for media::open_pictures(), or kGeneratedSource. Empty if `rtp` is set, or the car only watches.
+  // A camera, a file, "road" or kGeneratedSource. Empty if `rtp` is set, or the car only watches.
   std::string source;
-  std::optional<Address> rtp;   // where H.264 arrives, to be passed through
+  std::optional<Address> rtp;   // where a camera's own encoder sends
   std::filesystem::path sdp;    // the encoder's, if its parameter sets are only there
   std::optional<Address> rtcp;  // where to ask it for a key frame
-  Duration capture_delay{};     // from the lens to us, for a live source
+  bool reencode = false;        // H.264 that comes there is decoded, not passed through
+  media::CaptureTiming timing;  // of a live source
   media::EncoderSettings encoder;
   bool autostart = false;
   std::optional<TomlTable> table;  // that it was read from

@@ -189,8 +189,8 @@ Result<> CarService::start_streaming() {
   if (feed_) return {};
   const VideoConfig& video = config_.video;
   if (!video.rtp && video.source.empty()) return fail("the config file's [video] has no source or rtp");
-  Result<std::unique_ptr<Feed>> feed = video.rtp ? open_rtp_input(network_.loop(), *process_, video)
-                                                 : open_camera(network_.loop(), *process_, video, own_);
+  Result<std::unique_ptr<Feed>> feed = video.rtp ? open_rtp_input(network_.loop(), *process_, config_)
+                                                 : open_camera(network_.loop(), *process_, config_, own_);
   if (!feed) return fail(feed.error());
   const std::scoped_lock using_feed(feed_use_);
   feed_ = std::move(*feed);
@@ -202,8 +202,9 @@ Result<> CarService::send_picture(const media::Picture& picture, Instant capture
   if (!feed_) {
     auto encoder = media::Vp8Encoder::create(config_.video.encoder);
     if (!encoder) return fail(encoder.error());
+    auto feed = std::make_unique<PictureFeed>(network_.loop(), *process_, std::move(*encoder));
     const std::scoped_lock using_feed(feed_use_);
-    feed_ = std::make_unique<PictureFeed>(network_.loop(), *process_, std::move(*encoder));
+    feed_ = std::move(feed);
   }
   auto* pictures = dynamic_cast<PictureFeed*>(feed_.get());
   if (pictures == nullptr) return fail("another source is streaming; stop that first");
@@ -301,6 +302,7 @@ Metrics CarService::metrics() {
   out.catalogue(core.counters());
   out.port("direct", direct_->counters());
   out.port("cellular", cellular_->counters());
+  if (const std::scoped_lock using_feed(feed_use_); feed_) out.port("camera", feed_->counters());
   out.membership(membership_, reloaded_);
   out.counter("frames_shown", "Frames that a screen was given in time", views.shown);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
@@ -308,7 +310,7 @@ Metrics CarService::metrics() {
   out.counter("views_lost", "Times that a view was blanked", views.lost);
   out.counter("disk_failures", "Writes of state or traces that failed", keeper_->failures());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
-  out.gauge("streaming", "Whether a stream is being sent", core.own_stream().has_value());
+  out.gauge("streaming", "Whether a stream is being sent", core.watched());
   out.gauge("receivers", "Cars that watch this one", core.receiver_count());
   out.gauge("watches", "Cars that this one has asked to watch", watches_->status().size());
   out.gauge("below_floor", "Whether the source is under its floor rate", core.below_floor());

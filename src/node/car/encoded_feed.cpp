@@ -1,5 +1,7 @@
 #include "node/car/encoded_feed.h"
 
+#include "media/frame_source.h"
+
 namespace sidelink::node {
 
 Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car, const OwnEncoder& encoder,
@@ -17,7 +19,7 @@ Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car
 
 Advice EncodedFeed::advise(Instant capture) {
   advised_ = true;
-  const std::optional<ReferenceState> state = stream_.references(capture);
+  const std::optional<ReferenceState> state = stream_.references_if_watched(capture);
   Advice advice{.watched = state.has_value(), .bytes = usual_bytes_};
   // After such a gap a new stream begins, whose receivers hold nothing.
   if (!state || capture - capture_last_ > kCaptureGapMax) return advice;

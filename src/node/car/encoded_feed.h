@@ -31,7 +31,7 @@ class EncodedFeed final : public Feed {
 
  private:
   EncodedFeed(EventLoop& loop, CarProcess& car, const SourceInfo& source, size_t usual_bytes)
-      : chained_(source.chained), usual_bytes_(usual_bytes), stream_(loop, car, source) {}
+      : chained_(source.chained), usual_bytes_(usual_bytes), stream_(loop, car, *this, source) {}
 
   const bool chained_;
   const size_t usual_bytes_;

@@ -1,93 +1,203 @@
 #include "node/car/rtp_input.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/file.h"
 #include "media/rtp_input.h"
+#include "node/camera/rtp_camera.h"
+#include "node/car/thread_feed.h"
 #include "node/io/ask.h"
 
 namespace sidelink::node {
 namespace {
 
+using media::CameraCodec;
+
 constexpr size_t kSdpBytesMax = 1 << 16;
 constexpr Duration kSilence = 1s;
 
-class RtpFeed final : public Feed {
+// The socket that the encoder sends to. It stops giving packets when they turn out to be of another codec.
+class RtpPort final : public RtpTransport {
  public:
-  RtpFeed(EventLoop& loop, CarProcess& car, std::unique_ptr<UdpSocket> socket,
-          media::RtpInputSettings settings, std::optional<Address> rtcp)
+  RtpPort(Feed& feed, std::unique_ptr<UdpSocket> socket, std::optional<Address> rtcp, CameraCodec codec)
+      : feed_(feed), socket_(std::move(socket)), rtcp_(rtcp), codec_(codec) {}
+
+  int descriptor() const override { return socket_->descriptor(); }
+  CameraCodec codec() const { return codec_; }
+
+  // After an error, the next call gives the new codec's first packets.
+  Result<Batch> receive() override {
+    if (std::exchange(changed_, false)) return Batch{kept_arrivals_, false};
+    const Instant now = system_now();
+    const Batch batch = socket_->receive();
+    feed_.set_counters(socket_->counters());
+    for (size_t i = 0; i < batch.arrivals.size(); ++i) {
+      encoder_ = batch.arrivals[i].from;
+      heard_ = now;
+      const std::optional<CameraCodec> seen = media::recognise_codec(batch.arrivals[i].bytes);
+      if (seen == codec_) codec_seen_ = now;
+      if (!seen || now - codec_seen_ < kCaptureGapMax) continue;
+      codec_ = *seen;
+      codec_seen_ = now;
+      keep(batch.arrivals.subspan(i));
+      return fail("the camera has changed to {}", name_of(codec_));
+    }
+    if (now - heard_ > kSilence)
+      feed_.note_problem(fmt::format("no RTP is arriving at {}", to_string(socket_->local_address())));
+    return batch;
+  }
+
+  // By custom, an encoder hears RTCP on the port after the one that it sends from.
+  void send_rtcp(ByteView datagram) override {
+    socket_->send(rtcp_.value_or(Address{encoder_.ip, static_cast<uint16_t>(encoder_.port + 1)}), datagram);
+    socket_->flush();
+  }
+
+ private:
+  void keep(std::span<const Arrival> arrivals) {
+    changed_ = true;
+    kept_.clear();
+    kept_arrivals_.assign(arrivals.begin(), arrivals.end());
+    for (Arrival& arrival : kept_arrivals_)
+      arrival.bytes = kept_.emplace_back(arrival.bytes.begin(), arrival.bytes.end());
+  }
+
+  Feed& feed_;
+  std::unique_ptr<UdpSocket> socket_;
+  std::optional<Address> rtcp_;
+  CameraCodec codec_;
+  Instant codec_seen_ = kLongAgo;
+  Address encoder_;
+  Instant heard_ = system_now();
+  bool changed_ = false;
+  std::deque<Bytes> kept_;
+  std::vector<Arrival> kept_arrivals_;
+};
+
+// Has the port for as long as it lives.
+class PassThrough {
+ public:
+  PassThrough(EventLoop& loop, CarProcess& car, Feed& feed, RtpPort& port, media::RtpInputSettings settings)
       : loop_(loop),
         car_(car),
-        socket_(std::move(socket)),
+        feed_(feed),
+        port_(port),
         input_(std::move(settings)),
-        rtcp_(rtcp),
-        stream_(loop, car, input_.info()) {
+        stream_(loop, car, feed, input_.info()) {
     ask(loop_, [this] {
-      task_.emplace(loop_, [this] { return cycle(); }).watch(socket_->descriptor());
+      task_.emplace(loop_, [this] { return cycle(); }).watch(port_.descriptor());
       car_.on_key_wanted([this] { ask_for_key(system_now()); });
     });
   }
 
-  ~RtpFeed() override {
+  ~PassThrough() {
     ask(loop_, [this] {
       car_.on_key_wanted({});
       task_.reset();
     });
   }
 
+  // Until the codec changes, or a stop.
+  void wait(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, stop, [this] { return over_; });
+  }
+
  private:
   Instant cycle() {
     const Instant now = system_now();
-    const Batch batch = socket_->receive();
-    for (const Arrival& arrival : batch.arrivals) {
-      input_.on_datagram(arrival.bytes, arrival.at);
-      encoder_ = arrival.from;
-      heard_ = now;
-    }
-    for (const SourceFrame& frame : input_.take_frames()) note(car_.send_frame(frame));
+    const Result<Batch> batch = port_.receive();
+    if (!batch) return end();
+    for (const Arrival& arrival : batch->arrivals) input_.on_datagram(arrival.bytes, arrival.at);
+    if (batch->drained) input_.tick(now);
+    for (const SourceFrame& frame : input_.take_frames())
+      if (const Result<> sent = stream_.send_on_loop(frame); !sent) feed_.note_problem(sent.error().message);
     ask_for_key(now);
-    for (const std::string& problem : input_.take_problems()) note(fail("{}", problem));
-    if (now < heard_ + kSilence) return heard_ + kSilence;
-    note(fail("no RTP is arriving at {}", to_string(socket_->local_address())));
+    for (std::string& problem : input_.take_problems()) feed_.note_problem(std::move(problem));
+    return batch->drained ? std::min(input_.next_wakeup(), now + kSilence / 2) : kLongAgo;
+  }
+
+  Instant end() {
+    task_->unwatch(port_.descriptor());
+    const std::scoped_lock lock(mutex_);
+    over_ = true;
+    changed_.notify_one();
     return kNever;
   }
 
-  // By custom, an encoder hears RTCP on the port after the one that it sends from.
   void ask_for_key(Instant now) {
-    if (!encoder_) return;
-    if (const std::optional<Bytes> request = input_.take_key_request(car_.key_wanted(), now)) {
-      socket_->send(rtcp_.value_or(Address{encoder_->ip, static_cast<uint16_t>(encoder_->port + 1)}),
-                    *request);
-      socket_->flush();
-    }
+    if (const std::optional<Bytes> request = input_.take_key_request(car_.key_wanted(), now))
+      port_.send_rtcp(*request);
   }
 
   EventLoop& loop_;
   CarProcess& car_;
-  std::unique_ptr<UdpSocket> socket_;
+  Feed& feed_;
+  RtpPort& port_;
   media::RtpInput input_;
-  std::optional<Address> rtcp_;
-  std::optional<Address> encoder_;
-  Instant heard_ = system_now();
   StreamHandle stream_;
   std::optional<Task> task_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool over_ = false;
 };
+
+// Each step lasts for as long as the camera keeps its codec.
+struct RtpStep {
+  Result<> operator()() const {
+    const media::VideoDescription video =
+        port->codec() == described.codec ? described : media::VideoDescription{port->codec()};
+    if (video.codec != CameraCodec::kH264 || config.reencode) return decode(video);
+    const media::RtpInputSettings settings{
+        .timing = config.timing,
+        .parameter_sets = video.parameter_sets,
+        .floor_bytes_per_s = config.encoder.floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
+        .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
+    PassThrough(loop, car, feed, *port, settings).wait(feed.settings().stop);
+    return {};
+  }
+
+  Result<> decode(const media::VideoDescription& video) const {
+    auto encoder = media::Vp8Encoder::create(config.encoder);
+    if (!encoder) return fail(encoder.error());
+    spdlog::log(config.reencode ? spdlog::level::info : spdlog::level::warn,
+                "the camera sends {}, which is decoded and goes out as VP8", name_of(video.codec));
+    PictureStream stream(loop, car, feed, std::move(*encoder));
+    RtpCamera camera(port, video, feed.settings());
+    // The port tells of a silence itself, and there is nothing to open again.
+    while (!feed.settings().stop.stop_requested() && port->codec() == video.codec)
+      feed.forward(camera, stream);
+    return {};
+  }
+
+  EventLoop& loop;
+  CarProcess& car;
+  ThreadFeed& feed;
+  VideoConfig config;
+  media::VideoDescription described;
+  std::shared_ptr<RtpPort> port;
+};
+
+Result<media::VideoDescription> read_sdp(const std::filesystem::path& path) {
+  if (path.empty()) return media::VideoDescription{};
+  const Result<std::string> text = read_text_file(path, kSdpBytesMax);
+  if (!text) return fail(text.error());
+  return media::parse_sdp(*text).map_error(
+      [&](const Error& error) { return Error{fmt::format("{}:{}", path.string(), error.message)}; });
+}
 
 }  // namespace
 
-Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const VideoConfig& config) {
-  media::RtpInputSettings settings{
-      .encoder_delay = config.capture_delay,
-      .floor_bytes_per_s = config.encoder.floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
-      .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
-  if (!config.sdp.empty()) {
-    const Result<std::string> text = read_text_file(config.sdp, kSdpBytesMax);
-    if (!text) return fail(text.error());
-    Result<media::h264::ParameterSets> sets = media::h264::ParameterSets::from_sdp(*text);
-    if (!sets) return fail("{}:{}", config.sdp.string(), sets.error().message);
-    settings.parameter_sets = std::move(*sets);
-  }
-  auto socket = UdpSocket::open({.bind = *config.rtp});
+Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config) {
+  const VideoConfig& video = config.video;
+  const Result<media::VideoDescription> described = read_sdp(video.sdp);
+  if (!described) return fail(described.error());
+  auto socket = UdpSocket::open({.bind = *video.rtp});
   if (!socket) return fail("the RTP input: {}", socket.error().message);
-  return std::make_unique<RtpFeed>(loop, car, std::move(*socket), std::move(settings), config.rtcp);
+  auto feed = std::make_unique<ThreadFeed>(config);
+  feed->start(RtpStep{loop, car, *feed, video, *described,
+                      std::make_shared<RtpPort>(*feed, std::move(*socket), video.rtcp, described->codec)});
+  return feed;
 }
 
 }  // namespace sidelink::node

@@ -1,10 +1,12 @@
-// H.264 over RTP from the car's own encoder, passed through. It is only repacked, so it runs on the loop.
+// RTP from the car's own encoder. H.264 is passed through, and since it is only repacked, that runs on the
+// loop. H.265, JPEG, and H.264 with `reencode` are decoded for our encoder, on a thread.
 #pragma once
 
-#include "node/car/camera.h"
+#include "node/car/car_config.h"
+#include "node/car/feed.h"
 
 namespace sidelink::node {
 
-Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const VideoConfig& config);
+Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config);
 
 }  // namespace sidelink::node

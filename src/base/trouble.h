@@ -1,0 +1,58 @@
+// Why there is no video, in the one byte that each end of a stream tells the other.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace sidelink {
+
+enum class SenderTrouble : uint8_t {
+  kNone,
+  kCamera,
+  kFrameRate,
+  kTooOld,
+  kNoKeyFrames,
+  kKeyFramesTooLarge,
+  kRadio
+};
+enum class ViewTrouble : uint8_t { kNone, kNothingArrives, kIncomplete, kNoKeyFrame, kLate, kOutput };
+
+constexpr std::string_view describe(SenderTrouble trouble) {
+  switch (trouble) {
+    case SenderTrouble::kNone:
+      return "";
+    case SenderTrouble::kCamera:
+      return "its camera's pictures are missing or damaged";
+    case SenderTrouble::kFrameRate:
+      return "it cannot keep its frame rate";
+    case SenderTrouble::kTooOld:
+      return "its frames are too old before they leave";
+    case SenderTrouble::kNoKeyFrames:
+      return "its camera sends no key frame";
+    case SenderTrouble::kKeyFramesTooLarge:
+      return "its key frames are too large to cross the radio in time";
+    case SenderTrouble::kRadio:
+      return "its radio is too slow for the stream";
+  }
+  return "it has a trouble that this version does not know";
+}
+
+constexpr std::string_view describe(ViewTrouble trouble) {
+  switch (trouble) {
+    case ViewTrouble::kNone:
+      return "";
+    case ViewTrouble::kNothingArrives:
+      return "no video arrives";
+    case ViewTrouble::kIncomplete:
+      return "frames are not whole by their deadline";
+    case ViewTrouble::kNoKeyFrame:
+      return "frames arrive, but no key frame to build on comes in time";
+    case ViewTrouble::kLate:
+      return "frames are past their deadline before they can be shown";
+    case ViewTrouble::kOutput:
+      return "its output cannot show the frames";
+  }
+  return "it has a trouble that this version does not know";
+}
+
+}  // namespace sidelink

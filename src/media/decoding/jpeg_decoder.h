@@ -1,0 +1,23 @@
+// A camera's Motion JPEG, one picture at a time. Huffman tables may be left out, as USB cameras do.
+#pragma once
+
+#include <memory>
+
+#include "media/raw_picture.h"
+
+namespace sidelink::media {
+
+class JpegDecoder {
+ public:
+  explicit JpegDecoder(PictureSize most);
+
+  // A picture that is cut short or damaged is an error. Valid until the next call.
+  Result<const Picture*> decode(ByteView jpeg);
+
+ private:
+  std::unique_ptr<void, int (*)(void*)> handle_;
+  PictureFitter fitter_;
+  std::array<Bytes, Picture::kPlanes> planes_;
+};
+
+}  // namespace sidelink::media

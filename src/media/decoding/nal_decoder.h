@@ -1,0 +1,56 @@
+// Turns a camera's H.264 or H.265 into pictures. One comes out only if it is whole, and so is everything that
+// it builds on. This picks a decoder for the stream's form, and starts another after any damage.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "media/decoding/slice_decoder.h"
+
+namespace sidelink::media {
+
+class NalDecoder {
+ public:
+  // Gives the capture time of a picture that is beginning, or none if it is not worth showing.
+  using CaptureOf = std::function<std::optional<Instant>(bool bidirectional)>;
+
+  NalDecoder(CameraCodec codec, PictureSize most) : codec_(codec), most_(most) {}
+
+  // `marked`: the camera says that its picture ends here. An error says why pictures are being withheld.
+  Result<> push(ByteView unit, bool marked, const CaptureOf& capture_of);
+  void note_loss();
+
+  std::optional<TimedPicture> take();  // the newest, once
+  bool needs_key() const { return decoder_ == nullptr; }
+
+ private:
+  struct SliceKind {
+    bool first = false;
+    bool key = false;
+    bool bidirectional = false;
+    bool needless = false;  // nothing that we could show builds on it
+  };
+
+  Result<> add_parameter_set(int type, ByteView unit);
+  Result<> push_slice(ByteView unit, bool marked, const CaptureOf& capture_of);
+  Result<SliceKind> kind_of(ByteView slice) const;
+  Result<> begin_picture(const SliceKind& kind);
+  Result<> start_decoder(bool key, ByteView recovery_point);
+
+  CameraCodec codec_;
+  PictureSize most_;
+  std::map<std::pair<int, uint32_t>, Bytes> sets_;  // by type and id
+  Bytes sps_;                                       // the newest
+  bool sps_changed_ = false;
+
+  std::unique_ptr<SliceDecoder> decoder_;
+  bool began_at_key_ = false;
+  bool inside_picture_ = false;
+  Instant capture_;
+  Bytes recovery_point_;           // the SEI unit, if the next picture is one
+  uint32_t recovering_ = 0;        // pictures still to come that are partly made up
+  Instant right_from_ = kLongAgo;  // the first capture that is not
+};
+
+}  // namespace sidelink::media

@@ -1,0 +1,75 @@
+#include <wels/codec_api.h>
+
+#include "media/decoding/slice_decoder.h"
+#include "media/h264.h"
+
+namespace sidelink::media {
+namespace {
+
+class OpenH264Decoder final : public SliceDecoder {
+ public:
+  OpenH264Decoder(const VideoSignal& signal, PictureSize most) : signal_(signal), fitter_(most) {
+    SIDELINK_ASSERT(WelsCreateDecoder(&decoder_) == 0);
+    int log_level = WELS_LOG_QUIET;
+    decoder_->SetOption(DECODER_OPTION_TRACE_LEVEL, &log_level);
+    SDecodingParam settings{};
+    settings.eEcActiveIdc =
+        ERROR_CON_DISABLE;  // so it gives no picture with a macroblock or reference missing
+    settings.sVideoProperty.eVideoBsType = VIDEO_BITSTREAM_AVC;
+    SIDELINK_ASSERT(decoder_->Initialize(&settings) == 0);
+  }
+
+  ~OpenH264Decoder() override {
+    decoder_->Uninitialize();
+    WelsDestroyDecoder(decoder_);
+  }
+
+  Result<> add_unit(ByteView unit) override {
+    h264::append_unit(units_, unit);
+    return {};
+  }
+
+  Result<bool> decode(const Slice& slice) override {
+    h264::append_unit(units_, slice.unit);
+    std::array<uint8_t*, Picture::kPlanes> planes{};
+    SBufferInfo info{};
+    const int state =
+        decoder_->DecodeFrameNoDelay(units_.data(), static_cast<int>(units_.size()), planes.data(), &info);
+    units_.clear();
+    if ((state & dsRefLost) != 0) return fail("the camera left out a frame");
+    if (state != dsErrorFree) return fail("a slice cannot be decoded (OpenH264's state is {:#x})", state);
+    // Outside the Baseline profile it keeps a finished picture back, in case a B-frame follows.
+    int kept = 0;
+    decoder_->GetOption(DECODER_OPTION_NUM_OF_FRAMES_REMAINING_IN_BUFFER, &kept);
+    if (info.iBufferStatus == 0 && kept > 0) decoder_->FlushFrame(planes.data(), &info);
+    if (info.iBufferStatus == 0) return false;
+
+    const SSysMEMBuffer& layout = info.UsrData.sSystemBuffer;
+    RawPicture raw{.signal = signal_};
+    for (int i = 0; i < Picture::kPlanes; ++i) {
+      const int halved = i == 0 ? 0 : 1;
+      raw.planes[i] = {planes[i], layout.iStride[halved], layout.iWidth >> halved, layout.iHeight >> halved};
+    }
+    return fitter_.fit(raw).map([&](const Picture* picture) {
+      newest_ = {picture, slice.capture};
+      return true;
+    });
+  }
+
+  std::optional<TimedPicture> take() override { return std::exchange(newest_, std::nullopt); }
+
+ private:
+  VideoSignal signal_;
+  PictureFitter fitter_;
+  ISVCDecoder* decoder_ = nullptr;
+  Bytes units_;
+  std::optional<TimedPicture> newest_;
+};
+
+}  // namespace
+
+std::unique_ptr<SliceDecoder> make_openh264_decoder(const VideoSignal& signal, PictureSize most) {
+  return std::make_unique<OpenH264Decoder>(signal, most);
+}
+
+}  // namespace sidelink::media

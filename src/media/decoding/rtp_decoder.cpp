@@ -1,0 +1,74 @@
+#include "media/decoding/rtp_decoder.h"
+
+#include "media/frame_source.h"
+
+namespace sidelink::media {
+
+RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, PictureSize most, uint32_t ssrc)
+    : codec_(video.codec), timing_(timing), ssrc_(ssrc), nal_decoder_(codec_, most), jpeg_decoder_(most) {
+  for (const Bytes& unit : video.parameter_sets)
+    note(nal_decoder_.push(unit, false, [](bool) { return std::nullopt; }));
+}
+
+std::optional<TimedPicture> RtpDecoder::take_picture() {
+  const std::optional<TimedPicture> newest = jpeg_ ? std::exchange(jpeg_, std::nullopt) : nal_decoder_.take();
+  return newest && newest->capture >= settled_from_ ? newest : std::nullopt;
+}
+
+std::optional<Bytes> RtpDecoder::take_key_request(Instant now) {
+  if (codec_ == CameraCodec::kJpeg || !sequence_.ssrc() || !nal_decoder_.needs_key() || now < key_request_at_)
+    return std::nullopt;
+  key_request_at_ = now + kKeyRequestGap;
+  return write_key_request(ssrc_, *sequence_.ssrc());
+}
+
+void RtpDecoder::on_new_source(Instant now) {
+  key_request_at_ = now + kKeyRequestGap / 2;  // a camera that has just started is sending one
+  clock_ = CaptureClock(timing_);
+  settled_from_ = kNever;
+  began_.reset();
+  on_loss("");
+}
+
+void RtpDecoder::on_loss(std::string_view cause) {
+  depacketiser_.reset();
+  jpeg_depacketiser_.reset();
+  nal_decoder_.note_loss();
+  if (cause.empty()) return;
+  note(fail("{}: {}",
+            codec_ == CameraCodec::kJpeg ? "withheld a picture" : "dropping frames until the next key frame",
+            cause));
+}
+
+void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
+  arrived_ = arrived;
+  if (std::exchange(timestamp_, packet.timestamp) != timestamp_ || !began_) began_ = arrived;
+  if (codec_ == CameraCodec::kJpeg) return note(push_jpeg(packet));
+  const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
+  if (!units) return on_loss(units.error().message);
+  for (const ByteView& unit : *units)
+    note(nal_decoder_.push(unit, packet.marker && &unit == &units->back(),
+                           [this](bool bidirectional) { return capture_of(bidirectional); }));
+}
+
+Result<> RtpDecoder::push_jpeg(const RtpPacket& packet) {
+  const Result<std::optional<ByteView>> file = jpeg_depacketiser_.push(packet);
+  if (!file || !*file) return file.map([](const auto&) {});
+  const Instant capture = *capture_of(false);
+  return jpeg_decoder_.decode(**file).map([&](const Picture* picture) { jpeg_ = {picture, capture}; });
+}
+
+std::optional<Instant> RtpDecoder::capture_of(bool bidirectional) {
+  if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
+  const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
+  const Instant capture = clock_.capture(timestamp_, arrived);
+  if (clock_.settled()) settled_from_ = std::min(settled_from_, capture);
+  if (arrived - capture > kFrameDeadline) note(fail("{}", say_too_old(arrived - capture)));
+  return capture;
+}
+
+void RtpDecoder::note(const Result<>& outcome) {
+  if (!outcome && problem_.empty()) problem_ = outcome.error().message;
+}
+
+}  // namespace sidelink::media

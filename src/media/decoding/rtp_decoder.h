@@ -1,0 +1,57 @@
+// A camera's RTP, as whole pictures with their capture times. It has no sockets or clock.
+#pragma once
+
+#include "media/capture_clock.h"
+#include "media/decoding/jpeg_decoder.h"
+#include "media/decoding/jpeg_depacketiser.h"
+#include "media/decoding/nal_decoder.h"
+#include "media/depacketiser.h"
+#include "media/rtp_sequence.h"
+#include "media/sdp.h"
+
+namespace sidelink::media {
+
+class RtpDecoder : RtpSequence::Reader {
+ public:
+  // `ssrc` is ours, in key frame requests.
+  RtpDecoder(const VideoDescription& video, CaptureTiming timing, PictureSize most, uint32_t ssrc);
+
+  void on_datagram(ByteView datagram, Instant arrived) { sequence_.on_datagram(datagram, arrived); }
+  void tick(Instant now) { sequence_.tick(now); }
+  Instant next_wakeup() const { return sequence_.next_wakeup(); }
+
+  std::optional<TimedPicture> take_picture();                         // the newest, once
+  std::string take_problem() { return std::exchange(problem_, {}); }  // the first since the last call
+  // An RTCP datagram for the camera, if we need a key frame and have not just asked.
+  std::optional<Bytes> take_key_request(Instant now);
+
+ private:
+  void on_new_source(Instant now) override;
+  void on_packet(const RtpPacket& packet, Instant arrived) override;
+  void on_loss(std::string_view cause) override;
+  void on_ignored(std::string what) override { note(fail("{}", what)); }
+
+  Result<> push_jpeg(const RtpPacket& packet);
+  std::optional<Instant> capture_of(bool bidirectional);
+  void note(const Result<>& outcome);
+
+  CameraCodec codec_;
+  CaptureTiming timing_;
+  uint32_t ssrc_;
+  RtpSequence sequence_{*this};
+  CaptureClock clock_{timing_};
+  Depacketiser depacketiser_{codec_};
+  NalDecoder nal_decoder_;
+  JpegDepacketiser jpeg_depacketiser_;
+  JpegDecoder jpeg_decoder_;
+  std::optional<TimedPicture> jpeg_;
+
+  uint32_t timestamp_ = 0;
+  std::optional<Instant> began_;  // when this timestamp first came, unless a picture has taken that
+  Instant arrived_;
+  Instant settled_from_ = kNever;  // the first capture whose time can be trusted
+  Instant key_request_at_ = kLongAgo;
+  std::string problem_;
+};
+
+}  // namespace sidelink::media

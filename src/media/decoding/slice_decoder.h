@@ -1,0 +1,44 @@
+// The decoders of H.264 and H.265. Each starts at a key frame, and is of no more use after an error.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "media/raw_picture.h"
+#include "media/rtp.h"
+
+namespace sidelink::media {
+
+struct TimedPicture {
+  const Picture* picture = nullptr;  // valid until whatever gave it is next called
+  Instant capture;
+};
+
+struct Slice {
+  ByteView unit;
+  bool first = false;   // of its picture
+  bool marked = false;  // the camera says that it is the last
+  Instant capture;
+};
+
+class SliceDecoder {
+ public:
+  virtual ~SliceDecoder() = default;
+
+  virtual Result<> add_unit(ByteView unit) = 0;  // that is no slice
+  // Whether that slice completed its picture.
+  virtual Result<bool> decode(const Slice& slice) = 0;
+  // The newest picture, once.
+  virtual std::optional<TimedPicture> take() = 0;
+};
+
+// These two decode in our process, as slices arrive, and prove each picture whole. They need progressive
+// 8-bit 4:2:0, and the first needs an IDR frame and no B-frames.
+std::unique_ptr<SliceDecoder> make_openh264_decoder(const VideoSignal& signal, PictureSize most);
+std::unique_ptr<SliceDecoder> make_libde265_decoder(const VideoSignal& signal, PictureSize most);
+
+// For anything else. The ffmpeg command is given one whole frame at a time, and capture times go with them.
+Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, PictureSize most);
+
+}  // namespace sidelink::media

@@ -1,0 +1,1 @@
+sidelink_library(camera sidelink_decoding sidelink_io OpenSSL::Crypto)

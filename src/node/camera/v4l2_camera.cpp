@@ -1,0 +1,105 @@
+#include "node/camera/v4l2_camera.h"
+
+#include <linux/videodev2.h>
+#include <poll.h>
+
+#include "media/decoding/jpeg_decoder.h"
+#include "media/decoding/nal_decoder.h"
+#include "media/h264.h"
+#include "node/camera/v4l2_device.h"
+#include "node/io/clock.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr int kSkippedMax = 32;
+
+class V4l2Camera final : public LiveCamera {
+ public:
+  V4l2Camera(std::unique_ptr<V4l2Device> device, const CameraSettings& settings)
+      : device_(std::move(device)),
+        settings_(settings),
+        fitter_(settings.format.size),
+        jpeg_(settings.format.size) {
+    const uint32_t format = device_->mode().pixel_format;
+    if (format == V4L2_PIX_FMT_H264) nal_.emplace(media::CameraCodec::kH264, settings.format.size);
+    if (format == V4L2_PIX_FMT_HEVC) nal_.emplace(media::CameraCodec::kH265, settings.format.size);
+  }
+
+  Result<Reading> read() override {
+    Reading reading;
+    if (!wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax)) return silence();
+    for (int skipped = 0;; ++skipped) {
+      const Result<std::optional<V4l2Buffer>> next = device_->dequeue();
+      if (!next) return fail(next.error());
+      if (!*next) return silence();
+      const V4l2Buffer& buffer = **next;
+      heard_ = system_now();
+      const bool superseded = skipped < kSkippedMax &&
+                              heard_ - buffer.stamp > from_seconds(0.5 / settings_.format.fps) &&
+                              wait_for(device_->descriptor(), POLLIN, heard_);
+      if (nal_ || !superseded) {
+        const Result<std::optional<media::TimedPicture>> picture = convert(buffer);
+        reading.picture = picture.value_or(std::nullopt);
+        if (!picture) reading.problem = picture.error().message;
+      }
+      if (const Result<> queued = device_->give_back(buffer.index); !queued) return fail(queued.error());
+      if (!superseded) return reading;
+    }
+  }
+
+ private:
+  Result<Reading> silence() const {
+    if (system_now() - heard_ < kSilenceMax) return Reading{};
+    return fail("the driver has given no picture for {} s", to_seconds(kSilenceMax));
+  }
+
+  Result<std::optional<media::TimedPicture>> convert(const V4l2Buffer& buffer) {
+    const Instant capture = buffer.stamp - settings_.timing.delay_min;
+    if (nal_ && (buffer.damaged || buffer.sequence > sequence_ + 1)) nal_->note_loss();
+    sequence_ = buffer.sequence;
+    if (buffer.damaged) return fail("withheld a picture that the driver flagged as damaged");
+    if (nal_) return decode_units(buffer.memory[0].bytes, capture);
+    const auto timed = [capture](const media::Picture* picture) {
+      return std::optional<media::TimedPicture>({picture, capture});
+    };
+    const V4l2Mode& mode = device_->mode();
+    if (mode.pixel_format == V4L2_PIX_FMT_MJPEG || mode.pixel_format == V4L2_PIX_FMT_JPEG)
+      return jpeg_.decode(buffer.memory[0].bytes).map(timed);
+    Result<media::RawPicture> raw = lay_out(mode, buffer.memory, scratch_);
+    if (!raw) return fail(raw.error());
+    raw->signal = device_->signal();
+    if (raw->planes[0].samples == scratch_.data()) raw->signal.full_range = false;
+    return fitter_.fit(*raw).map(timed);
+  }
+
+  Result<std::optional<media::TimedPicture>> decode_units(ByteView frame, Instant capture) {
+    const std::vector<ByteView> units = media::h264::split_units(frame);
+    Result<> outcome;
+    for (const ByteView& unit : units)
+      if (Result<> pushed = nal_->push(unit, &unit == &units.back(), [capture](bool) { return capture; });
+          !pushed)
+        outcome = std::move(pushed);
+    return outcome.map([this] { return nal_->take(); });
+  }
+
+  std::unique_ptr<V4l2Device> device_;
+  CameraSettings settings_;
+  media::PictureFitter fitter_;
+  media::JpegDecoder jpeg_;
+  std::optional<media::NalDecoder> nal_;  // it must be given every frame
+  Bytes scratch_;
+  uint32_t sequence_ = 0;
+  Instant heard_ = system_now() + kSilenceMax;  // a sensor takes a while to start
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LiveCamera>> open_v4l2_camera(const std::string& path,
+                                                     const CameraSettings& settings) {
+  Result<std::unique_ptr<V4l2Device>> device = V4l2Device::open(path, settings.format);
+  if (!device) return fail(device.error());
+  return std::make_unique<V4l2Camera>(std::move(*device), settings);
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,106 @@
+#include "node/car/feed.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/io/ask.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kReviewEvery = 100ms;
+
+}  // namespace
+
+std::string Feed::trouble() const {
+  const std::scoped_lock lock(mutex_);
+  return trouble_;
+}
+
+void Feed::note_problem(std::string text, SenderTrouble trouble) {
+  const std::scoped_lock lock(mutex_);
+  tell(text, system_now());
+  health_.note_problem({trouble, std::move(text)}, system_now());
+}
+
+PortCounters Feed::counters() const {
+  const std::scoped_lock lock(mutex_);
+  return counters_;
+}
+
+void Feed::set_counters(const PortCounters& counters) {
+  const std::scoped_lock lock(mutex_);
+  counters_ = counters;
+}
+
+void Feed::tell(const std::string& trouble, Instant now) {
+  if (!trouble.empty() && logged_.is_news(trouble, now)) spdlog::warn("streaming: {}", trouble);
+  trouble_ = trouble;
+}
+
+StreamHandle::StreamHandle(EventLoop& loop, CarProcess& car, Feed& feed, const SourceInfo& source)
+    : loop_(loop), car_(car), feed_(feed), chained_(source.chained) {
+  ask(loop_, [&] {
+    car_.change().start_streaming(source);
+    review_.emplace(loop_, [this] { return review(); });
+  });
+}
+
+StreamHandle::~StreamHandle() {
+  ask(loop_, [&] {
+    review_.reset();
+    car_.change().stop_streaming(car_.now());
+  });
+}
+
+ReferenceState StreamHandle::references(Instant capture) {
+  encoding_since_ = system_now();
+  return ask(loop_, [&] { return car_.references(capture); });
+}
+
+std::optional<ReferenceState> StreamHandle::references_if_watched(Instant capture) {
+  encoding_since_ = system_now();
+  return ask(loop_, [&]() -> std::optional<ReferenceState> {
+    if (car_.core().watched()) return car_.references(capture);
+    car_.change().skip_frame(car_.now());
+    const std::scoped_lock lock(feed_.mutex_);
+    feed_.health_.note_skipped(system_now());
+    return std::nullopt;
+  });
+}
+
+Result<> StreamHandle::send(Result<SourceFrame> frame) {
+  if (!frame) return fail(frame.error());
+  Result<> last = sent_;
+  loop_.post([this, frame = std::move(*frame), encoding = std::max(system_now() - encoding_since_, 0us)] {
+    sent_ = send_on_loop(frame, encoding);
+  });
+  return last;
+}
+
+Result<> StreamHandle::send_on_loop(const SourceFrame& frame, Duration encoding) {
+  const Instant now = system_now();
+  return car_.send_frame(frame).map([&] {
+    const std::scoped_lock lock(feed_.mutex_);
+    feed_.health_.note_frame(frame, encoding, now);
+  });
+}
+
+Instant StreamHandle::review() {
+  const Instant now = system_now();
+  const std::scoped_lock lock(feed_.mutex_);
+  if (chained_) feed_.health_.note_key_wanted(car_.key_wanted(), now);
+  Diagnosis diagnosis = feed_.health_.diagnose(now);
+  below_floor_since_ = car_.core().below_floor() ? std::min(below_floor_since_, now) : kNever;
+  if (diagnosis.text.empty() && now - below_floor_since_ > kExplainAfter)
+    diagnosis.text =
+        "the video is under floor_percent of bitrate_mbps, as in the dark, so it gets no repairs";
+  feed_.tell(diagnosis.text, now);
+  return now + kReviewEvery;
+}
+
+Result<> PictureStream::send(const media::Picture& picture, Instant capture) {
+  const std::optional<ReferenceState> receivers = stream_.references_if_watched(capture);
+  return receivers ? stream_.send(encoder_->encode(picture, capture, *receivers)) : Result<>();
+}
+
+}  // namespace sidelink::node

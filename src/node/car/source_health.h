@@ -1,0 +1,69 @@
+// Works out why a streaming car cannot keep its rate, or why those who watch it see nothing. It has no clock.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "base/frame.h"
+#include "base/trouble.h"
+
+namespace sidelink::node {
+
+inline constexpr Duration kExplainAfter = 2s;
+
+// Says whether a sentence is worth logging: not if it came lately, whatever its figures.
+class RepeatFilter {
+ public:
+  bool is_news(std::string sentence, Instant now);
+
+ private:
+  std::map<std::string, Instant> seen_;
+};
+
+struct Diagnosis {
+  SenderTrouble trouble = SenderTrouble::kNone;  // for the receivers
+  std::string text;                              // empty if all is well
+};
+
+class SourceHealth {
+ public:
+  struct Settings {
+    double fps = 0;  // zero if the source may have any rate
+    double radio_mbps = 24;
+  };
+
+  SourceHealth(Settings settings, Instant now) : settings_(settings), began_(now) {}
+
+  void note_problem(Diagnosis problem, Instant now);
+  void note_skipped(Instant now);  // a picture that nobody watched
+  // `encoding` is zero for a frame that is passed through.
+  void note_frame(const SourceFrame& frame, Duration encoding, Instant now);
+  // Call it several times a second for an encoder that is not ours, which may not answer.
+  void note_key_wanted(bool wanted, Instant now);
+
+  Diagnosis diagnose(Instant now);
+
+ private:
+  struct Sample {
+    Instant at;
+    Duration age{};
+    Duration encoding{};
+  };
+
+  void add(const Sample& sample);
+  Diagnosis diagnose_frames() const;
+  Diagnosis diagnose_keys(Instant now) const;
+
+  Settings settings_;
+  Instant began_;
+  std::deque<Sample> samples_;  // of the last kExplainAfter
+  Diagnosis problem_;
+  Instant problem_at_ = kLongAgo;
+  Sample key_{kLongAgo};
+  size_t key_bytes_ = 0;
+  Instant key_wanted_since_ = kNever;
+  Instant key_wanted_at_ = kLongAgo;
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,55 @@
+#include "node/car/thread_feed.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kRetry = 500ms;
+
+}  // namespace
+
+ThreadFeed::ThreadFeed(const CarConfig& config)
+    : Feed({config.video.encoder.format.fps, config.radio_mbps}),
+      settings_{config.video.encoder.format, config.video.timing, stop_.get_token()} {}
+
+void ThreadFeed::start(Step step) {
+  thread_ = std::jthread([this, step = std::move(step)] {
+    while (!stop_.stop_requested()) {
+      const Result<> outcome = step();
+      if (outcome || stop_.stop_requested()) continue;
+      note_problem(outcome.error().message);
+      sleep_until(system_now() + kRetry);
+    }
+  });
+}
+
+bool ThreadFeed::sleep_until(Instant at) {
+  std::unique_lock lock(sleep_mutex_);
+  never_.wait_until(lock, settings_.stop, to_steady(at), [] { return false; });
+  return !stop_.stop_requested();
+}
+
+// Instants that were missed are skipped.
+std::optional<Instant> ThreadFeed::await_frame() {
+  frame_due_ = std::max(frame_due_ + from_seconds(1 / settings_.format.fps), system_now());
+  return sleep_until(frame_due_) ? std::optional(frame_due_) : std::nullopt;
+}
+
+Result<> ThreadFeed::forward(LiveCamera& camera, PictureStream& stream) {
+  const Result<Reading> reading = camera.read();
+  if (!reading) return fail(reading.error());
+  if (!reading->problem.empty()) note_problem(reading->problem);
+  if (!reading->picture) return {};
+  const auto [picture, capture] = *reading->picture;
+  if (const Duration age = system_now() - capture; age > kFrameDeadline) {
+    if (reading->problem.empty())
+      note_problem(
+          fmt::format("withheld a picture that was {:.0f} ms old before it could be encoded", to_ms(age)),
+          SenderTrouble::kTooOld);
+  } else if (capture > capture_last_) {
+    capture_last_ = capture;
+    if (const Result<> sent = stream.send(*picture, capture); !sent) note_problem(sent.error().message);
+  }
+  return {};
+}
+
+}  // namespace sidelink::node
