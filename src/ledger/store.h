@@ -62,6 +62,12 @@ class RowSource {
   virtual Result<std::vector<Key>> days(const Range& range) const = 0;
 };
 
+enum class FileState : uint8_t {
+  kSound,
+  kNew,      // it began empty, or follows a damaged one, and so may lack what this home had
+  kDamaged,  // every job fails
+};
+
 class Store : public RowSource {
  public:
   // Never blocks. Every job gets one outcome, in the order given.
@@ -77,8 +83,11 @@ class Store : public RowSource {
   // As it was when the store was opened.
   virtual Membership membership() const = 0;
   virtual std::vector<Row> take_outbox() = 0;  // likewise; only once
-  // Rises before the store throws a damaged file away and carries on empty. Any thread may read it.
+  // Rises when the file is found damaged. Any thread may read it.
   virtual uint64_t generation() const = 0;
+  virtual FileState file_state() const { return FileState::kSound; }
+  // Lets the store set a damaged file aside, and carry on empty.
+  virtual void replace_damaged_file() {}
 };
 
 // Builds the page that a listing asks for from rows given in key order.

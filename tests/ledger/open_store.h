@@ -1,10 +1,13 @@
-// An SQLite store whose jobs a test can wait for.
+// An SQLite store whose jobs a test can wait for, and rows and damage to try it with.
 #pragma once
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <semaphore>
 
+#include "base/file.h"
+#include "ledger/model_city.h"
 #include "ledger/sqlite/sqlite_store.h"
 
 namespace sidelink::ledger {
@@ -16,6 +19,26 @@ inline std::vector<Row> rows_in(const RowSource& store, std::span<const Range> r
   const Result<> scanned = store.scan(ranges, [&](const Row& row) { rows.push_back(row); });
   EXPECT_TRUE(scanned.has_value()) << scanned.error().message;
   return rows;
+}
+
+inline std::vector<Row> some_rows(uint32_t count, uint64_t up = 0x123456) {
+  std::vector<Row> rows(count);
+  for (uint32_t i = 0; i < count; ++i) rows[i] = to_row(entry_of(i % 50, up, i, i));
+  normalize(rows);
+  return rows;
+}
+
+inline void overwrite(const std::filesystem::path& path, size_t offset, const std::string& bytes) {
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
+          .seekp(static_cast<std::streamoff>(offset))
+      << bytes;
+}
+
+// One bit of one entry's total, which SQLite itself cannot notice.
+inline void flip_a_total(const std::filesystem::path& path) {
+  const std::string content = read_file(path).value();
+  for (size_t at = 0; (at = content.find("\x12\x34\x56", at)) != std::string::npos; ++at)
+    overwrite(path, at, "\x13");
 }
 
 class OpenStore {

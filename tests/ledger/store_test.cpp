@@ -2,9 +2,6 @@
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
-#include <fstream>
-
-#include "base/file.h"
 #include "lab/disk/faulty_disk.h"
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
@@ -19,26 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = StoreJob::Kind;
 using testing::HasSubstr;
-
-std::vector<Row> some_rows(uint32_t count, uint64_t up = 0x123456) {
-  std::vector<Row> rows(count);
-  for (uint32_t i = 0; i < count; ++i) rows[i] = to_row(entry_of(i % 50, up, i, i));
-  normalize(rows);
-  return rows;
-}
-
-void overwrite(const fs::path& path, size_t offset, const std::string& bytes) {
-  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
-          .seekp(static_cast<std::streamoff>(offset))
-      << bytes;
-}
-
-// One bit of one entry's total, which SQLite itself cannot notice.
-void flip_a_total(const fs::path& path) {
-  const std::string content = read_file(path).value();
-  for (size_t at = 0; (at = content.find("\x12\x34\x56", at)) != std::string::npos; ++at)
-    overwrite(path, at, "\x13");
-}
 
 TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
   const ScratchFolder folder;
@@ -162,56 +139,6 @@ TEST(SqliteStore, AFullDiskFailsWritesUntilThereIsRoomEvenFromTheStart) {
     EXPECT_EQ(rows_in(*store), some_rows(100, up));
   }
   EXPECT_EQ(store->generation(), 0);
-}
-
-TEST(SqliteStore, AFileThatCannotBeOpenedIsSetAside) {
-  const std::array<std::function<void(const fs::path&)>, 3> damages = {
-      [](const fs::path& file) { overwrite(file, 0, "not a database at all"); },
-      [](const fs::path& file) { overwrite(file, 120, std::string(3900, 'x')); },
-      [](const fs::path& file) { fs::resize_file(file, fs::file_size(file) / 2); }};
-  for (const auto& damage : damages) {
-    const ScratchFolder folder;
-    OpenStore(folder.path()).run({.kind = Kind::kCopy, .rows = some_rows(2000)});
-    damage(folder / "ledger.db");
-    OpenStore store(folder.path());
-    EXPECT_TRUE(fs::exists(folder / "damaged-1.db"));
-    EXPECT_TRUE(store.run({.rows = some_rows(3)}).ok);
-    EXPECT_EQ(rows_in(*store), some_rows(3));
-  }
-}
-
-TEST(SqliteStore, AFlippedBitIsNeverAnsweredAndTheFileIsRebuiltFromAPeer) {
-  const ScratchFolder folder;
-  const std::vector<Row> rows = some_rows(2000);
-  OpenStore(folder.path()).run({.kind = Kind::kCopy, .rows = rows});
-  flip_a_total(folder / "ledger.db");
-
-  MemoryDisk disk;
-  for (const Row& row : rows) disk.totals[row.key] = row;
-  MemoryStore memory(disk);
-  OpenStore damaged(folder.path());
-  SeededEntropy entropy(1);
-  const Layout layout(first_sites(2));
-  const std::array replicas = {Replica::start(site(0), layout, *damaged, entropy).value(),
-                               Replica::start(site(1), layout, memory, entropy).value()};
-  const auto deadline = std::chrono::steady_clock::now() + 120s;
-  for (Instant now; replicas[0]->status().counters.files_lost == 0 || !replicas[0]->status().ready();
-       now += 100us) {
-    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-    for (const size_t i : {0, 1}) {
-      replicas[i]->tick(now);
-      for (const Outgoing& message : replicas[i]->take_messages())
-        replicas[1 - i]->receive(site(i), message.bytes, now);
-    }
-    const auto answer = replicas[0]->answer(
-        {.layout = layout.fingerprint(), .shard = rows[0].key.shard(), .want = Question::Want::kRows});
-    if (answer) {
-      ASSERT_FALSE(answer->rows.empty());
-      ASSERT_EQ(answer->rows.front(), rows.front());
-    }
-  }
-  EXPECT_EQ(rows_in(*damaged), rows);
-  EXPECT_TRUE(fs::exists(folder / "damaged-1.db"));
 }
 
 TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {

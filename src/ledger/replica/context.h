@@ -22,7 +22,7 @@ struct Counters {
   uint64_t writes_repeated = 0;     // still needed, and without a vote in time
   uint64_t writes_shed = 0;         // dropped because the disk was too far behind
   uint64_t store_failures = 0;      // jobs that the disk failed, as when it is full
-  uint64_t files_lost = 0;          // damaged files set aside while running
+  uint64_t files_lost = 0;          // files found damaged while running
   uint64_t superseded = 0;          // times that it learnt that another process had run as this site
   uint64_t rows_copied = 0;         // fetched by catch-up and background repair
   uint64_t pulls_abandoned = 0;     // the other home fell silent or restarted
@@ -49,6 +49,9 @@ class Context {
   bool renew_if_file_lost();
 
   bool ready() const { return caught_up == layout.shards_of(self); }
+  bool disk_lost() const {
+    return store_.file_state() == FileState::kDamaged || (store_.file_state() == FileState::kNew && !ready());
+  }
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wake(); }
 

@@ -42,11 +42,13 @@ void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put(out, hello.caught_up);
+  out.put(static_cast<uint8_t>(hello.disk_lost));
 }
 
 void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0};
   get(in, hello.caught_up);
+  hello.disk_lost = in.get<uint8_t>() != 0;
 }
 
 void put(ByteWriter& out, const Write& write) {

@@ -17,6 +17,7 @@ struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
+  bool disk_lost = false;  // its file is damaged, or is new and has not caught up
 };
 
 struct WriteId {

@@ -9,6 +9,7 @@ constexpr int kOutcomesPerTickMax = 16;
 constexpr Duration kMembershipCheckInterval = 500ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
 constexpr Duration kStepDownInterval = 500ms;
+constexpr Duration kDamageNotice = 3s;  // longer than a hello counts for
 
 Result<Membership> admit(SiteId self, const Membership& known, const Layout& layout) {
   if (!layout.has(self)) return fail("site {} is not in the city; to retire it, stop its relay", raw(self));
@@ -183,7 +184,10 @@ void Replica::tick(Instant now) {
     handle(context_.self, std::move(context_.loopback.front()));
   recovery_.tick();
   roster_.tick();
-  if (now >= next_membership_check_) keep_membership();
+  if (now >= next_membership_check_) {
+    keep_membership();
+    replace_file_if_safe();
+  }
   publish();
 }
 
@@ -205,6 +209,18 @@ void Replica::keep_membership() {
     roster_.watch_only_fellow_homes();
   }
   if (membership_ != remembered_) remember();
+}
+
+// A faulty release can find every home's file damaged at once. So each home first says so for a while, and
+// then goes by what the others have said since.
+void Replica::replace_file_if_safe() {
+  if (store_.file_state() != FileState::kDamaged) {
+    damaged_since_ = kNever;
+    return;
+  }
+  damaged_since_ = std::min(damaged_since_, context_.now);
+  if (context_.now - damaged_since_ >= kDamageNotice && roster_.others_hold_everything())
+    store_.replace_damaged_file();
 }
 
 // Queries must name an incarnation before it is helped.
@@ -244,7 +260,8 @@ Result<std::vector<Witness>> Replica::vouch(const Question& question) const {
   const std::scoped_lock lock(standing_mutex_);
   if (question.layout != standing_.layout.fingerprint())
     return fail("its city file lists other sites than this one, or other failure domains");
-  if (store_.generation() != standing_.generation) return fail("its file was damaged, and is being rebuilt");
+  if (store_.generation() != standing_.generation || store_.file_state() == FileState::kDamaged)
+    return fail("its file is damaged");
   if (!standing_.caught_up[question.shard]) return fail("still catching up");
   return lives_of(standing_.layout.homes(question.shard), standing_.lives);
 }

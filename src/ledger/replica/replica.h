@@ -72,6 +72,7 @@ class Replica {
   void restart_recovery();
   void step_down(Incarnation successor);
   void keep_membership();
+  void replace_file_if_safe();
   void note_lives();
   void remember();
   void publish();
@@ -86,6 +87,7 @@ class Replica {
   Membership remembered_;  // by the disk
   Instant next_membership_check_ = kLongAgo;
   Instant stepped_down_ = kLongAgo;
+  Instant damaged_since_ = kNever;
   bool outcomes_left_ = false;
 
   mutable std::mutex standing_mutex_;

@@ -89,6 +89,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     peer.knows_us = hello.known == context_.incarnation;
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
+    peer.disk_lost = hello.disk_lost;
     peer.heard = context_.now;
   }
   if (reply) greet(from);
@@ -98,7 +99,8 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
-  context_.send(site, Hello{peer.incarnation, watch != watches_.end(), context_.caught_up});
+  context_.send(site,
+                Hello{peer.incarnation, watch != watches_.end(), context_.caught_up, context_.disk_lost()});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
@@ -162,6 +164,17 @@ bool Roster::reachable(SiteId site) const {
 
 bool Roster::caught_up(SiteId site, Shard shard) const {
   return reachable(site) && peers_.at(site).caught_up[shard];
+}
+
+bool Roster::others_hold_everything() const {
+  const auto sound = [&](SiteId site) { return reachable(site) && !peers_.at(site).disk_lost; };
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const std::span<const SiteId> homes = context_.layout.homes(shard);
+    if (context_.layout.is_home(context_.self, shard) &&
+        std::ranges::count_if(homes, sound) + context_.layout.majority() <= homes.size())
+      return false;
+  }
+  return true;
 }
 
 bool Roster::reaches_most_of_city() const {

@@ -45,6 +45,8 @@ class Roster {
   // Heard lately, with the same layout, and it knows this incarnation: it will help with catching up.
   bool reachable(SiteId site) const;
   bool caught_up(SiteId site, Shard shard) const;
+  // For each shard here, enough other homes have sound disks that one of them is in every majority.
+  bool others_hold_everything() const;
   bool reaches_most_of_city() const;  // or most of the sample
   bool all_ready() const;             // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
@@ -56,6 +58,7 @@ class Roster {
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
+    bool disk_lost = false;
     Instant heard = kLongAgo;
   };
   struct Watch {

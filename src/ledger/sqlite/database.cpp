@@ -11,26 +11,27 @@ void check(sqlite3* database, int code) {
 
 }  // namespace
 
-bool DatabaseError::damaged() const {
-  // Our statements are fixed, so a plain error means that the schema is not the one that we wrote.
-  const int kind = code_ & 0xff;
-  return kind == SQLITE_CORRUPT || kind == SQLITE_NOTADB || kind == SQLITE_ERROR ||
-         code_ == SQLITE_IOERR_READ || code_ == SQLITE_IOERR_CORRUPTFS;
-}
+bool DatabaseError::damaged() const { return kind() == SQLITE_CORRUPT || kind() == SQLITE_NOTADB; }
 
 void throw_damaged(const std::string& what) { throw DatabaseError(SQLITE_CORRUPT, what); }
 
 Database::Database(const std::filesystem::path& path, Access access, const std::string& vfs) {
-  const int mode =
-      access == Access::kRead ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE;
+  const int mode = access == Access::kRead
+                       ? SQLITE_OPEN_READONLY
+                       : SQLITE_OPEN_READWRITE | (access == Access::kWrite ? SQLITE_OPEN_CREATE : 0);
   sqlite3* opened = nullptr;
   // Absolute, so that no name is taken for a URI or for ":memory:".
   const int code = sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &opened,
                                    mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE,
                                    vfs.empty() ? nullptr : vfs.c_str());
   handle_.reset(opened);
-  if (code != SQLITE_OK) throw DatabaseError(SQLITE_CANTOPEN, sqlite3_errmsg(opened));
+  if (code != SQLITE_OK) {
+    const bool full = sqlite3_system_errno(opened) == ENOSPC || sqlite3_system_errno(opened) == EDQUOT;
+    const bool forbidden = (code & 0xff) == SQLITE_CANTOPEN && !full;
+    throw DatabaseError(forbidden ? SQLITE_PERM : code, sqlite3_errmsg(opened));
+  }
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
+  if (access == Access::kReadAlone) execute("PRAGMA locking_mode = EXCLUSIVE");
 }
 
 void Database::execute(const char* sql) {

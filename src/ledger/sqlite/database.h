@@ -15,10 +15,15 @@ class DatabaseError : public std::runtime_error {
  public:
   DatabaseError(int code, const std::string& what) : std::runtime_error(what), code_(code) {}
 
-  bool damaged() const;  // the file cannot be trusted any more
-  bool full() const { return (code_ & 0xff) == SQLITE_FULL; }
+  bool damaged() const;  // what was read cannot be right
+  // The file is not this process's to use, and no waiting will change that.
+  bool forbidden() const {
+    return kind() == SQLITE_PERM || kind() == SQLITE_READONLY || kind() == SQLITE_MISMATCH;
+  }
 
  private:
+  int kind() const { return code_ & 0xff; }
+
   int code_;
 };
 
@@ -26,12 +31,17 @@ class DatabaseError : public std::runtime_error {
 
 class Database {
  public:
-  enum class Access : uint8_t { kRead, kWrite };
+  enum class Access : uint8_t {
+    kRead,
+    kReadAlone,  // shuts other connections out, and so needs no room on the disk for sharing with them
+    kWrite,
+  };
 
   Database(const std::filesystem::path& path, Access access, const std::string& vfs);
 
   void execute(const char* sql);
-  int64_t value_of(const char* sql);  // the first column of the first row
+  int64_t value_of(const char* sql);                                  // the first column of the first row
+  void forget_pages() const { sqlite3_db_release_memory(handle()); }  // so that they are read again
   sqlite3* handle() const { return handle_.get(); }
 
  private:

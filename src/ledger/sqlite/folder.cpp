@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace sidelink::ledger {
@@ -29,6 +30,13 @@ Result<Folder> Folder::claim(const fs::path& path) {
   // SQLite syncs the folder's own list of files, but a new folder's name lives in its parent.
   if (made) sync_folder(path / "..");
   return folder;
+}
+
+bool Folder::has_file_aside() const {
+  std::error_code error;
+  return std::ranges::any_of(fs::directory_iterator(path_, error), [](const fs::directory_entry& entry) {
+    return entry.path().filename().string().starts_with("damaged-");
+  });
 }
 
 Result<fs::path> Folder::set_file_aside() const {

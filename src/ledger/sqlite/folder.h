@@ -20,6 +20,7 @@ class Folder {
   std::filesystem::path file() const { return path_ / "ledger.db"; }
   // Renames the file, which must be closed, and its side files. Gives the new name.
   Result<std::filesystem::path> set_file_aside() const;
+  bool has_file_aside() const;
 
  private:
   struct Close {

@@ -128,6 +128,7 @@ void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row
 }
 
 std::vector<Row> LedgerFile::outbox() {
+  if (version_ == 1) return {};
   std::vector<Row> rows;
   Statement(database_, "SELECT * FROM outbox").each([&](const Statement& result) {
     std::ranges::move(logged_batch(result, kFileVersion), std::back_inserter(rows));

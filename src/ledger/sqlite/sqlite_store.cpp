@@ -22,6 +22,17 @@ constexpr int kScanStepsBetweenPauses = 10'000;  // about a thousand rows
 constexpr int kNiceness = 10;
 constexpr size_t kIdleReadersMax = 4;
 
+// Damage is proven only if it shows again when the same pages are read a second time.
+template <typename Work>
+void try_twice(const Work& work) {
+  try {
+    work(false);
+  } catch (const DatabaseError& error) {
+    if (!error.damaged()) throw;
+    work(true);
+  }
+}
+
 class SqliteStore final : public Store {
  public:
   SqliteStore(SqliteOptions options, Folder folder)
@@ -37,20 +48,24 @@ class SqliteStore final : public Store {
   Membership membership() const override { return membership_; }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return generation_; }
+  FileState file_state() const override { return state_; }
+  void replace_damaged_file() override { may_replace_ = true; }
   Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override {
-    return read([&](LedgerFile& file) { file.scan(ranges, visit); });
+    return read([&](LedgerFile& file, bool again) { file.scan(ranges, again ? [](const Row&) {} : visit); });
   }
   Result<std::vector<Key>> days(const Range& range) const override {
     std::vector<Key> keys;
-    return read([&](LedgerFile& file) { keys = file.days(range); }).map([&] { return keys; });
+    return read([&](LedgerFile& file, bool) { keys = file.days(range); }).map([&] { return keys; });
   }
 
  private:
-  Result<> read(const std::function<void(LedgerFile&)>& work) const;
+  Result<> read(const std::function<void(LedgerFile&, bool again)>& work) const;
   std::unique_ptr<LedgerFile> take_reader() const;
   void run();
   void attempt(const std::function<void(Writer&)>& work);
-  void set_aside(const char* cause);
+  void read_without_room();
+  void give_up_file(const char* cause);
+  void set_aside();
   void deliver(std::vector<StoreOutcome> outcomes);
 
   const SqliteOptions options_;
@@ -58,10 +73,13 @@ class SqliteStore final : public Store {
   Membership membership_;
   std::vector<Row> outbox_;
   std::atomic<uint64_t> generation_ = 0;
+  std::atomic<FileState> state_ = FileState::kSound;
+  std::atomic<bool> may_replace_ = false;
 
-  // Only the store's thread touches these two, once it runs.
+  // Only the store's thread touches these, once it runs.
   std::optional<Writer> writer_;  // none while the file cannot be opened
   std::string failure_;           // the last one logged
+  bool unread_ = false;           // it could not even be read at the start
 
   mutable std::shared_mutex file_mutex_;  // keeps scans off a file that is being made or set aside
   mutable std::atomic<bool> scan_found_damage_ = false;
@@ -80,18 +98,43 @@ class SqliteStore final : public Store {
   std::thread thread_;
 };
 
+// With a damaged file or a full disk the relay still starts, for its repairs.
 Result<> SqliteStore::open() {
   try {
-    membership_ = writer_.emplace(folder_.file(), options_.vfs).membership();
-    outbox_ = writer_->outbox();
+    try_twice([&](bool) {
+      membership_ = writer_.emplace(folder_.file(), options_.vfs).membership();
+      outbox_ = writer_->outbox();
+    });
   } catch (const DatabaseError& error) {
-    // With a damaged file or a full disk the relay still starts, for its repairs.
-    if (!error.damaged() && !error.full()) return fail("{}: {}", folder_.file().string(), error.what());
-    if (error.damaged()) set_aside(error.what());
-    attempt([](Writer&) {});
+    writer_.reset();
+    if (error.forbidden()) return fail("{}: {}", folder_.file().string(), error.what());
+    if (error.damaged()) {
+      give_up_file(error.what());
+    } else {
+      read_without_room();
+    }
   }
+  if (state_ == FileState::kSound && (membership_.current.empty() || folder_.has_file_aside()))
+    state_ = FileState::kNew;
   thread_ = std::thread([this] { run(); });
   return {};
+}
+
+// The replica may use the file only if it was told which sites the file was written under.
+void SqliteStore::read_without_room() {
+  constexpr auto kAlone = Database::Access::kReadAlone;
+  try {
+    if (std::error_code error; !std::filesystem::exists(folder_.file(), error) && !error) return;
+    if (Database(folder_.file(), kAlone, options_.vfs).value_of("SELECT count(*) FROM sqlite_schema") == 0)
+      return;
+    LedgerFile file(folder_.file(), kAlone, options_.vfs);
+    membership_ = file.membership();
+    outbox_ = file.outbox();
+  } catch (const DatabaseError& error) {
+    unread_ = true;
+    spdlog::error("{}: {}; nothing is saved here. Mend that, and restart the relay", folder_.file().string(),
+                  error.what());
+  }
 }
 
 SqliteStore::~SqliteStore() {
@@ -145,7 +188,8 @@ void SqliteStore::run() {
     lock.unlock();
     const auto began = std::chrono::steady_clock::now();
 
-    if (scan_found_damage_) set_aside("a query could not read it");
+    if (scan_found_damage_.exchange(false)) give_up_file("a query could not read it");
+    if (may_replace_.exchange(false) && state_ == FileState::kDamaged) set_aside();
     std::vector<StoreOutcome> outcomes(jobs.size());
     attempt([&](Writer& writer) { outcomes = writer.perform(jobs); });
     if (!outcomes.empty() && outcomes.front().ok) failure_.clear();
@@ -169,31 +213,45 @@ void SqliteStore::deliver(std::vector<StoreOutcome> outcomes) {
 }
 
 void SqliteStore::attempt(const std::function<void(Writer&)>& work) {
+  if (unread_ || state_ == FileState::kDamaged) return;
   try {
-    if (!writer_) {
-      const std::scoped_lock lock(file_mutex_);
-      idle_readers_.clear();
-      writer_.emplace(folder_.file(), options_.vfs);
-    }
-    work(*writer_);
+    try_twice([&](bool again) {
+      if (!writer_) {
+        const std::scoped_lock lock(file_mutex_);
+        idle_readers_.clear();
+        writer_.emplace(folder_.file(), options_.vfs);
+      }
+      if (again) writer_->forget_pages();
+      work(*writer_);
+    });
   } catch (const DatabaseError& error) {
-    if (error.damaged()) return set_aside(error.what());
+    if (error.damaged()) return give_up_file(error.what());
     if (std::exchange(failure_, error.what()) != error.what())
       spdlog::error("{}: {}; nothing is saved here until that ends", folder_.file().string(), error.what());
   }
 }
 
-void SqliteStore::set_aside(const char* cause) {
+void SqliteStore::give_up_file(const char* cause) {
+  if (state_.exchange(FileState::kDamaged) == FileState::kDamaged) return;
   ++generation_;
   const std::scoped_lock lock(file_mutex_);
   idle_readers_.clear();
   writer_.reset();
-  scan_found_damage_ = false;
+  spdlog::error(
+      "{} is damaged ({}); it stays in place until enough other relays have sound files to rebuild it from",
+      folder_.file().string(), cause);
+}
+
+void SqliteStore::set_aside() {
+  const std::scoped_lock lock(file_mutex_);
   const Result<std::filesystem::path> aside = folder_.set_file_aside();
-  spdlog::error("{} is damaged ({}): {}", folder_.file().string(), cause,
-                aside
-                    ? fmt::format("it is now {}, and is being rebuilt from the other relays", aside->string())
-                    : aside.error().message);
+  const std::string news = aside ? fmt::format("{} is now {}, and is being rebuilt from the other relays",
+                                               folder_.file().string(), aside->string())
+                                 : aside.error().message;
+  if (std::exchange(failure_, news) != news) spdlog::error("{}", news);
+  if (!aside) return;
+  scan_found_damage_ = false;
+  state_ = FileState::kNew;
 }
 
 std::unique_ptr<LedgerFile> SqliteStore::take_reader() const {
@@ -212,11 +270,19 @@ std::unique_ptr<LedgerFile> SqliteStore::take_reader() const {
   return file;
 }
 
-Result<> SqliteStore::read(const std::function<void(LedgerFile&)>& work) const {
+Result<> SqliteStore::read(const std::function<void(LedgerFile&, bool again)>& work) const {
   const std::shared_lock lock(file_mutex_);
+  if (state_ == FileState::kDamaged) return fail("its file is damaged");
   try {
-    std::unique_ptr<LedgerFile> file = take_reader();
-    work(*file);
+    std::unique_ptr<LedgerFile> file;
+    bool misread = false;
+    try_twice([&](bool again) {
+      if (!file) file = take_reader();
+      if (again) file->database().forget_pages();
+      misread = again;
+      work(*file, again);
+    });
+    if (misread) return fail("its disk failed a read");
     const std::scoped_lock readers_lock(readers_mutex_);
     if (idle_readers_.size() < kIdleReadersMax) idle_readers_.push_back(std::move(file));
     return {};

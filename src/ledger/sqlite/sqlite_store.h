@@ -18,8 +18,9 @@ struct SqliteOptions {
   std::function<void()> on_ready;
 };
 
-// A damaged file is set aside, and the store opens empty. A folder that is in use, or a file from a newer
-// release, is an error. Destroying the store finishes the jobs that it was given.
+// With a damaged file or a full disk it opens all the same, and its jobs fail. A folder that is in use, or a
+// file that it may not write or that is from a newer release, is an error. Destroying the store finishes the
+// jobs that it was given.
 Result<std::unique_ptr<Store>> open_sqlite_store(SqliteOptions options);
 
 }  // namespace sidelink::ledger

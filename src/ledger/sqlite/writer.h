@@ -25,6 +25,7 @@ class Writer {
   // Keeps SQLite's own log short, drops what closing made needless, and looks for damage, a little at a time.
   // No job should be waiting on it.
   void maintain();
+  void forget_pages() { file_.database().forget_pages(); }
   bool sweeping() const { return sweeper_.has_work(); }
 
  private:
