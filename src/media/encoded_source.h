@@ -10,8 +10,8 @@
 namespace sidelink::media {
 
 // `name` is as for open_pictures(). With a live source, call that and the encoder yourself, so as to read the
-// clock and the acknowledgements between the two.
+// clock and the acknowledgements between the two. If `original` is set, each frame's picture is copied there.
 Result<std::unique_ptr<FrameSource>> open_encoded(const std::string& name, const EncoderSettings& settings,
-                                                  FrameNumber first = 0);
+                                                  FrameNumber first = 0, Picture* original = nullptr);
 
 }  // namespace sidelink::media

@@ -131,6 +131,26 @@ TEST(Figures, BlankTimeRunsFromEachBlankingToTheNextFrame) {
   EXPECT_DOUBLE_EQ(drive.judge().summary["frames"]["blank_share"], 0.1212);
 }
 
+TEST(Figures, AMissedFrameScoresAsWhateverStoodOnTheScreen) {
+  Drive drive(4s - kInterval);
+  EXPECT_TRUE(drive.judge().summary["frames"]["psnr_db_mean"].is_null());
+  for (FrameNumber frame = 0; frame < 100; ++frame)
+    drive.add(Scored{capture_of(frame), kSender, frame, 1000, {4000, 3000, 2800, 2600, 2400}});
+  EXPECT_EQ(drive.judge().summary["frames"]["psnr_db_p1"], 40);
+  drive.lose(10);
+  drive.lose(11);
+  auto frames = drive.judge().summary["frames"];
+  EXPECT_DOUBLE_EQ(frames["psnr_db_mean"], 40 - (10 + 12) / 100.0);
+  EXPECT_EQ(frames["psnr_db_p1"], 28);
+
+  // Frame 49 is shown 12 ms after its capture, so the view is lost by the deadline of frame 54, and not
+  // of 52.
+  for (FrameNumber frame = 50; frame < 60; ++frame) drive.lose(frame);
+  frames = drive.judge().summary["frames"];
+  EXPECT_DOUBLE_EQ(frames["psnr_db_mean"], 40 - (22 + 10 + 12 + 14 + 16 + 6 * 30) / 100.0);
+  EXPECT_EQ(frames["psnr_db_p1"], 10);
+}
+
 TEST(Figures, SmallFramesAreCountedWithWhatCalledForThem) {
   Drive drive(10s - kInterval);
   drive.resize(50, 99, 1120);

@@ -6,6 +6,7 @@
 namespace sidelink::lab::check {
 
 void measure_frames(const Convoy& convoy, Findings& findings);
+void measure_pictures(const Convoy& convoy, Findings& findings);
 void measure_small_frames(const Convoy& convoy, Findings& findings);
 void measure_spend(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 void measure_ceiling(const Convoy& convoy, Findings& findings);

@@ -54,6 +54,7 @@ struct FrameSums {
   uint64_t shrunk_without_trouble = 0;  // frames sent, each counted once
   Peak softened_s;                      // small frames for another receiver's sake: the longest stretch
   Peak softened_share;                  // and the most of any minute
+  std::map<uint32_t, uint64_t> picture_scores;  // frames due, by PSNR in hundredths of a dB
   Histogram ages;
   Histogram first;
   Histogram first_outside_bursts;
@@ -65,9 +66,9 @@ struct FrameSums {
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
   SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small,
-                  shrunk_without_trouble, softened_s, softened_share, ages, first, first_outside_bursts,
-                  causes_in_burst, causes_outside_bursts, missed_by_packets_lost, missed_on_direct,
-                  missed_with_foresight, missed_with_foresight_no_window, receivers)
+                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, first,
+                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
+                  missed_on_direct, missed_with_foresight, missed_with_foresight_no_window, receivers)
 };
 
 struct CellularSums {

@@ -30,7 +30,24 @@ double worst_missed_share(std::vector<ReceiverCount> receivers) {
   return share_of(worst.missed, worst.due);
 }
 
+// The mean and the first percentile, in dB. Generated frames have neither.
+std::pair<Json, Json> describe_pictures(const std::map<uint32_t, uint64_t>& scores) {
+  uint64_t count = 0;
+  uint64_t sum = 0;
+  for (const auto& [score, frames] : scores) {
+    count += frames;
+    sum += frames * score;
+  }
+  uint64_t seen = 0;
+  for (const auto& [score, frames] : scores) {
+    seen += frames;
+    if (100 * seen >= count) return {share_of(sum, 100 * count), score / 100.0};
+  }
+  return {};
+}
+
 Json describe(const FrameSums& frames) {
+  const auto [psnr_mean, psnr_p1] = describe_pictures(frames.picture_scores);
   Counts causes = frames.causes_outside_bursts;
   for (const auto& [cause, count] : frames.causes_in_burst) causes[cause] += count;
   return {{"due", frames.due},
@@ -41,6 +58,8 @@ Json describe(const FrameSums& frames) {
           {"frozen_share", share_of(frames.frozen_us, frames.viewing_us)},
           {"blank_share", share_of(frames.blank_us, frames.viewing_us)},
           {"small_share", share_of(frames.small, frames.shown)},
+          {"psnr_db_mean", psnr_mean},
+          {"psnr_db_p1", psnr_p1},
           {"shrunk_without_trouble", frames.shrunk_without_trouble},
           {"softened_s_max", frames.softened_s.value},
           {"softened_share_max", frames.softened_share.value},

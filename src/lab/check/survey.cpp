@@ -24,6 +24,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
   measure_frames(convoy, findings);
+  measure_pictures(convoy, findings);
   measure_small_frames(convoy, findings);
   measure_spend(convoy, faults, findings);
   measure_ceiling(convoy, findings);

@@ -49,6 +49,16 @@ struct SizeAsked {
   SIDELINK_FIELDS(at, car, number, bytes, smaller, radio_queue)
 };
 
+// For a real clip, the PSNR of a camera's picture against what a screen might show, in hundredths of a dB.
+struct Scored {
+  Instant at;  // of capture
+  CarId car{};
+  FrameNumber number = 0;
+  uint32_t view_lost = 0;
+  std::vector<uint32_t> frames;  // its own frame, the one before that, and so on
+  SIDELINK_FIELDS(at, car, number, view_lost, frames)
+};
+
 // A receiver asks to watch a sender, or stops (also when it is killed). Frames are due in between.
 struct Watching {
   Instant at;

@@ -9,7 +9,7 @@ namespace {
 // A camera keeps a few pictures for a process that is held up, and overwrites older ones.
 constexpr Duration kBuffered = 100ms;
 
-Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig) {
+Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig, media::Picture& original) {
   const VideoSpec& video = rig.video;
   // Numbers from before a restart are not used again, so an old frame cannot pass for a new one.
   const auto first = static_cast<FrameNumber>(to_seconds(std::max(rig.host.now(), 0us))) *
@@ -17,7 +17,7 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig) {
   if (!video.file.empty()) {
     const media::PictureSize size{static_cast<int>(video.width), static_cast<int>(video.height)};
     return media::open_encoded(video.file, {.format = {size, video.fps}, .bitrate_mbps = video.bitrate_mbps},
-                               first);
+                               first, &original);
   }
   const media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
                                           video.size_spread,    video.keyframe_every,
@@ -28,14 +28,15 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig) {
 }  // namespace
 
 Result<std::unique_ptr<Camera>> Camera::open(const Rig& rig, node::CarProcess& car, const RadioPort& radio) {
-  auto source = open_source(rig);
+  std::unique_ptr<Camera> camera(new Camera(rig, car, radio));
+  auto source = open_source(rig, camera->original_);
   if (!source) return fail(source.error());
-  return std::unique_ptr<Camera>(new Camera(rig, car, radio, std::move(*source)));
+  camera->source_ = std::move(*source);
+  return camera;
 }
 
-Camera::Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio,
-               std::unique_ptr<media::FrameSource> source)
-    : rig_(rig), car_(car), radio_(radio), source_(std::move(source)) {
+Camera::Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio)
+    : rig_(rig), car_(car), radio_(radio) {
   if (!rig.video.file.empty()) decoder_.emplace();
   const RunTime now = rig.host.now();
   while (session_ < rig.plan.sessions.size() && rig.plan.sessions[session_].span.until <= now) ++session_;
@@ -92,7 +93,7 @@ Result<> Camera::capture(RunTime now) {
     rig_.recorder.add(record::SizeAsked{recorded(time), rig_.plan.id, frame->number,
                                         static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
                                         radio_.queue_time()});
-  encoded_.push_back({time, std::move(*frame)});
+  encoded_.push_back({time, std::move(*frame), std::exchange(original_, {})});
   return {};
 }
 
@@ -103,6 +104,8 @@ Result<> Camera::record(const Encoded& encoded) {
     const Result<const media::Picture*> picture = decoder_->decode(frame.bytes);
     if (!picture) return fail(picture.error());
     content = (*picture)->bytes();
+    rig_.recorder.add(
+        scorer_.score({recorded(encoded.capture), rig_.plan.id, frame.number}, encoded.original, **picture));
     if (rig_.options.on_picture)
       rig_.options.on_picture(rig_.plan.id, rig_.plan.id, frame.number, **picture, false);
   }

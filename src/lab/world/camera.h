@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "lab/world/picture_scorer.h"
 #include "lab/world/vehicle_ports.h"
 #include "media/frame_source.h"
 #include "media/vp8_decoder.h"
@@ -23,11 +24,11 @@ class Camera {
   struct Encoded {
     RunTime capture;
     SourceFrame frame;
+    media::Picture original;  // of a real clip
     bool sent = false;
   };
 
-  Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio,
-         std::unique_ptr<media::FrameSource> source);
+  Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio);
 
   RunTime next_capture() const;  // kEndOfTime if this session has no more
   void skip_to(RunTime time);
@@ -37,8 +38,10 @@ class Camera {
   const Rig& rig_;
   node::CarProcess& car_;
   const RadioPort& radio_;
+  media::Picture original_;  // of the frame just encoded
   std::unique_ptr<media::FrameSource> source_;
   std::optional<media::Vp8Decoder> decoder_;  // sees every frame
+  PictureScorer scorer_;
   size_t session_ = 0;
   uint64_t tick_ = 0;  // of the frame clock, in this session
   bool streaming_ = false;
