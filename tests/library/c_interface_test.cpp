@@ -118,7 +118,7 @@ class CInterface : public testing::Test {
   uint8_t sent_ = 0;
 };
 
-TEST_F(CInterface, DISABLED_CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {
+TEST_F(CInterface, CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
   SidelinkOffer offer{};
   size_t count = 0;
