@@ -1,4 +1,5 @@
 // `sidelink demo`: one convoy and three relays on real processes, with a live page and a video.
+#include "base/file.h"
 #include "cli/real_time.h"
 #include "lab/demo/director.h"
 #include "lab/demo/film.h"
@@ -14,11 +15,18 @@ Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
   const auto judgement = lab::report::judge_and_report(settings.folder);
   if (!judgement) return fail(judgement.error());
   fmt::print("{}", judgement->verdict);
-  page.show("verdict", {{"passed", judgement->passed}, {"text", judgement->verdict}});
+  const std::filesystem::path report = std::filesystem::absolute(settings.folder / lab::record::kReportFile);
+  const std::filesystem::path video = std::filesystem::absolute(settings.folder / Film::kFile);
+  const Result<std::string> html = read_file(report);
+  if (!html) return fail(html.error());
+  page.show_report(*html);
+  page.show("verdict", {{"passed", judgement->passed},
+                        {"text", judgement->verdict},
+                        {"files", fmt::format("The report is kept as {}, and these three views as {}.",
+                                              report.string(), video.string())}});
   const Result<uint64_t> left_out = film.finish();
   if (!left_out) return fail(left_out.error());
-  fmt::print("Video:  {}\nReport: {}\n", (settings.folder / Film::kFile).string(),
-             (settings.folder / lab::record::kReportFile).string());
+  fmt::print("Video:  {}\nReport: {}\n", video.string(), report.string());
   if (*left_out > 0)
     fmt::print("The machine was too busy to put {} of the frames in the video.\n", *left_out);
   page.wait_until_left();

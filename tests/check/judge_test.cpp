@@ -130,6 +130,7 @@ TEST(Report, ABrowserWithNoNetworkDrawsEveryChartAndUsersTextStaysText) {
   Drive drive;
   drive.run.scenario = "</script><i>{{library}}";
   drive.rescue(50);
+  drive.lose(60);
   drive.of<Shown>(7).hash ^= 1;
   drive.fault({at(1s), kHome, SiteTrouble::kBlackout, at(2s)});
   const ScratchFolder folder;
@@ -139,9 +140,10 @@ TEST(Report, ABrowserWithNoNetworkDrawsEveryChartAndUsersTextStaysText) {
             judgement.summary);
 
   const std::string page = render_in_browser(folder.path());
-  for (const char* expected : {R"(<body data-charts="7">)", R"(class="broken">1 promise broken<)",
+  for (const char* expected : {R"(<body data-charts="6">)", R"(class="broken">1 promise broken<)",
                                R"(<h1 id="name">&lt;/script&gt;&lt;i&gt;{{library}}</h1>)",
-                               "<small>0.292 s, altered: convoy 0 car 1"})
+                               "<small>At 0.292 s, convoy 0 car 1", "Missed 1 of 101 frames (0.99%)",
+                               "<td>The loss was not noticed in time to ask for a repair</td><td>1</td>"})
     EXPECT_NE(page.find(expected), std::string::npos) << expected;
 }
 

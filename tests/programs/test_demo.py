@@ -94,7 +94,6 @@ class DemoTest(unittest.TestCase):
             return browser.execute_script(SKY, f"#{view} canvas")
 
         def shows_lost() -> bool:
-            browser.find_element(By.ID, "blackout").click()
             red, green, _, _ = colour("direct")
             return bool(red > 2 * green) and "view lost" in text("direct")
 
@@ -108,14 +107,30 @@ class DemoTest(unittest.TestCase):
         until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 4)
         browser.find_element(By.ID, "kill").click()
         until("the relay is down", lambda: "the convoy's site\n● down" in text("relays").replace(" ●", "\n●"))
+        browser.find_element(By.ID, "burst").click()
         until("the direct view is lost", shows_lost)
+        until("the chart has begun to scroll", lambda: self.figures()["now_s"] > 33)
+        ticks = browser.execute_script("return chart.scales.x.ticks.map((tick) => tick.label)")
+        self.assertEqual(ticks, ["10 s", "20 s", "30 s"])
+
+        page = browser.current_window_handle
         browser.find_element(By.ID, "finish").click()
-        until("the verdict is shown", lambda: "PASS" in text("result"))
+        self.assertIn("Finishing", text("verdict"))
+        browser.switch_to.new_window("tab")
         self.assertLess(self.end()["run"]["duration_s"], 200)
+        browser.close()
+        browser.switch_to.window(page)
+        self.assertIn("PASS", text("result"))
+        self.assertEqual(browser.execute_script("return scrollY"), 0)
+        self.assertNotIn("running", text("relays"))
+        self.assertEqual(text("news"), "")
         self.assertEqual([line for line in browser.get_log("browser") if line["level"] == "SEVERE"], [])
 
-        browser.get((self.folder / "report.html").as_uri())
-        self.assertEqual(text("verdict"), "Every promise held")
+        browser.find_element(By.ID, "report").click()
+        until("the report opens, though the demo has exited", lambda: len(browser.window_handles) == 2)
+        browser.switch_to.window(browser.window_handles[1])
+        until("the report is drawn", lambda: text("verdict") == "Every promise held")
+        self.assertRegex(text("outcome"), r"Missed [\d,]+ of [\d,]+ frames")
         faults = browser.execute_script("return charts.faults")
         self.assertEqual({fault["what"] for fault in faults if fault["at_s"] > 19}, {"kill", "blackout"})
 

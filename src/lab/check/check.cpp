@@ -70,7 +70,9 @@ Result<Judgement> judge(const fs::path& folder, unsigned threads) {
   if (const auto covered = check_coverage(folder, *run, *findings); !covered) return fail(covered.error());
   conclude(*run, *findings);
   const Json summary = summarise(*run, *findings);
-  return Judgement{findings->violations.empty(), write_verdict(summary), summary, chart(*findings, summary)};
+  Json charts = chart(*findings, summary);
+  charts.update(put_in_words(summary));
+  return Judgement{findings->violations.empty(), write_verdict(summary), summary, charts};
 }
 
 Result<> judge_part(const fs::path& folder, const fs::path& file, unsigned threads) {

@@ -20,6 +20,9 @@ Json chart(const Findings& findings, const Json& summary);
 // The figures that stand beside a promise, as a phrase.
 std::string evidence(const Json& summary, const std::string& promise);
 
+// What the report says in sentences.
+Json put_in_words(const Json& summary);
+
 std::string write_verdict(const Json& summary);
 
 }  // namespace sidelink::lab::check

@@ -1,30 +1,52 @@
-// The few lines with which a run ends.
+// The lines with which a run ends, and the same words for its report.
 #include <fmt/core.h>
 
-#include "lab/check/summary.h"
+#include "lab/check/rules.h"
+#include "lab/check/wording.h"
 
 namespace sidelink::lab::check {
 namespace {
 
 constexpr double kHarnessLagMsMax = 1;
-constexpr size_t kCausesListed = 4;
+constexpr size_t kReasonsListed = 4;
 
 double number(const Json& value) { return value.get<double>(); }
+std::string count(const Json& value) { return with_commas(value.get<uint64_t>()); }
 std::string text(const Json& value) { return value.get<std::string>(); }
 std::string percent(const Json& share) { return fmt::format("{:.2f}%", 100 * number(share)); }
+std::string counted(const Json& value, const char* noun) {
+  return fmt::format("{} {}{}", count(value), noun, value == 1 ? "" : "s");
+}
 
-std::string describe_misses(const Json& frames) {
-  std::string out = fmt::format(
-      "Missed {} of {} frames ({} on the direct link alone); {} rescued; frozen {} of the time.\n",
-      percent(frames["missed_share"]), number(frames["due"]),
-      percent(frames["ceiling"]["direct_only_missed_share"]), number(frames["rescued"]),
-      percent(frames["frozen_share"]));
+std::string describe_outcome(const Json& frames) {
+  return fmt::format(
+      "Missed {} of {} frames ({}). Repairs saved {} others. The view was blank {} of the time.",
+      with_commas(frames["due"].get<uint64_t>() - frames["shown"].get<uint64_t>()), count(frames["due"]),
+      percent(frames["missed_share"]), count(frames["rescued"]), percent(frames["blank_share"]));
+}
+
+std::string list_reasons(const Json& frames) {
+  std::string out;
+  uint64_t others = 0;
   size_t listed = 0;
-  for (const auto& [cause, count] : frames["causes"].items())
-    if (listed < kCausesListed)
-      out += fmt::format("{}{} {}", listed++ == 0 ? "Main causes: " : ", ", cause,
-                         percent(number(count) / number(frames["due"])));
-  return listed == 0 ? out : out + ".\n";
+  for (const Reason& reason : explain_misses(frames)) {
+    if (listed++ < kReasonsListed) {
+      out += fmt::format("{:>10} missed because {}\n", with_commas(reason.frames), reason.words);
+    } else {
+      others += reason.frames;
+    }
+  }
+  return others == 0 ? out : out + fmt::format("{:>10} missed for other reasons\n", with_commas(others));
+}
+
+std::string list_cases(const Json& cases, const std::string& promise, const char* prefix) {
+  std::string out;
+  for (const Json& each : cases)
+    if (each["promise"] == promise)
+      out += fmt::format("          {} {}, first at {:.3f} s: {} [{}.{}]\n", prefix,
+                         counted(each["count"], "time"), number(each["examples"][0]["at_s"]),
+                         text(each["examples"][0]["what"]), promise, text(each["clause"]));
+  return out;
 }
 
 }  // namespace
@@ -32,51 +54,61 @@ std::string describe_misses(const Json& frames) {
 std::string evidence(const Json& summary, const std::string& promise) {
   const Json& cellular = summary["cellular"];
   if (promise == "frames")
-    return fmt::format("{} shown, the oldest at {:.1f} ms", number(summary["frames"]["shown"]),
+    return fmt::format("The oldest of the {} shown was {:.1f} ms old.", count(summary["frames"]["shown"]),
                        number(summary["frames"]["age_ms"]["max"]));
-  if (promise == "once") return percent(cellular["spurious_share"]) + " of repair bytes were spurious";
+  if (promise == "once")
+    return fmt::format("A slow packet can be taken for a lost one, which cost {} of repair bytes.",
+                       percent(cellular["spurious_share"]));
   if (promise == "late_sent") {
-    const size_t batches = summary["late_sent_excused"].size();
-    return percent(cellular["late_share"]) + " of repair bytes ended in no shown frame" +
-           (batches == 0 ? "" : fmt::format("; {} late batches followed a freeze", batches));
+    const Json batches = summary["late_sent_excused"].size();
+    return fmt::format(
+               "Some waste is normal, as delays cannot be foreseen: {} of repair bytes saved no frame.",
+               percent(cellular["late_share"])) +
+           (batches == 0 ? ""
+                         : fmt::format(" A process was frozen as it sent {}, which the promise allows.",
+                                       counted(batches, "time")));
   }
   if (promise == "budget")
-    return fmt::format("{} of stream bytes, {:.3f}% at worst, of {:g}% allowed", percent(cellular["share"]),
-                       100 * number(cellular["worst_window_share"]),
-                       100 * number(summary["run"]["budget_share"]));
+    return fmt::format("They were {} overall, and {:.3f}% at worst.", percent(cellular["share"]),
+                       100 * number(cellular["worst_window_share"]));
   if (promise == "ledger") {
-    const double unanswered = number(summary["ledger"]["cars_unanswered"]);
-    return fmt::format("{:.3f}% from the meter's count", 100 * number(summary["ledger"]["gap_share"])) +
-           (unanswered == 0 ? "" : fmt::format("; no sure answer for {} cars", unanswered));
+    const Json& unanswered = summary["ledger"]["cars_unanswered"];
+    return fmt::format("It is within {:.3f}% of an independent count.",
+                       100 * number(summary["ledger"]["gap_share"])) +
+           (unanswered == 0 ? ""
+                            : fmt::format(" It could not be sure about {}.", counted(unanswered, "car")));
   }
-  if (summary["failovers"]["recoveries"] == 0) return "no repair path had to be restored";
-  return fmt::format("a repair path again after {:.0f} ms at worst", number(summary["failover_ms_max"]));
+  if (summary["failovers"]["recoveries"] == 0) return "No relay that was in use failed.";
+  return fmt::format("The slowest recovery took {:.0f} ms.", number(summary["failover_ms_max"]));
+}
+
+Json put_in_words(const Json& summary) {
+  Json promises;
+  for (const char* promise : kPromises)
+    promises[promise] = {{"words", state_promise(summary, promise)},
+                         {"evidence", evidence(summary, promise)}};
+  Json reasons = Json::array();
+  for (const Reason& reason : explain_misses(summary["frames"]))
+    reasons.push_back({{"words", reason.words}, {"frames", reason.frames}, {"in_burst", reason.in_burst}});
+  return {{"outcome", describe_outcome(summary["frames"])}, {"promises", promises}, {"reasons", reasons}};
 }
 
 std::string write_verdict(const Json& summary) {
   const Json& run = summary["run"];
-  std::string out =
-      fmt::format("{}: {} ({}, seed {}, {:g} s, cars {}, relays {})\n",
-                  summary["passed"] == true ? "PASS" : "FAIL", text(run["scenario"]), text(run["mode"]),
-                  run["seed"].dump(), number(run["duration_s"]), number(run["cars"]), number(run["sites"]));
-  for (const auto& [promise, count] : summary["violations"].items()) {
-    out +=
-        fmt::format("  {:<10}{:<8}{}\n", promise, count == 0 ? "held" : "BROKEN", evidence(summary, promise));
-    for (const Json& detail : summary["violation_details"])
-      if (detail["promise"] == promise)
-        out += fmt::format("    {} x {}; first at {:.3f} s: {}\n", number(detail["count"]),
-                           text(detail["clause"]), number(detail["examples"][0]["at_s"]),
-                           text(detail["examples"][0]["what"]));
-    for (const Json& detail : summary["set_aside"])
-      if (detail["promise"] == promise)
-        out += fmt::format("    set aside: {} x {}; first at {:.3f} s: {}\n", number(detail["count"]),
-                           text(detail["clause"]), number(detail["examples"][0]["at_s"]),
-                           text(detail["examples"][0]["what"]));
+  std::string out = fmt::format(
+      "{}: {} ({}, seed {}, {:g} s, {}, {})\n", summary["passed"] == true ? "PASS" : "FAIL",
+      text(run["scenario"]), run["mode"] == "sim" ? "simulated" : "real processes", run["seed"].dump(),
+      number(run["duration_s"]), counted(run["cars"], "car"), counted(run["sites"], "relay"));
+  for (const auto& [promise, violations] : summary["violations"].items()) {
+    out += fmt::format("  {:<8}{}\n          {}\n", violations == 0 ? "held" : "BROKEN",
+                       state_promise(summary, promise), evidence(summary, promise));
+    out += list_cases(summary["violation_details"], promise, "Broken");
+    out += list_cases(summary["set_aside"], promise, "Set aside, as the promise allows,");
   }
-  out += describe_misses(summary["frames"]);
+  out += describe_outcome(summary["frames"]) + "\n" + list_reasons(summary["frames"]);
   if (const double lag = number(summary["harness_lag_ms_p99"]); lag > kHarnessLagMsMax)
     out +=
-        fmt::format("The emulator ran {:.1f} ms late (p99): this machine was too small for the run.\n", lag);
+        fmt::format("This machine was too small for the run: the emulator ran up to {:.1f} ms late.\n", lag);
   return out;
 }
 

@@ -12,11 +12,11 @@ struct Stop {
   const char* button;
 };
 // So that the video shows each fault with nobody at the buttons.
-constexpr std::array kTour{Stop{4s, "jam"}, Stop{8s, "handoff"}, Stop{11s, "kill"}, Stop{17s, "blackout"}};
+constexpr std::array kTour{Stop{2s, "jam"}, Stop{6s, "handoff"}, Stop{9s, "kill"}, Stop{16s, "burst"}};
 
 constexpr Duration kJamLasts = 2s;
 constexpr double kJamLevel = 0.05;
-constexpr Duration kBlackoutLasts = 1s;
+constexpr Duration kBurstLasts = 2s;
 constexpr Duration kDeathLasts = 5s;
 constexpr Duration kHandoffLasts = 1500ms;  // until the last car has followed
 constexpr Duration kEndNotice = 900ms;      // cut_short() rounds up to a whole second
@@ -67,7 +67,7 @@ Instant Director::cycle() {
 
 Result<> Director::press(const std::string& button) {
   if (button == "jam") return black_out(button.c_str(), kJamLasts, kJamLevel);
-  if (button == "blackout") return black_out(button.c_str(), kBlackoutLasts, 1);
+  if (button == "burst") return black_out("collision burst", kBurstLasts, 1);
   if (button == "handoff") return hand_off();
   if (button == "kill") return kill_relay();
   if (button == "finish") return run_.cut_short();
@@ -86,7 +86,7 @@ Result<> Director::hand_off() {
   const auto next = static_cast<SiteId>((raw(site_) + 1) % scenario_.city.sites);
   return run_.hand_off(0, next).map([&] {
     site_ = next;
-    note(fmt::format("handoff to {}", raw(next)), kHandoffLasts);
+    note("handoff", kHandoffLasts);
   });
 }
 

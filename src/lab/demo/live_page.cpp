@@ -11,6 +11,8 @@ namespace {
 #include "assets.inc"
 
 constexpr Duration kWatchLasts = 4s;  // long enough to reload the page
+constexpr Duration kOpenLasts = 5s;   // a hidden tab asks only once a second
+constexpr const char* kHtml = "text/html; charset=utf-8";
 
 }  // namespace
 
@@ -25,7 +27,7 @@ Result<std::unique_ptr<LivePage>> LivePage::open(uint16_t port) {
 // Whatever changes the run is a PUT, which a browser does not send for another site's page.
 std::vector<node::Route> LivePage::routes() {
   using node::HttpReply, node::HttpRequest, node::Method;
-  const HttpReply page{.body = report::assemble_page(kPage, kScript), .type = "text/html; charset=utf-8"};
+  const HttpReply page{.body = lab::report::assemble_page(kPage, kScript), .type = kHtml};
   const auto note_watching = [this](const HttpRequest&) {
     watched_until_ = node::system_now() + kWatchLasts;
     return HttpReply{.body = "{}"};
@@ -33,6 +35,7 @@ std::vector<node::Route> LivePage::routes() {
   std::vector<node::Route> routes{
       {Method::kGet, "/", [page](const HttpRequest&) { return HttpReply(page); }},
       {Method::kGet, "/state", [this](const HttpRequest&) { return state(); }},
+      {Method::kGet, "/report", [this](const HttpRequest&) { return report(); }},
       {Method::kGet, "/picture", [this](const HttpRequest&) { return next_picture(); }},
       {Method::kPut, "/watching", note_watching},
       {Method::kPut, "/leaving", [this](const HttpRequest&) { return leave(); }},
@@ -64,7 +67,7 @@ bool LivePage::watched() const { return node::system_now() < watched_until_.load
 
 void LivePage::wait_until_left() {
   std::unique_lock lock(mutex_);
-  if (watched()) changed_.wait_for(lock, kWatchLasts, [this] { return left_; });
+  if (node::system_now() < open_until_) changed_.wait_for(lock, kOpenLasts, [this] { return left_; });
 }
 
 node::HttpReply LivePage::leave() {
@@ -74,8 +77,20 @@ node::HttpReply LivePage::leave() {
   return {.body = "{}"};
 }
 
+void LivePage::show_report(std::string html) {
+  const std::scoped_lock lock(mutex_);
+  report_ = std::move(html);
+}
+
+node::HttpReply LivePage::report() {
+  const std::scoped_lock lock(mutex_);
+  if (report_.empty()) return node::error_reply(404, "there is no report until the demo has ended");
+  return {.body = report_, .type = kHtml};
+}
+
 node::HttpReply LivePage::state() {
   const std::scoped_lock lock(mutex_);
+  open_until_ = node::system_now() + kOpenLasts;
   return {.body = state_.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 

@@ -1,8 +1,9 @@
 // Serves the demo's page on loopback, and holds what it shows. Any thread may call it.
 //
 //   GET /             the page           PUT /watching       keeps the demo going for a few seconds more
-//   GET /state        the figures        PUT /buttons/NAME   blackout, jam, handoff, kill or finish
+//   GET /state        the figures        PUT /buttons/NAME   burst, jam, handoff, kill or finish
 //   GET /picture      the next picture   PUT /leaving        the verdict has been read, so it may exit
+//   GET /report       once there is one
 #pragma once
 
 #include <condition_variable>
@@ -26,16 +27,19 @@ class LivePage {
   void show(const char* part, nlohmann::json figures);
   void show(std::shared_ptr<const media::Picture> picture);
 
+  void show_report(std::string html);
+
   // They are called on the server's threads. Once this has returned, the earlier ones are no longer in use.
   void set_buttons(Buttons buttons);
 
   bool watched() const;
-  void wait_until_left();  // by a browser that is watching, for a few seconds at most
+  void wait_until_left();  // by a browser that has the page open, even unseen; for a few seconds at most
 
  private:
   LivePage() = default;
   std::vector<node::Route> routes();
   node::HttpReply state();
+  node::HttpReply report();
   node::HttpReply leave();
   node::HttpReply next_picture();
   node::HttpReply press(const std::string& name);
@@ -43,6 +47,8 @@ class LivePage {
   std::mutex mutex_;
   std::condition_variable changed_;
   nlohmann::json state_ = nlohmann::json::object();
+  std::string report_;
+  Instant open_until_ = kLongAgo;
   bool left_ = false;
   std::shared_ptr<const media::Picture> picture_;
   std::mutex buttons_mutex_;

@@ -6,13 +6,18 @@ const viewNames = ["camera", "direct", "repaired"];
 const buttons = [...document.querySelectorAll("button")];
 const stateEveryMs = 250;
 const staleAfterMs = 300;
+const refusalLastsMs = 3000;
 const chartSpanS = 30;
+const labelRows = 3;
+const labelRowHeight = 13;
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const put = (path) => fetch(path, { method: "PUT" }).then((reply) => reply.json()).catch(() => ({ error: "no answer" }));
 const kilobytes = (bytes) => count(Math.round(bytes / 1000));
 
 let faults = [];
 let over = false;
+let finishing = false;
+let refusal = { words: "", until: 0 };
 let blankWords = "WAITING";
 let staleTimer;
 
@@ -45,28 +50,40 @@ async function followPictures() {
       const reply = document.hidden ? await sleep(stateEveryMs) : await fetch("/picture");
       const blob = reply?.status === 200 && (await reply.blob());
       await drawn;
-      if (blob) drawn = drawViews(blob).catch(blankViews);
+      if (blob && !finishing) drawn = drawViews(blob).catch(blankViews);
     } catch {
       await sleep(stateEveryMs);
     }
   }
 }
 
+// Each label takes the first row with room for it, or is left out.
 const faultShading = {
   id: "faultShading",
   beforeDatasetsDraw({ ctx, chartArea, scales }) {
     const pixel = (seconds) => Math.min(Math.max(scales.x.getPixelForValue(seconds), chartArea.left), chartArea.right);
-    for (const fault of faults.filter((each) => each.at_s > scales.x.min)) {
-      ctx.save();
-      ctx.translate(pixel(fault.at_s), chartArea.top);
+    const rowEnds = Array(labelRows).fill(-Infinity);
+    ctx.save();
+    ctx.font = "11px system-ui";
+    for (const fault of faults.filter((each) => each.until_s > scales.x.min)) {
       ctx.fillStyle = "#5d68771c";
-      ctx.fillRect(0, 0, pixel(fault.until_s) - pixel(fault.at_s), chartArea.height);
-      ctx.rotate(-Math.PI / 2);
-      Object.assign(ctx, { fillStyle: "#5d6877", font: "11px system-ui" }).fillText(fault.what, 4 - chartArea.height, 8);
-      ctx.restore();
+      ctx.fillRect(pixel(fault.at_s), chartArea.top, pixel(fault.until_s) - pixel(fault.at_s), chartArea.height);
+      const { width } = ctx.measureText(fault.what);
+      const left = Math.min(pixel(fault.at_s) + 2, chartArea.right - width);
+      const row = rowEnds.findIndex((end) => end <= left);
+      if (row < 0) continue;
+      rowEnds[row] = left + width + 6;
+      ctx.fillStyle = "#5d6877";
+      ctx.fillText(fault.what, left, chartArea.top + labelRowHeight * (row + 1) - 2);
     }
+    ctx.restore();
   },
 };
+
+function tickEveryTenSeconds(axis) {
+  axis.ticks = [];
+  for (let value = 10 * Math.ceil(axis.min / 10); value <= axis.max; value += 10) axis.ticks.push({ value });
+}
 
 const line = (label, colour, style) => ({ label, data: [], borderColor: colour, backgroundColor: colour, borderWidth: 2, pointRadius: 0, ...style });
 const chart = new Chart("spend", {
@@ -75,7 +92,10 @@ const chart = new Chart("spend", {
   options: {
     events: [],
     plugins: { legend: lineLegend },
-    scales: { x: { type: "linear", ticks: { stepSize: 10, includeBounds: false, callback: (value) => `${value} s` } }, y: { ...shareAxis(), suggestedMax: 0.1 } },
+    scales: {
+      x: { type: "linear", afterBuildTicks: tickEveryTenSeconds, ticks: { callback: (value) => `${value} s` } },
+      y: { ...shareAxis(), suggestedMax: 0.12 },
+    },
   },
   plugins: [faultShading],
 });
@@ -94,7 +114,7 @@ function showSpend(run) {
     `${kilobytes(last.cellular_bytes)} kB over cellular in the last 10 s: ${percent(ratio(last.cellular_bytes, last.stream_bytes), 1)} of the stream.`;
 }
 
-function showViews(views) {
+function showViews(views, live) {
   const caption = (name, figure, note) => {
     const [large, small] = byId(name).querySelector("header").lastElementChild.children;
     large.textContent = figure;
@@ -102,20 +122,21 @@ function showViews(views) {
   };
   caption("camera", count(views.frames), "frames");
   for (const name of ["direct", "repaired"]) {
-    const { missed, lost } = views[name];
+    const { missed } = views[name];
+    const lost = live && views[name].lost;
     caption(name, `${percent(ratio(missed, views.frames), 1)} missed`, lost ? "view lost" : counted(missed, "frame"));
     byId(name).classList.toggle("lost", lost);
   }
 }
 
-function showRelays(run) {
+function showRelays(run, ended) {
   byId("relays").replaceChildren(...run.relays.map((relay) => element("tr", [
     element("th", [`Relay ${relay.site}`, element("small", relay.site === run.site ? "the convoy's site" : "a neighbour")]),
-    element("td", `● ${relay.state}`, relay.state === "running" ? "held" : "broken"),
-    element("td", counted(relay.cars, "session")),
+    ended ? element("td", "stopped") : element("td", `● ${relay.state}`, relay.state === "running" ? "held" : "broken"),
+    element("td", ended || relay.state === "down" ? "" : counted(relay.cars, "connection")),
   ])));
   byId("relay-note").textContent =
-    [counted(run.repairs, "repair"), counted(run.handoffs, "car handoff"), counted(run.failovers, "failover")].join(" · ");
+    [counted(run.repairs, "repair"), counted(run.handoffs, "car handoff"), counted(run.failovers, "move") + " to a spare relay"].join(" · ");
 }
 
 function showLedger({ rows, unsure }, relays) {
@@ -143,43 +164,70 @@ function showPhase(words, blank, running = false) {
   if (!running) blankViews();
 }
 
-function showVerdict({ passed, text }) {
-  over = true;
-  showPhase(passed ? "Every promise held" : "A promise was broken", "THE DEMO HAS ENDED");
-  byId("verdict").className = passed ? "held" : "broken";
-  byId("result").hidden = false;
-  byId("result").querySelector("pre").textContent = text;
+function showNews(happening) {
+  const refused = performance.now() < refusal.until;
+  byId("news").className = refused ? "refusal" : "";
+  byId("news").textContent = refused ? refusal.words : happening.length ? `Now: ${happening.join(", ")}` : "";
 }
 
-function show({ picture, run, views, ledger, verdict }) {
-  byId("picture").textContent = picture;
-  if (views) showViews(views);
-  if (!run) return;
+// The demo exits once this page has its results, so the link is to a copy of the report.
+async function showVerdict({ passed, text, files }) {
+  over = true;
+  const report = await fetch("/report").then((reply) => reply.blob()).catch(() => null);
+  showPhase(passed ? "Every promise held" : "A promise was broken", "THE DEMO HAS ENDED");
+  document.title = `${byId("verdict").textContent}: sidelink demo`;
+  byId("verdict").className = passed ? "held" : "broken";
+  if (report) Object.assign(byId("report"), { href: URL.createObjectURL(report), hidden: false });
+  byId("result").hidden = false;
+  byId("result").querySelector("pre").textContent = text;
+  byId("result").querySelector("p").textContent = files;
+  window.scrollTo(0, 0);
+}
+
+function showRun({ run, views, ledger }, ended) {
+  const live = !ended && run.now_s < run.end_s;
+  if (views) showViews(views, live);
   showSpend(run);
-  showRelays(run);
-  byId("warning").hidden = run.lag_ms <= 1;
-  byId("warning").textContent =
-    `The emulator is running ${run.lag_ms.toFixed(1)} ms late (p99). This machine is too busy, so more frames are missed than should be.`;
+  showRelays(run, ended);
   if (ledger) showLedger(ledger, run.relays);
-  if (verdict) showVerdict(verdict);
-  else if (run.now_s >= run.end_s) showPhase("Letting the ledger settle, then checking", "THE CAMERA HAS STOPPED");
+  if (!live) refusal.until = 0;
+  showNews([...new Set(run.faults.filter((fault) => live && run.now_s < fault.until_s).map((fault) => fault.what))]);
+  byId("warning").hidden = !live || run.lag_ms <= 1;
+  byId("warning").textContent =
+    `This machine is too busy: the emulator runs up to ${run.lag_ms.toFixed(1)} ms late, so more frames are missed than should be.`;
+  if (ended) return;
+  if (!live || finishing) showFinishing();
   else if (run.now_s > 0) showPhase(`Live: ${run.now_s.toFixed(0)} s of at most ${run.end_s} s`, "VIEW LOST", true);
 }
 
+function showFinishing() {
+  showPhase("Finishing: the verdict takes about 10 s", "THE CAMERA HAS STOPPED");
+}
+
+// It goes on in a hidden tab, so that the verdict is there when the visitor comes back.
 async function followState() {
+  let last = {};
   while (!over) {
     const state = await fetch("/state").then((reply) => reply.json()).catch(() => null);
-    if (state) show(state);
-    else showPhase("The demo is not running", "THE DEMO HAS ENDED");
-    if (state && !over && !document.hidden) await put("/watching");
+    last = state ?? last;
+    byId("picture").textContent = last.picture ?? "";
+    if (last.run) showRun(last, !state || Boolean(state.verdict));
+    if (!state) showPhase("The demo is not running", "THE DEMO HAS ENDED");
+    else if (state.verdict) await showVerdict(state.verdict);
+    else if (!document.hidden) await put("/watching");
     await sleep(stateEveryMs);
   }
 }
 
 for (const button of buttons) {
   button.addEventListener("click", async () => {
-    const reply = await put(`/buttons/${button.id}`);
-    byId("refusal").textContent = reply.error ? `Refused: ${reply.error}.` : "";
+    if (button.id === "finish") {
+      finishing = true;
+      showFinishing();
+    }
+    const { error } = await put(`/buttons/${button.id}`);
+    if (error) finishing = false;
+    refusal = error ? { words: `Not just now: ${error}.`, until: performance.now() + refusalLastsMs } : { until: 0 };
   });
 }
 blankViews();

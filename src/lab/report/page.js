@@ -7,6 +7,29 @@ const { run, frames: video, cellular } = summary;
 const axisWidth = 120; // the same for every timeline, so that they line up
 
 const words = (name) => name.replaceAll("_", " ");
+const faultWords = {
+  kill: "relay killed",
+  pause: "relay frozen",
+  cut: "relay cut off",
+  lag: "relay too slow",
+  drop_repairs: "relay drops repairs",
+  cell_outage: "no cellular service",
+  kill_car: "car's program killed",
+  pause_car: "car's program frozen",
+  clock_step: "car's clock jumps",
+  stall_uplink: "car's uplink held up",
+  slow_leg: "car's cellular slowed",
+};
+const useWords = {
+  uploads: "repairs, sent up",
+  repairs: "repairs, sent down",
+  releases: "orders to reuse a repair",
+  requests: "requests for repairs",
+  probes: "checks of the path",
+  notices: "senders' answers",
+  heartbeats: "keep-alives and billing",
+  handshakes: "connecting to relays",
+};
 
 function showHeader() {
   document.title = `${run.scenario}: sidelink report`;
@@ -18,62 +41,74 @@ function showHeader() {
     counted(run.cars, "car"),
     counted(run.sites, "relay"),
     counted(cellular.streams, "stream"),
-    `repair ${run.repair ? "on" : "off"}`,
-    `direct resend ${run.direct_resend ? "on" : "off"}`,
+    run.repair ? "with cellular repair" : "no cellular repair",
+    run.adaptive ? "frames may shrink" : "frames of fixed size",
+    ...(run.direct_resend ? ["with resends on the direct link"] : []),
   ].join(" · ");
   const broken = Object.values(summary.violations).filter(Boolean).length;
   byId("verdict").textContent = summary.passed ? "Every promise held" : `${counted(broken, "promise")} broken`;
   byId("verdict").className = summary.passed ? "held" : "broken";
+  byId("outcome").textContent = charts.outcome;
   byId("warning").hidden = summary.harness_lag_ms_p99 <= 1;
   byId("warning").textContent =
-    `The emulator ran ${summary.harness_lag_ms_p99.toFixed(1)} ms late (p99): the machine was too small for this run.`;
+    `The machine was too small for this run: the emulator ran up to ${summary.harness_lag_ms_p99.toFixed(1)} ms late, so more frames were missed than should be.`;
   byId("raw").textContent = JSON.stringify(summary, null, 2);
 }
 
 function showTiles() {
   const tiles = [
-    ["Frames missed", percent(video.missed_share), `${percent(video.ceiling.direct_only_missed_share)} with no repair`],
-    ["Frames rescued", count(video.rescued), `of ${count(video.due)} due`],
-    ["Time frozen", percent(video.frozen_share), "in gaps of over 500 ms"],
-    ["Cellular bytes", percent(cellular.share), `of stream bytes; ${(cellular.bytes / 1e6).toFixed(1)} MB`],
-    ["First frame", `${video.first_ms_p99.toFixed(0)} ms`, "after asking to watch, p99"],
+    ["Frames missed", percent(video.missed_share), `${count(video.due - video.shown)} of ${count(video.due)}`],
+    ["Frames saved by a repair", count(video.rescued), `the direct link alone lost ${percent(video.ceiling.direct_only_missed_share)}`],
+    ["Time with no picture", percent(video.blank_share), "a view blanks after 200 ms"],
+    ...(run.adaptive ? [["Frames made small", percent(video.small_share), "to keep the view in trouble"]] : []),
+    ["Cellular bytes", percent(cellular.share), `of the video's; ${(cellular.bytes / 1e6).toFixed(1)} MB in all`],
+    ["Wait for a first frame", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
   ];
   for (const [label, value, note] of tiles) byId("tiles").append(element("div", [label, element("b", value), element("small", note)]));
 }
 
 function showPromises() {
-  const meanings = {
-    frames: "In order, unaltered, within 50 ms or never",
-    once: "Each packet crosses cellular once, when asked for",
-    late_sent: "No repair is sent that cannot be in time",
-    budget: `Cellular stays under ${percent(run.budget_share, 0)} of each stream`,
-    ledger: "Acknowledged bytes are never lost or counted twice",
-    failover: "Video goes on, and repairs resume within 2 s",
-  };
+  const cases = (list, promise, prefix) => list
+    .filter((detail) => detail.promise === promise)
+    .flatMap((detail) => detail.examples.map((example) => element("small", `${prefix} ${example.at_s.toFixed(3)} s, ${example.what}`)));
   for (const [promise, violations] of Object.entries(summary.violations)) {
-    const examples = summary.violation_details
-      .filter((detail) => detail.promise === promise)
-      .flatMap((detail) => detail.examples.map((example) => element("small", `${example.at_s.toFixed(3)} s, ${words(detail.clause)}: ${example.what}`)));
     byId("promises").append(element("tr", [
-      element("th", [promise, element("small", meanings[promise])]),
-      violations ? element("td", `✗ ${counted(violations, "violation")}`, "broken") : element("td", "✓ held", "held"),
-      element("td", [charts.evidence[promise], ...examples]),
+      element("th", charts.promises[promise].words),
+      violations ? element("td", `✗ broken ${counted(violations, "time")}`, "broken") : element("td", "✓ held", "held"),
+      element("td", [
+        charts.promises[promise].evidence,
+        ...cases(summary.violation_details, promise, "At"),
+        ...cases(summary.set_aside, promise, "Allowed by the promise: at"),
+      ]),
     ]));
   }
+}
+
+function showReasons() {
+  const missed = video.due - video.shown;
+  byId("reason-note").textContent = missed
+    ? "Each frame is put down to the first thing that went wrong. A burst is a spell of heavy loss on the direct link."
+    : "None was.";
+  if (!missed) return;
+  const row = (tag, cells) => element("tr", cells.map((cell) => element(tag, cell)));
+  byId("reasons").append(
+    row("th", ["Reason", "Frames", "Of all missed", "In a burst"]),
+    ...charts.reasons.map((reason) => row("td", [
+      reason.words[0].toUpperCase() + reason.words.slice(1), count(reason.frames), percent(reason.frames / missed, 0), count(reason.in_burst),
+    ])),
+  );
 }
 
 function showGroups() {
   const columns = {
     "Group": (group, number) => String(number),
-    "Frames due": (group) => count(group.frames.due),
+    "Frames": (group) => count(group.frames.due),
     "Missed": (group) => percent(group.frames.missed_share),
-    "Worst 1%": (group) => percent(group.frames.worst_missed_share),
-    "Rescued": (group) => count(group.frames.rescued),
-    "Frozen": (group) => percent(group.frames.frozen_share),
-    "Cellular": (group) => percent(group.cellular.share),
-    "Control": (group) => percent(group.cellular.control_share),
-    "Late": (group) => percent(group.cellular.late_share),
-    "Spurious": (group) => percent(group.cellular.spurious_share),
+    "Missed by the worst 1% of cars": (group) => percent(group.frames.worst_missed_share),
+    "Saved by a repair": (group) => count(group.frames.rescued),
+    "Time with no picture": (group) => percent(group.frames.blank_share),
+    "Cellular bytes": (group) => percent(group.cellular.share),
+    "Repair bytes wasted": (group) => percent(group.cellular.late_share + group.cellular.spurious_share),
   };
   byId("groups").append(
     element("tr", Object.keys(columns).map((name) => element("th", name))),
@@ -125,7 +160,7 @@ function drawTimelines() {
   const over = (parts, wholes) => parts.map((part, second) => ratio(part, wholes[second]));
   drawTimeline("frames", [
     { label: "missed", colour: colours.orange, values: over(charts.missed, charts.due) },
-    { label: "rescued over cellular", colour: colours.green, values: over(charts.rescued, charts.due) },
+    { label: "saved by a repair", colour: colours.green, values: over(charts.rescued, charts.due) },
   ]);
   drawTimeline("spend", [
     { label: "cap", colour: colours.red, values: charts.due.map(() => run.budget_share), style: { borderDash: [6, 4], borderWidth: 1.5 } },
@@ -143,13 +178,15 @@ function drawFaults() {
   if (figure.hidden) return;
   const place = (fault) => fault.where.replace(/ \(.*/, "");
   const places = [...new Set(charts.faults.map(place))].sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
-  const palette = { kill: colours.red, pause: colours.orange, cut: colours.blue, blackout: "#1c2430", cell_outage: "#7a4fb0", slow_disk: colours.green, full_disk: "#8a6a3c", kill_car: "#e07a9a", pause_car: "#d9b926" };
-  const datasets = [...new Set(charts.faults.map((fault) => fault.what))].map((what) => ({
-    label: words(what),
+  const palette = [colours.red, colours.blue, colours.orange, colours.green, "#7a4fb0", "#8a6a3c", "#e07a9a", "#d9b926", "#1c2430", colours.grey];
+  // Thinner, and in front, since a relay's fault at the same site may lie behind it.
+  const onTheLink = (what) => what.startsWith("direct link");
+  const datasets = [...new Set(charts.faults.map((fault) => fault.what))].map((what, number) => ({
+    label: faultWords[what] ?? words(what),
     data: charts.faults.filter((fault) => fault.what === what).map((fault) => ({ x: [fault.at_s, faultEnd(fault)], y: place(fault) })),
-    backgroundColor: palette[what] ?? colours.grey,
-    barThickness: what === "blackout" ? 6 : 16,
-    order: what === "blackout" ? 0 : 1,
+    backgroundColor: palette[number % palette.length],
+    barThickness: onTheLink(what) ? 8 : 16,
+    order: onTheLink(what) ? 0 : 1,
     grouped: false,
   }));
   figure.style.height = `${70 + 26 * places.length}px`;
@@ -168,24 +205,18 @@ function drawBars(id, labels, datasets) {
     options: {
       indexAxis: "y",
       maxBarThickness: 28,
-      scales: { x: { ...shareAxis(), stacked: true }, y: { stacked: true, grid: { display: false }, ticks: { autoSkip: false } } },
-      plugins: { legend: { display: datasets.length > 1 } },
+      scales: { x: shareAxis(), y: { grid: { display: false }, ticks: { autoSkip: false } } },
+      plugins: { legend: { display: false } },
     },
   });
 }
 
 function drawBreakdowns() {
-  const causes = Object.keys(video.causes);
-  const shares = (counts) => causes.map((cause) => ratio(counts[cause] ?? 0, video.due));
-  drawBars("causes", causes.map(words), [
-    { label: "on a quiet link", data: shares(video.causes_outside_bursts), backgroundColor: colours.blue },
-    { label: "in a collision burst", data: shares(video.causes_in_burst), backgroundColor: colours.orange },
-  ]);
-  drawBars("uses", Object.keys(cellular.bytes_by_use), [
+  drawBars("uses", Object.keys(cellular.bytes_by_use).map((use) => useWords[use] ?? use), [
     { data: Object.values(cellular.bytes_by_use).map((bytes) => ratio(bytes, cellular.stream_bytes)), backgroundColor: colours.blue },
   ]);
   const { ceiling } = video;
-  drawBars("ceiling", ["direct link alone", "this run", "ceiling", "ceiling, no window"], [{
+  drawBars("ceiling", ["direct link alone", "this run", "ideal, within the cap", "ideal, saving up without limit"], [{
     data: [ceiling.direct_only_missed_share, video.missed_share, ceiling.missed_share, ceiling.missed_share_no_window],
     backgroundColor: [colours.grey, colours.orange, colours.green, colours.green],
   }]);
@@ -193,7 +224,7 @@ function drawBreakdowns() {
 
 function drawAges() {
   const { p50, p99, max } = video.age_ms;
-  byId("age-note").textContent = `Median ${p50.toFixed(1)} ms, p99 ${p99.toFixed(1)} ms, oldest ${max.toFixed(1)} ms.`;
+  byId("age-note").textContent = `Half were under ${p50.toFixed(1)} ms old, and 99% under ${p99.toFixed(1)} ms. The oldest was ${max.toFixed(1)} ms.`;
   const stale = (ms) => ms === charts.ages.length - 1;
   new Chart("ages", {
     type: "bar",
@@ -211,10 +242,10 @@ function drawAges() {
   });
 }
 
-
 showHeader();
 showTiles();
 showPromises();
+showReasons();
 showGroups();
 drawTimelines();
 drawFaults();

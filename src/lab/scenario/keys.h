@@ -25,6 +25,7 @@ inline constexpr Limits kDuration{0.001, kSecondsMax};
 
 void visit_city(auto& city, auto&& key) {
   key("sites", city.sites, Limits{1, 1024});
+  key("domains", city.domains, Limits{0, 1024});
   key("backhaul_delay_ms", city.backhaul_delay_ms, kMs);
   key("backhaul_loss", city.backhaul_loss, kShare);
   key("cell_uplink_mbps", city.cell_uplink_mbps, kMbps);

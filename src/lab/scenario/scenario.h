@@ -66,6 +66,7 @@ struct VideoSpec {
 
 struct CitySpec {
   uint32_t sites = 3;
+  uint32_t domains = 0;  // of failure: site k is in domain k modulo this
   double backhaul_delay_ms = 1.0;
   double backhaul_loss = 0.0;
   double cell_uplink_mbps = 200;

@@ -1,15 +1,10 @@
 #include "lab/world/ledger_audit.h"
 
 #include "lab/world/interfaces.h"
+#include "lab/world/product.h"
 
 namespace sidelink::lab {
 namespace {
-
-std::vector<SiteId> all_sites(const CitySpec& city) {
-  std::vector<SiteId> sites(city.sites);
-  for (size_t site = 0; site < sites.size(); ++site) sites[site] = static_cast<SiteId>(site);
-  return sites;
-}
 
 ledger::Filter days_of(const Scenario& scenario, WallTime start) {
   double reach_ms = 2 * to_ms(scenario.duration() + 1min);
@@ -38,7 +33,7 @@ LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, s
     : days_(wall_at_start ? days_of(scenario, *wall_at_start) : ledger::Filter{}),
       whole_fleet_(cars.empty() || cars.size() == scenario.car_count()),
       cars_(std::move(cars)),
-      layout_(all_sites(scenario.city)),
+      layout_(wire::City{.sites = sites_of(scenario.city)}),
       recorder_(recorder),
       now_(std::move(now)) {
   if (!whole_fleet_) return;

@@ -47,11 +47,18 @@ Result<> assign(const std::map<std::string, Setting>& settings, const std::strin
 
 }  // namespace
 
+std::vector<wire::Site> sites_of(const CitySpec& city) {
+  std::vector<wire::Site> sites = wire::grid_sites(city.sites);
+  if (city.domains > 0)
+    for (wire::Site& site : sites) site.domain = std::to_string(raw(site.id) % city.domains);
+  return sites;
+}
+
 Result<Product> Product::configure(const Scenario& scenario, const AddressOf& address_of) {
   SeededEntropy entropy(Dice(scenario.seed).of("fleet").bits());
   Product product(scenario, wire::Fleet(entropy));
 
-  wire::City city{.sites = wire::grid_sites(scenario.city.sites), .trust = product.fleet_.trust()};
+  wire::City city{.sites = sites_of(scenario.city), .trust = product.fleet_.trust()};
   for (wire::Site& site : city.sites) {
     site.address = site.query = address_of(site.id);
     product.sites_[{site.address.ip, site.address.port}] = site.id;

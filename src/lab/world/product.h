@@ -11,6 +11,9 @@
 
 namespace sidelink::lab {
 
+// Their ids, neighbours and failure domains, without addresses or keys.
+std::vector<wire::Site> sites_of(const CitySpec& city);
+
 // All keys follow from the seed, so every process of a run derives the same ones. They protect nothing.
 class Product {
  public:
