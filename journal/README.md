@@ -32,6 +32,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 
 - [The codec](codec.md)
 - [Missed frames with real video](real-video.md)
+- [Real frames of one packet](one-packet-frames.md)
+- [A car's own encoder and decoder](own-codec.md)
 - [H.264 over RTP, passed through](pass-through.md)
 
 ## Processes
