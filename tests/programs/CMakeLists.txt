@@ -15,6 +15,9 @@ enable_language(C)
 add_executable(example_status ${PROJECT_SOURCE_DIR}/examples/status.c)
 target_link_libraries(example_status PRIVATE sidelink::sidelink)
 
+add_executable(seed_backup seed_backup.cpp)
+target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
+
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)

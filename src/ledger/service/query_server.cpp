@@ -1,5 +1,7 @@
 #include "ledger/service/query_server.h"
 
+#include <malloc.h>
+
 #include <mutex>
 
 #include "base/background.h"
@@ -11,6 +13,9 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kNiceness = 10;  // a month's bill must not hold up repairs on a shared core
+
+// Memory for an answer this large goes back to the system once the answer is sent.
+constexpr int kLargeBytes = 1 << 20;
 
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
@@ -53,9 +58,10 @@ struct QueryServer::State {
       return refuse(kNotFound, "there is no such path");
     const Result<Question> question = decode_question(request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
-    const Result<Answer> answer = options.answer(*question);
-    if (!answer) return refuse(kUnavailable, answer.error().message);
-    return {.body = encode(*answer), .type = kBodyType};
+    Result<std::string> body = options.answer(*question).map([](const Answer& made) { return encode(made); });
+    if (!body) return refuse(kUnavailable, body.error().message);
+    if (body->size() >= kLargeBytes) malloc_trim(0);
+    return {.body = std::move(*body), .type = kBodyType};
   }
 
   std::mutex mutex;  // guards the trust and the certificate
@@ -66,6 +72,10 @@ struct QueryServer::State {
 };
 
 Result<std::unique_ptr<QueryServer>> QueryServer::start(Options options) {
+  // Left to itself, the allocator raises both after a large answer, and then keeps up to 64 MB for each
+  // thread.
+  mallopt(M_MMAP_THRESHOLD, kLargeBytes);
+  mallopt(M_TRIM_THRESHOLD, 4 * kLargeBytes);
   auto state = std::make_unique<State>(std::move(options));
   State& shared = *state;
   const auto set_up_tls = [&shared](SSL_CTX& context) {
