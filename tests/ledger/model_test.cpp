@@ -45,6 +45,7 @@ class Storm {
     for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
       if (draw(6) == 0) disturb_links(any_site(), true);
       if (draw(8) == 0) swap_process();
+      if (draw(16) == 0) disturb_disk(any_site());
       if (draw(16) == 0) crash(any_site(), draw(2) == 0);
       if (draw(80) == 0) restart_all();
       if (draw(4) == 0)
@@ -147,9 +148,11 @@ class Storm {
     node(id).store->set_full(draw(2) == 0);
     node(id).store->set_sync_extra(Duration{draw(500'000)});
     after(2s, [=, this] {
-      if (!node(id).store) return;
-      node(id).store->set_full(false);
-      node(id).store->set_sync_extra({});
+      for (MemoryStore* store : {node(id).store.get(), node(id).frozen.store.get()}) {
+        if (store == nullptr) continue;
+        store->set_full(false);
+        store->set_sync_extra({});
+      }
     });
   }
 

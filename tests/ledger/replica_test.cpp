@@ -236,6 +236,18 @@ TEST_F(WokenProcess, IsNotBelievedAfterEveryOtherProcessHasRestarted) {
   EXPECT_FALSE(read_without_1_and_2().has_value());
 }
 
+TEST(Replica, OneFullDiskDoesNotKeepARestartedHomeBehindButTwoDo) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city));
+  for (const size_t full : {1, 2}) {
+    city.nodes[site(full)].store->set_full(true);
+    ASSERT_TRUE(city.start(site(0)).has_value());
+    EXPECT_EQ(comes_up(city), full == 1);
+  }
+  city.nodes[site(2)].store->set_full(false);
+  EXPECT_TRUE(comes_up(city, 2s));
+}
+
 TEST(Replica, WhatOneHomeHeldIsStillGivenAfterThatHomeIsGone) {
   ModelCity city(3, 1);
   ASSERT_TRUE(comes_up(city));

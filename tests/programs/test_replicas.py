@@ -5,7 +5,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
@@ -19,6 +19,7 @@ class ReplicaTest(FleetTest):
         self.found_city(cars=2, addresses=self.addresses)
         self.city = (self.folder / "city.toml").read_text()
         self.version = 1
+        self.frozen: Member | None = None
         self.relays = [self.relay(site, f"relay-{site}") for site in range(sites)]
         self.rewire()
         for relay in self.relays:
@@ -49,24 +50,26 @@ class ReplicaTest(FleetTest):
         for site, relay in enumerate(self.relays):
             others = set(range(len(self.relays))) - {site}
             self.write_city(f"city-{site}.toml", others if site in cut else cut, moved)
-            if relay.process and relay.process.poll() is None and not (site == 0 and moved):
+            if relay.process and relay.process.poll() is None and relay is not self.frozen:
                 relay.send(signal.SIGHUP)
                 until("it has reloaded", lambda: relay.metric("city_version") == self.version)
 
     def await_ready(self, relays: list[Member]) -> None:
         until("the relays are ready", lambda: all(relay.ready() for relay in relays))
 
-    def total(self, without: Collection[int] = (), moved: str = "") -> int | None:
+    def total(self, without: Collection[int] = (), moved: str = "", only: Sequence[str] = ()) -> int | None:
         """None if the ledger cannot be sure."""
         city = self.write_city("city-operator.toml", without, moved)
-        command = [str(SIDELINK), "ledger", "--city", str(city), "--format", "csv"]
+        command = [str(SIDELINK), "ledger", "--city", str(city), "--format", "csv", *only]
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=120)
         self.assertIn(done.returncode, (0, 1), done.stderr)
         rows = [line.split(",") for line in done.stdout.splitlines()]
         return None if done.returncode else sum(int(row[rows[0].index("bytes")]) for row in rows[1:])
 
     def start_cars(self) -> list[Member]:
-        return [self.loopback_car(1, GENERATED).start(), self.loopback_car(2, watching(1)).start()]
+        """At site 1."""
+        tables = {1: GENERATED, 2: watching(1)}
+        return [self.loopback_car(car, table, "site = 1").start() for car, table in tables.items()]
 
     def status(self) -> str:
         return subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True).stdout
@@ -74,12 +77,12 @@ class ReplicaTest(FleetTest):
     def test_a_replaced_process_that_wakes_is_not_believed_until_it_has_caught_up(self) -> None:
         self.found(5)
         old, moved = self.relays[0], f"127.0.0.1:{free_port()}"
+        self.frozen = old
         old.send(signal.SIGSTOP)
         self.rewire(moved=moved)
         self.relays[0] = self.relay(0, "replacement").start()
         self.await_ready(self.relays)
         self.rewire(cut={3, 4}, moved=moved)
-        self.write_city("city-0.toml", {3, 4}, moved)
         cars = self.start_cars()
         until("the cars are billed", lambda: (self.total({3, 4}, moved) or 0) > 5000)
         for car in cars:
@@ -87,7 +90,7 @@ class ReplicaTest(FleetTest):
         total = self.total({3, 4}, moved)
         self.relays[0].stop(signal.SIGKILL)
 
-        self.relays[0] = old
+        self.relays[0], self.frozen = old, None
         old.send(signal.SIGCONT)
         self.assertIsNone(self.total(without={1, 2}))
         self.rewire()
@@ -112,14 +115,13 @@ class ReplicaTest(FleetTest):
         self.found(3)
         cars = self.start_cars()
         until("the cars are billed", self.total)
-        site = max(range(3), key=lambda site: self.relays[site].metric("cars"))
-        self.rewire(cut={site})
-        time.sleep(2)
+        self.rewire(cut={0, 1, 2})
+        time.sleep(3)
         for car in cars:
             car.stop(signal.SIGKILL)
-        first = self.total(without={(site + 1) % 3})
-        self.relays[site].stop(signal.SIGKILL)
-        second = self.total()
+        first = self.total(without={2}, only=["--site", "1"])
+        self.relays[1].stop(signal.SIGKILL)
+        second = self.total(only=["--site", "1"])
         assert first and second
         self.assertGreaterEqual(second, first)
 

@@ -91,7 +91,7 @@ void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(reply.level);
   out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
-                               (reply.moving ? 4 : 0) | reply.lives.size() << 4));
+                               (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4));
   out.put(reply.former);
   put(out, reply.lives);
   put_rows(out, reply.page.rows);
@@ -110,6 +110,7 @@ void get(ByteReader& in, ListReply& reply) {
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
   reply.moving = (flags & 4) != 0;
+  reply.forgetful = (flags & 8) != 0;
   reply.former = in.get<SiteId>();
   for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_witness(in));
   if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);

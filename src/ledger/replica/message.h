@@ -53,6 +53,7 @@ struct ListReply {
   SiteId former = kNoSite;  // a site that was this shard's home until a change that is still under way
   Page page;
   bool moving = false;         // the city's last change is still under way
+  bool forgetful = false;      // the asker's incarnation is not on its disk, which may be full
   std::vector<Witness> lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
 };
 

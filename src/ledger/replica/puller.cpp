@@ -94,6 +94,7 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   // What it said before its restart may be gone, and its digests then stood for rows that would never come.
   if (incarnation != pull.source) return abandon(step.pull);
   pull.result.source_caught_up &= reply.caught_up;
+  pull.result.forgetful |= reply.forgetful;
   pull.result.moving |= reply.moving;
   if (reply.former != kNoSite) pull.result.former = reply.former;
 

@@ -16,6 +16,7 @@ struct PullResult {
   bool source_caught_up = true;  // throughout
   SiteId former = kNoSite;       // as the source named it
   bool moving = false;           // the source said that a change of the city is under way
+  bool forgetful = false;        // the source could not store this incarnation
 };
 
 class Puller {

@@ -66,7 +66,10 @@ void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = false;
   if (context_.caught_up[result.shard]) return;
-  if (!result.merged) {
+  // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
+  // of the sources remembering it, one that does survives the other losses that are covered.
+  if (result.merged && result.forgetful && progress.forgetful == kNoSite) progress.forgetful = result.source;
+  if (!result.merged || (result.forgetful && progress.forgetful != result.source)) {
     ++progress.turn;  // and the next plan tries again, so that a full disk does not spin
     return;
   }
@@ -153,7 +156,7 @@ void Recovery::advance(Shard shard) {
   for (const SiteId site : progress.formers) roster_.watch(site);
 
   if (has_merged_enough(progress, sources)) {
-    // This disk may be one of the three that must remember who has been replaced.
+    // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     context_.caught_up.set(shard);
     progress = {.turn = progress.turn};

@@ -57,7 +57,8 @@ class Recovery {
     std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
     std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
     std::set<SiteId> formers;
-    bool moving = false;  // entries may have been written when the shard had fewer homes
+    SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
+    bool moving = false;         // entries may have been written when the shard had fewer homes
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };

@@ -158,8 +158,8 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   context_.submit(
       {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
       [this, from, reply, layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
-        // A home that has helped must name that incarnation ever after, through a restart too.
-        if (!outcome.ok || layout != context_.layout.fingerprint() || !roster_.on_disk(from)) return;
+        if (!outcome.ok || layout != context_.layout.fingerprint()) return;
+        reply.forgetful = !roster_.on_disk(from);
         reply.page = std::move(outcome.page);
         trim_to_fit(reply.page);
         context_.send(from, std::move(reply));
