@@ -126,7 +126,7 @@ void check_outage(uint32_t cars) {
   relay.cut = false;
   double healing = 0;
   int seconds = 0;
-  for (; relay.entries_waiting() > 0 && seconds < 300; seconds += 10)
+  for (; relay.entries_waiting() > cars && seconds < 300; seconds += 10)
     healing = std::max(healing, relay.run(10s));
   relay.run(1s, false);
   EXPECT_EQ(relay.relay_bytes_in_ledger(), relay.relay_bytes_counted);
