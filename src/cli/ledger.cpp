@@ -10,12 +10,19 @@ using namespace ledger;
 struct Options : LedgerOptions {
   std::vector<std::string> by = {"car"};
   std::optional<double> price;
+  bool video = false;
+  double budget_percent = 8;
 };
 
 Result<int> show_bill(const Options& options) {
   const auto by = [&](const char* field) { return std::ranges::count(options.by, field) > 0; };
   const Grouping grouping{by("car"), by("stream"), by("site"), by("day"), by("month")};
   return with_bill(options, grouping, [&](const std::vector<BillLine>& lines) {
+    if (options.video) {
+      return print(video_statement_of(lines, grouping, options.price, options.budget_percent / 100),
+                   options.format)
+          .map([] { return kExitOk; });
+    }
     return print(statement_of(lines, grouping, options.price), options.format).map([&] {
       if (const auto count =
               std::ranges::count_if(lines, [](const BillLine& line) { return line.disputed > 0; }))
@@ -41,6 +48,13 @@ Action define(CLI::App& app) {
   CLI::Option* site = app.add_option("--site", options->site, "Only this site");
   app.add_option("--price-per-gb", options->price, "Add the cost, at this price for 10^9 bytes")
       ->check(between(0, 1e9));
+  CLI::Option* video =
+      app.add_flag("--video", options->video,
+                   "Show missed frames, the share of the cap used and the cost of a rescued frame");
+  app.add_option("--budget-percent", options->budget_percent, "The cap that the cars keep to")
+      ->check(between(0.1, 100))
+      ->needs(video)
+      ->capture_default_str();
   app.require_subcommand(0, 1);
   const std::vector<LedgerAction> actions{add_reconcile(app, *options), add_close(app, *options),
                                           add_backup(app, *options), add_restore(app, *options)};

@@ -76,7 +76,9 @@ void Accounts::count_handshake(uint64_t name, CarId car, StreamId stream, Handsh
                                wire::DayMark day, Instant now) {
   const Day answered = day_of(answering_->time);
   answering_->key = {car, on_day(stream, answered), name};
-  count({car, on_day(stream, wire::day_marked(day, answered)), name}, context_.billed(bytes.up), 0, now);
+  // A car without a date takes that of whichever relay answers first, so only it can file what it sent.
+  if (day != wire::DayMark::kUndated)
+    count({car, on_day(stream, wire::day_marked(day, answered)), name}, context_.billed(bytes.up), 0, now);
   count(answering_->key, 0, context_.billed(bytes.down), now);
   unproved_.insert_or_assign(name, *answering_);
 }
@@ -86,8 +88,10 @@ void Accounts::note_handshake_proved(uint64_t name) {
   if (!proved) return;
   const auto& [ballot, time, key] = proved.mapped();
   vote_.cast(ballot);
-  if (std::chrono::abs(ballot.own.read(ballot.cast) - time) > kClockWrongBeyond)
+  if (std::chrono::abs(ballot.own.read(ballot.cast) - time) > kClockWrongBeyond) {
     context_.counters.add(Counter::kCarClocksWrong);
+    car_with_wrong_clock_ = ballot.car;
+  }
   // A date that was outvoted is given up at once. Midnight can wait for follow_clocks().
   if (!clocks_agree(time, context_.wall)) today_ = day_of(agreed_time(ballot.cast));
   date_due_ = kLongAgo;

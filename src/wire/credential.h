@@ -75,6 +75,13 @@ class Trust {
   bool still_valid(const Credential& credential, WallTime now) const;
   bool revoked(Role role, uint32_t id, uint32_t serial) const;
 
+  // The genuine credentials that accepts() has refused only for their age, in all copies together.
+  struct Expired {
+    uint64_t refusals = 0;
+    Credential last;
+  };
+  Expired expired() const;
+
   // How many records have been applied.
   uint32_t revocation_version() const;
   // The record that takes a Trust from `version` to the next, of at most kRevocationBytesMax.

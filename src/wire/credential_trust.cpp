@@ -53,11 +53,22 @@ class Trust::Verified {
     digests_.insert(digest);
   }
 
+  void note_expired(const Credential& credential) {
+    const std::lock_guard lock(mutex_);
+    expired_ = {expired_.refusals + 1, credential};
+  }
+
+  Expired expired() {
+    const std::lock_guard lock(mutex_);
+    return expired_;
+  }
+
  private:
   static constexpr size_t kDigestsMax = 100'000;  // a city and its renewals, in about 4 MB
 
   std::mutex mutex_;
   absl::flat_hash_set<Digest> digests_;
+  Expired expired_;
 };
 
 Trust::Trust() : state_(std::make_shared<State>()), verified_(std::make_shared<Verified>()) {}
@@ -68,15 +79,20 @@ Trust::Trust(const FleetKey& root) : Trust() {
 }
 
 bool Trust::accepts(const Credential& credential, WallTime now) const {
-  if (!still_valid(credential, now)) return false;
+  if (!still_valid(credential, std::min(now, credential.expiry))) return false;
   const PublicKey& issuer = state_->key(credential.issuer)->key;
   const Bytes message = signed_part(credential);
   const Digest digest = sha256(sha256(issuer, credential.signature), message);
-  if (verified_->contains(digest)) return true;
-  if (!verify(issuer, message, credential.signature)) return false;
-  verified_->add(digest);
-  return true;
+  if (!verified_->contains(digest)) {
+    if (!verify(issuer, message, credential.signature)) return false;
+    verified_->add(digest);
+  }
+  if (still_valid(credential, now)) return true;
+  verified_->note_expired(credential);
+  return false;
 }
+
+Trust::Expired Trust::expired() const { return verified_->expired(); }
 
 bool Trust::still_valid(const Credential& credential, WallTime now) const {
   return now <= credential.expiry + kExpiryGrace && state_->key(credential.issuer) != nullptr &&

@@ -14,7 +14,7 @@ constexpr CarId kCar{7};
 
 CarState some_state() {
   return {{{{kCar, StreamId{UINT64_MAX}, SiteId{3}, Side::kCar, WriterId{9}}, 1ULL << 40, 5},
-           {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}}, 0, 300}},
+           {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}}, 0, 300, {900, 800, 70, 1ULL << 33}}},
           {Bytes{1, 2, 3}, Bytes(190, 4)}};
 }
 
@@ -23,6 +23,16 @@ TEST(StateFile, GivesBackWhatWasSaved) {
   EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), CarState{});
   ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
   EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), some_state());
+}
+
+TEST(StateFile, OpensTheFirstReleasesFileWhole) {
+  const ScratchFolder folder;
+  std::filesystem::copy(VERSION_1_FILES, folder.path());
+  const CarState written{
+      {{{kCar, StreamId{0x5157000000000abc}, SiteId{3}, Side::kCar, WriterId{9}}, 1ULL << 40, 5},
+       {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}}, 0, 300}},
+      {Bytes{1, 2, 3}}};
+  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), written);
 }
 
 TEST(StateFile, NeverBelievesADamagedFileAndKeepsIt) {

@@ -49,8 +49,7 @@ void UsageLog::follow_calendar() {
   if (!time) return;
   today_ = day_of(*time);
   for (auto& [from, entry] : undated_) {
-    // A relay files an undated handshake under the day of its answer.
-    const Duration age = now_ - from > kUndatedSpan ? now_ - from : 0s;
+    const Duration age = std::max(now_ - from, 0us);
     entry.key.stream =
         on_day(entry.key.stream, day_of(*time - std::chrono::floor<std::chrono::seconds>(age)));
     file(entry);

@@ -45,6 +45,48 @@ std::vector<Field> fields_of(const BillLine& line, const Grouping& by, std::opti
   return fields;
 }
 
+Cell ratio(double part, uint64_t whole) {
+  return whole == 0 ? Cell{} : Money{part / static_cast<double>(whole)};
+}
+
+std::vector<Field> video_fields_of(const BillLine& line, const Grouping& by,
+                                   std::optional<double> price_per_gb, double budget_share) {
+  const Video& video = line.video;
+  const uint64_t missed = video.due - std::min(video.shown, video.due);
+  const auto bytes = static_cast<double>(line.billed.total());
+  std::vector<Field> fields = names_of(line, by);
+  fields.emplace_back("frames_due", video.due);
+  fields.emplace_back("frames_missed", missed);
+  fields.emplace_back("missed_share", ratio(static_cast<double>(missed), video.due));
+  fields.emplace_back("frames_rescued", video.rescued);
+  fields.emplace_back("stream_bytes", video.stream_bytes);
+  fields.emplace_back("bytes", line.billed.total());
+  fields.emplace_back("cap_used_share", ratio(bytes / budget_share, video.stream_bytes));
+  Cell& per_rescued = fields.emplace_back("bytes_per_rescued_frame", std::monostate{}).second;
+  if (video.rescued > 0) per_rescued = line.billed.total() / video.rescued;
+  if (price_per_gb)
+    fields.emplace_back("cost_per_1000_rescued", ratio(bytes * *price_per_gb / 1e6, video.rescued));
+  return fields;
+}
+
+template <typename Fields>
+Sheet sheet_of(const std::vector<BillLine>& lines, const Grouping& grouping, Fields fields) {
+  Sheet sheet;
+  Bill total(Grouping{false, false, false, false, false});
+  total.add(BillLine{});
+  for (const BillLine& line : lines) {
+    std::vector<Cell>& row = sheet.rows.emplace_back();
+    for (auto& [name, cell] : fields(line)) row.push_back(std::move(cell));
+    total.add(line);
+  }
+  for (auto& [name, cell] : fields(total.take().front())) {
+    sheet.columns.emplace_back(name);
+    sheet.total.push_back(std::move(cell));
+  }
+  std::fill_n(sheet.total.begin(), names_of({}, grouping).size(), Cell{});
+  return sheet;
+}
+
 }  // namespace
 
 Result<Period> parse_period(std::string_view text) {
@@ -75,20 +117,15 @@ Result<StreamId> parse_stream(std::string_view text) {
 
 Sheet statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
                    std::optional<double> price_per_gb) {
-  Sheet sheet;
-  Bill total(Grouping{false, false, false, false, false});
-  total.add(BillLine{});
-  for (const BillLine& line : lines) {
-    std::vector<Cell>& row = sheet.rows.emplace_back();
-    for (auto& [name, cell] : fields_of(line, grouping, price_per_gb)) row.push_back(std::move(cell));
-    total.add(line);
-  }
-  for (auto& [name, cell] : fields_of(total.take().front(), grouping, price_per_gb)) {
-    sheet.columns.emplace_back(name);
-    sheet.total.push_back(std::move(cell));
-  }
-  std::fill_n(sheet.total.begin(), names_of({}, grouping).size(), Cell{});
-  return sheet;
+  return sheet_of(lines, grouping,
+                  [&](const BillLine& line) { return fields_of(line, grouping, price_per_gb); });
+}
+
+Sheet video_statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
+                         std::optional<double> price_per_gb, double budget_share) {
+  return sheet_of(lines, grouping, [&](const BillLine& line) {
+    return video_fields_of(line, grouping, price_per_gb, budget_share);
+  });
 }
 
 }  // namespace sidelink::ledger

@@ -20,4 +20,8 @@ Result<StreamId> parse_stream(std::string_view text);  // as statement_of() prin
 Sheet statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
                    std::optional<double> price_per_gb);
 
+// What viewers got for those bytes. `budget_share` is the cap, as a share of stream bytes.
+Sheet video_statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
+                         std::optional<double> price_per_gb, double budget_share);
+
 }  // namespace sidelink::ledger

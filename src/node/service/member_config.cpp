@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/service/clock_watch.h"
 #include "wire/city_file.h"
 
 namespace sidelink::node {
@@ -71,7 +72,9 @@ Result<Membership> load_membership(const MemberConfig& config, wire::Role role, 
   }
   if (city->trust.revoked(role, credential.id, credential.serial))
     return fail("{}: this credential is revoked in {}", name, config.city.string());
-  if (wall > credential.expiry + wire::kExpiryGrace) return fail("{}: this credential has expired", name);
+  if (wall > credential.expiry + wire::kExpiryGrace)
+    return fail("{}: this credential has expired: it lasted until {}, and this machine's clock reads {}",
+                name, text_of(credential.expiry), text_of(wall));
   if (!city->trust.accepts(credential, wall))
     return fail("{}: not signed by the fleet of {}", name, config.city.string());
   return Membership{std::make_shared<const wire::City>(std::move(*city)), *identity};

@@ -1,0 +1,110 @@
+// What a car counts, under which day, and how it reaches the wire.
+#include <gmock/gmock.h>
+
+#include "car/usage/frame_counter.h"
+
+namespace sidelink::car {
+namespace {
+
+using std::chrono::days;
+using testing::ElementsAre;
+
+constexpr Day kToday{std::chrono::year{2027} / 1 / 5};
+constexpr StreamId kStream = make_stream_id(Day{}, 0xabcd'0000);  // its sender's clock was not set
+constexpr SiteId kSite{2};
+constexpr CarId kSender{9};
+constexpr size_t kPayload = 72;  // billed as 100
+
+struct Usage : testing::Test {
+  // Each held entry's day, and its bytes up and down.
+  std::vector<std::tuple<Day, uint64_t, uint64_t>> filed() const {
+    std::vector<std::tuple<Day, uint64_t, uint64_t>> rows;
+    for (const LedgerEntry& entry : usage->held())
+      rows.emplace_back(day_of(entry.key.stream), entry.up, entry.down);
+    return rows;
+  }
+
+  void pass(std::chrono::seconds span) {
+    context.wall += span;
+    usage->advance(now += span);
+  }
+
+  void attach(WallTime relay_time) { usage->count_handshake_answer(kStream, kSite, kPayload, relay_time); }
+
+  SeededEntropy entropy{1};
+  Context context{.entropy = entropy, .wall = WallTime{20s}};
+  std::optional<UsageLog> usage{context};
+  Instant now{};
+};
+
+TEST_F(Usage, ACarWithAWrongClockTakesItsRelaysDateBackToWhenItSent) {
+  usage->count_sent(kStream, kSite, kPayload);
+  pass(60s);
+  usage->count_sent(kStream, kSite, kPayload);
+  attach(kToday + 30s);
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday - days{1}, 100, 0), std::tuple(kToday, 100, 100)));
+  EXPECT_EQ(context.calendar.error(), WallTime{80s} - (kToday + 30s));
+}
+
+TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayMarked) {
+  attach(kToday + 24h - 1s);
+  pass(2s);
+  usage->count_received(kStream, kSite, kPayload, wire::mark_of(kToday));
+  usage->count_sent(kStream, kSite, kPayload);
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 200), std::tuple(kToday + days{1}, 100, 0)));
+}
+
+TEST_F(Usage, ACarThatNeverReachedARelayAndWasParkedReportsTheDayOfItsDrive) {
+  context.wall = kToday + 1h;
+  context.calendar.note_witness(context.wall + 1s, now);
+  pass(1s);
+  usage->count_sent(kStream, kSite, kPayload);
+  context.config.held_entries = usage->held();
+  context.writer = WriterId{5};
+  usage.emplace(context);
+  attach(kToday + days{9});
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 0), std::tuple(kToday + days{9}, 0, 100)));
+}
+
+TEST_F(Usage, AReportReadsBackWholeAndVideoAddsAFewBytes) {
+  attach(kToday + 1h);
+  usage->set_home(kSite);
+  const auto round_trip = [&] {
+    const wire::UsageReport report = usage->report(kStream, kSite, 0, 16);
+    Bytes bytes;
+    ByteWriter out(bytes);
+    wire::put_usage_report(out, report, kStream);
+    ByteReader in(bytes);
+    const wire::ReportEntry entry = wire::get_usage_report(in, kStream).entries.at(0);
+    EXPECT_TRUE(in.finished());
+    EXPECT_EQ(entry.stream, on_day(kStream, kToday));
+    return std::pair(bytes.size(), entry.video);
+  };
+  const size_t without = round_trip().first;
+  const Video minute{1800, 1700, 120, 0};
+  usage->count_video(kStream, minute);
+  EXPECT_EQ(round_trip(), std::pair(without + 4, minute));
+}
+
+TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
+  attach(kToday + 1h);
+  usage->set_home(kSite);
+  FrameCounter frames(context, *usage);
+  const auto hand_over = [&](FrameNumber number, Duration spare, bool repaired) {
+    frames.note_handed_over({kSender, kStream, Codec::kGenerated, number, {}, now + spare, {}, repaired},
+                            now);
+    frames.note_newest(kSender, kStream, number);
+  };
+  hand_over(UINT32_MAX, 5ms, false);
+  hand_over(3, 5ms, true);
+  hand_over(4, -1ms, true);
+  frames.note_not_shown(kSender);
+  hand_over(5, 5ms, false);
+  frames.note_newest(kSender, kStream, 98);
+  frames.forget(kSender);
+  EXPECT_EQ(usage->held().at(0).video, (Video{100, 2, 1, 0}));
+  EXPECT_EQ(context.counters[Counter::kFramesDue], 100);
+}
+
+}  // namespace
+}  // namespace sidelink::car

@@ -1,0 +1,141 @@
+// A relay's own totals, on their way to a ledger that may not be able to take them.
+#include "ledger/relay/outbox.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/memory_store.h"
+#include "ledger/model_city.h"
+#include "ledger/open_store.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// One of two relays, so nothing is saved while the other is away.
+struct Relay {
+  void start(SiteId site, Entropy& entropy) {
+    outbox.reset();
+    replica.reset();
+    store.emplace(disk);
+    replica = Replica::start(site, Layout({SiteId{0}, SiteId{1}}), *store, entropy).value();
+    outbox.emplace(*replica, store->take_outbox());
+  }
+
+  MemoryDisk disk;
+  std::optional<MemoryStore> store;
+  std::unique_ptr<Replica> replica;
+  std::optional<Outbox> outbox;
+};
+
+struct OutboxTest : testing::Test {
+  void SetUp() override {
+    for (const uint16_t site : {0, 1}) relays.at(site).start(SiteId{site}, entropy);
+    run(5s);
+  }
+
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end; now += 5ms) {
+      for (const uint16_t site : {0, 1}) {
+        Relay& relay = relays.at(site);
+        relay.outbox->tick(now);
+        relay.replica->tick(now);
+        std::ranges::copy(relay.outbox->take_saved(), std::back_inserter(reports_saved));
+        for (const auto& [to, bytes] : relay.replica->take_messages()) {
+          bytes_sent += bytes.size();
+          if (!cut) relays.at(raw(to)).replica->receive(SiteId{site}, bytes, now);
+        }
+      }
+    }
+  }
+
+  void submit(const LedgerEntry& entry, Ticket ticket = 0) {
+    relays[0].outbox->submit({ticket, {entry}}, now);
+  }
+
+  SeededEntropy entropy{1};
+  std::array<Relay, 2> relays;
+  Instant now{1h};
+  bool cut = false;
+  size_t bytes_sent = 0;
+  std::vector<Ticket> reports_saved;
+};
+
+TEST_F(OutboxTest, WhatIsSavedAtOnceNeverTouchesTheDisksOutbox) {
+  for (uint64_t total = 1; total <= 200; ++total) {
+    submit(entry_of(1, total, total));
+    run(20ms);
+    ASSERT_THAT(relays[0].disk.outbox, IsEmpty());
+  }
+  submit(entry_of(2, 5, 5), 77);
+  run(300ms);
+  EXPECT_THAT(reports_saved, ElementsAre(77));
+  EXPECT_EQ(relays[0].outbox->entries_waiting(), 0);
+}
+
+TEST_F(OutboxTest, ATotalWithoutAMajoritySurvivesAPowerCutAndIsSavedLater) {
+  cut = true;
+  const Row row = to_row(entry_of(1, 10, 20));
+  submit(entry_of(1, 10, 5));
+  run(3s);
+  EXPECT_EQ(relays[0].outbox->shards_stalled(), 1);
+  submit(to_entry(row));
+  run(400ms);
+  relays[0].disk.totals.clear();  // as if it were no home of that shard
+  relays[0].start(SiteId{0}, entropy);
+  cut = false;
+  run(4s);
+  EXPECT_EQ(relays[1].disk.totals.at(row.key), row);
+  EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
+}
+
+TEST_F(OutboxTest, AFullDiskGetsTheTotalOnceItHasRoom) {
+  cut = true;
+  relays[0].store->set_full(true);
+  submit(entry_of(1, 10, 20));
+  run(2s);
+  relays[0].store->set_full(false);
+  run(500ms);
+  EXPECT_EQ(relays[0].disk.outbox.size(), 1);
+}
+
+TEST_F(OutboxTest, ALongOutageCostsNoMoreAsItGoesOnAndLosesNothing) {
+  uint32_t count = 0;
+  const auto bytes_for = [&](int seconds) {
+    bytes_sent = 0;
+    for (int i = 0; i < seconds * 200; ++i, ++count) {
+      submit(entry_of(count % 700, 100, 100, count));
+      run(5ms);
+    }
+    return bytes_sent;
+  };
+  const size_t usual = bytes_for(10);
+  cut = true;
+  bytes_for(100);
+  EXPECT_LT(bytes_for(10), 3 * usual);
+  cut = false;
+  run(20s);
+  EXPECT_EQ(relays[1].disk.totals.size(), count);
+  EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
+}
+
+TEST(SqliteOutbox, GivesTheNextRunWhatWasKeptAndNotForgottenAndIsNoPartOfTheLedger) {
+  const ScratchFolder folder;
+  const Row newer = to_row(entry_of(1, 30, 40));
+  const Row forgotten = to_row(entry_of(2, 1, 1));
+  {
+    OpenStore store(folder.path());
+    ASSERT_TRUE(
+        store.run({.kind = StoreJob::Kind::kKeep, .outbox = {to_row(entry_of(1, 3, 4)), forgotten}}).ok);
+    ASSERT_TRUE(store.run({.kind = StoreJob::Kind::kKeep, .outbox = {newer}}).ok);
+    ASSERT_TRUE(store.run({.kind = StoreJob::Kind::kForget, .outbox = {forgotten}}).ok);
+  }
+  OpenStore store(folder.path());
+  EXPECT_THAT(store->take_outbox(), ElementsAre(newer));
+  EXPECT_THAT(rows_in(*store), IsEmpty());
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
