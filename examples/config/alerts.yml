@@ -38,6 +38,18 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} finds no majority for its ledger entries"}
+      - alert: SiteVideoBad
+        expr: >
+          1 - rate(sidelink_relay_frames_shown_total[15m]) / rate(sidelink_relay_frames_due_total[15m]) > 0.15
+          and rate(sidelink_relay_frames_due_total[15m]) > 30
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Cars at {{ $labels.instance }} miss {{ $value | humanizePercentage }} of their frames"}
+      - alert: CarClocksWrong
+        expr: rate(sidelink_relay_car_clocks_wrong_total[30m]) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Cars with wrong clocks attach to {{ $labels.instance }}; its log names them"}
       - alert: LedgerDiskFailing
         expr: >
           increase(sidelink_relay_ledger_store_failures_total[10m]) > 0
@@ -61,6 +73,17 @@ groups:
           or sidelink_car_credential_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {summary: "The credential of {{ $labels.instance }} expires within 14 days"}
+      - alert: ClockWrong
+        expr: sidelink_relay_clock_wrong == 1 or sidelink_car_clock_wrong == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is wrong; its log says what it reads"}
+      - alert: CredentialsRefusedAsExpired
+        expr: >
+          increase(sidelink_relay_expired_credentials_total[15m]) > 0
+          or increase(sidelink_car_expired_credentials_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses members as expired; renew them, or set its clock"}
       - alert: CarNotReady
         expr: sidelink_car_ready == 0
         for: 5m

@@ -89,10 +89,18 @@ Result<> CarService::start_core() {
   watches_.emplace(loop, *process_);
   keeper_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                   membership_.city->trust.revocation_version());
+  clock_task_.emplace(loop, [this] { return look_at_clock(); });
   follow_site();
   network_.start();
   running_ = true;
   return {};
+}
+
+Instant CarService::look_at_clock() {
+  const car::Car& core = process_->core();
+  clock_watch_.look(clock_.wall(), core.clock_error(), membership_.identity.credential, core.trust(),
+                    clock_.now());
+  return system_now() + 1s;
 }
 
 Result<> CarService::start_video() {
@@ -268,6 +276,7 @@ CarStatus CarService::status() {
                      .receivers = core.receiver_count(),
                      .below_floor = core.below_floor(),
                      .entries_held = core.held_entries().size(),
+                     .clock_trouble = clock_watch_.trouble(),
                      .watches = watches_->status()};
   });
   const std::scoped_lock using_feed(feed_use_);
@@ -289,7 +298,8 @@ std::optional<Address> CarService::http_address() const {
 // Video does not need cellular, so a car without it is still ready.
 Result<> CarService::readiness() {
   if (!process_->core().trust().still_valid(membership_.identity.credential, clock_.wall()))
-    return fail("this car's credential has expired or been revoked");
+    return fail("this car's credential has been revoked, or has expired by a clock that reads {}",
+                text_of(clock_.wall()));
   if (!direct_->is_up()) return fail("the direct link is down");
   if (keeper_->failing()) return fail("cannot write to the disk");
   return {};
@@ -304,7 +314,7 @@ Metrics CarService::metrics() {
   out.port("cellular", cellular_->counters());
   if (const std::scoped_lock using_feed(feed_use_); feed_) out.port("camera", feed_->counters());
   out.membership(membership_, reloaded_);
-  out.counter("frames_shown", "Frames that a screen was given in time", views.shown);
+  clock_watch_.add_metrics(out);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
   out.counter("views_lost", "Times that a view was blanked", views.lost);

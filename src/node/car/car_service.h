@@ -9,6 +9,7 @@
 #include "node/car/modem.h"
 #include "node/car/radio.h"
 #include "node/car/site_choice.h"
+#include "node/service/clock_watch.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
 
@@ -27,6 +28,7 @@ struct CarStatus {
   size_t receivers = 0;
   bool below_floor = false;
   size_t entries_held = 0;
+  std::string clock_trouble;
   std::vector<WatchStatus> watches;
 };
 
@@ -67,6 +69,7 @@ class CarService {
 
   // On the loop's thread.
   void follow_site();
+  Instant look_at_clock();
   Result<> readiness();
   Metrics metrics();
 
@@ -86,6 +89,8 @@ class CarService {
   std::optional<CarProcess> process_;
   std::optional<Watches> watches_;
   std::optional<Keeper> keeper_;
+  ClockWatch clock_watch_;
+  std::optional<Task> clock_task_;
 
   bool running_ = false;
   std::vector<std::pair<std::string, std::shared_ptr<Screen>>> outputs_;

@@ -66,6 +66,7 @@ HttpReply status(CarService& service) {
                 {"modem_up", now.modem_up},
                 {"modem_trouble", text_or_null(now.modem_trouble)},
                 {"entries_held", now.entries_held},
+                {"clock_trouble", text_or_null(now.clock_trouble)},
                 {"streaming", streaming},
                 {"watching", watching}});
 }

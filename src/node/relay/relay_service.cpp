@@ -32,6 +32,8 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.gauge("ledger_peers", "The other homes of its shards", ledger.peers);
   out.gauge("ledger_peers_reachable", "Those of them that it reaches", ledger.peers_reachable);
   out.gauge("ledger_entries_waiting", "Entries accepted and not yet saved", ledger.entries_waiting);
+  out.gauge("ledger_shards_stalled", "Shards in which those have found no majority for 2 s",
+            ledger.shards_stalled);
   out.gauge("ledger_moving", "Whether shards are moving after a change of sites", ledger.moving);
   out.counter("ledger_entries_saved", "Entries synced by a majority", count.entries_saved);
   out.counter("ledger_entries_expired", "Entries that found no majority in time", count.entries_expired);
@@ -192,6 +194,10 @@ Instant RelayService::keep_sample() {
 
 Instant RelayService::review_alarms() {
   alarms_.review(site_, process_->core().ledger_status(), twins());
+  const Instant now = clock_.now();
+  const WallTime wall = clock_.wall();
+  clock_watch_.look(wall, wall - process_->core().relay().agreed_time(now), membership_.identity.credential,
+                    membership_.city->trust, now);
   return system_now() + kAlarmsEvery;
 }
 
@@ -208,7 +214,7 @@ Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->handing_over()) return fail("handing its cars over");
   if (!membership_.city->trust.still_valid(membership_.identity.credential, clock_.wall()))
-    return fail("its credential has expired");
+    return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
   if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
@@ -226,7 +232,7 @@ RelayStatus RelayService::status() const {
   const Result<> ready = readiness();
   std::map<uint16_t, std::string> twinned;
   for (const relay::Twins& pair : twins()) twinned[raw(pair.site)] = node::describe(pair);
-  return {.trouble = ready ? "" : ready.error().message,
+  return {.trouble = ready ? clock_watch_.trouble() : ready.error().message,
           .city_version = membership_.city->version,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
           .cars = load.cars,
@@ -252,6 +258,7 @@ Metrics RelayService::metrics() const {
   out.catalogue(relay.counters());
   out.port("all", socket_->counters());
   out.membership(membership_, reloaded_);
+  clock_watch_.add_metrics(out);
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", process_->hold());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("cars", "Cars attached", load.cars);

@@ -9,6 +9,7 @@
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
+#include "node/service/clock_watch.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
 
@@ -62,6 +63,7 @@ class RelayService {
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
+  ClockWatch clock_watch_;
   Task sampler_;
   LedgerAlarms alarms_;
   Task alarm_reviewer_;
