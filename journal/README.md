@@ -19,6 +19,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 ## Ledger
 
 - [The ledger: our own replication, and not an existing store](ledger-replication.md)
+- [Who speaks for a site, and what a query may give](ledger-incarnations.md)
+- [Missing sites, failure domains, and 256 shards at 600 sites](ledger-sites.md)
 - [The ledger's store: a log inside SQLite, and sharing a core with repairs](ledger-store.md)
 - [Downlinks that no car saw](ledger-completeness.md)
 

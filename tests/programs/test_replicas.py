@@ -1,5 +1,6 @@
 """Real relays that are replaced, doubled, cut off or missing, and what the ledger says meanwhile."""
 
+import json
 import re
 import signal
 import socket
@@ -150,6 +151,19 @@ class ReplicaTest(FleetTest):
         self.assertGreaterEqual(self.total() or 0, total)
         self.await_ready([self.relays[4].start()])
         self.sidelink("status")
+
+    def test_the_lab_runs_a_replacement_and_a_twin_as_real_processes(self) -> None:
+        self.folder.mkdir()
+        (self.folder / "second.toml").write_text(
+            "duration_s = 12\ncity.sites = 5\nconvoys = [{count = 1, sites = [1]}]\n"
+            'events = [{at_s = 1, do = "replace", site = 0, for_s = 2},\n'
+            '          {at_s = 5, do = "twin", site = 2, for_s = 3}]\n'
+        )
+        subprocess.run([SIDELINK, "run", "second.toml", "--out", "out"], cwd=self.folder, timeout=120)
+        summary = json.loads((self.folder / "out/summary.json").read_text())
+        self.assertEqual(summary["violations"]["ledger"], 0)
+        counters = json.loads((self.folder / "out/counters.json").read_text())
+        self.assertGreaterEqual(counters["relay.ledger_superseded"], 2)
 
     def test_idle_connections_to_the_query_port_keep_nobody_out(self) -> None:
         self.found(3)

@@ -92,6 +92,7 @@ class RelayWorker final : public Worker {
     add_to(counts, {{"backhaul_bytes", port_->bytes()},
                     {"kernel_drops", port.kernel_drops},
                     {"ledger_entries_saved", ledger.entries_saved},
+                    {"ledger_superseded", ledger.superseded},
                     {"ledger_rows_copied", ledger.rows_copied},
                     {"ledger_store_failures", ledger.store_failures}});
     resident_bytes_max_ = std::max(resident_bytes_max_, node::resident_bytes());
