@@ -135,6 +135,10 @@ TEST(DirectLink, ABlackoutHitsOnlyItsSiteGroupAndTime) {
   EXPECT_DOUBLE_EQ(chance(0, 1500ms), 0.6);
   EXPECT_EQ(chance(0, 999ms) + chance(0, 2s) + chance(1, 1500ms) + chance(20, 1500ms), 0);
   EXPECT_NEAR(measure_loss(scenario, 1, 2s, 50us).first, 0.3, 0.01);
+  scenario.events[0].car = 2;
+  EXPECT_EQ(chance(0, 1500ms), 0);
+  scenario.events[0].car = 1;
+  EXPECT_DOUBLE_EQ(chance(0, 1500ms), 0.6);
 }
 
 class LosslessChannel : public testing::Test {

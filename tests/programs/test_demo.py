@@ -132,7 +132,8 @@ class DemoTest(unittest.TestCase):
         until("the report is drawn", lambda: text("verdict") == "Every promise held")
         self.assertRegex(text("outcome"), r"Missed [\d,]+ of [\d,]+ frames")
         faults = browser.execute_script("return charts.faults")
-        self.assertEqual({fault["what"] for fault in faults if fault["at_s"] > 19}, {"kill", "blackout"})
+        caused = {fault["what"] for fault in faults if fault["at_s"] > 19}
+        self.assertEqual(caused, {"kill", "direct link loses 90%"})
 
     def test_another_site_cannot_press_the_buttons(self) -> None:
         handler = http.server.BaseHTTPRequestHandler

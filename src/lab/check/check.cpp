@@ -70,7 +70,7 @@ Result<Judgement> judge(const fs::path& folder, unsigned threads) {
   if (const auto covered = check_coverage(folder, *run, *findings); !covered) return fail(covered.error());
   conclude(*run, *findings);
   const Json summary = summarise(*run, *findings);
-  Json charts = chart(*findings, summary);
+  Json charts = chart(*findings);
   charts.update(put_in_words(summary));
   return Judgement{findings->violations.empty(), write_verdict(summary), summary, charts};
 }

@@ -230,9 +230,7 @@ Json summarise(const record::RunInfo& run, const Findings& findings) {
           {"groups", groups}};
 }
 
-Json chart(const Findings& findings, const Json& summary) {
-  Json phrases;
-  for (const char* promise : kPromises) phrases[promise] = evidence(summary, promise);
+Json chart(const Findings& findings) {
   const Timeline& timeline = findings.timeline;
   const uint32_t seconds = timeline.stream_bytes.empty() ? 0 : timeline.stream_bytes.rbegin()->first + 1;
   std::vector<uint64_t> ages(kFrameDeadline / 1ms + 1);  // by millisecond; the last holds all that were stale
@@ -252,8 +250,7 @@ Json chart(const Findings& findings, const Json& summary) {
           {"cellular_bytes", series(timeline.cellular_bytes, seconds, std::identity{})},
           {"worst_window_share", series(timeline.worst_window_share, seconds, &Peak::value)},
           {"ages", ages},
-          {"faults", faults},
-          {"evidence", phrases}};
+          {"faults", faults}};
 }
 
 }  // namespace sidelink::lab::check

@@ -15,10 +15,7 @@ using Json = nlohmann::ordered_json;
 Json summarise(const record::RunInfo& run, const Findings& findings);
 
 // The series that the report draws.
-Json chart(const Findings& findings, const Json& summary);
-
-// The figures that stand beside a promise, as a phrase.
-std::string evidence(const Json& summary, const std::string& promise);
+Json chart(const Findings& findings);
 
 // What the report says in sentences.
 Json put_in_words(const Json& summary);

@@ -45,8 +45,10 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
   }
   for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
   for (const SiteFault& fault : faults.injected())
-    findings.faults.push_back(
-        {fault.at, fault.until, fmt::format("site {}", raw(fault.site)), name_of(fault.trouble)});
+    findings.faults.push_back({fault.at, fault.until, fmt::format("site {}", raw(fault.site)),
+                               fault.trouble == SiteTrouble::kBlackout
+                                   ? fmt::format("direct link loses {}%", fault.loss_percent)
+                                   : name_of(fault.trouble)});
   return findings;
 }
 

@@ -49,8 +49,7 @@ std::string list_cases(const Json& cases, const std::string& promise, const char
   return out;
 }
 
-}  // namespace
-
+// The figures that stand beside a promise.
 std::string evidence(const Json& summary, const std::string& promise) {
   const Json& cellular = summary["cellular"];
   if (promise == "frames")
@@ -82,6 +81,8 @@ std::string evidence(const Json& summary, const std::string& promise) {
   return fmt::format("The slowest recovery took {:.0f} ms.", number(summary["failover_ms_max"]));
 }
 
+}  // namespace
+
 Json put_in_words(const Json& summary) {
   Json promises;
   for (const char* promise : kPromises)
@@ -108,7 +109,7 @@ std::string write_verdict(const Json& summary) {
   out += describe_outcome(summary["frames"]) + "\n" + list_reasons(summary["frames"]);
   if (const double lag = number(summary["harness_lag_ms_p99"]); lag > kHarnessLagMsMax)
     out +=
-        fmt::format("This machine was too small for the run: the emulator ran up to {:.1f} ms late.\n", lag);
+        fmt::format("This machine was too small for the run: the emulator was often {:.1f} ms late.\n", lag);
   return out;
 }
 

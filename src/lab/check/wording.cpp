@@ -68,7 +68,8 @@ std::vector<Reason> explain_misses(const Json& frames) {
 
 std::string with_commas(uint64_t number) {
   std::string digits = std::to_string(number);
-  for (size_t place = digits.size(); place > 3; place -= 3) digits.insert(place - 3, ",");
+  for (size_t place = digits.size(); place > 3; place -= 3)
+    digits.insert(digits.begin() + static_cast<ptrdiff_t>(place) - 3, ',');
   return digits;
 }
 

@@ -17,6 +17,7 @@ constexpr std::array kTour{Stop{2s, "jam"}, Stop{6s, "handoff"}, Stop{9s, "kill"
 constexpr Duration kJamLasts = 2s;
 constexpr double kJamLevel = 0.05;
 constexpr Duration kBurstLasts = 2s;
+constexpr double kBurstLevel = 0.9;
 constexpr Duration kDeathLasts = 5s;
 constexpr Duration kHandoffLasts = 1500ms;  // until the last car has followed
 constexpr Duration kEndNotice = 900ms;      // cut_short() rounds up to a whole second
@@ -67,17 +68,20 @@ Instant Director::cycle() {
 
 Result<> Director::press(const std::string& button) {
   if (button == "jam") return black_out(button.c_str(), kJamLasts, kJamLevel);
-  if (button == "burst") return black_out("collision burst", kBurstLasts, 1);
+  if (button == "burst") return black_out("collision burst", kBurstLasts, kBurstLevel);
   if (button == "handoff") return hand_off();
   if (button == "kill") return kill_relay();
   if (button == "finish") return run_.cut_short();
   return fail("there is no button {}", button);
 }
 
-// At every site, because the convoy may be between two.
+// Of the car that is shown. At every site, because the convoy may be between two.
 Result<> Director::black_out(const char* what, Duration span, double level) {
   for (uint32_t site = 0; site < scenario_.city.sites; ++site)
-    if (Result<> begun = run_.black_out(static_cast<SiteId>(site), span, level); !begun) return begun;
+    if (Result<> begun =
+            run_.black_out(static_cast<SiteId>(site), span, level, raw(kReceiverShown) - raw(kSender));
+        !begun)
+      return begun;
   note(what, span);
   return {};
 }

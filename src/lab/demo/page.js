@@ -140,7 +140,7 @@ function showRelays(run, ended) {
 }
 
 function showLedger({ rows, unsure }, relays) {
-  byId("ledger-note").textContent = unsure ? `No total can be sure just now: ${unsure}` : "Billed kB, read from a majority of the relays.";
+  byId("ledger-note").textContent = unsure ? "Too few relays can answer just now. The ledger gives no total rather than a low one." : "Billed kB, read from a majority of the relays.";
   byId("ledger").hidden = Boolean(unsure);
   if (unsure) return;
   const sum = (chosen) => kilobytes(chosen.reduce((total, row) => total + row.bytes, 0));
@@ -194,7 +194,7 @@ function showRun({ run, views, ledger }, ended) {
   showNews([...new Set(run.faults.filter((fault) => live && run.now_s < fault.until_s).map((fault) => fault.what))]);
   byId("warning").hidden = !live || run.lag_ms <= 1;
   byId("warning").textContent =
-    `This machine is too busy: the emulator runs up to ${run.lag_ms.toFixed(1)} ms late, so more frames are missed than should be.`;
+    `This machine is too busy: the emulator is often ${run.lag_ms.toFixed(1)} ms late, so more frames are missed than should be.`;
   if (ended) return;
   if (!live || finishing) showFinishing();
   else if (run.now_s > 0) showPhase(`Live: ${run.now_s.toFixed(0)} s of at most ${run.end_s} s`, "VIEW LOST", true);

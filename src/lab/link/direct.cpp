@@ -58,7 +58,7 @@ DirectConditions::Link& DirectConditions::link(uint32_t a, uint32_t b) {
 double DirectConditions::blackout_level(uint32_t a, uint32_t b, RunTime time) const {
   double level = 0;
   for (const Event* event : blackouts_) {
-    if (!event->covers(time)) continue;
+    if (!event->covers(time) || (event->car != 0 && event->car != a && event->car != b)) continue;
     if (event->names(plan_->cars[a].site_at(time)) || event->names(plan_->cars[b].site_at(time)))
       level = std::max(level, event->level);
   }

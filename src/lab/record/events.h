@@ -143,7 +143,9 @@ struct SiteFault {
   bool cut_from_cars = false;
   std::vector<SiteId> cut_from_sites;  // "relays" and "all" list every other site
   bool one_way = false;
-  SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way)
+  uint8_t loss_percent = 100;  // of a blackout
+  static constexpr size_t kFieldsInVersion1 = 7;
+  SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way, loss_percent)
 };
 
 // The billed bytes of one car for one stream at one site.

@@ -51,18 +51,18 @@ function showHeader() {
   byId("outcome").textContent = charts.outcome;
   byId("warning").hidden = summary.harness_lag_ms_p99 <= 1;
   byId("warning").textContent =
-    `The machine was too small for this run: the emulator ran up to ${summary.harness_lag_ms_p99.toFixed(1)} ms late, so more frames were missed than should be.`;
+    `The machine was too small for this run: the emulator was often ${summary.harness_lag_ms_p99.toFixed(1)} ms late, so more frames were missed than should be.`;
   byId("raw").textContent = JSON.stringify(summary, null, 2);
 }
 
 function showTiles() {
   const tiles = [
     ["Frames missed", percent(video.missed_share), `${count(video.due - video.shown)} of ${count(video.due)}`],
-    ["Frames saved by a repair", count(video.rescued), `the direct link alone lost ${percent(video.ceiling.direct_only_missed_share)}`],
-    ["Time with no picture", percent(video.blank_share), "a view blanks after 200 ms"],
-    ...(run.adaptive ? [["Frames made small", percent(video.small_share), "to keep the view in trouble"]] : []),
+    ["Frames saved", count(video.rescued), `by repairs; the direct link alone lost ${percent(video.ceiling.direct_only_missed_share)}`],
+    ["Time blank", percent(video.blank_share), "a view blanks after 200 ms"],
+    ...(run.adaptive ? [["Small frames", percent(video.small_share), "to keep the view in trouble"]] : []),
     ["Cellular bytes", percent(cellular.share), `of the video's; ${(cellular.bytes / 1e6).toFixed(1)} MB in all`],
-    ["Wait for a first frame", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
+    ["First frame in", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
   ];
   for (const [label, value, note] of tiles) byId("tiles").append(element("div", [label, element("b", value), element("small", note)]));
 }

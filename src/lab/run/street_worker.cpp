@@ -82,7 +82,8 @@ class StreetWorker final : public Worker {
                              .at = Duration(message.at("at").get<int64_t>()),
                              .until = Duration(message.at("until").get<int64_t>()),
                              .sites = message.at("sites"),
-                             .level = message.at("level")});
+                             .level = message.at("level"),
+                             .car = message.at("car")});
       } else if (message.at("convoy") == convoy.plan().index) {
         convoy.hand_off(message.at("site"), clock_.now());
       }

@@ -204,15 +204,17 @@ Result<> Supervisor::cut_short() {
   return record::write_run_info(stage_.folder, info);
 }
 
-Result<> Supervisor::black_out(SiteId site, Duration span, double level) {
+Result<> Supervisor::black_out(SiteId site, Duration span, double level, uint32_t car) {
   if (std::clamp(level, 0.0, 1.0) != level) return fail("a blackout's level is from 0 to 1");
-  return live_event(Fault::kBlackout, site, span).map([&](const Event& event) {
+  return live_event(Fault::kBlackout, site, span).map([&](Event event) {
+    event.level = level;
     record_site_fault(scenario_, event, *recorder_);
     streets_.tell({{"do", "blackout"},
                    {"at", event.at.count()},
                    {"until", event.until.count()},
                    {"sites", event.sites},
-                   {"level", level}});
+                   {"level", level},
+                   {"car", car}});
   });
 }
 

@@ -43,7 +43,7 @@ class Supervisor {
 
   // For a live demonstration. They are recorded like the scenario's own events, and refused unless the
   // cameras are running.
-  Result<> black_out(SiteId site, Duration span, double level = 1);
+  Result<> black_out(SiteId site, Duration span, double level = 1, uint32_t car = 0);
   Result<> kill_relay(SiteId site, Duration span);
   Result<> hand_off(uint32_t convoy, SiteId site);
 

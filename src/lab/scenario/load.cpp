@@ -147,6 +147,7 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
   event.sites.erase(std::unique(event.sites.begin(), event.sites.end()), event.sites.end());
   if (event.fault == Fault::kBlackout) {
     event.level = table.number("level", 1.0, 0, 1);
+    event.car = static_cast<uint32_t>(table.integer("car", 0, 0, kConvoyCarsMax - 1));
     if (table.has("group"))
       event.group = table.integer("group", 0, 0, static_cast<int64_t>(scenario.groups.size()) - 1);
   } else if (event.fault == Fault::kKill) {

@@ -79,6 +79,7 @@ void write_event(const Event& event, const KeyWriter& key) {
     key("ms", event.ms);
   if (event.fault == Fault::kKill) key.text("disk", kDiskFateNames[raw(event.disk)]);
   if (event.fault == Fault::kBlackout) key("level", event.level);
+  if (event.fault == Fault::kBlackout && event.car != 0) key("car", event.car);
   if (event.group) key("group", *event.group);
   if (event.fault != Fault::kCut) return;
   key("one_way", event.one_way);

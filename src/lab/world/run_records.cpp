@@ -1,5 +1,7 @@
 #include "lab/world/run_records.h"
 
+#include <cmath>
+
 #include "lab/scenario/plan.h"
 #include "lab/world/interfaces.h"
 
@@ -61,6 +63,7 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
       SiteTrouble::kFullDisk, SiteTrouble::kLagging,    SiteTrouble::kRepairsDropped};
   for (const SiteId site : event.sites) {
     record::SiteFault fault{recorded(event.at), site, kTroubles.at(raw(event.fault)), recorded(event.until)};
+    fault.loss_percent = static_cast<uint8_t>(std::lround(100 * event.level));
     if (event.fault == Fault::kCut) {
       fault.cut_from_cars = event.cuts_cars();
       fault.one_way = event.one_way;
