@@ -54,7 +54,8 @@ LedgerEntry Home::next_entry() {
   const uint64_t second = updates_ / (2 * setup_.cars.size());
   const CarId car = setup_.cars[updates_ / 2 % setup_.cars.size()];
   const uint64_t stay = (second + raw(car)) / 5;
-  const StreamId stream = make_stream_id(setup_.today, mix(uint64_t{raw(car)} << 32 | stay / 10));
+  const StreamId stream =
+      make_stream_id(setup_.today, mix(uint64_t{raw(car)} << 32 | (setup_.long_streams ? 0 : stay / 10)));
   const auto side = static_cast<Side>(updates_++ % 2);
   return {{car, stream, static_cast<SiteId>(stay % 60), side, WriterId{writer_}},
           8000 * (second + 1),

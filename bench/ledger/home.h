@@ -34,6 +34,7 @@ class Home {
     wire::Identity identity;
     std::vector<CarId> cars;  // each updates two entries a second
     std::chrono::sys_days today;
+    bool long_streams = false;  // or a new one after ten handoffs
   };
 
   Home(Setup setup, node::UdpSocket& socket);

@@ -5,9 +5,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "ledger/history.h"
 #include "ledger/home.h"
 #include "ledger/service/query_client.h"
 #include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/close.h"
 #include "node/io/clock.h"
 #include "quantile.h"
 #include "wire/fleet.h"
@@ -18,14 +20,17 @@ namespace {
 namespace fs = std::filesystem;
 using namespace ledger;
 
-constexpr size_t kHomes = 5;
 constexpr int kDays = 30;
 constexpr std::chrono::sys_days kFirstDay = std::chrono::year{2027} / 4 / 1;
 constexpr std::chrono::sys_days kLastDay = kFirstDay + std::chrono::days{kDays - 1};
+constexpr Day kToday = kLastDay + kOneDay;
 
 struct Options {
   std::string folder;
   size_t entries = 10'000'000;
+  int closed_days = 0;
+  uint64_t streams = 12;
+  size_t homes = 5;
   size_t cars = 3333;
   size_t shards = 21;
   double seconds = 30;
@@ -74,6 +79,8 @@ double seconds_for(const std::function<void()>& work) {
   return to_seconds(node::system_now() - began);
 }
 
+double gigabytes(const fs::path& file) { return static_cast<double>(fs::file_size(file)) / 1e9; }
+
 double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 double megabytes_written() {
@@ -88,22 +95,30 @@ class Bench {
     for (uint32_t car = 0; cars_.size() < options_.cars; ++car) {
       if (shard_of(CarId{car}) < options_.shards) cars_.push_back(CarId{car});
     }
-    billed_ = fill(options_, cars_, fs::path(options_.folder) / "seed.db");
-    city_.sites = wire::grid_sites(kHomes);
+    fs::create_directory(folder_of(0));
+    if (options_.closed_days == 0) {
+      billed_ = fill(options_, cars_, file_of(0));
+    } else {
+      for (const auto& [day, bytes] :
+           seed_history({cars_, kToday, options_.closed_days, options_.streams}, file_of(0)))
+        billed_ += kFirstDay <= day && day <= kLastDay ? bytes : 0;
+      report("a relay's file, GB", gigabytes(file_of(0)), 20);
+    }
+    city_.sites = wire::grid_sites(options_.homes);
     city_.trust = fleet_.trust();
-    for (size_t i = 0; i < kHomes; ++i) {
+    for (size_t i = 0; i < options_.homes; ++i) {
       fs::create_directory(folder_of(i));
-      fs::copy(fs::path(options_.folder) / "seed.db", folder_of(i) / "ledger.db");
+      if (i > 0) fs::copy(file_of(0), file_of(i));
       sockets_[i] = node::UdpSocket::open({.bind = loopback_address(0)}).value();
       city_.sites[i].address = sockets_[i]->local_address();
     }
     sync();
     prober_ = std::jthread([this](const std::stop_token& stop) { probe(stop); });
     const double seconds = seconds_for([&] {
-      for (size_t i = 0; i < kHomes; ++i) start(i);
+      for (size_t i = 0; i < options_.homes; ++i) start(i);
       wait_until_ready();
     });
-    report("all five started and caught up, s", seconds);
+    report("all started and caught up, s", seconds);
   }
 
   void steady() {
@@ -113,13 +128,13 @@ class Bench {
     const double written = megabytes_written();
     std::this_thread::sleep_for(from_seconds(options_.seconds));
     report("CPU of one relay's ledger and probes, % of a core",
-           100 * (cpu_seconds() - cpu) / options_.seconds / kHomes);
-    report("written by one relay, MB/s", (megabytes_written() - written) / options_.seconds / kHomes);
+           100 * (cpu_seconds() - cpu) / options_.seconds / options_.homes);
+    report("written by one relay, MB/s", (megabytes_written() - written) / options_.seconds / options_.homes);
     report_samples("steady", 50);
   }
 
   void query() {
-    const QueryClient client(city_, fleet_.issue(wire::Role::kOperator, 0, entropy_));
+    const QueryClient client = new_client();
     const Grouping by_car{.stream = false, .site = false, .day = false};
     std::vector<double> times_ms;
     for (size_t i = 0; i < 100; ++i) {
@@ -139,6 +154,43 @@ class Bench {
     report_samples("during queries", std::nullopt);
   }
 
+  // The relays do all that they would in the city. The operator's machine does a twelfth of its part.
+  void close() {
+    const QueryClient client = new_client();
+    const Day day = kToday - kOpenDays * kOneDay;
+    const fs::path archive = fs::path(options_.folder) / "archive.db";
+    report("a day closed and archived, s", seconds_for([&] {
+             SIDELINK_ASSERT(
+                 close_and_archive(client.layout(), day, day, archive, [&] { return client.ask(); }).value());
+           }),
+           600);
+    report("its archive, GB", gigabytes(archive));
+    report("its entries dropped after, s", seconds_for([&] {
+             const auto left = [&] {
+               return list_car_days(client.layout(),
+                                    {client.layout().fingerprint(), shard_of(cars_.back()), {day, day}},
+                                    client.ask());
+             };
+             while (!left().value().empty()) std::this_thread::sleep_for(2s);
+           }));
+    report_samples("during the close", std::nullopt);
+  }
+
+  void restart() {
+    double worst = 0;
+    for (int i = 0; i < 3; ++i) {
+      homes_[0].reset();
+      std::this_thread::sleep_for(1s);
+      worst = std::max(worst, seconds_for([&] {
+                         start(0);
+                         wait_until_ready();
+                       }));
+      std::this_thread::sleep_for(3s);
+    }
+    report("a restart with its disk after 1 s, worst of 3, s", worst, 2);
+    report_samples("during restarts", std::nullopt);
+  }
+
   void catch_up() {
     homes_[0].reset();
     fs::remove_all(folder_of(0));
@@ -146,28 +198,29 @@ class Bench {
       start(0);
       wait_until_ready();
     });
-    report("an empty relay caught up, s", seconds, 60);
+    report("an empty relay caught up, s", seconds, options_.closed_days == 0 ? 60 : 600);
     report_samples("during catch-up", std::nullopt);
     homes_[0].reset();
-    report("its file, MB", static_cast<double>(fs::file_size(folder_of(0) / "ledger.db")) / 1e6);
-    SIDELINK_ASSERT(
-        bill_from_backup(folder_of(0) / "ledger.db", {kFirstDay, kLastDay}, {false, false, false, false})
-            ->at(0)
-            .billed.total() == billed_);
+    report("its file, GB", gigabytes(file_of(0)));
+    SIDELINK_ASSERT(bill_from_backup(file_of(0), {kFirstDay, kLastDay}, {false, false, false, false})
+                        ->at(0)
+                        .billed.total() == billed_);
   }
 
   bool missed() const { return missed_; }
 
  private:
   fs::path folder_of(size_t i) const { return fs::path(options_.folder) / std::to_string(i); }
+  fs::path file_of(size_t i) const { return folder_of(i) / "ledger.db"; }
+  QueryClient new_client() { return {city_, fleet_.issue(wire::Role::kOperator, 0, entropy_)}; }
 
   void start(size_t i) {
     std::vector<CarId> cars;
-    for (size_t car = i; car < cars_.size(); car += kHomes) cars.push_back(cars_[car]);
+    for (size_t car = i; car < cars_.size(); car += options_.homes) cars.push_back(cars_[car]);
     const int core = options_.first_core < 0 ? -1 : options_.first_core + static_cast<int>(i);
     homes_[i] = std::make_unique<Home>(
         Home::Setup{static_cast<SiteId>(i), core, folder_of(i), from_ms(options_.sync_extra_ms), city_,
-                    fleet_.issue(wire::Role::kRelay, i, entropy_), cars, kLastDay + std::chrono::days{1}},
+                    fleet_.issue(wire::Role::kRelay, i, entropy_), cars, kToday, options_.closed_days > 0},
         *sockets_[i]);
     city_.sites[i].query = loopback_address(homes_[i]->query_port());
   }
@@ -185,7 +238,7 @@ class Bench {
   }
 
   std::vector<Samples> take_samples() {
-    std::vector<Samples> samples(kHomes);
+    std::vector<Samples> samples(options_.homes);
     std::ranges::transform(homes_, samples.begin(), &Home::take_samples);
     return samples;
   }
@@ -215,25 +268,27 @@ class Bench {
   std::vector<CarId> cars_;
   uint64_t billed_ = 0;
   bool missed_ = false;
-  std::array<std::unique_ptr<node::UdpSocket>, kHomes> sockets_;
-  std::array<std::unique_ptr<Home>, kHomes> homes_;
+  std::vector<std::unique_ptr<node::UdpSocket>> sockets_{options_.homes};
+  std::vector<std::unique_ptr<Home>> homes_{options_.homes};
   std::jthread prober_;
 };
 
 // The operator's client and the prober stand for other machines.
-void keep_off_the_relays_cores(int first_core) {
+void keep_off_the_relays_cores(int first_core, size_t homes) {
   cpu_set_t cores{};
   SIDELINK_ASSERT(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  for (size_t i = 0; i < kHomes; ++i) CPU_CLR(first_core + i, &cores);
+  for (size_t i = 0; i < homes; ++i) CPU_CLR(first_core + i, &cores);
   sched_setaffinity(0, sizeof cores, &cores);  // refused if no core is left
 }
 
 bool run(const Options& options) {
-  if (options.first_core >= 0) keep_off_the_relays_cores(options.first_core);
+  if (options.first_core >= 0) keep_off_the_relays_cores(options.first_core, options.homes);
   Bench bench(options);
   bench.steady();
   if (!options.steady_only) {
     bench.query();
+    bench.restart();
+    if (options.closed_days > 0) bench.close();
     bench.catch_up();
   }
   return !bench.missed();
@@ -244,17 +299,25 @@ bool run(const Options& options) {
 
 int main(int argc, char** argv) {
   sidelink::bench::Options options;
-  CLI::App app("Measures the replicated ledger against its targets. It needs about 3 GB of disk.");
+  CLI::App app(
+      "Measures the replicated ledger against its targets. It needs about 3 GB of disk, and 7 GB a relay "
+      "with --closed-days 548.");
   app.add_option("folder", options.folder, "A new folder, removed afterwards")
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--entries", options.entries, "On each relay")->check(CLI::Range(1, 1'000'000'000));
+  app.add_option("--closed-days", options.closed_days,
+                 "In place of those, this many days of cars that stream all day")
+      ->check(CLI::Range(1, 4000));
+  app.add_option("--streams", options.streams, "Of each car on each of those days")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--homes", options.homes, "Relays")->check(CLI::Range(3, 5));
   app.add_option("--cars", options.cars, "Whose entries each relay stores")->check(CLI::Range(5, 100'000));
   app.add_option("--shards", options.shards, "That those cars are in")->check(CLI::Range(1, 256));
   app.add_option("--seconds", options.seconds, "Of steady load")->check(CLI::Range(1.0, 3600.0));
   app.add_option("--sync-extra-ms", options.sync_extra_ms, "Added to every sync");
   app.add_option("--first-core", options.first_core, "Pin each relay to one core, from this one on");
-  app.add_flag("--steady-only", options.steady_only, "Leave out queries and catch-up");
+  app.add_flag("--steady-only", options.steady_only, "Leave out all but the steady load");
   CLI11_PARSE(app, argc, argv);
   std::filesystem::create_directories(options.folder);
   const bool met = sidelink::bench::run(options);

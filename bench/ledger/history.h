@@ -1,0 +1,23 @@
+// Seeds the file that a relay has after closing every day, for cars that stream all day and pass every site
+// with each stream.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/closed_days.h"
+
+namespace sidelink::bench {
+
+struct History {
+  std::vector<CarId> cars;
+  ledger::Day today;      // it has the beginning of one stream
+  int closed_days = 0;    // before the open ones
+  uint64_t streams = 12;  // of one car in one day
+};
+
+inline constexpr int kOpenDays = 2;  // before today, as the shipped timer leaves them
+
+// Gives each day's billed bytes.
+std::map<ledger::Day, uint64_t> seed_history(const History& history, const std::filesystem::path& file);
+
+}  // namespace sidelink::bench
