@@ -16,7 +16,8 @@ file(RELATIVE_PATH pkgconfig_to_prefix /prefix/${CMAKE_INSTALL_LIBDIR}/pkgconfig
 configure_file(packaging/sidelink.pc.in sidelink.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/sidelink.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-install(FILES packaging/sidelink-relay.service packaging/sidelink-car.service DESTINATION lib/systemd/system)
+install(FILES packaging/sidelink-relay.service packaging/sidelink-car.service packaging/sidelink-close.service
+              packaging/sidelink-close.timer DESTINATION lib/systemd/system)
 install(FILES packaging/60-sidelink.conf DESTINATION lib/sysctl.d)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(FILES README.md CHANGELOG.md TYPE DOC)

@@ -56,6 +56,11 @@ groups:
           or increase(sidelink_relay_ledger_files_lost_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is full or damaged"}
+      - alert: LedgerNotClosed
+        expr: time() - min(sidelink_relay_ledger_oldest_open_day_timestamp_seconds) > 4 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "A day that began {{ $value | humanizeDuration }} ago is not closed and archived"}
       - alert: CityFilesDiffer
         expr: max(sidelink_relay_city_version) != min(sidelink_relay_city_version)
         for: 15m

@@ -2,9 +2,10 @@
 #include <fmt/ranges.h>
 
 #include "cli/ledger_options.h"
+#include "cli/operator_files.h"
+#include "cli/relay_reports.h"
 #include "ledger/billing/statement.h"
 #include "ledger/sqlite/close.h"
-#include "node/io/clock.h"
 
 namespace sidelink::cli {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 using namespace ledger;
 
 constexpr size_t kCarsNamedMax = 50;
+constexpr Duration kStatusTimeout = 3s;
 
 struct Options {
   std::string period;
@@ -49,35 +51,46 @@ Result<std::vector<BillLine>> close_period(const QueryClient& client, const Opti
   });
 }
 
+// This machine's clock alone must not close a day that is still running.
+Day today_by_all(const QueryClient& client, const wire::City& city) {
+  const WallTime own = node::Clock().wall();
+  std::vector<WallTime> times;
+  for (const RelayReport& report : ask_all_relays(client, city)) {
+    if (report.status) times.emplace_back(std::chrono::seconds{report.status->time_s});
+  }
+  std::ranges::sort(times);
+  return std::chrono::floor<std::chrono::days>(times.empty() ? own : std::min(own, times[times.size() / 2]));
+}
+
 Result<int> close(const LedgerOptions& shared, const Options& options) {
-  const Day today = std::chrono::floor<std::chrono::days>(node::Clock().wall());
   if (options.period.empty() && !options.older_than)
     return fail("name a day like 2027-01-05 or a month like 2027-01, or give --older-than");
   const Result<Period> period = options.older_than ? Period{} : parse_period(options.period);
   if (!period) return fail(period.error());
+  const Result<node::Membership> member = load_operator(shared.city, shared.identity);
+  if (!member) return fail(member.error());
+  const QueryClient client(*member->city, member->identity);
+  const Day today = today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city);
   if (period->first > today)
     return fail("{} has not begun; it is {} in UTC", options.period, to_string(today));
   if (period->last >= today && !options.early)
     return fail(
         "{} is not over in UTC. With --early it is closed now, and the rest of its bytes become adjustments",
         options.period);
-  const Result<QueryClient> client = client_of(shared);
-  if (!client) return fail(client.error());
   if (std::error_code error; !std::filesystem::create_directories(options.archive, error) && error)
     return fail("{}: {}", options.archive.string(), error.message());
 
   const Grouping by{.stream = false, .site = false, .day = false};
   if (!options.older_than) {
-    const auto lines = close_period(*client, options, options.period, *period, by);
+    const auto lines = close_period(client, options, options.period, *period, by);
     if (!lines) return unsure(lines.error());
     return print(statement_of(*lines, by, {}), shared.format).map([] { return kExitOk; });
   }
-  const auto days =
-      days_to_close(client->layout(), today - kOneDay * (*options.older_than + 1), client->ask());
+  const auto days = days_to_close(client.layout(), today - kOneDay * (*options.older_than + 1), client.ask());
   if (!days) return unsure(days.error());
   if (days->empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
   for (const Day day : *days) {
-    if (const auto lines = close_period(*client, options, to_string(day), {day, day}, by); !lines)
+    if (const auto lines = close_period(client, options, to_string(day), {day, day}, by); !lines)
       return unsure(lines.error());
   }
   return kExitOk;

@@ -235,6 +235,7 @@ RelayStatus RelayService::status() const {
   return {.trouble = ready ? clock_watch_.trouble() : ready.error().message,
           .city_version = membership_.city->version,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
+          .time_s = process_->core().relay().agreed_time(clock_.now()).time_since_epoch() / 1s,
           .cars = load.cars,
           .streams = load.streams,
           .peers = ledger.peers,

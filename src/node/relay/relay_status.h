@@ -14,6 +14,7 @@ struct RelayStatus {
   std::string trouble;  // why it is not ready; empty if it is
   uint32_t city_version = 0;
   uint64_t uptime_s = 0;
+  int64_t time_s = 0;  // by which it dates bytes, since 1970
   uint64_t cars = 0;
   uint64_t streams = 0;
   uint64_t peers = 0;
@@ -31,8 +32,8 @@ struct RelayStatus {
   uint64_t resident_bytes = 0;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, city_version, uptime_s, cars, streams,
-                                                peers, peers_reachable, shards, shards_caught_up,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, city_version, uptime_s, time_s, cars,
+                                                streams, peers, peers_reachable, shards, shards_caught_up,
                                                 entries_waiting, moving, missing, twins, datagrams_per_s,
                                                 cpu_share, hold_ms_p99, resident_bytes)
 
