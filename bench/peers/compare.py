@@ -3,7 +3,7 @@
 
 Each scenario's first group of convoys is compared, with frames of fixed size. The first scenario is also run
 at other caps, for the plot. Rows that are not run again keep their last published results. sidelink is run
-wherever a peer has a row, with that row's seeds and duration, so `--only sidelink` brings our side up to date.
+wherever a peer has a row, with that row's seeds and duration, so `--only sidelink` refreshes our side.
 """
 
 import argparse
@@ -29,8 +29,8 @@ PUBLISHED = ROOT / "bench/peers/results.json"
 DOCS = ROOT / "docs"
 PLOT = "missed-frames-by-cap.svg"
 SYSTEMS = {"gstreamer": "GStreamer", "srt": "SRT", "sidelink": "sidelink"}
-PEER_FLAGS = {"direct": [], "cellular": ["--requests-over-cellular"], "resend": ["--direct-resend"]}
-OWN_FLAGS = {"direct": [], "cellular": ["--set", "request_copy=off"], "resend": ["--direct-resend", "on"]}
+PEER_FLAGS = {"direct": "", "cellular": "--requests-over-cellular", "resend": "--direct-resend"}
+OWN_FLAGS = {"direct": "", "cellular": "--set request_copy=off", "resend": "--direct-resend on"}
 
 
 @dataclass
@@ -53,7 +53,7 @@ def peer_figures(options: argparse.Namespace, scenario: Path, system: str, condi
 
     def one_stream(job: tuple[int, int]) -> Any:
         command = [BUILD / "peer_stream", scenario, f"--peer={system}", f"--convoy={job[1]}"]
-        command += conditions.flags(job[0]) + PEER_FLAGS[conditions.mode]
+        command += conditions.flags(job[0]) + PEER_FLAGS[conditions.mode].split()
         # SRT sets its playout clock from its handshake, which a crowd of starting processes would delay.
         with starting:
             time.sleep(0.1)
@@ -80,7 +80,7 @@ def sidelink_figures(options: argparse.Namespace, scenario: Path, conditions: Co
     def one_run(seed: int) -> Any:
         with tempfile.TemporaryDirectory() as out:
             command = [str(BUILD / "sidelink"), options.engine, str(scenario), "--out", out]
-            command += conditions.flags(seed) + OWN_FLAGS[conditions.mode]
+            command += conditions.flags(seed) + OWN_FLAGS[conditions.mode].split()
             # A run that breaks a promise fails here, and gives no figure.
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
             summary = json.loads((Path(out) / "summary.json").read_text())

@@ -19,6 +19,8 @@ constexpr double kNearShareMax = 4;
 
 // How much of a surprise is expected to last. Key frames are rare, so all of it is taken for those.
 constexpr double kInterGain = 0.5;
+// A picture that repeats the last costs next to nothing, and says nothing about the next.
+constexpr double kSurpriseMin = -0.3;
 
 // VP8's step for the brightness coefficients, at every seventh quantiser (RFC 6386, section 14.1).
 double log_step(int quantiser) {
@@ -64,7 +66,7 @@ void RateControl::learn(int quantiser, FrameBasis basis, size_t bytes) {
   if (basis.distance == 0)
     key_level_ += surprise;
   else
-    inter_level_ += kInterGain * surprise;
+    inter_level_ += kInterGain * std::max(surprise, kSurpriseMin);
 }
 
 int corrected_quantiser(int quantiser, FrameBasis basis, size_t bytes, double bytes_wanted) {

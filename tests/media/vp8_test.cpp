@@ -143,6 +143,19 @@ TEST(Vp8, EvenNoiseFitsOnePacket) {
   }
 }
 
+TEST(Vp8, RepeatedPicturesDoNotRaiseTheRate) {
+  const auto pictures = open_pictures("road", kSmall.format).value();
+  const auto encoder = Vp8Encoder::create(kSmall).value();
+  const Picture* picture = nullptr;
+  size_t bytes = 0;
+  for (FrameNumber n = 0; n < 180; ++n) {
+    if (n % 6 != 5) picture = pictures->read().value();
+    const ReferenceState content{.key_wanted = false, .newest = n - 1, .decoded = ~0ULL};
+    bytes += encoder->encode(*picture, Instant{n * 33'333us}, content)->bytes.size();
+  }
+  EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / 6, 0.385, 0.025);
+}
+
 TEST(Vp8, APictureAfterALongDarknessIsNotHuge) {
   const auto pictures = open_pictures("road", kSmall.format).value();
   const auto encoder = Vp8Encoder::create(kSmall).value();
