@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "node/car/car_service.h"
 #include "node/io/signals.h"
+#include "node/service/watchdog.h"
 
 namespace sidelink::cli {
 namespace {
@@ -22,7 +23,7 @@ Result<int> run(const std::string& path) {
   const std::optional<Address> http = car->http_address();
   spdlog::info("car {} is running, with HTTP {}", raw(car->status().car),
                http ? "on " + to_string(*http) : "off");
-  loop.run();
+  node::run_under_watchdog(loop, [&] { car->offers(); });  // which the car's own loop must answer
   car.reset();
   spdlog::info("stopped");
   return kExitOk;

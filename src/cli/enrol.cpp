@@ -34,12 +34,14 @@ Result<int> run(const Options& options) {
     if (const Result<> free = check_replaceable(*folder, role, id); !free) return fail(free.error());
   }
   for (const uint32_t id : *ids) {
-    const Result<> done = folder->issue(role, id, options.days).and_then([&](const wire::Identity&) {
-      return options.radio.empty() ? Result<>() : write_car_config(*folder, id, options.radio);
-    });
-    if (!done) return fail(done.error());
-    fmt::print("{}\n", folder->key_path(role, id).string());
+    if (const auto issued = folder->issue(role, id, options.days); !issued) return fail(issued.error());
+    if (ids->size() <= kListedMax) fmt::print("{}\n", folder->key_path(role, id).string());
   }
+  if (ids->size() > kListedMax) {
+    fmt::print("Wrote {} key files, from {} to {}\n", ids->size(),
+               folder->key_path(role, ids->front()).string(), folder->key_path(role, ids->back()).string());
+  }
+  if (!options.radio.empty()) return write_car_config(*folder, options.radio).map([] { return kExitOk; });
   return kExitOk;
 }
 
@@ -49,7 +51,8 @@ Action define(CLI::App& app) {
       ->required()
       ->check(CLI::IsMember({"car", "operator"}));
   add_ids_option(app, options->ids);
-  app.add_option("--radio", options->radio, "Also write each car a config, with this direct-radio interface");
+  app.add_option("--radio", options->radio,
+                 "Also write car.toml, if it is missing, with this direct-radio interface");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };

@@ -14,6 +14,7 @@ namespace sidelink::cli {
 
 inline constexpr int kValidDays = 90;
 inline constexpr size_t kMembersAtOnceMax = 100'000;
+inline constexpr size_t kListedMax = 20;  // for more members, a command prints a summary
 
 // Locked for as long as it lives, because two commands at once would fork the chain of records.
 class FleetFolder {

@@ -1,5 +1,7 @@
 // `sidelink init`: a new fleet, with its city file, keys and configs that run as they are.
+#include "base/number.h"
 #include "cli/member_templates.h"
+#include "cli/sites_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -8,26 +10,55 @@ using wire::Role;
 
 struct Options {
   std::filesystem::path folder;
-  size_t sites = 0;  // 0: one for each address, or kSitesDefault
+  std::string sites;  // a file or a number. Empty: one for each address, or kSitesDefault
   uint32_t cars = 4;
-  std::vector<std::string> addresses{"127.0.0.1:7400"};
-  std::vector<double> position{0, 0};
+  std::vector<std::string> addresses;
+  std::vector<double> position;
   std::string radio;
   int days = 0;
 };
 
 constexpr size_t kSitesDefault = 3;
 
+// A trial on this machine stands on a grid. Real addresses say nothing of where their sites are, so each of
+// those may fail over to any other.
+Result<> place_sites(std::vector<wire::Site>& sites, const std::vector<double>& degrees) {
+  const Result<Position> first = degrees.empty() ? Position{} : parse_position(degrees);
+  if (!first) return fail(first.error());
+  const auto on_loopback = [](const wire::Site& site) { return site.address.ip == loopback_address(0).ip; };
+  if (std::ranges::all_of(sites, on_loopback)) {
+    for (wire::Site& spot : wire::grid_sites(sites.size(), *first)) {
+      sites[raw(spot.id)].position = spot.position;
+      sites[raw(spot.id)].neighbours = std::move(spot.neighbours);
+    }
+    return {};
+  }
+  if (!degrees.empty()) sites[0].position = *first;
+  for (wire::Site& site : sites) {
+    for (size_t step = 1; step < sites.size(); ++step)
+      site.neighbours.push_back(sites[(raw(site.id) + step) % sites.size()].id);
+  }
+  return {};
+}
+
 Result<std::vector<wire::Site>> plan_sites(const Options& options) {
-  const size_t given = options.addresses.size();
-  const size_t count = options.sites > 0 ? options.sites : given > 1 ? given : kSitesDefault;
-  if (count > wire::kSitesMax) return fail("a city has at most {} sites", wire::kSitesMax);
+  const std::optional<size_t> asked = parse_number<size_t>(options.sites);
+  if (!asked && !options.sites.empty()) {
+    if (!options.addresses.empty() || !options.position.empty())
+      return fail(
+          "a file of sites has their addresses and positions, so leave out --addresses and --position");
+    return load_sites(options.sites);
+  }
+  const std::vector<std::string> addresses =
+      options.addresses.empty() ? std::vector<std::string>{"127.0.0.1:7400"} : options.addresses;
+  const size_t given = addresses.size();
+  const size_t count = asked.value_or(given > 1 ? given : kSitesDefault);
+  if (count == 0 || count > wire::kSitesMax) return fail("a city has 1 to {} sites", wire::kSitesMax);
   if (given > 1 && given != count) return fail("--addresses lists {}, but --sites is {}", given, count);
-  const Result<wire::Position> origin = parse_position(options.position);
-  if (!origin) return fail(origin.error());
-  std::vector<wire::Site> sites = wire::grid_sites(count, *origin);
+  std::vector<wire::Site> sites(count);
   for (size_t i = 0; i < count; ++i) {
-    Result<Address> address = parse_site_address(options.addresses[i % given]);
+    sites[i].id = static_cast<SiteId>(i);
+    Result<Address> address = parse_site_address(addresses[i % given]);
     if (!address) return fail(address.error());
     if (address->port + i / given > UINT16_MAX)
       return fail("--addresses: {} ports do not fit after {}", count, address->port);
@@ -36,7 +67,7 @@ Result<std::vector<wire::Site>> plan_sites(const Options& options) {
       return fail("--addresses lists {} twice", to_string(*address));
     sites[i].address = sites[i].query = *address;
   }
-  return sites;
+  return place_sites(sites, options.position).map([&] { return sites; });
 }
 
 Result<> enrol_members(FleetFolder& folder, const Options& options) {
@@ -49,12 +80,13 @@ Result<> enrol_members(FleetFolder& folder, const Options& options) {
   if (Result<> saved = folder.save(); !saved) return saved;
   for (uint32_t id = 1; id <= options.cars; ++id) {
     Result<> done = folder.issue(Role::kCar, id, options.days).and_then([&](const wire::Identity&) {
-      return options.radio.empty() ? write_trial_car_config(folder, id, options.cars)
-                                   : write_car_config(folder, id, options.radio);
+      return options.radio.empty() ? write_trial_car_config(folder, id, options.cars) : Result<>();
     });
     if (!done) return done;
   }
-  return folder.issue(Role::kOperator, 1, options.days).map([](const wire::Identity&) {});
+  return folder.issue(Role::kOperator, 1, options.days).and_then([&](const wire::Identity&) {
+    return options.radio.empty() ? Result<>() : write_car_config(folder, options.radio);
+  });
 }
 
 Result<int> run(const Options& options) {
@@ -72,16 +104,25 @@ Result<int> run(const Options& options) {
   fmt::print(
       "Keep fleet.key off relays and cars, and back it up together with city.toml.\nStart each relay and car "
       "like this:\n");
-  fmt::print("  sidelink relay {}\n", folder->config_path(Role::kRelay, 0).string());
-  if (options.cars > 0) fmt::print("  sidelink car {}\n", folder->config_path(Role::kCar, 1).string());
+  fmt::print("  sidelink relay {}\n", folder->config_path(Role::kRelay, raw(sites->front().id)).string());
+  if (!options.radio.empty())
+    fmt::print("  sidelink car {}    (with that car's key file beside it as car.key)\n",
+               car_config_path(*folder).string());
+  else if (options.cars > 0)
+    fmt::print("  sidelink car {}\n", folder->config_path(Role::kCar, 1).string());
+  if (folder->city().nearest({}) == kNoSite)
+    fmt::print(
+        "Not every site has a position, so a car cannot find its nearest. To give them, use --sites FILE.\n");
   return kExitOk;
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("folder", options->folder, "A new or empty folder")->required()->type_name("DIR");
-  app.add_option("--sites", options->sites, "Relay sites, on a grid (default: one for each address, or 3)")
-      ->check(CLI::Range(size_t{1}, wire::kSitesMax));
+  app.add_option("--sites", options->sites,
+                 "A CSV file with the columns id, address, latitude and longitude; or how many sites "
+                 "(default: one for each address, or 3)")
+      ->type_name("FILE|N");
   app.add_option("--cars", options->cars, "Cars to enrol, numbered from 1")
       ->check(CLI::Range(size_t{0}, kMembersAtOnceMax))
       ->capture_default_str();
@@ -100,7 +141,7 @@ Action define(CLI::App& app) {
 }
 
 const Registration kRegistration({"init", "Make a new fleet: a city file, keys and configs",
-                                  "sidelink init fleet --sites 3 --cars 4", define});
+                                  "sidelink init city --sites sites.csv --cars 500 --radio wlan0", define});
 
 }  // namespace
 }  // namespace sidelink::cli

@@ -10,8 +10,9 @@ inline constexpr uint32_t kTrialCarsMax = 100;
 
 Result<> write_relay_config(FleetFolder& folder, const wire::Site& site);
 
-// For a real car, whose direct radio is that network interface.
-Result<> write_car_config(const FleetFolder& folder, uint32_t id, const std::string& radio);
+// One for all real cars, whose direct radio is that network interface. Each has its own key as car.key.
+std::filesystem::path car_config_path(const FleetFolder& folder);
+Result<> write_car_config(const FleetFolder& folder, const std::string& radio);
 
 // For a trial on one machine, of cars 1 to `cars`: in convoys of four, the first streams a drawn road over
 // loopback and the others watch it.

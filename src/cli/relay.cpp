@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "node/io/signals.h"
 #include "node/relay/relay_service.h"
+#include "node/service/watchdog.h"
 
 namespace sidelink::cli {
 namespace {
@@ -29,7 +30,7 @@ Result<int> run(const std::string& path) {
   relay = std::move(*opened);
   spdlog::info(relay->describe());
   run_promptly();
-  loop.run();
+  node::run_under_watchdog(loop);
   relay.reset();
   spdlog::info("stopped");
   return kExitOk;

@@ -36,19 +36,24 @@ Result<WallTime> renew(FleetFolder& folder, const std::filesystem::path& path, i
 Result<int> run(const Options& options) {
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  size_t failures = 0;
+  std::vector<std::filesystem::path> all;
   for (const std::filesystem::path& given : options.paths) {
     const std::vector<std::filesystem::path> files = key_files(given);
     if (files.empty()) return fail("{}: holds no key files of cars, relays or operators", given.string());
-    for (const std::filesystem::path& path : files) {
-      if (const Result<WallTime> expiry = renew(*folder, path, options.days)) {
-        fmt::print("{}: good until {}\n", path.string(), wire::date_of(*expiry));
-      } else {
-        fmt::print(stderr, "sidelink: {}\n", expiry.error().message);
-        ++failures;
-      }
+    all.insert(all.end(), files.begin(), files.end());
+  }
+  size_t failures = 0;
+  WallTime earliest = WallTime::max();
+  for (const std::filesystem::path& path : all) {
+    if (const Result<WallTime> expiry = renew(*folder, path, options.days)) {
+      earliest = std::min(earliest, *expiry);
+      if (all.size() <= kListedMax) fmt::print("{}: good until {}\n", path.string(), wire::date_of(*expiry));
+    } else if (++failures <= kListedMax) {
+      fmt::print(stderr, "sidelink: {}\n", expiry.error().message);
     }
   }
+  if (all.size() > std::max(kListedMax, failures))
+    fmt::print("Renewed {} key files, good until {}\n", all.size() - failures, wire::date_of(earliest));
   if (failures > 0) return fail("key files not renewed: {}", failures);
   return kExitOk;
 }

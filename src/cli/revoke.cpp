@@ -19,7 +19,7 @@ Result<int> run(const Options& options) {
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
   fmt::print(
       "Revoked {} of role {}. It takes effect once the relays have {} (version {}).\n"
-      "Cars learn of it as they next attach to a relay, or from that file.\n",
+      "Cars in a stream then learn of it from their relays within seconds.\n",
       ids->size(), options.role, folder->city_path().string(), folder->city().version);
   return kExitOk;
 }

@@ -4,22 +4,8 @@
 #include <absl/strings/match.h>
 
 #include <cmath>
-#include <numbers>
 
 namespace sidelink::wire {
-namespace {
-
-constexpr double kKilometresPerDegree = 111.32;
-
-double east_scale(const Position& at) { return std::cos(at.latitude * std::numbers::pi / 180); }
-
-// In degrees of latitude. A city is small enough to be flat.
-double distance(const Position& from, const Position& to) {
-  return std::hypot(to.latitude - from.latitude,
-                    std::remainder(to.longitude - from.longitude, 360) * east_scale(from));
-}
-
-}  // namespace
 
 const Site* City::find(SiteId id) const {
   if (raw(id) < sites.size() && sites[raw(id)].id == id) return &sites[raw(id)];
@@ -28,9 +14,11 @@ const Site* City::find(SiteId id) const {
 }
 
 SiteId City::nearest(const Position& position) const {
-  const auto found = std::ranges::min_element(
-      sites, {}, [&](const Site& site) { return distance(position, site.position); });
-  return found == sites.end() ? kNoSite : found->id;
+  if (sites.empty() ||
+      !std::ranges::all_of(sites, [](const Site& site) { return site.position.has_value(); }))
+    return kNoSite;
+  const auto distance = [&](const Site& site) { return offset_between(position, *site.position).length(); };
+  return std::ranges::min_element(sites, {}, distance)->id;
 }
 
 Result<> check_domain_name(std::string_view name) {
@@ -50,9 +38,7 @@ std::vector<Site> grid_sites(size_t count, const Position& origin) {
     const int row = i / width;
     const int column = i % width;
     sites[i].id = static_cast<SiteId>(i);
-    sites[i].position = {
-        origin.latitude + row / kKilometresPerDegree,
-        std::remainder(origin.longitude + column / kKilometresPerDegree / east_scale(origin), 360)};
+    sites[i].position = moved(origin, {1000.0 * column, 1000.0 * row});
     for (int other = 0; other < size; ++other) {
       if (other != i && std::abs(other / width - row) <= 1 && std::abs(other % width - column) <= 1)
         sites[i].neighbours.push_back(static_cast<SiteId>(other));

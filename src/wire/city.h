@@ -7,19 +7,15 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/position.h"
 #include "base/result.h"
 #include "wire/credential.h"
 
 namespace sidelink::wire {
 
+using sidelink::Position;
+
 inline constexpr size_t kSitesMax = 1024;
-
-struct Position {
-  double latitude = 0;  // degrees
-  double longitude = 0;
-
-  friend bool operator==(const Position&, const Position&) = default;
-};
 
 struct Site {
   SiteId id{};
@@ -27,7 +23,7 @@ struct Site {
   PublicKey key{};          // the exchange key of its credential
   uint32_t key_serial = 0;  // that credential's serial, by which a revocation names it
   std::vector<SiteId> neighbours;
-  Position position;
+  std::optional<Position> position;
   Address query;       // TCP, for ledger queries and status
   std::string domain;  // shared with the sites that one failure could take with it; empty if there are none
 
@@ -42,7 +38,7 @@ struct City {
   std::optional<size_t> homes_per_domain;
 
   const Site* find(SiteId id) const;
-  SiteId nearest(const Position& position) const;  // kNoSite if there is none
+  SiteId nearest(const Position& position) const;  // kNoSite unless every site has a position
 };
 
 // Up to 64 letters, digits, dots, dashes and underscores; or empty.

@@ -66,7 +66,8 @@ Site read_site(const TomlTable& table) {
   site.key_serial = static_cast<uint32_t>(table.integer("key_serial", 0, 0, UINT32_MAX));
   for (const int64_t id : table.integers("neighbours", 0, kSiteIdMax))
     site.neighbours.push_back(static_cast<SiteId>(id));
-  site.position = {table.number("latitude", 0, -90, 90), table.number("longitude", 0, -180, 180)};
+  if (table.has("latitude") || table.has("longitude"))
+    site.position = {table.number("latitude", 0, -90, 90), table.number("longitude", 0, -180, 180)};
   site.domain = table.text("domain", "");
   if (const Result<> named = check_domain_name(site.domain); !named)
     table.reject("domain", named.error().message);
@@ -94,9 +95,12 @@ std::string format_site(const Site& site) {
   std::ranges::transform(site.neighbours, neighbours.begin(), raw<SiteId>);
   return fmt::format(
       "\n[[sites]]\nid = {}\naddress = \"{}\"\nquery = \"{}\"\nkey = \"{}\"\nkey_serial = {}\n"
-      "neighbours = [{}]\nlatitude = {}\nlongitude = {}\n{}",
+      "neighbours = [{}]\n{}{}",
       raw(site.id), to_string(site.address), to_string(site.query), to_base64(site.key), site.key_serial,
-      fmt::join(neighbours, ", "), site.position.latitude, site.position.longitude,
+      fmt::join(neighbours, ", "),
+      site.position
+          ? fmt::format("latitude = {}\nlongitude = {}\n", site.position->latitude, site.position->longitude)
+          : "",
       site.domain.empty() ? "" : fmt::format("domain = \"{}\"\n", site.domain));
 }
 

@@ -64,6 +64,32 @@ TEST_F(KeyCommands, InitMakesAFleetAndNeverOverwritesOne) {
   EXPECT_THAT(error_of("renew other/car-1.key"), HasSubstr("another fleet's"));
 }
 
+TEST_F(KeyCommands, InitTakesSitesFromAFileAndInventsNoPlaces) {
+  const auto init = [&](const std::string& text) {
+    EXPECT_TRUE(write_file_atomically(folder / "sites.csv", text));
+    return error_of("init real --sites sites.csv --cars 30 --radio wlan0");
+  };
+  const std::string top =
+      "ID;Address;Latitude;Longitude;Domain\r\n907;192.0.2.1:7400;59,334;18,063;north\r\n";
+  EXPECT_THAT(init(top + "907;192.0.2.2:7400;59.3;18.1"),
+              HasSubstr("sites.csv:3: ID: site 907 is listed twice"));
+  EXPECT_THAT(init(top + "A1;192.0.2.2:7400;59.3;18.1"), HasSubstr("'A1' is not a number from 0 to 65534"));
+  EXPECT_THAT(init(top + "12;192.0.2.2:7400;18.1;59.3"), HasSubstr("swapped"));
+  EXPECT_THAT(init(top + "12;192.0.2.2:7400;;18.1"), HasSubstr("sites.csv:3: Latitude"));
+  ASSERT_EQ(init(top + "12;192.0.2.2:7400;59.3;18.1"), "");
+  const City real = load_city(folder / "real/city.toml").value();
+  EXPECT_EQ(real.nearest({59.33, 18.06}), SiteId{907});
+  EXPECT_EQ(real.find(SiteId{907})->domain, "north");
+  EXPECT_THAT(real.find(SiteId{12})->neighbours, ElementsAre(SiteId{907}));
+  EXPECT_EQ(node::load_car_config(folder / "real/car.toml", true).value().direct.interface, "wlan0");
+  EXPECT_FALSE(std::filesystem::exists(folder / "real/car-1.toml"));
+
+  ASSERT_EQ(error_of("init bare --addresses 192.0.2.1:7400,192.0.2.2:7400 --position 59.3,18.1"), "");
+  const City bare = load_city(folder / "bare/city.toml").value();
+  EXPECT_FALSE(bare.sites.at(1).position);
+  EXPECT_EQ(bare.nearest({59.3, 18.1}), kNoSite);
+}
+
 TEST_F(KeyCommands, TheConfigsThatItWritesLoadAndPairCarsUp) {
   const auto car = [&](int id) {
     return node::load_car_config(folder / fmt::format("car-{}.toml", id), true).value();
@@ -74,7 +100,7 @@ TEST_F(KeyCommands, TheConfigsThatItWritesLoadAndPairCarsUp) {
   EXPECT_NE(node::load_relay_config(folder / "relay-0.toml").value().member.http,
             node::load_relay_config(folder / "relay-1.toml").value().member.http);
   ASSERT_EQ(error_of("enrol car 5 --radio 'wl\"an'"), "");
-  EXPECT_EQ(car(5).direct.interface, "wl\"an");
+  EXPECT_EQ(node::load_car_config(folder / "car.toml", true).value().direct.interface, "wl\"an");
 }
 
 TEST_F(KeyCommands, CredentialsExpireAndCanBeRenewed) {

@@ -55,7 +55,7 @@ TEST(ExampleConfigs, Load) {
 
 TEST(SiteChoice, ACarParkedOnABorderStaysAndOneThatDrivesOnMoves) {
   const wire::City city{.sites = wire::grid_sites(4)};
-  const double border = city.sites[1].position.longitude / 2;
+  const double border = city.sites[1].position->longitude / 2;
   SiteChoice choice(CarId{1}, SiteId{3});
   EXPECT_EQ(choice.site(city), SiteId{3});
   for (int fix = 0; fix < 10; ++fix) {

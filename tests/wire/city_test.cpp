@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "support/scratch_folder.h"
 #include "wire/city_file.h"
+#include "wire/neighbours.h"
 
 namespace sidelink::wire {
 namespace {
@@ -16,7 +17,7 @@ TEST(City, TheGridJoinsSitesThatTouch) {
   EXPECT_THAT(city.sites[5].neighbours, ElementsAre(SiteId{1}, SiteId{2}, SiteId{4}));
   for (const Site& site : city.sites) {
     EXPECT_EQ(city.find(site.id), &site);
-    EXPECT_EQ(city.nearest({site.position.latitude + 0.003, site.position.longitude - 0.007}), site.id);
+    EXPECT_EQ(city.nearest({site.position->latitude + 0.003, site.position->longitude - 0.007}), site.id);
   }
   EXPECT_EQ(city.find(SiteId{7}), nullptr);
   EXPECT_EQ(City().nearest({}), kNoSite);
@@ -91,6 +92,41 @@ TEST_F(CityFiles, SecretsReadBackButOnlyFromPrivateFiles) {
   ASSERT_TRUE(save_fleet(key_path, fleet));
   EXPECT_EQ(load_fleet(key_path, city.trust).value().keys().secret, fleet.keys().secret);
   EXPECT_THAT(load_fleet(key_path, Fleet(entropy).trust()).error().message, HasSubstr("not the newest"));
+}
+
+TEST(Neighbours, OnAGridAreTheSitesThatTouch) {
+  const std::vector<Site> sites = grid_sites(25, {59, 18});
+  for (size_t place = 0; place < sites.size(); ++place)
+    EXPECT_THAT(sites_next_to(sites, place), testing::UnorderedElementsAreArray(sites[place].neighbours))
+        << place;
+}
+
+TEST(Neighbours, ACarThatCrossesTheCityMovesOnlyBetweenThem) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SeededEntropy draw(seed);
+    const auto metres = [&](uint64_t spread) { return static_cast<double>(draw.next() % spread); };
+    City city{.sites = grid_sites(60)};
+    for (Site& site : city.sites) {
+      const uint64_t spread = draw.next() % 2 == 0 ? 1000 : 6000;  // a dense centre, and suburbs
+      site.position = moved({-34, 179.98}, {metres(spread), metres(spread)});
+    }
+    size_t moves = 0;
+    size_t to_neighbours = 0;
+    SiteId at = city.sites[0].id;
+    for (size_t leg = 1; leg < 10; ++leg) {
+      const Offset way = offset_between(*city.sites[leg - 1].position, *city.sites[leg].position);
+      for (int metre = 0; metre < way.length(); ++metre) {
+        const double part = metre / way.length();
+        const SiteId next =
+            city.nearest(moved(*city.sites[leg - 1].position, {way.east * part, way.north * part}));
+        if (next == at) continue;
+        ++moves;
+        to_neighbours += std::ranges::count(sites_next_to(city.sites, raw(std::exchange(at, next))), next);
+      }
+    }
+    EXPECT_GT(moves, 9);
+    EXPECT_EQ(to_neighbours, moves) << seed;
+  }
 }
 
 }  // namespace

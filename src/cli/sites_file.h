@@ -1,0 +1,14 @@
+// The operator's own list of relay sites, as a CSV file.
+#pragma once
+
+#include <filesystem>
+
+#include "wire/city.h"
+
+namespace sidelink::cli {
+
+// From the columns id, address, latitude and longitude, and query and domain if it has them. The sites come
+// in order of id, with their neighbours and without keys.
+Result<std::vector<wire::Site>> load_sites(const std::filesystem::path& path);
+
+}  // namespace sidelink::cli
