@@ -16,6 +16,7 @@ class LedgerStories {
     if (scenario_.city.sites > 1 && chance(0.03)) draw_long_partition();
     if (scenario_.city.sites > 1 && chance(0.1)) draw_restart_of_all_but_some();
     if (!fragile.empty() && chance(0.25)) draw_second_process(fragile[next().below(fragile.size())]);
+    if (!fragile.empty() && chance(0.1)) draw_vote_of_a_lost_disk(fragile[next().below(fragile.size())]);
   }
 
  private:
@@ -43,10 +44,11 @@ class LedgerStories {
     return {some, rest};
   }
 
-  void partition(std::vector<SiteId> side, std::vector<SiteId> other_side, double from_s, double until_s) {
+  Event& partition(std::vector<SiteId> side, std::vector<SiteId> other_side, double from_s, double until_s) {
     Event& cut = add(Fault::kCut, std::move(side), from_s, until_s);
     cut.from = CutFrom::kListed;
     cut.from_sites = std::move(other_side);
+    return cut;
   }
 
   // Longer than a relay waits for any vote.
@@ -88,6 +90,32 @@ class LedgerStories {
       const double from_s = between(at_s, until_s);
       if (!restarted.empty()) add(Fault::kKill, std::move(restarted), from_s, from_s + between(0.01, 0.5));
     }
+  }
+
+  // A busy relay cannot store its writes, and they reach only one home, which loses its disk and catches up.
+  // Just enough others then get them late, and the first hears no newer totals that would hide what it lacks.
+  void draw_vote_of_a_lost_disk(SiteId voter) {
+    const SiteId acceptor = scenario_.groups.front().sites.front();
+    if (voter == acceptor) return;
+    const double at_s = between(0.5, std::max(0.5, trouble_s_ - 3));
+    const double lost_s = at_s + between(0.5, 1);
+    const double released_s = lost_s + between(0.1, 0.3);
+    const double until_s = released_s + 2;
+    std::vector<SiteId> late, never;
+    for (const SiteId site : split(0).second) {
+      if (site != voter && site != acceptor)
+        (late.size() < scenario_.city.sites / 2 ? late : never).push_back(site);
+    }
+    const auto cut = [&](std::vector<SiteId> sites, double from_s, double to_s) -> Event& {
+      Event& event = partition({acceptor}, std::move(sites), from_s, to_s);
+      event.one_way = true;
+      return event;
+    };
+    add(Fault::kFullDisk, {acceptor}, at_s, until_s);
+    cut(late, at_s, released_s).held = true;
+    if (!never.empty()) cut(never, at_s, until_s);
+    add(Fault::kKill, {voter}, lost_s, lost_s).disk = DiskFate::kEmpty;
+    cut({voter}, released_s, until_s);
   }
 
   Scenario& scenario_;
