@@ -2,8 +2,7 @@
 // reports. What only other cars would open, the video and the carried feedback, is filler of the right size.
 #include "node/io/clock.h"
 #include "relay/convoy.h"
-#include "wire/cellular.h"
-#include "wire/channel.h"
+#include "wire/attach.h"
 
 namespace sidelink::bench {
 namespace {
@@ -44,8 +43,11 @@ class SidelinkConvoy final : public Convoy {
     const Instant now = node::system_now();
     expect(position, now);
     if (!car.channel) return attach(position);
-    wire::Heartbeat heartbeat;
-    if (!car.bound) heartbeat.binding = wire::Heartbeat::Binding{id_of(kSender), 1};
+    wire::UpMessage message{{.sending = position == kSender, .reply_wanted = true}};
+    wire::Heartbeat& heartbeat = message.heartbeat;
+    // A receiver says whose stream it is in by sending that car feedback.
+    filler_.assign(kCarriedBytes, 0);
+    if (!car.bound && position != kSender) message.carried = {id_of(kSender), filler_};
     if (report) {
       heartbeat.report = {++car.report_number, {{stream_, site_, {}, car.bytes_up, car.bytes_down}}};
       car.reports.note(car.report_number, now);
@@ -53,16 +55,16 @@ class SidelinkConvoy final : public Convoy {
     }
     car.heartbeats.note(static_cast<uint16_t>(car.channel->counter()), now);
     meter().sent(Message::kHeartbeat, now);
-    post(position, Kind::kHeartbeat, now,
-         [&](ByteWriter& out) { wire::put_heartbeat(out, stream_, heartbeat); });
+    post(position, message.carried ? Kind::kFeedbackUp : Kind::kHeartbeat, now,
+         [&](ByteWriter& out) { wire::put_message(out, stream_, message); });
     flush(position);
   }
 
   void repair(const Repair& repair) override {
     const Instant now = node::system_now();
     // The relay is on this machine, so its clock is ours.
-    wire::Release release{
-        {wire::stamp(now), wire::stamp(now + kGrantLife), {id_of(repair.receiver)}}, site_, ++frame_};
+    wire::Release release{{wire::stamp(now), wire::stamp(now + kGrantLife), {id_of(repair.receiver)}},
+                          ++frame_};
     for (uint16_t index = 0; index < repair.packets; ++index) {
       filler_.clear();
       ByteWriter header(filler_);
@@ -89,7 +91,9 @@ class SidelinkConvoy final : public Convoy {
  private:
   struct Car {
     wire::Identity identity;
-    std::optional<wire::Initiator> handshake;
+    std::optional<wire::PairSecret> secret;
+    uint32_t attach_number = 0;
+    uint64_t attach_name = 0;
     std::optional<wire::Channel> channel;
     uint32_t session = 0;
     bool bound = false;
@@ -104,9 +108,11 @@ class SidelinkConvoy final : public Convoy {
 
   void attach(size_t position) {
     Car& car = cars_[position];
-    Bytes datagram = wire::begin_cellular({Kind::kAttach, stream_, site_});
-    car.handshake.emplace(car.identity, relay_key_, entropy_);
-    car.handshake->write_first(datagram, wire::encode(wire::Attach{WriterId{entropy_.next()}}), datagram);
+    if (!car.secret) car.secret = wire::PairSecret::agree(car.identity.exchange_keys(), relay_key_);
+    const Bytes datagram = car.secret->write_attach(
+        stream_, site_,
+        {id_of(position), writer_, ++car.attach_number, 0, {node::Clock().wall()}, car.identity.credential});
+    car.attach_name = wire::attach_name(datagram);
     send(position, datagram, node::system_now());
     flush(position);
   }
@@ -127,8 +133,9 @@ class SidelinkConvoy final : public Convoy {
     filler_.assign(kCarriedBytes, answer_wanted);
     stamp_payload(filler_, now);
     const Kind kind = from == kSender ? Kind::kNoticeUp : Kind::kFeedbackUp;
-    post(from, kind, now,
-         [&](ByteWriter& out) { wire::put_carried(out, kind, {.peer = id_of(to), .sealed = filler_}); });
+    post(from, kind, now, [&](ByteWriter& out) {
+      wire::put_message(out, stream_, {{}, wire::Carried{id_of(to), filler_}});
+    });
     flush(from);
     expect(to, now);
     meter().sent(Message::kCarried, now);
@@ -139,34 +146,34 @@ class SidelinkConvoy final : public Convoy {
     const auto datagram = wire::parse_cellular(arrival.bytes);
     SIDELINK_ASSERT(datagram.has_value());
     car.bytes_down += arrival.bytes.size();
-    if (datagram->kind == Kind::kAttached) return on_attached(position, datagram->body);
+    if (datagram->kind == Kind::kAttached) return on_attached(position, arrival.bytes);
     SIDELINK_ASSERT(car.channel && car.channel->open(arrival.bytes, datagram->counter));
 
-    if (datagram->kind == Kind::kRepair) {
-      meter().arrived(Message::kRepair, payload_stamp(datagram->body), arrival.at);
-    } else if (datagram->kind == Kind::kReply) {
-      const wire::Reply reply = wire::parse_reply(datagram->body).value();
-      car.bound = reply.bound;
-      meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrival.at);
-      if (reply.saved_report)
-        meter().arrived(Message::kReport, car.reports.take(*reply.saved_report), arrival.at);
+    if (datagram->kind == Kind::kRepair)
+      return meter().arrived(Message::kRepair, payload_stamp(datagram->body), arrival.at);
+    const auto [reply, carried] = wire::parse_down_message(*datagram).value();
+    if (reply.saved_report)
+      meter().arrived(Message::kReport, car.reports.take(*reply.saved_report), arrival.at);
+    if (carried) {
+      meter().arrived(Message::kCarried, payload_stamp(carried->sealed), arrival.at);
+      if (carried->sealed[0] != 0) carry(position, raw(carried->peer) - number_of(kSender), false);
     } else {
-      const wire::Carried carried = wire::parse_carried(*datagram).value();
-      meter().arrived(Message::kCarried, payload_stamp(carried.sealed), arrival.at);
-      if (carried.sealed[0] != 0) carry(position, raw(carried.peer) - number_of(kSender), false);
+      car.bound = true;
+      meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrival.at);
     }
   }
 
-  void on_attached(size_t position, ByteView message) {
+  void on_attached(size_t position, ByteView datagram) {
     Car& car = cars_[position];
-    const auto finished = car.channel ? std::nullopt : car.handshake->read_second(message);
-    if (!finished) return;  // it answers an attempt that has since been given up
-    car.session = wire::parse_attached(finished->payload).value().session;
-    car.channel.emplace(finished->keys);
+    if (car.channel) return;
+    car.channel = car.secret->read_attached(car.attach_name, datagram);
+    if (!car.channel) return;  // it answers an attempt that has since been given up
+    car.session = wire::parse_attached(wire::parse_cellular(datagram).value().body).value().session;
     beat(position, false);
   }
 
   SystemEntropy entropy_;
+  WriterId writer_{entropy_.next()};
   SiteId site_;
   wire::PublicKey relay_key_;
   StreamId stream_{};

@@ -44,6 +44,17 @@ struct Car::Parts {
                         : frames.note_silent(watch.sender());
   }
 
+  // The path that is doing worst, of all the car's streams.
+  const Path* worst_path() const {
+    const Path* worst = sender ? &sender->path() : nullptr;
+    for (const Watch& watch : watches) {
+      const Receiver* receiver = watch.receiver();
+      if (receiver != nullptr && (worst == nullptr || receiver->path().state() > worst->state()))
+        worst = &receiver->path();
+    }
+    return worst;
+  }
+
   void end_stream(Instant now) {
     if (sender) sender->end(now);
     sender.reset();
@@ -53,7 +64,7 @@ struct Car::Parts {
     if (trust_version_enforced == context.trust.revocation_version()) return;
     trust_version_enforced = context.trust.revocation_version();
     offers.drop_invalid();
-    link.drop_revoked_relay(now);
+    link.sessions().drop_untrusted();
     if (sender) sender->drop_invalid(now);
     for (Watch& watch : watches) watch.drop_invalid(now);
   }
@@ -80,13 +91,13 @@ void Car::set_identity(const wire::Identity& identity) {
   parts_->context.config.identity = identity;
 }
 
-void Car::set_site(SiteId site, Instant now) {
+void Car::set_site(SiteId site, Instant /*now*/) {
   parts_->usage.set_home(site);
-  parts_->link.set_home(site, now);
+  parts_->link.set_home(site);
 }
 
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
-void Car::set_modem_up(bool up, Instant now) { parts_->link.set_modem_up(up, now); }
+void Car::set_modem_up(bool up, Instant /*now*/) { parts_->link.set_modem_up(up); }
 
 void Car::note_clock_broken(Instant now) {
   parts_->end_stream(now);
@@ -169,7 +180,9 @@ void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
   Parts& parts = *parts_;
   parts.usage.advance(now);
   const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
-  if (!parsed) return parts.context.counters.add(Counter::kMalformed);
+  if (!parsed)
+    return parts.context.counters.add(wire::is_version_1(datagram) ? Counter::kOldVersion
+                                                                   : Counter::kMalformed);
   const bool ours = parts.sender && parts.sender->stream() == parsed->stream;
   switch (parsed->kind) {
     case wire::Kind::kOffer: {
@@ -184,7 +197,7 @@ void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
       if (ours) parts.sender->on_join(*parsed, arrived, now);
       return;
     case wire::Kind::kFeedback:
-      if (ours) parts.sender->on_feedback(parsed->receiver, parsed->body, true, arrived, now);
+      if (ours) parts.sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
       return;
     case wire::Kind::kWelcome:
     case wire::Kind::kNotice:
@@ -200,22 +213,12 @@ void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
 void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
   Parts& parts = *parts_;
   parts.usage.advance(now);
-  const std::optional<RelayLink::Delivery> delivery = parts.link.on_datagram(datagram, arrived, now);
+  const std::optional<RelayLink::Delivery> delivery = parts.link.on_datagram(datagram, arrived);
   if (!delivery) return;
-  if (delivery->kind == wire::Kind::kFeedbackDown) {
-    if (parts.sender && parts.sender->stream() == delivery->stream) {
-      parts.sender->on_feedback(delivery->from, delivery->payload, false, arrived, now);
-    }
-    return;
-  }
+  if (parts.sender && parts.sender->stream() == delivery->stream) parts.sender->on_cellular(*delivery, now);
   for (Watch& watch : parts.watches) {
     Receiver* receiver = watch.receiver();
-    if (receiver == nullptr || receiver->stream() != delivery->stream) continue;
-    if (delivery->kind == wire::Kind::kRepair) {
-      receiver->on_packet(delivery->kind, delivery->payload, arrived);
-    } else {
-      receiver->on_notice(delivery->payload, false, arrived);
-    }
+    if (receiver != nullptr && receiver->stream() == delivery->stream) receiver->on_cellular(*delivery, now);
   }
 }
 
@@ -237,7 +240,11 @@ Instant Car::next_wakeup() const {
 }
 
 Output& Car::output() { return parts_->context.output; }
-void Car::note_unsent(const CellularSend& send) { parts_->link.note_unsent(send); }
+
+void Car::note_unsent(const CellularSend& send) {
+  parts_->usage.take_back(wire::parse_cellular(send.bytes)->stream, send.site, send.bytes.size());
+}
+
 std::vector<Offer> Car::offers(Instant now) const { return parts_->offers.list(now); }
 
 std::optional<WatchState> Car::watch_state(CarId sender) const {
@@ -251,10 +258,22 @@ std::optional<StreamId> Car::own_stream() const {
 
 size_t Car::receiver_count() const { return parts_->sender ? parts_->sender->receiver_count() : 0; }
 bool Car::below_floor() const { return parts_->sender && parts_->sender->below_floor(); }
-std::optional<SiteId> Car::relay() const { return parts_->link.site(); }
+
+PathState Car::path_state() const {
+  const Path* path = parts_->worst_path();
+  return path == nullptr ? PathState::kIdle : path->state();
+}
+
+std::optional<SiteId> Car::relay() const {
+  const Path* path = parts_->worst_path();
+  return path == nullptr ? std::nullopt : path->site();
+}
+
 std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
 bool Car::closed() const { return parts_->link.closed(); }
-std::optional<RoundTripSample> Car::last_round_trip() const { return parts_->link.round_trip().last(); }
+std::optional<RoundTripSample> Car::last_round_trip() const {
+  return parts_->link.sessions().round_trip().last();
+}
 
 std::optional<std::chrono::seconds> Car::clock_error() const { return parts_->context.calendar.error(); }
 

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/path/path_state.h"
 
 namespace sidelink::car {
 
@@ -67,7 +68,9 @@ class Car {
   std::optional<StreamId> own_stream() const;  // on offer, or being sent
   size_t receiver_count() const;
   bool below_floor() const;
-  std::optional<SiteId> relay() const;  // the one in use
+  // Of the repair path that is doing worst, if the car is in several streams. No relay while none answers.
+  PathState path_state() const;
+  std::optional<SiteId> relay() const;
 
   // Totals that no relay has acknowledged. Store them about once a second, for Config::held_entries.
   std::vector<LedgerEntry> held_entries() const;

@@ -3,37 +3,34 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr Duration kPingPeriod = 100ms;
-constexpr Duration kDialPeriod = 200ms;
-constexpr size_t kPingsPerTick = 4;
+constexpr Duration kAnswerWait = 200ms;
+constexpr Duration kReachedFor = 3s;  // the ledger greets a relay that it works with more often than this
+constexpr size_t kHeldMax = 64;
 constexpr size_t kAnswersMax = 4;
+
+static_assert(9 + wire::kLinkStatusBytes + kLedgerMessageBytesMax + wire::kTagBytes <=
+              wire::kDatagramBytesMax);
 
 }  // namespace
 
-Backhaul::Backhaul(Context& context, Instant now) : context_(context), ping_at_(now), last_echo_(now) {
-  follow_city(now);
+bool Backhaul::admits(const wire::Site* site) const {
+  return site != nullptr && site->id != context_.config.site &&
+         !context_.config.city->trust.revoked(wire::Role::kRelay, raw(site->id), site->key_serial);
 }
 
-bool Backhaul::admits(const wire::Site& site) const {
-  return site.id != context_.config.site &&
-         !context_.config.city->trust.revoked(wire::Role::kRelay, raw(site.id), site.key_serial);
+Backhaul::Peer* Backhaul::find(SiteId site) {
+  if (const auto found = peers_.find(site); found != peers_.end()) return &found->second;
+  const wire::Site* known = context_.config.city->find(site);
+  return admits(known) ? &peers_.emplace(site, Peer{.site = *known}).first->second : nullptr;
 }
 
-void Backhaul::follow_city(Instant now) {
+void Backhaul::follow_city() {
   const wire::City& city = *context_.config.city;
   std::erase_if(peers_, [&](const auto& entry) {
     const wire::Site* site = city.find(entry.first);
-    return site == nullptr || !admits(*site);
+    return !admits(site) || site->key != entry.second.site.key;
   });
-  for (const wire::Site& site : city.sites) {
-    if (!admits(site)) continue;
-    Peer& peer = peers_[site.id];
-    if (peer.site.key != site.key) {
-      dial(peer = Peer{.site = site}, now);
-    }
-    peer.site = site;
-    drop_lapsed(peer);
-  }
+  for (auto& [site, peer] : peers_) peer.site = *city.find(site);
 }
 
 void Backhaul::drop_lapsed(Peer& peer) const {
@@ -52,27 +49,37 @@ void Backhaul::note_new_identity() {
   }
 }
 
-void Backhaul::tick(Instant now) {
-  if (now < ping_at_) return;
-  // A few peers at a time, so that a round of pings never holds up a repair.
-  const size_t count = std::min(kPingsPerTick, peers_.size());
-  for (size_t i = 0; i < count; ++i) {
-    auto next = peers_.upper_bound(ping_next_);
-    if (next == peers_.end()) next = peers_.begin();
-    ping_next_ = next->first;
-    Peer& peer = next->second;
-    drop_lapsed(peer);
-    if (peer.dial_wanted || !reaches(next->first, now) || (peer.out && peer.out->channel.worn()))
-      dial(peer, now);
-    ping(peer, now);
+void Backhaul::send(SiteId to, ByteView message, Instant now) {
+  Peer* peer = find(to);
+  if (peer == nullptr) return;
+  if (!peer->out || peer->dial_wanted || now - peer->asked_at >= kAnswerWait || peer->out->channel.worn())
+    dial(*peer, now);
+  if (peer->out) {
+    peer->unconfirmed_since = std::min(peer->unconfirmed_since, now);
+    return seal(*peer, message, now);
   }
-  ping_at_ = now + (count == 0 ? kPingPeriod
-                               : kPingPeriod * static_cast<int>(count) / static_cast<int>(peers_.size()));
+  if (peer->held.size() == kHeldMax) peer->held.pop_front();
+  peer->held.emplace_back(now, Bytes(message.begin(), message.end()));
+}
+
+void Backhaul::seal(Peer& peer, ByteView message, Instant now) {
+  const wire::LinkStatus status{peer.in ? peer.in->number : uint16_t{0},
+                                !message.empty() && now - peer.unconfirmed_since >= kAnswerWait};
+  if (status.answer_wanted) peer.asked_at = std::min(peer.asked_at, now);
+  Link& link = *peer.out;
+  Bytes datagram = wire::begin_backhaul(
+      {wire::Kind::kBackhaul, context_.config.site, link.number, link.channel.counter(), {}, message});
+  const size_t header_bytes = datagram.size();
+  ByteWriter out(datagram);
+  wire::put_link_status(out, status);
+  out.put_bytes(message);
+  link.channel.seal(datagram, 0, datagram.size() - header_bytes);
+  transmit(peer, std::move(datagram));
 }
 
 void Backhaul::dial(Peer& peer, Instant now) {
-  if (now < peer.dial_at) return;
-  peer.dial_at = now + kDialPeriod - 10ms;
+  if (now - peer.dialled_at < kAnswerWait) return;
+  peer.dialled_at = now;
   // The same bytes go out until they are answered, so a dead peer costs no cryptography.
   if (!peer.dial) {
     peer.dial.emplace(Dial{{context_.config.identity, peer.site.key, context_.entropy},
@@ -84,38 +91,18 @@ void Backhaul::dial(Peer& peer, Instant now) {
   transmit(peer, peer.dial->datagram);
 }
 
-void Backhaul::ping(Peer& peer, Instant now) {
-  Bytes body;
-  ByteWriter out(body);
-  wire::put_ping(out, {wire::stamp(now), ++peer.pings_sent, peer.ping_heard});
-  send(peer.site.id, wire::Topic::kPing, body);
-}
-
-std::optional<Backhaul::Message> Backhaul::on_datagram(const Address& from, ByteView datagram,
-                                                       Instant arrived, Instant now) {
+void Backhaul::on_datagram(const Address& from, ByteView datagram, Instant now) {
   const std::optional<wire::BackhaulDatagram> parsed = wire::parse_backhaul(datagram);
-  const auto found = parsed ? peers_.find(parsed->from) : peers_.end();
-  if (found == peers_.end()) {
-    context_.counters.add(Counter::kMalformed);
-    return {};
-  }
-  Peer& peer = found->second;
-  if (parsed->kind == wire::Kind::kLink) {
-    on_link(peer, *parsed, from, now);
-  } else if (parsed->kind == wire::Kind::kLinked) {
-    on_linked(peer, *parsed, now);
-  } else if (!open(peer, *parsed, datagram, now)) {
-    context_.counters.add(Counter::kUnauthentic);
-  } else {
-    twin_watch_.note(parsed->from, peer.in->incarnation, from, now);
-    const Message message{parsed->from, static_cast<wire::Topic>(plain_[0]), ByteView(plain_).subspan(1)};
-    if (message.topic != wire::Topic::kPing) return message;
-    on_ping(peer, message.body, arrived, now);
-  }
-  return {};
+  Peer* peer = parsed ? find(parsed->from) : nullptr;
+  if (peer == nullptr) return context_.counters.add(Counter::kMalformed);
+  drop_lapsed(*peer);
+  if (parsed->kind == wire::Kind::kLink) return on_link(*peer, from, *parsed, now);
+  if (parsed->kind == wire::Kind::kLinked) return on_linked(*peer, *parsed, now);
+  if (!open(*peer, *parsed, datagram, now)) return context_.counters.add(Counter::kUnauthentic);
+  on_sealed(*peer, from, now);
 }
 
-void Backhaul::on_link(Peer& peer, const wire::BackhaulDatagram& parsed, const Address& from, Instant now) {
+void Backhaul::on_link(Peer& peer, const Address& from, const wire::BackhaulDatagram& parsed, Instant now) {
   const uint64_t name = wire::handshake_name(parsed.body);
   if (peer.in && name == peer.in_name) return;
   const auto known = std::ranges::find(peer.answers, name, &Answer::name);
@@ -131,7 +118,7 @@ void Backhaul::on_link(Peer& peer, const wire::BackhaulDatagram& parsed, const A
       responder->peer().id != raw(parsed.from)) {
     return context_.counters.add(Counter::kUnauthentic);
   }
-  const auto number = static_cast<uint16_t>(context_.entropy.next());
+  const auto number = static_cast<uint16_t>(1 + context_.entropy.next() % UINT16_MAX);
   Bytes payload;
   ByteWriter(payload).put(context_.incarnation);
   ByteWriter(payload).put(number);
@@ -151,7 +138,11 @@ void Backhaul::on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Insta
   peer.out.emplace(Link{wire::Channel(finished->keys), {}, in.get<WriterId>(), in.get<uint16_t>()});
   peer.dial.reset();
   peer.dial_wanted = false;
-  ping(peer, now);
+  peer.unconfirmed_since = peer.asked_at = kNever;
+  seal(peer, {}, now);  // which proves the link
+  for (const auto& [since, message] : std::exchange(peer.held, {})) {
+    if (now - since <= 2 * kAnswerWait) send(peer.site.id, message, now);
+  }
 }
 
 bool Backhaul::open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now) {
@@ -163,78 +154,40 @@ bool Backhaul::open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView d
   const auto proved = std::ranges::find_if(peer.answers, [&](Answer& answer) { return opens(answer.link); });
   if (proved == peer.answers.end()) return false;
 
-  if (!peer.in || peer.in->incarnation != proved->link.incarnation) {
-    peer.clock = {};
-    peer.ping_heard = 0;
-  }
   peer.in = std::move(proved->link);
   peer.in_name = proved->name;
   peer.answers.erase(peer.answers.begin(), proved + 1);
-  if (!peer.out || peer.out->incarnation != peer.in->incarnation) {
-    peer.dial_at = kLongAgo;
+  // A link to an incarnation that is over takes nothing anywhere.
+  if (peer.out && peer.out->incarnation != peer.in->incarnation) peer.out.reset();
+  if (!peer.out) {
+    peer.dialled_at = kLongAgo;
     dial(peer, now);
   }
   return true;
 }
 
-void Backhaul::on_ping(Peer& peer, ByteView body, Instant arrived, Instant now) {
-  const std::optional<wire::Ping> heard = wire::parse_ping(body);
-  if (!heard) return context_.counters.add(Counter::kMalformed);
-  // A sample so old that stamps may have wrapped since must not outbid a fresh one.
-  if (arrived - peer.last_heard > 1min) peer.clock = {};
-  peer.clock.observe({heard->sent, wire::stamp(arrived)});
-  peer.ping_heard = heard->number;
-  const bool was_silent = !reaches(peer.site.id, now);
-  const bool progress =
-      wire::ahead(heard->echo, peer.ping_echoed) > 0 && wire::ahead(peer.pings_sent, heard->echo) >= 0;
-  if (progress) {
-    peer.ping_echoed = heard->echo;
-    peer.last_echo = arrived;
-    last_echo_ = std::max(last_echo_, arrived);
+void Backhaul::on_sealed(Peer& peer, const Address& from, Instant now) {
+  twin_watch_.note(peer.site.id, peer.in->incarnation, from, now);
+  ByteReader in(plain_);
+  const wire::LinkStatus status = wire::get_link_status(in);
+  const ByteView message = in.get_rest();
+  if (!in.ok()) return context_.counters.add(Counter::kMalformed);
+  if (peer.out && status.link_heard == peer.out->number) {
+    peer.confirmed_at = now;
+    peer.unconfirmed_since = peer.asked_at = kNever;
   }
-  // Answering at once makes a mended link known at both ends in a round trip, not in two periods.
-  if (was_silent && now - arrived < kWaitMax && (progress || arrived - peer.last_heard > kPingPeriod / 2)) {
-    ping(peer, now);
-  }
-  peer.last_heard = arrived;
+  if (status.answer_wanted) send(peer.site.id, {}, now);
+  if (!message.empty())
+    context_.output.ledger_messages.push_back({peer.site.id, Bytes(message.begin(), message.end())});
 }
 
-void Backhaul::send(SiteId to, wire::Topic topic, ByteView body, Instant arrived) {
-  const auto found = peers_.find(to);
-  if (found == peers_.end() || !found->second.out) return;
-  Link& link = *found->second.out;
-  Bytes datagram = wire::begin_backhaul(
-      {wire::Kind::kBackhaul, context_.config.site, link.number, link.channel.counter(), {}, body});
-  ByteWriter out(datagram);
-  out.put(topic);
-  out.put_bytes(body);
-  link.channel.seal(datagram, 0, 1 + body.size());
-  SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
-  transmit(found->second, std::move(datagram), arrived);
-}
-
-void Backhaul::transmit(const Peer& peer, Bytes datagram, Instant arrived) {
-  context_.send(
-      {.to = peer.site.address, .peer = peer.site.id, .bytes = std::move(datagram), .arrived = arrived});
-}
-
-std::optional<wire::Stamp> Backhaul::to_clock_of(SiteId peer, Instant ours) const {
-  const auto found = peers_.find(peer);
-  if (found == peers_.end()) return {};
-  const Peer& known = found->second;
-  const bool same_run = known.in && known.out && known.in->incarnation == known.out->incarnation;
-  if (!same_run || !known.clock.best() || ours - known.last_heard > 1min) return {};
-  return known.clock.to_peer(wire::stamp(ours));
+void Backhaul::transmit(const Peer& peer, Bytes datagram) {
+  context_.send({.to = peer.site.address, .peer = peer.site.id, .bytes = std::move(datagram)});
 }
 
 bool Backhaul::reaches(SiteId peer, Instant now) const {
-  if (peer == context_.config.site) return true;
   const auto found = peers_.find(peer);
-  return found != peers_.end() && now - found->second.last_echo <= kSilenceMax;
-}
-
-size_t Backhaul::reachable_count(Instant now) const {
-  return std::ranges::count_if(peers_, [&](const auto& entry) { return reaches(entry.first, now); });
+  return found != peers_.end() && now - found->second.confirmed_at <= kReachedFor;
 }
 
 }  // namespace sidelink::relay

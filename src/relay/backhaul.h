@@ -1,13 +1,14 @@
-// Sealed datagrams to and from the other relays, and which of them can be reached. It does not know what
-// the messages mean.
+// Sealed datagrams to and from other relays, which carry the ledger's messages. It does not know what those
+// mean. It has no timers and sends nothing of its own accord, so a relay's traffic depends on whom the ledger
+// talks to, and not on the size of the city.
 //
 // Each direction has its own handshake, begun by the side that sends, so two relays never race. A restart
-// changes the keys: nothing sealed for one incarnation is honoured by the next, or twice by the same.
-//
-// Timers: a ping to each peer every 100 ms, for reachability and clock bounds; and a new handshake every
-// 200 ms while a peer does not echo them.
+// changes the keys: nothing sealed for one incarnation is honoured by the next, or twice by the same. Every
+// datagram names the link that its sender hears the other way. A relay that goes on sending without hearing
+// its link named first asks for an answer, and then makes a new link.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "relay/context.h"
@@ -19,34 +20,19 @@ namespace sidelink::relay {
 
 class Backhaul {
  public:
-  struct Message {
-    SiteId from{};
-    wire::Topic topic{};
-    ByteView body;  // good until the next call
-  };
+  explicit Backhaul(Context& context) : context_(context) {}
 
-  Backhaul(Context& context, Instant now);
-
-  void follow_city(Instant now);
+  void follow_city();
   void note_new_identity();
-  std::optional<Message> on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now);
-  void tick(Instant now);
-  Instant next_wakeup() const { return ping_at_; }
 
-  void send(SiteId to, wire::Topic topic, ByteView body, Instant arrived = kNever);
-
-  // Never later than the truth. Nothing until that relay's clock is known.
-  std::optional<wire::Stamp> to_clock_of(SiteId peer, Instant ours) const;
+  // A message that it brings goes to the context's output.
+  void on_datagram(const Address& from, ByteView datagram, Instant now);
+  void send(SiteId to, ByteView message, Instant now);
 
   std::vector<Twins> twins(Instant now) const { return twin_watch_.twins(now); }
   bool reaches(SiteId peer, Instant now) const;
-  size_t reachable_count(Instant now) const;
-  bool isolated(Instant now) const { return !peers_.empty() && now - last_echo_ > kSilenceMax; }
 
  private:
-  // Three pings in a row may be lost.
-  static constexpr Duration kSilenceMax = 330ms;
-
   struct Link {
     wire::Channel channel;
     wire::Credential credential;
@@ -66,34 +52,30 @@ class Backhaul {
     wire::Site site;
     std::optional<Link> out;
     std::optional<Dial> dial;
-    Instant dial_at = kLongAgo;
-    bool dial_wanted = false;  // although the link works
+    Instant dialled_at = kLongAgo;
+    bool dial_wanted = false;                    // although the link may work
+    std::deque<std::pair<Instant, Bytes>> held;  // until there is a link
+    Instant confirmed_at = kLongAgo;             // when the peer last named `out`
+    Instant unconfirmed_since = kNever;          // the first datagram sent after that
+    Instant asked_at = kNever;                   // and the first that asked for an answer
     std::optional<Link> in;
     std::vector<Answer> answers;  // handshakes that no sealed datagram has proved yet
     uint64_t in_name = 0;
-    wire::ClockBound clock;  // of the incarnation behind `in`
-    uint32_t pings_sent = 0;
-    uint32_t ping_heard = 0;
-    uint32_t ping_echoed = 0;
-    Instant last_heard = kLongAgo;
-    Instant last_echo = kLongAgo;
   };
 
+  Peer* find(SiteId site);
+  bool admits(const wire::Site* site) const;
   void drop_lapsed(Peer& peer) const;
   void dial(Peer& peer, Instant now);
-  void ping(Peer& peer, Instant now);
-  void on_link(Peer& peer, const wire::BackhaulDatagram& parsed, const Address& from, Instant now);
+  void seal(Peer& peer, ByteView message, Instant now);
+  void on_link(Peer& peer, const Address& from, const wire::BackhaulDatagram& parsed, Instant now);
   void on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Instant now);
+  void on_sealed(Peer& peer, const Address& from, Instant now);
   bool open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now);
-  void on_ping(Peer& peer, ByteView body, Instant arrived, Instant now);
-  void transmit(const Peer& peer, Bytes datagram, Instant arrived = kNever);
-  bool admits(const wire::Site& site) const;
+  void transmit(const Peer& peer, Bytes datagram);
 
   Context& context_;
-  std::map<SiteId, Peer> peers_;
-  SiteId ping_next_{};
-  Instant ping_at_;
-  Instant last_echo_;
+  std::map<SiteId, Peer> peers_;  // those that have been talked to, or heard from
   Bytes plain_;
   TwinWatch twin_watch_;
 };

@@ -1,5 +1,7 @@
 #include "relay/backlog.h"
 
+#include <cmath>
+
 #include "base/random.h"
 
 namespace sidelink::relay {
@@ -14,9 +16,26 @@ constexpr uint64_t kStandingDatagrams = 1000;
 // Shedding empties the queue now and then, which does not mean that the load has gone.
 constexpr Duration kStandingLife = 200ms;
 
+constexpr Duration kStallMin = 20ms;  // about all that a repair has left when it comes
+constexpr Duration kStallMemory = 1s;
+constexpr double kStalledShareMax = 0.25;
+
 }  // namespace
 
+double Backlog::stalled_share(Instant now) const {
+  return stalled_share_ * std::exp(-to_seconds(now - stalled_until_) / to_seconds(kStallMemory));
+}
+
+bool Backlog::starved(Instant now) const {
+  return stalled_share_ > kStalledShareMax && stalled_share(now) > kStalledShareMax;
+}
+
 void Backlog::observe(Duration wait, Instant now) {
+  if (wait > kStallMin) {
+    const Duration fresh = std::min(wait, now - stalled_until_);
+    stalled_share_ = stalled_share(now) - std::expm1(-to_seconds(fresh) / to_seconds(kStallMemory));
+    stalled_until_ = now;
+  }
   wait_ = wait;
   long_since_ = wait > kPatienceMin ? std::min(long_since_, now) : kNever;
   long_count_ = wait > kPatienceMin ? long_count_ + 1 : 0;

@@ -19,7 +19,15 @@ class Backlog {
   bool sheds(StreamId stream, FrameNumber frame) const;
   bool standing() const { return standing_; }
 
+  // Whether it has lately spent much of its time too far behind for any repair, as when starved of the
+  // processor. Shedding is no help then, and cars are better off elsewhere.
+  bool starved(Instant now) const;
+
  private:
+  double stalled_share(Instant now) const;
+
+  double stalled_share_ = 0;  // of the last second or so, as of stalled_until_
+  Instant stalled_until_ = kLongAgo;
   Duration wait_{};
   Instant long_since_ = kNever;
   uint64_t long_count_ = 0;

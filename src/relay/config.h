@@ -55,7 +55,6 @@ struct Load {
   size_t cars = 0;
   size_t streams = 0;
   size_t cache_bytes = 0;
-  size_t peers_reachable = 0;
   double room = 1;  // in the cell: 1 is plenty, under a half limits everyday repairs
 };
 

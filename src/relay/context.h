@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "relay/backlog.h"
 #include "relay/buffer_pool.h"
+#include "relay/cell_gauge.h"
 #include "relay/config.h"
 #include "relay/counter.h"
 
@@ -22,9 +23,16 @@ struct Context {
   Output output;
   Counters<Counter> counters;
   Backlog backlog;
+  CellGauge cell;
   BufferPool buffers;
 
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + config.overhead_bytes; }
+
+  wire::Room room(Instant now) const {
+    if (!config.overload_control) return wire::kRoomFull;
+    // A relay that is dropping grants has no use for the large repairs of bursts.
+    return std::min<wire::Room>(cell.room(now), wire::kRoomFull / (backlog.standing() ? 2 : 1));
+  }
 
   void send(Send send) {
     counters.add(Counter::kDatagramsOut);

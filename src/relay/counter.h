@@ -15,7 +15,7 @@
   X(kCacheMisses, "cache_misses", "Packets released that never reached the cache") \
   X(kCacheFull, "cache_full", "Uploads not cached for lack of space") \
   X(kRefusedLate, "refused_late", "Repairs not sent because their time had passed") \
-  X(kNoRoute, "no_route", "Messages for a car whose relay is unknown") \
+  X(kNoRoute, "no_route", "Messages for a car that is not attached here") \
   X(kStale, "stale", "Datagrams that waited too long to be answered") \
   X(kAttachesShed, "attaches_shed", "Handshakes dropped under load") \
   X(kGrantsShed, "grants_shed", "Uploads and releases dropped because the relay's core could not keep up") \
@@ -28,6 +28,7 @@
   X(kCarClocksWrong, "car_clocks_wrong", "Sessions begun by a car whose wall clock is wrong") \
   X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
+  X(kOldVersion, "old_version", "Datagrams in version 1 of the wire") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")
 // clang-format on

@@ -13,17 +13,15 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
     if (!upload) return;
     for (const CarId car : upload->grant.receivers) ends_.push_back({.stream = datagram.stream, .to = car});
   } else if (datagram.kind == wire::Kind::kFeedbackUp || datagram.kind == wire::Kind::kNoticeUp) {
-    const auto carried = wire::parse_carried(datagram);
-    if (carried) ends_.push_back({.stream = datagram.stream, .to = carried->peer});
+    const auto message = wire::parse_up_message(datagram);
+    if (message && message->carried)
+      ends_.push_back({.stream = datagram.stream, .to = message->carried->peer});
   } else {
     ends_.back().answered = datagram.kind == wire::Kind::kHeartbeat;
   }
 }
 
 void Lookahead::fetch() {
-  for (const End& end : ends_) {
-    if (end.from != 0) directory_.prefetch(end.stream);
-  }
   for (End& end : ends_) {
     end.session = end.from != 0 ? sessions_.find(end.from) : sessions_.find(end.to);
     if (end.session != nullptr) prefetch(end.session, sizeof(Session));

@@ -6,15 +6,13 @@
 
 #include <vector>
 
-#include "relay/directory.h"
 #include "relay/sessions.h"
 
 namespace sidelink::relay {
 
 class Lookahead {
  public:
-  Lookahead(Sessions& sessions, const Accounts& accounts, const Directory& directory)
-      : sessions_(sessions), accounts_(accounts), directory_(directory) {}
+  Lookahead(Sessions& sessions, const Accounts& accounts) : sessions_(sessions), accounts_(accounts) {}
 
   // It need not be genuine.
   void add(const wire::CellularDatagram& datagram);
@@ -32,7 +30,6 @@ class Lookahead {
 
   Sessions& sessions_;
   const Accounts& accounts_;
-  const Directory& directory_;
   std::vector<End> ends_;
   uint32_t session_last_ = 0;
 };

@@ -1,6 +1,6 @@
 #include "relay/relay.h"
 
-#include "relay/door.h"
+#include "relay/backhaul.h"
 #include "relay/forwarder.h"
 #include "relay/lookahead.h"
 
@@ -10,8 +10,8 @@ namespace {
 // A car waits this long for the answer to a closing report, and its stream keeps bytes aside for it.
 constexpr Duration kClosingWaitMax = 1500ms;
 
-// Longer than any gap between a car's heartbeats, so a relay this quiet has no cars left.
-constexpr Duration kDrainQuiet = 1400ms;  // a car that hears repairs can go 1.1 s without a heartbeat
+// Longer than any gap between a car's messages, so a relay this quiet has no cars left.
+constexpr Duration kDrainQuiet = 1s;
 
 std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kUpload) {
@@ -26,23 +26,23 @@ std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram)
 
 struct Relay::Parts {
   Context context;
-  Backhaul backhaul;
-  Door door{context};
   Accounts accounts{context};
-  Sessions sessions{context, accounts, backhaul};
-  Directory directory{context, backhaul};
-  Forwarder forwarder{context, sessions, directory, backhaul};
-  Lookahead lookahead{sessions, accounts, directory};
+  Backhaul backhaul{context};
+  KnownCars known_cars{context};
+  Sessions sessions{context, accounts, known_cars};
+  Forwarder forwarder{context, sessions};
+  Lookahead lookahead{sessions, accounts};
+  std::optional<Address> old_version_from;
 
-  Parts(Config config, Entropy& entropy, WallTime wall, Instant now)
-      : context{std::move(config), entropy, wall, WriterId{entropy.next()}}, backhaul(context, now) {}
+  Parts(Config config, Entropy& entropy, WallTime wall)
+      : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
 
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
   bool would_shed(const wire::CellularDatagram& datagram) const;
   bool shed(const wire::CellularDatagram& datagram);
-  bool on_backhaul(const Address& from, ByteView datagram, Moment moment);
-  bool on_heartbeat(Session& session, const wire::CellularDatagram& datagram, Moment moment);
-  void reply(Session& session, StreamId stream, wire::Reply reply, Instant arrived, Instant now);
+  bool is_stale(Moment moment);
+  bool on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment);
+  void reply(Session& session, StreamId stream, const wire::Reply& reply, Instant arrived, Instant now);
 };
 
 bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment moment) {
@@ -52,19 +52,20 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
     sessions.on_attach(from, datagram, moment.arrived);
     return true;
   }
-  if (parsed->kind == wire::Kind::kKnock) return door.on_knock(from, *parsed, moment.now - moment.arrived);
   if (shed(*parsed)) return true;
   Session* session = sessions.open(from, *parsed, datagram, moment.arrived, moment.now);
   if (session == nullptr) return true;
-  if (parsed->kind == wire::Kind::kHeartbeat) return on_heartbeat(*session, *parsed, moment);
-  if (moment.now - moment.arrived > kWaitMax) {
-    context.counters.add(Counter::kStale);
-    return true;
-  }
-  directory.touch(parsed->stream, session->car, moment.now);
-  if (parsed->kind == wire::Kind::kUpload) return forwarder.on_upload(session->car, *parsed, moment);
-  if (parsed->kind == wire::Kind::kRelease) return forwarder.on_release(session->car, *parsed, moment);
-  return forwarder.on_carried(session->car, *parsed, moment);
+  if (parsed->kind == wire::Kind::kUpload)
+    return is_stale(moment) || forwarder.on_upload(session->car, *parsed, moment);
+  if (parsed->kind == wire::Kind::kRelease)
+    return is_stale(moment) || forwarder.on_release(session->car, *parsed, moment);
+  return on_message(*session, *parsed, moment);
+}
+
+bool Relay::Parts::is_stale(Moment moment) {
+  if (moment.now - moment.arrived <= kWaitMax) return false;
+  context.counters.add(Counter::kStale);
+  return true;
 }
 
 bool Relay::Parts::would_shed(const wire::CellularDatagram& datagram) const {
@@ -81,92 +82,68 @@ bool Relay::Parts::shed(const wire::CellularDatagram& datagram) {
   return true;
 }
 
-bool Relay::Parts::on_heartbeat(Session& session, const wire::CellularDatagram& datagram, Moment moment) {
-  const std::optional<wire::Heartbeat> heartbeat = wire::parse_heartbeat(datagram);
-  if (!heartbeat) return false;
+bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment) {
+  const std::optional<wire::UpMessage> message = wire::parse_up_message(datagram);
+  if (!message) return false;
+  const wire::Heartbeat& heartbeat = message->heartbeat;
   const StreamId stream = datagram.stream;
-  const auto echo = static_cast<uint16_t>(datagram.counter);
-  if (heartbeat->report) {
-    const auto closing_echo = heartbeat->closing ? std::optional(echo) : std::nullopt;
-    accounts.submit_report(session.car, session.writer, *heartbeat->report,
-                           {session.id, heartbeat->report->number, stream, closing_echo, moment.arrived},
+  session.echo = static_cast<uint16_t>(datagram.counter);
+  session.echo_arrived = moment.arrived;
+  if (heartbeat.report) {
+    const auto closing_echo = heartbeat.closing ? std::optional(session.echo) : std::nullopt;
+    accounts.submit_report(session.car, session.writer, *heartbeat.report,
+                           {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);
   }
-  if (heartbeat->closing) {
-    directory.unbind(stream, session.car);
-    return true;
-  }
-  if (moment.now - moment.arrived > kWaitMax) {
-    context.counters.add(Counter::kStale);
-    return true;
-  }
+  if (heartbeat.closing) session.unbind(stream);
+  if (heartbeat.closing || is_stale(moment)) return true;
 
-  if (heartbeat->binding)
-    directory.bind(stream, session.car, session.writer, *heartbeat->binding, moment.now);
-  wire::Reply answer{.echo = echo, .bound = directory.touch(stream, session.car, moment.now)};
-  // The other relays have not had time to answer a new binding.
-  answer.status.peer_missing = !heartbeat->binding && directory.misses_peer(stream, session.car, moment.now);
+  if (heartbeat.sending) session.bind({stream, session.car});
+  if (heartbeat.introduction) known_cars.introduce(*heartbeat.introduction);
+  if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;
+  // The leg that a message did not take pays for saying so.
+  const bool peer_missing =
+      message->carried && !forwarder.carry(session, datagram, *message->carried, moment);
+  if (!heartbeat.reply_wanted && !peer_missing) return true;
+
+  wire::Reply answer = sessions.take_reply(session, moment.now);
+  answer.peer_missing = peer_missing;
   std::optional<Bytes> record;
-  if (heartbeat->revocations_after)
-    record = context.config.city->trust.revocations_after(*heartbeat->revocations_after);
+  if (heartbeat.revocations_after)
+    record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
   if (record) answer.revocations = *record;
   reply(session, stream, answer, moment.arrived, moment.now);
   return true;
 }
 
-void Relay::Parts::reply(Session& session, StreamId stream, wire::Reply reply, Instant arrived, Instant now) {
-  reply.sent = wire::stamp(now);
-  reply.status.draining = context.draining;
-  reply.status.isolated = backhaul.isolated(now);
-  reply.room = forwarder.room(now);
-  reply.saved_report = std::exchange(session.saved_report, std::nullopt);
+void Relay::Parts::reply(Session& session, StreamId stream, const wire::Reply& reply, Instant arrived,
+                         Instant now) {
   Bytes datagram = sessions.begin(session, wire::Kind::kReply, stream);
   ByteWriter out(datagram);
   wire::put_reply(out, reply);
   sessions.send(session, stream, {.bytes = std::move(datagram), .arrived = arrived}, now);
 }
 
-bool Relay::Parts::on_backhaul(const Address& from, ByteView datagram, Moment moment) {
-  const std::optional<Backhaul::Message> message =
-      backhaul.on_datagram(from, datagram, moment.arrived, moment.now);
-  if (!message) return true;
-  switch (message->topic) {
-    case wire::Topic::kForward:
-      return forwarder.on_forward(message->body, moment);
-    case wire::Topic::kRelease:
-      return forwarder.on_forwarded_release(message->body, moment);
-    case wire::Topic::kWhereabouts:
-      if (moment.now - moment.arrived <= kWaitMax)
-        directory.on_whereabouts(message->from, message->body, moment.now);
-      return true;
-    case wire::Topic::kLedger:
-      context.output.ledger_messages.push_back(
-          {message->from, Bytes(message->body.begin(), message->body.end())});
-      return true;
-    default:
-      return true;
-  }
-}
-
-Relay::Relay(Config config, Entropy& entropy, WallTime wall, Instant now)
-    : parts_(std::make_unique<Parts>(std::move(config), entropy, wall, now)) {}
+Relay::Relay(Config config, Entropy& entropy, WallTime wall, Instant /*now*/)
+    : parts_(std::make_unique<Parts>(std::move(config), entropy, wall)) {}
 
 Relay::~Relay() = default;
 
 void Relay::set_wall_time(WallTime wall) { parts_->context.wall = wall; }
 
-void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {
+void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant /*now*/) {
   // An older file must not bring a revoked key back.
   auto merged = std::make_shared<wire::City>(*city);
   merged->trust.catch_up_with(parts_->context.config.city->trust);
   parts_->context.config.city = std::move(merged);
-  parts_->backhaul.follow_city(now);
+  parts_->backhaul.follow_city();
   parts_->sessions.end_invalid();
 }
 
 void Relay::set_identity(const wire::Identity& identity) {
   if (std::exchange(parts_->context.config.identity, identity).credential != identity.credential)
     parts_->backhaul.note_new_identity();
+  parts_->known_cars.forget_secrets();
 }
 
 void Relay::expect(std::span<const ByteView> datagrams) {
@@ -181,23 +158,22 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   parts_->context.counters.add(Counter::kDatagramsIn);
   parts_->context.backlog.observe(now - arrived, now);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
-  const bool understood =
-      kind && (wire::is_backhaul(*kind) ? parts_->on_backhaul(from, datagram, {arrived, now})
-                                        : parts_->on_uplink(from, datagram, {arrived, now}));
-  if (!understood) parts_->context.counters.add(Counter::kMalformed);
+  if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
+  if (wire::is_version_1(datagram)) {
+    parts_->old_version_from = from;
+    return parts_->context.counters.add(Counter::kOldVersion);
+  }
+  if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
 }
 
 void Relay::tick(Instant now) {
   parts_->forwarder.tick(now);
-  parts_->backhaul.tick(now);
-  parts_->directory.tick(now);
   parts_->sessions.tick(now);
   parts_->accounts.tick(now);
 }
 
 Instant Relay::next_wakeup() const {
-  return std::min({parts_->backhaul.next_wakeup(), parts_->directory.next_wakeup(),
-                   parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup()});
+  return std::min(parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup());
 }
 
 Output& Relay::output() { return parts_->context.output; }
@@ -215,13 +191,13 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   if (session == nullptr) return;
   session->saved_report = receipt->report;
   if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax) {
-    parts_->reply(*session, receipt->stream, {.echo = *receipt->closing_echo}, kNever, now);
+    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, now), kNever, now);
   }
 }
 
-void Relay::send_ledger(SiteId to, ByteView message, Instant /*now*/) {
+void Relay::send_ledger(SiteId to, ByteView message, Instant now) {
   SIDELINK_ASSERT(message.size() <= kLedgerMessageBytesMax);
-  parts_->backhaul.send(to, wire::Topic::kLedger, message);
+  parts_->backhaul.send(to, message, now);
 }
 
 bool Relay::reaches(SiteId peer, Instant now) const { return parts_->backhaul.reaches(peer, now); }
@@ -231,7 +207,7 @@ std::vector<Twins> Relay::twins(Instant now) const { return parts_->backhaul.twi
 void Relay::drain(Instant /*now*/) { parts_->context.draining = true; }
 
 bool Relay::drained(Instant now) const {
-  return parts_->context.draining && now - parts_->directory.last_heard() > kDrainQuiet &&
+  return parts_->context.draining && now - parts_->sessions.last_heard() > kDrainQuiet &&
          parts_->accounts.unsaved_count() == 0;
 }
 
@@ -241,11 +217,12 @@ WriterId Relay::incarnation() const { return parts_->context.incarnation; }
 
 Load Relay::load(Instant now) const {
   return {.cars = parts_->sessions.car_count(),
-          .streams = parts_->directory.stream_count(),
+          .streams = parts_->sessions.sender_count(),
           .cache_bytes = parts_->forwarder.cache_bytes(),
-          .peers_reachable = parts_->backhaul.reachable_count(now),
-          .room = static_cast<double>(parts_->forwarder.room(now)) / wire::kRoomFull};
+          .room = static_cast<double>(parts_->context.room(now)) / wire::kRoomFull};
 }
+
+std::optional<Address> Relay::old_version_from() const { return parts_->old_version_from; }
 
 const Counters<Counter>& Relay::counters() const { return parts_->context.counters; }
 

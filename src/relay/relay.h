@@ -51,6 +51,7 @@ class Relay {
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;
+  std::optional<Address> old_version_from() const;  // who last spoke version 1 of the wire
   const Counters<Counter>& counters() const;
 
  private:

@@ -8,8 +8,21 @@ constexpr size_t kAnsweredMax = 200'000;
 constexpr Duration kRoundPeriod = 2s;  // and so the life of a session that is never proved
 constexpr Duration kIdleMax = 20s;
 constexpr int kSessionsPerTick = 64;
+constexpr size_t kBindingsMax = 16;  // more streams than one car can be in
 
 }  // namespace
+
+void Session::bind(const Binding& binding) {
+  if (has(binding)) return;
+  unbind(binding.stream);
+  if (bindings.size() == kBindingsMax) bindings.erase(bindings.begin());
+  bindings.push_back(binding);
+}
+
+void Session::unbind(StreamId stream) {
+  const auto found = std::ranges::find(bindings, stream, &Binding::stream);
+  if (found != bindings.end()) bindings.erase(found);
+}
 
 void Sessions::on_attach(const Address& from, ByteView datagram, Instant arrived) {
   if (waiting_.size() >= kWaitingMax) return context_.counters.add(Counter::kAttachesShed);
@@ -18,39 +31,53 @@ void Sessions::on_attach(const Address& from, ByteView datagram, Instant arrived
 
 void Sessions::attach(const Waiting& waiting, Instant now) {
   const wire::CellularDatagram parsed = *wire::parse_cellular(waiting.datagram);
-  const wire::Trust& trust = context_.config.city->trust;
-  const uint64_t name = wire::handshake_name(parsed.body);
-  if (parsed.site != context_.config.site || answered_.contains(name)) {
-    return context_.counters.add(Counter::kUnauthentic);
-  }
+  const std::optional<wire::Attach> attach = wire::parse_attach(parsed.body);
+  const uint64_t name = wire::attach_name(waiting.datagram);
+  if (!attach) return context_.counters.add(Counter::kMalformed);
   if (sessions_.size() >= context_.config.cars_max) return context_.counters.add(Counter::kLimitReached);
-
-  const std::optional<wire::Responder> responder =
-      wire::Responder::read_first(context_.config.identity, trust, context_.wall, parsed.header, parsed.body);
-  const std::optional<wire::Attach> attach =
-      responder ? wire::parse_attach(responder->payload()) : std::nullopt;
-  if (!attach || responder->peer().role != wire::Role::kCar)
-    return context_.counters.add(Counter::kUnauthentic);
+  const bool fresh = parsed.site == context_.config.site && !answered_.contains(name);
+  const auto proof = fresh ? known_cars_.check(*attach, waiting.datagram) : std::nullopt;
+  if (!proof) return context_.counters.add(Counter::kUnauthentic);
   remember(name);
-  const CarId car{responder->peer().id};
-  accounts_.note_car_clocks(car, attach->clocks, now);
 
   uint32_t id = 0;
   while (id == 0 || sessions_.contains(id)) id = static_cast<uint32_t>(context_.entropy.next());
-  const wire::RelayStatus status{context_.draining, backhaul_.isolated(now),
-                                 attach->peer_site != kNoSite && !backhaul_.reaches(attach->peer_site, now)};
+  accounts_.note_car_clocks(attach->car, attach->clocks, now);
+  wire::Attached answer{id, static_cast<uint32_t>(context_.entropy.next()), accounts_.time(),
+                        status(attach->revocation_version, now)};
+  answer.reply.echo = static_cast<uint16_t>(attach->number);
+  answer.reply.held = now - waiting.arrived;
   Bytes datagram = wire::begin_cellular({wire::Kind::kAttached, parsed.stream, context_.config.site});
-  const wire::SessionKeys keys =
-      responder->write_second(wire::encode(wire::Attached{id, wire::stamp(now), status,
-                                                          trust.revocation_version(), accounts_.time()}),
-                              context_.entropy, datagram);
-  accounts_.count_handshake(name, car, parsed.stream, {waiting.datagram.size(), datagram.size()},
+  sessions_.emplace(id, Session{.id = id,
+                                .car = attach->car,
+                                .channel = proof->secret.write_attached(name, answer, datagram),
+                                .address = waiting.from,
+                                .last_heard = now,
+                                .echo = UINT16_MAX,
+                                .revocation_version = attach->revocation_version,
+                                .writer = attach->writer,
+                                .attach_number = attach->number,
+                                .handshake_name = name,
+                                .credential = proof->credential});
+  accounts_.count_handshake(name, attach->car, parsed.stream, {waiting.datagram.size(), datagram.size()},
                             attach->clocks.day, now);
-  sessions_.emplace(
-      id,
-      Session{id, car, attach->writer, responder->peer(), wire::Channel(keys), waiting.from, now, {}, name});
   rounds_.emplace_back(now + kRoundPeriod, id);
   context_.send({.to = waiting.from, .bytes = std::move(datagram)});
+}
+
+wire::Reply Sessions::status(uint32_t revocation_version, Instant now) const {
+  return {.unfit = context_.draining || context_.backlog.starved(now),
+          .more_revocations = context_.config.city->trust.revocation_version() > revocation_version,
+          .sent = wire::stamp(now),
+          .room = context_.room(now)};
+}
+
+wire::Reply Sessions::take_reply(Session& session, Instant now) const {
+  wire::Reply reply = status(session.revocation_version, now);
+  reply.echo = session.echo;
+  reply.held = now - session.echo_arrived;
+  reply.saved_report = std::exchange(session.saved_report, std::nullopt);
+  return reply;
 }
 
 void Sessions::remember(uint64_t name) {
@@ -69,27 +96,38 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     context_.counters.add(Counter::kUnauthentic);
     return nullptr;
   }
-  if (!session->proved) prove(*session);
-  if (parsed.counter == session->channel.newest()) {
-    session->address = from;
-    // A held datagram can prove a session after its successor, so downlinks follow the one that is in use.
-    by_car_[session->car] = session;
+  if (!std::exchange(session->proved, true)) {
+    accounts_.note_handshake_proved(session->handshake_name);
+    context_.counters.add(Counter::kAttaches);
   }
+  if (parsed.counter == session->channel.newest()) session->address = from;
+  route_to(*session);
   session->last_heard = std::max(session->last_heard, arrived);
+  last_heard_ = std::max(last_heard_, arrived);
   accounts_.count_received(session->car, parsed.stream, datagram.size(), parsed.day, now);
   return session;
 }
 
-void Sessions::prove(Session& session) {
-  session.proved = true;
-  accounts_.note_handshake_proved(session.handshake_name);
+// Downlinks go to the newest session of the run that was heard last, in whatever order they were proved. That
+// is the one which the car sends in.
+void Sessions::route_to(Session& session) {
+  Session*& routed = by_car_[session.car];
+  Session* older = routed;
+  const bool same_run = older != nullptr && older->writer == session.writer;
+  if (same_run && older->attach_number >= session.attach_number) return;
+  routed = &session;
+  if (!same_run) return;
+  for (const Binding& binding : older->bindings) session.bind(binding);
   // One older session lingers, because datagrams sealed for it may still be on their way.
-  if (Session* older = std::exchange(by_car_[session.car], &session)) {
-    session.predecessor = older->id;
-    const Session* oldest = find(older->predecessor);
-    if (oldest != nullptr && oldest != &session && oldest->car == session.car) erase(oldest->id);
-  }
-  context_.counters.add(Counter::kAttaches);
+  session.predecessor = older->id;
+  const Session* oldest = find(older->predecessor);
+  if (oldest != nullptr && oldest != &session && oldest->car == session.car) erase(oldest->id);
+}
+
+size_t Sessions::sender_count() const {
+  return std::ranges::count_if(by_car_, [](const auto& entry) {
+    return std::ranges::count(entry.second->bindings, entry.first, &Binding::sender) > 0;
+  });
 }
 
 Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) const {

@@ -17,10 +17,7 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
 constexpr int kCounterBits = 30;
 constexpr uint32_t kCounterMax = (uint32_t{1} << kCounterBits) - 1;
 
-bool is_handshake(Kind kind) {
-  return kind == Kind::kAttach || kind == Kind::kAttached || kind == Kind::kKnock ||
-         kind == Kind::kKnockAnswer;
-}
+bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
 bool has_session(Kind kind) { return is_uplink(kind) && !is_handshake(kind); }
 
 Grant get_grant(ByteReader& in) { return {in.get<Stamp>(), in.get<Stamp>(), get_receivers(in)}; }
@@ -29,6 +26,19 @@ void put_grant(ByteWriter& out, const Grant& grant) {
   out.put(grant.sent);
   out.put(grant.send_by);
   put_receivers(out, grant.receivers);
+}
+
+std::optional<Carried> get_carried(ByteReader& in, Kind kind) {
+  if (kind == Kind::kHeartbeat || kind == Kind::kReply) return {};
+  const Carried carried{in.get<CarId>(), in.get_rest()};
+  if (carried.sealed.size() > kPayloadBytesMax) in.reject();
+  return carried;
+}
+
+void put_carried(ByteWriter& out, const std::optional<Carried>& carried) {
+  if (!carried) return;
+  out.put(carried->peer);
+  out.put_bytes(carried->sealed);
 }
 
 template <typename Message>
@@ -54,10 +64,9 @@ std::optional<CellularDatagram> parse_cellular(ByteView datagram) {
     parsed.counter = word & kCounterMax;
     parsed.day = DayMark{static_cast<uint8_t>(word >> kCounterBits)};
   }
-  const size_t tag_bytes = is_handshake(*kind) ? 0 : kTagBytes;
-  if (!in.ok() || in.remaining() <= tag_bytes) return {};
+  if (!in.ok() || in.remaining() <= kTagBytes) return {};
   parsed.header = datagram.first(datagram.size() - in.remaining());
-  parsed.body = in.get_bytes(in.remaining() - tag_bytes);
+  parsed.body = in.get_bytes(in.remaining() - kTagBytes);
   return parsed;
 }
 
@@ -75,66 +84,31 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes) {
   return bytes;
 }
 
-Bytes encode(const Attach& attach) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.put(attach.writer);
-  out.put(attach.peer_site);
-  put_car_clocks(out, attach.clocks);
-  return bytes;
-}
-
-std::optional<Attach> parse_attach(ByteView payload) {
-  ByteReader in(payload);
-  Attach attach{in.get<WriterId>(), in.get<SiteId>(), get_car_clocks(in)};
-  return if_ok(in, attach);
-}
-
-Bytes encode(const Attached& attached) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.put(attached.session);
-  out.put(attached.sent);
-  put_flags(out, attached.status.draining, attached.status.isolated, attached.status.peer_missing);
-  out.put(attached.revocation_version);
-  put_wall_time(out, attached.time);
-  return bytes;
-}
-
-std::optional<Attached> parse_attached(ByteView payload) {
-  ByteReader in(payload);
-  Attached attached{.session = in.get<uint32_t>(), .sent = in.get<Stamp>()};
-  get_flags(in, attached.status.draining, attached.status.isolated, attached.status.peer_missing);
-  attached.revocation_version = in.get<uint32_t>();
-  attached.time = get_wall_time(in);
-  return if_ok(in, attached);
-}
-
-std::optional<Heartbeat> parse_heartbeat(const CellularDatagram& datagram) {
+std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   ByteReader in(datagram.body);
-  Heartbeat heartbeat;
-  bool has_binding = false;
-  bool failover = false;
-  bool has_report = false;
+  UpMessage message;
+  Heartbeat& heartbeat = message.heartbeat;
   bool wants_revocations = false;
-  get_flags(in, has_binding, failover, has_report, wants_revocations, heartbeat.closing);
-  if (has_binding) {
-    heartbeat.binding = Heartbeat::Binding{in.get<CarId>(), static_cast<uint32_t>(in.get_varint()), failover};
-  }
+  bool has_introduction = false;
+  bool has_report = false;
+  get_flags(in, heartbeat.sending, heartbeat.reply_wanted, heartbeat.closing, wants_revocations,
+            has_introduction, has_report);
   if (wants_revocations) heartbeat.revocations_after = in.get<uint32_t>();
+  if (has_introduction) heartbeat.introduction = get_credential(in);
   if (has_report) heartbeat.report = get_usage_report(in, datagram.stream);
-  return if_ok(in, heartbeat);
+  message.carried = get_carried(in, datagram.kind);
+  return if_ok(in, message);
 }
 
-void put_heartbeat(ByteWriter& out, StreamId stream, const Heartbeat& heartbeat) {
-  put_flags(out, heartbeat.binding.has_value(), heartbeat.binding && heartbeat.binding->failover,
-            heartbeat.report.has_value(), heartbeat.revocations_after.has_value(), heartbeat.closing);
-  if (heartbeat.binding) {
-    out.put(heartbeat.binding->sender);
-    out.put_varint(heartbeat.binding->move);
-  }
+void put_message(ByteWriter& out, StreamId stream, const UpMessage& message) {
+  const Heartbeat& heartbeat = message.heartbeat;
+  put_flags(out, heartbeat.sending, heartbeat.reply_wanted, heartbeat.closing,
+            heartbeat.revocations_after.has_value(), heartbeat.introduction.has_value(),
+            heartbeat.report.has_value());
   if (heartbeat.revocations_after) out.put(*heartbeat.revocations_after);
+  if (heartbeat.introduction) put_credential(out, *heartbeat.introduction);
   if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream);
+  put_carried(out, message.carried);
 }
 
 double burst_share(Room room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }
@@ -143,29 +117,42 @@ double uploads_max(Room room) {
   return room < kRoomHalf ? 6 * std::exp2((room - kRoomHalf) / 20.0) : kPacketsMax;
 }
 
-std::optional<Reply> parse_reply(ByteView body) {
-  ByteReader in(body);
+Reply get_reply(ByteReader& in) {
   Reply reply;
   bool has_saved = false;
   bool has_revocations = false;
-  get_flags(in, reply.status.draining, reply.status.isolated, reply.status.peer_missing, reply.bound,
-            has_saved, has_revocations);
+  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations);
   reply.echo = in.get<uint16_t>();
+  reply.held = in.get<uint16_t>() * kHeldUnit;
   reply.sent = in.get<Stamp>();
   reply.room = in.get<Room>();
-  if (has_saved) reply.saved_report = in.get<uint16_t>();
-  if (has_revocations) reply.revocations = in.get_rest();
-  return if_ok(in, reply);
+  if (has_saved) reply.saved_report = in.get<ReportNumber>();
+  if (has_revocations) reply.revocations = in.get_bytes(in.get<uint8_t>());
+  return reply;
 }
 
 void put_reply(ByteWriter& out, const Reply& reply) {
-  put_flags(out, reply.status.draining, reply.status.isolated, reply.status.peer_missing, reply.bound,
-            reply.saved_report.has_value(), !reply.revocations.empty());
+  put_flags(out, reply.unfit, reply.peer_missing, reply.more_revocations, reply.saved_report.has_value(),
+            !reply.revocations.empty());
   out.put(reply.echo);
+  out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));
   out.put(reply.sent);
   out.put(reply.room);
   if (reply.saved_report) out.put(*reply.saved_report);
+  if (reply.revocations.empty()) return;
+  out.put(static_cast<uint8_t>(reply.revocations.size()));
   out.put_bytes(reply.revocations);
+}
+
+std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) {
+  ByteReader in(datagram.body);
+  DownMessage message{get_reply(in), get_carried(in, datagram.kind)};
+  return if_ok(in, message);
+}
+
+void put_message(ByteWriter& out, const DownMessage& message) {
+  put_reply(out, message.reply);
+  put_carried(out, message.carried);
 }
 
 Receivers get_receivers(ByteReader& in) {
@@ -201,36 +188,14 @@ void put_upload(ByteWriter& out, const Grant& grant, ByteView packet) {
 
 std::optional<Release> parse_release(ByteView body) {
   ByteReader in(body);
-  Release release{get_grant(in), in.get<SiteId>(), in.get<FrameNumber>(), get_indexes(in, kPacketsMax)};
+  Release release{get_grant(in), in.get<FrameNumber>(), get_indexes(in, kPacketsMax)};
   return if_ok(in, release);
 }
 
 void put_release(ByteWriter& out, const Release& release) {
   put_grant(out, release.grant);
-  out.put(release.cache_site);
   out.put(release.frame);
   put_indexes(out, release.packets);
-}
-
-std::optional<Carried> parse_carried(const CellularDatagram& datagram) {
-  ByteReader in(datagram.body);
-  Carried carried{.peer = in.get<CarId>()};
-  if (is_downlink(datagram.kind)) {
-    carried.sent = in.get<Stamp>();
-    carried.room = in.get<Room>();
-  }
-  carried.sealed = in.get_rest();
-  if (carried.sealed.size() > kPayloadBytesMax) return {};
-  return if_ok(in, carried);
-}
-
-void put_carried(ByteWriter& out, Kind kind, const Carried& carried) {
-  out.put(carried.peer);
-  if (is_downlink(kind)) {
-    out.put(carried.sent);
-    out.put(carried.room);
-  }
-  out.put_bytes(carried.sealed);
 }
 
 }  // namespace sidelink::wire

@@ -1,5 +1,5 @@
-// What cars and relays say to each other. All of it but the handshake is readable, and no parser needs a
-// key. docs/protocol.md has the layouts.
+// What cars and relays say to each other. All of it is readable, and no parser needs a key.
+// docs/protocol.md has the layouts.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ledger_entry.h"
+#include "wire/credential.h"
 #include "wire/direct.h"
 #include "wire/usage.h"
 
@@ -32,47 +33,15 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes = {});
 inline constexpr size_t kUplinkWrapBytes = 29;
 inline constexpr size_t kDownlinkWrapBytes = 27;
 
-// How a relay is doing, as far as a car needs to know.
-struct RelayStatus {
-  bool draining = false;      // it is about to stop
-  bool isolated = false;      // it reaches no other relay
-  bool peer_missing = false;  // it cannot reach the relay of a car that this one needs
-};
-
-// The encrypted payloads of the handshake.
-struct Attach {
-  WriterId writer{};
-  SiteId peer_site = kNoSite;  // a relay that this one must reach to be of use
-  CarClocks clocks;
-};
-struct Attached {
-  uint32_t session = 0;
-  Stamp sent{};
-  RelayStatus status;
-  uint32_t revocation_version = 0;
-  WallTime time{};
-};
-inline constexpr size_t kAttachedPayloadBytes = 13 + kWallTimeBytes;
-Bytes encode(const Attach& attach);
-Bytes encode(const Attached& attached);
-std::optional<Attach> parse_attach(ByteView payload);
-std::optional<Attached> parse_attached(ByteView payload);
-
+// What a car tells a relay. It travels alone, or in front of feedback or a notice.
 struct Heartbeat {
-  // Tells the relay that the car's traffic for this stream now belongs here.
-  struct Binding {
-    CarId sender{};
-    uint32_t move = 0;      // counts the car's changes of relay, so that the newest binding wins
-    bool failover = false;  // its peers may be anywhere, and its last relay cannot tell them
-  };
-
-  std::optional<Binding> binding;
-  std::optional<UsageReport> report;
+  bool sending = false;       // the car is the stream's sender, and takes its feedback here
+  bool reply_wanted = false;  // and paid for
+  bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
-  bool closing = false;  // the car leaves the stream, and the reply waits until the report is saved
+  std::optional<Credential> introduction;     // of a receiver, which can then attach without it
+  std::optional<UsageReport> report;
 };
-std::optional<Heartbeat> parse_heartbeat(const CellularDatagram& datagram);
-void put_heartbeat(ByteWriter& out, StreamId stream, const Heartbeat& heartbeat);
 
 // How much more the relay's cell can take. Its upper half thins out the repairs of collision bursts, which
 // are large and come from many cars at once. Only its lower half limits everyday ones, largest first.
@@ -82,19 +51,54 @@ inline constexpr Room kRoomHalf = 128;
 double burst_share(Room room);
 double uploads_max(Room room);  // packets for one frame, for each receiver helped
 
+// What a relay tells a car. It travels alone, or in front of feedback or a notice.
 struct Reply {
-  uint16_t echo = 0;  // the low bits of the heartbeat's counter
+  bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
+  bool peer_missing = false;      // the car that a message was for is not here
+  bool more_revocations = false;  // than the car last said that it has
+  uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
+  Duration held{};                // since that arrived, rounded down, and at most kHeldMax
   Stamp sent{};
-  RelayStatus status;
   Room room = kRoomFull;
-  bool bound = false;  // the relay has this car's binding for the stream
-  std::optional<ReportNumber>
-      saved_report;  // the acknowledgement: that report of this session is in the ledger
+  std::optional<ReportNumber> saved_report;  // that report of this session is in the ledger
   ByteView revocations;
 };
-inline constexpr size_t kReplyBytesMax = 10;  // without revocations
-std::optional<Reply> parse_reply(ByteView body);
+inline constexpr size_t kReplyBytesMax = 12;  // without revocations
+inline constexpr Duration kHeldUnit = 50us;
+inline constexpr Duration kHeldMax = UINT16_MAX * kHeldUnit;
+Reply get_reply(ByteReader& in);
 void put_reply(ByteWriter& out, const Reply& reply);
+
+// Sealed feedback or a sealed notice on its way through a relay.
+struct Carried {
+  CarId peer{};  // going up, whom it is for; coming down, whom it is from
+  ByteView sealed;
+};
+
+// The bodies of the kinds that are neither handshakes nor repairs. Kinds kHeartbeat and kReply carry nothing.
+constexpr bool carries_heartbeat(Kind kind) {
+  return kind == Kind::kHeartbeat || kind == Kind::kFeedbackUp || kind == Kind::kNoticeUp;
+}
+constexpr bool carries_reply(Kind kind) {
+  return kind == Kind::kReply || kind == Kind::kFeedbackDown || kind == Kind::kNoticeDown;
+}
+struct UpMessage {
+  Heartbeat heartbeat;
+  std::optional<Carried> carried;
+};
+struct DownMessage {
+  Reply reply;
+  std::optional<Carried> carried;
+};
+std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram);
+std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram);
+void put_message(ByteWriter& out, StreamId stream, const UpMessage& message);
+void put_message(ByteWriter& out, const DownMessage& message);
+
+// The most that the body of a message coming down can have, for that much carried.
+constexpr size_t carried_down_bytes(size_t sealed_bytes) {
+  return kReplyBytesMax + sizeof(CarId) + sealed_bytes;
+}
 
 using Receivers = absl::InlinedVector<CarId, kReceiversMax>;
 Receivers get_receivers(ByteReader& in);  // one to three, all different
@@ -121,24 +125,11 @@ void put_upload(ByteWriter& out, const Grant& grant, ByteView packet);
 // A grant for packets that were uploaded before.
 struct Release {
   Grant grant;
-  SiteId cache_site{};
   FrameNumber frame = 0;
   std::vector<uint16_t> packets;
 };
-inline constexpr size_t kReleaseBytesMax = 11;  // besides its grant and one bit for each packet of the frame
+inline constexpr size_t kReleaseBytesMax = 9;  // besides its grant and one bit for each packet of the frame
 std::optional<Release> parse_release(ByteView body);
 void put_release(ByteWriter& out, const Release& release);
-
-// Sealed feedback or a sealed notice on its way through the relays.
-struct Carried {
-  CarId peer{};           // going up, whom it is for; coming down, whom it is from
-  Stamp sent{};           // coming down only: the relay's clock
-  Room room = kRoomFull;  // coming down only
-  ByteView sealed;
-};
-inline constexpr size_t kCarriedUpBytes = 4;
-inline constexpr size_t kCarriedDownBytes = 9;
-std::optional<Carried> parse_carried(const CellularDatagram& datagram);
-void put_carried(ByteWriter& out, Kind kind, const Carried& carried);
 
 }  // namespace sidelink::wire

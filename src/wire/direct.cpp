@@ -103,6 +103,8 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   feedback.sent = in.get<Stamp>();
   feedback.spent = in.get_varint();
   feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
+  feedback.site = in.get<SiteId>();
+  feedback.repairs = in.get<uint8_t>();
   if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
   if (has_delivered) feedback.delivered = get_delivered(in);
   if (has_requests) {
@@ -124,6 +126,8 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   out.put(feedback.sent);
   out.put_varint(feedback.spent);
   out.put(static_cast<uint8_t>(std::clamp(feedback.burst_loss, 0.0, 1.0) * UINT8_MAX));
+  out.put(feedback.site);
+  out.put(feedback.repairs);
   if (feedback.decoded) {
     out.put(feedback.decoded->newest);
     out.put(feedback.decoded->mask);
@@ -152,7 +156,6 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   notice.echo = in.get<uint16_t>();
   notice.credit = in.get_varint();
   notice.site = in.get<SiteId>();
-  notice.disturbances = in.get<uint8_t>();
   if (has_timing) notice.timing = get_timing(in);
   if (!in.ok()) return {};
   return notice;
@@ -165,7 +168,6 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.echo);
   out.put_varint(notice.credit);
   out.put(notice.site);
-  out.put(notice.disturbances);
   if (notice.timing) put_timing(out, *notice.timing);
 }
 

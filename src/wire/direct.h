@@ -78,9 +78,11 @@ struct Feedback {
   bool leaving = false;
   bool key_wanted = false;
   bool unreachable = false;    // a repair would not reach it now: no relay, no modem, or a spike
-  bool searching = false;      // it is looking for a relay, which takes more credit
+  bool searching = false;      // its probes go unanswered
   bool notice_wanted = false;  // answer on the link that this came by
   double burst_loss = 0;       // the share of packets that a collision burst is taking, or 0
+  SiteId site = kNoSite;       // whose cell it is in
+  uint8_t repairs = 0;         // counts those that have come, in time or not
   std::optional<Decoded> decoded;
   std::optional<Delivered> delivered;
 
@@ -107,9 +109,8 @@ struct Notice {
   bool ended = false;     // the stream is over
   bool rejoin = false;    // the stream has a new key
   bool holding = false;   // no large request would be granted now, so none is worth paying for
-  SiteId site = kNoSite;  // the sender's relay
+  SiteId site = kNoSite;  // the relay that the receiver should be at; none while the sender searches
   uint8_t receivers = 0;
-  uint8_t disturbances = 0;  // changes when the sender's path to its relay had to be mended
   std::optional<Timing> timing;
 };
 std::optional<Notice> parse_notice(ByteView sealed);

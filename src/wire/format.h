@@ -31,14 +31,12 @@ enum class Kind : uint8_t {
   kRelease = 11,
   kFeedbackUp = 12,
   kNoticeUp = 13,
-  kKnock = 15,
   // Relay to car.
   kAttached = 16,
   kReply = 17,
   kRepair = 18,
   kFeedbackDown = 19,
   kNoticeDown = 20,
-  kKnockAnswer = 21,
   // Relay to relay.
   kLink = 24,
   kLinked = 25,
@@ -53,13 +51,14 @@ constexpr std::optional<Kind> kind_of(ByteView datagram) {
   return static_cast<Kind>(datagram[0] & 0x1f);
 }
 
+// Whether it begins as a datagram of the first release does. Such a party has to be upgraded.
+constexpr bool is_version_1(ByteView datagram) { return !datagram.empty() && datagram[0] >> 5 == 1; }
+
 constexpr bool is_direct(Kind kind) {
   return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords;
 }
-constexpr bool is_uplink(Kind kind) {
-  return (kind >= Kind::kAttach && kind <= Kind::kNoticeUp) || kind == Kind::kKnock;
-}
-constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kKnockAnswer; }
+constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kNoticeUp; }
+constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kNoticeDown; }
 constexpr bool is_backhaul(Kind kind) { return kind >= Kind::kLink && kind <= Kind::kBackhaul; }
 
 // The low 32 bits of an instant, in microseconds. It wraps every 71 minutes.

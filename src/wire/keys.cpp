@@ -84,6 +84,25 @@ Digest sha256(ByteView first, ByteView second) {
   return digest;
 }
 
+// OpenSSL's HMAC() looks its algorithms up again on every call.
+Digest hmac(const Digest& key, ByteView data) {
+  const auto padded = [&](uint8_t pad) {
+    std::array<uint8_t, 64> block{};
+    std::ranges::copy(key, block.begin());
+    for (uint8_t& byte : block) byte ^= pad;
+    return block;
+  };
+  return sha256(padded(0x5c), sha256(padded(0x36), data));
+}
+
+std::pair<Digest, Digest> hkdf(const Digest& chaining_key, ByteView material) {
+  const Digest key = hmac(chaining_key, material);
+  const Digest first = hmac(key, std::array<uint8_t, 1>{1});
+  Bytes next(first.begin(), first.end());
+  next.push_back(2);
+  return {first, hmac(key, next)};
+}
+
 ExchangeKeys ExchangeKeys::from_secret(const SecretKey& secret) {
   return {secret, x25519().public_half(secret)};
 }

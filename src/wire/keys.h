@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -15,6 +16,8 @@ using Signature = std::array<uint8_t, 64>;
 using Digest = std::array<uint8_t, 32>;
 
 Digest sha256(ByteView first, ByteView second = {});
+Digest hmac(const Digest& key, ByteView data);                                  // RFC 2104
+std::pair<Digest, Digest> hkdf(const Digest& chaining_key, ByteView material);  // RFC 5869, with two outputs
 
 struct ExchangeKeys {
   SecretKey secret{};

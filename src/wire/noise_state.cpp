@@ -13,25 +13,6 @@ namespace {
 constexpr std::string_view kProtocolName = "Noise_IK_25519_AESGCM_SHA256";
 constexpr size_t kNoiseTagBytes = 16;
 
-// RFC 2104, for a key of one digest. OpenSSL's HMAC() looks its algorithms up again on every call.
-Digest hmac(const Digest& key, ByteView data) {
-  const auto padded = [&](uint8_t pad) {
-    std::array<uint8_t, 64> block{};
-    std::ranges::copy(key, block.begin());
-    for (uint8_t& byte : block) byte ^= pad;
-    return block;
-  };
-  return sha256(padded(0x5c), sha256(padded(0x36), data));
-}
-
-std::pair<Digest, Digest> hkdf(const Digest& chaining_key, ByteView material) {
-  const Digest key = hmac(chaining_key, material);
-  const Digest first = hmac(key, std::array<uint8_t, 1>{1});
-  Bytes next(first.begin(), first.end());
-  next.push_back(2);
-  return {first, hmac(key, next)};
-}
-
 // AES-256-GCM over `text` in place, with the zero nonce. It writes `tag` when encrypting, and else checks it.
 bool crypt(bool encrypt, const SecretKey& key, const Digest& hash, std::span<uint8_t> text, uint8_t* tag) {
   static const EVP_CIPHER* const kCipher = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);

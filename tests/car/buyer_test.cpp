@@ -24,7 +24,8 @@ struct BuyerTest : testing::Test {
   Budget budget{0.08, 250'000};
   UsageLog usage{context};
   RelayLink link{context, usage};
-  Buyer buyer{context, budget, link, false};
+  SenderPath path{context, link, StreamId{}, budget};
+  Buyer buyer{context, budget, path, false};
   Instant now{1h};
 };
 

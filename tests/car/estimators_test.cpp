@@ -186,21 +186,6 @@ TEST(RoundTrip, ASpikeIsIgnoredUntilItIsTheOrdinary) {
   EXPECT_EQ(trip.least(), 20ms);
 }
 
-TEST(RoundTrip, ADelayIsBelievedForAsLongAsDelaysHaveHeld) {
-  const auto excess_after_half_a_second = [](int samples_held) {
-    RoundTrip trip;
-    Instant now = kBegin;
-    for (int i = 0; i < 200; ++i) {
-      const Duration down = i / samples_held % 2 == 0 ? 2ms : 18ms;
-      trip.observe({now, 10ms + down});
-      trip.observe_down(down, now += 200ms);
-    }
-    return trip.down(now + 500ms) - trip.mean() / 2;
-  };
-  EXPECT_LT(excess_after_half_a_second(1), 200us);
-  EXPECT_GT(excess_after_half_a_second(20), 4ms);
-}
-
 TEST(Pricing, TheChanceOfBeingInTimeIsEvenAtTheMean) {
   EXPECT_LT(chance_in_time({30ms, 4ms}, 15ms), 0.01);
   EXPECT_DOUBLE_EQ(chance_in_time({30ms, 0ms}, 30ms), 0.5);

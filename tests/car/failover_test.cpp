@@ -1,7 +1,5 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
-#include "car/path/thrift.h"
 #include "support/trip_test.h"
-#include "wire/knock.h"
 
 namespace sidelink::test {
 namespace {
@@ -16,22 +14,14 @@ struct Failover : TripTest {
     std::set<CarId> cars;
     trip->after_delivery = [&](const Datagram& datagram) {
       if (datagram.kind() != Kind::kNoticeDown) return;
-      const wire::Carried carried = wire::parse_carried(wire::parse_cellular(datagram.bytes).value()).value();
+      const wire::Carried carried =
+          wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value().carried.value();
       if (wire::parse_notice(carried.sealed).value().answer) cars.insert(Street::car_at(datagram.to));
     };
     trip->run(span);
     trip->after_delivery = [](const Datagram&) {};
     return cars;
   }
-};
-
-struct Knocking : testing::Test {
-  std::vector<Datagram> knock(const Bytes& bytes) {
-    return street.inject(
-        {Datagram::Path::kToRelay, Street::address_of(kNear), Street::address_of(SiteId{0}), bytes});
-  }
-
-  Street street;
 };
 
 TEST_F(Failover, AStreamThatIsBlackedOutAfterTwoFramesFindsARelay) {
@@ -89,79 +79,112 @@ TEST_F(Failover, ABlindReceiversCreditOutlastsSixSecondsWithNoRelay) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
-TEST_F(Failover, ASenderThatHandsOffAcrossAFreshCutComesBack) {
+TEST_F(Failover, ABlindConvoyFollowsItsSenderAcrossACutBetweenRelays) {
   begin();
-  trip->hand_off(kFar, SiteId{0});
-  trip->run(1s);
   trip->drops = [](const Datagram& datagram) {
     return datagram.path == Datagram::Path::kDirect || wire::is_backhaul(datagram.kind());
   };
   trip->hand_off(kSender, SiteId{1});
-  trip->run(50ms);
-  ASSERT_EQ(trip->car(kSender).relay(), SiteId{1});
-  EXPECT_THAT(answered_within(600ms), ElementsAre(kNear, kFar));
-  EXPECT_EQ(trip->car(kSender).relay(), SiteId{0});
+  trip->run(1s);
+  for (const CarId car : {kSender, kNear, kFar}) EXPECT_EQ(trip->car(car).relay(), SiteId{1});
+  EXPECT_THAT(answered_within(700ms), ElementsAre(kNear, kFar));
 }
 
-TEST_F(Failover, ASenderChecksItsRelayAsSoonAsAReceiverDoubtsIt) {
-  int prompted = 0;  // phases in which no heartbeat of its own came first
+TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
   for (Duration phase{}; phase < 800ms; phase += 50ms) {
     begin();
     trip->run(phase);
     trip->stop_relay(SiteId{0});
-    Instant doubted = kNever;
-    Instant checked = kNever;
-    trip->after_delivery = [&](const Datagram& datagram) {
-      if (datagram.kind() == Kind::kFeedback &&
-          wire::parse_feedback(wire::parse_direct(datagram.bytes).value().body).value().searching)
-        doubted = std::min(doubted, trip->now());
-      if (datagram.kind() == Kind::kHeartbeat && Street::car_at(datagram.from) == kSender)
-        checked = std::min(checked, trip->now());
-    };
-    trip->run(1s);
-    ASSERT_NE(doubted, kNever);
-    EXPECT_LE(to_ms(checked - doubted), to_ms(kCellularDelay + 1ms)) << "phase " << to_ms(phase);
-    if (checked >= doubted) ++prompted;
+    EXPECT_THAT(answered_within(1s), ElementsAre(kNear, kFar)) << "phase " << to_ms(phase);
   }
-  EXPECT_GE(prompted, 4);
 }
 
-TEST(Thrift, AShortPurseKnocksOnceAnotherRelayHasAnswered) {
-  const car::Thrift thrift(481, 86);
-  const Instant now{1h};
-  car::Credit credit;
-  credit.renew(1000, now);
-  EXPECT_FALSE(thrift.should_knock(credit, false, now));
-  EXPECT_TRUE(thrift.should_knock(credit, true, now));
-  credit.renew(3800, now);
-  EXPECT_FALSE(thrift.should_knock(credit, true, now));
+TEST_F(Failover, TheStateSaysWhatIsWrongAndNamesNoRelayThatIsGone) {
+  using enum car::PathState;
+  begin();
+  car::Car& car = trip->car(kNear);
+  EXPECT_EQ(car.path_state(), kWorking);
+  trip->car(kSender).set_modem_up(false, trip->now());
+  trip->run(1s);
+  EXPECT_EQ(trip->car(kSender).path_state(), kOffline);
+  EXPECT_EQ(car.path_state(), kWaiting);
+  trip->car(kSender).set_modem_up(true, trip->now());
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->stop_relay(site);
+  trip->run(1s);
+  EXPECT_EQ(car.path_state(), kSearching);
+  EXPECT_EQ(car.relay(), std::nullopt);
+  trip->start_relay(SiteId{1});
+  trip->run(1s);
+  EXPECT_EQ(car.path_state(), kWorking);
+  EXPECT_EQ(car.relay(), SiteId{1});
+  car.unwatch(kSender, trip->now());
+  EXPECT_EQ(car.path_state(), kIdle);
 }
 
-TEST_F(Knocking, GetsOneSmallerAnswer) {
-  const wire::Knock sent{StreamId{7}, SiteId{0}, 9};
-  const Bytes bytes = wire::write_knock(sent, street.city.trust);
-  const std::vector<Datagram> answers = knock(bytes);
-  ASSERT_EQ(answers.size(), 1);
-  const Bytes& answer = answers.front().bytes;
-  EXPECT_EQ(wire::parse_knock_answer(wire::parse_cellular(answer).value()), sent);
-  EXPECT_LT(answer.size(), bytes.size());
-  EXPECT_THAT(knock(bytes), IsEmpty()) << "a copy's answer would be billed, and nobody has paid for it";
-}
-
-TEST_F(Knocking, GetsNoAnswerIfDamagedMisdirectedOrForeign) {
-  const Bytes genuine = wire::write_knock({StreamId{7}, SiteId{0}, 9}, street.city.trust);
-  for (size_t place = 0; place < genuine.size(); ++place) {
-    Bytes changed = genuine;
-    changed[place] ^= 4;
-    EXPECT_THAT(knock(changed), IsEmpty()) << "byte " << place;
-    changed = genuine;
-    changed.resize(place == 0 ? genuine.size() + 1 : place);
-    EXPECT_THAT(knock(changed), IsEmpty()) << "size " << changed.size();
+// Each is a way for the stream's relay to be of no use while it still answers something.
+struct BlackHole : Failover {
+  static bool at_first(const Datagram& datagram) {
+    const Address first = Street::address_of(SiteId{0});
+    return datagram.to == first || datagram.from == first;
   }
-  EXPECT_THAT(knock(wire::write_knock({StreamId{7}, SiteId{1}, 9}, street.city.trust)), IsEmpty());
-  EXPECT_THAT(knock(wire::write_knock({StreamId{7}, SiteId{0}, 9}, wire::Fleet(street.entropy).trust())),
-              IsEmpty());
-  EXPECT_EQ(knock(genuine).size(), 1);
+
+  void expect_repairs_to_resume() {
+    lose_a_packet_of_every(5);
+    trip->run(2s);
+    EXPECT_EQ(trip->car(kSender).relay(), SiteId{1});
+    EXPECT_EQ(trip->run_counting_missed(1s), 0);
+  }
+};
+
+TEST_F(BlackHole, ARelayThatLosesOnlyRepairsIsLeft) {
+  begin();
+  trip->drops = [](const Datagram& datagram) {
+    return datagram.kind() == Kind::kRepair && at_first(datagram);
+  };
+  expect_repairs_to_resume();
+}
+
+TEST_F(BlackHole, ARelayThatAnswersTooSlowlyIsLeft) {
+  begin();
+  trip->extra_delay = [](const Datagram& datagram) {
+    return wire::is_uplink(datagram.kind()) && at_first(datagram) ? 45ms : 0ms;
+  };
+  expect_repairs_to_resume();
+}
+
+TEST_F(BlackHole, ARelayThatOneReceiverCannotHearIsLeft) {
+  begin();
+  trip->drops = [](const Datagram& datagram) {
+    return datagram.path == Datagram::Path::kToCar && Street::car_at(datagram.to) == kFar &&
+           at_first(datagram);
+  };
+  trip->run(1s);
+  expect_repairs_to_resume();
+}
+
+TEST_F(BlackHole, AStarvedRelayIsLeftAndNotReturnedToUntilItIsWell) {
+  begin();
+  lose_a_packet_of_every(5);
+  const auto stutter = [&](int times) {
+    for (int i = 0; i < times * 2; ++i) {
+      trip->machine(SiteId{0}).paused = i % 2 == 0;
+      trip->run(i % 2 == 0 ? 40ms : 10ms);
+    }
+  };
+  stutter(40);
+  const FrameNumber first = trip->camera.next;
+  stutter(200);
+  EXPECT_THAT(trip->missed(kNear, first, trip->camera.next - 2), IsEmpty());
+  trip->run(6s);
+  EXPECT_EQ(trip->car(kSender).relay(), SiteId{0});
+}
+
+TEST_F(Failover, ANetworkThatIsSlowEverywhereMovesNoStream) {
+  begin();
+  trip->extra_delay = [](const Datagram& datagram) { return wire::is_uplink(datagram.kind()) ? 45ms : 0ms; };
+  trip->run(10s);
+  EXPECT_EQ(trip->car(kSender).counters()[car::Counter::kFailovers], 0);
+  EXPECT_EQ(trip->car(kSender).counters()[car::Counter::kHandoffs], 0);
 }
 
 TEST_F(Failover, AFrameThatCameTooLateGoesOutOnlyIfAnotherMayNeedIt) {

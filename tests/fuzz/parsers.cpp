@@ -2,9 +2,9 @@
 #include "base/result.h"
 #include "fuzz/targets.h"
 #include "ledger/replica/message.h"
+#include "wire/attach.h"
 #include "wire/backhaul.h"
 #include "wire/joining.h"
-#include "wire/knock.h"
 
 namespace sidelink::test {
 namespace {
@@ -38,27 +38,25 @@ auto whole(ByteView input) {
 
 size_t parse_as_body(ByteView body) {
   const auto encoded = [](ByteWriter& out, const auto& message) { out.put_bytes(encode(message)); };
-  size_t accepted = round_trip(body, parse_feedback, put_feedback, kTagBytes) +
-                    round_trip(body, parse_notice, put_notice, kTagBytes) +
-                    round_trip(body, parse_packet, put_packet_header, body.size() - kPacketHeaderBytes) +
-                    round_trip(body, parse_reply, put_reply) + round_trip(body, parse_release, put_release) +
-                    round_trip(body, parse_attach, encoded) + round_trip(body, parse_attached, encoded) +
-                    round_trip(body, parse_welcome, encoded) + round_trip(body, parse_ping, put_ping) +
-                    round_trip(body, parse_forward, put_forward) +
-                    round_trip(body, whole<get_whereabouts>, put_whereabouts) +
-                    round_trip(body, whole<get_credential>, put_credential) +
-                    round_trip(body, ledger::decode, encoded);
+  size_t accepted =
+      round_trip(body, parse_feedback, put_feedback, kTagBytes) +
+      round_trip(body, parse_notice, put_notice, kTagBytes) +
+      round_trip(body, parse_packet, put_packet_header, body.size() - kPacketHeaderBytes) +
+      round_trip(body, whole<get_reply>, put_reply) + round_trip(body, parse_release, put_release) +
+      round_trip(body, parse_attach, put_attach) + round_trip(body, parse_attached, put_attached) +
+      round_trip(body, parse_welcome, encoded) + round_trip(body, whole<get_link_status>, put_link_status) +
+      round_trip(body, whole<get_credential>, put_credential) + round_trip(body, ledger::decode, encoded);
   accepted += round_trip(body, parse_upload, [](ByteWriter& out, const Upload& upload) {
     put_upload(out, upload.grant, upload.packet);
   });
-  accepted += round_trip(
-      body, [](ByteView bytes) { return parse_heartbeat({.body = bytes}); },
-      [](ByteWriter& out, const Heartbeat& heartbeat) { put_heartbeat(out, {}, heartbeat); });
-  for (const Kind kind : {Kind::kFeedbackUp, Kind::kNoticeDown}) {
+  for (const Kind kind : {Kind::kHeartbeat, Kind::kFeedbackUp}) {
     accepted += round_trip(
-        body, [=](ByteView bytes) { return parse_carried({.kind = kind, .body = bytes}); },
-        [=](ByteWriter& out, const Carried& carried) { put_carried(out, kind, carried); });
+        body, [=](ByteView bytes) { return parse_up_message({.kind = kind, .body = bytes}); },
+        [](ByteWriter& out, const UpMessage& message) { put_message(out, {}, message); });
   }
+  accepted += round_trip(
+      body, [](ByteView bytes) { return parse_down_message({.kind = Kind::kNoticeDown, .body = bytes}); },
+      [](ByteWriter& out, const DownMessage& message) { put_message(out, message); });
   return accepted;
 }
 
@@ -68,10 +66,7 @@ size_t fuzz_parsers(ByteView input) {
   size_t accepted = parse_as_body(input.first(std::min(input.size(), kDatagramBytesMax)));
   if (parse_offer(input)) ++accepted;
   if (const auto datagram = parse_direct(input)) accepted += 1 + parse_as_body(datagram->body);
-  if (const auto datagram = parse_cellular(input)) {
-    accepted += 1 + parse_as_body(datagram->body);
-    if (parse_knock(*datagram, Trust(FleetKey{})) || parse_knock_answer(*datagram)) ++accepted;
-  }
+  if (const auto datagram = parse_cellular(input)) accepted += 1 + parse_as_body(datagram->body);
   if (const auto datagram = parse_backhaul(input)) accepted += 1 + parse_as_body(datagram->body);
   return accepted;
 }

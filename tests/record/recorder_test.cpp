@@ -121,7 +121,7 @@ TEST_F(RecorderTest, APacketSentAgainIsAResendWhateverItCallsItself) {
 TEST_F(RecorderTest, RequestsAreReadOnBothLinks) {
   broadcast(at(0s), feedback(wire::begin_direct(Kind::kFeedback, kStream, kReceiver)), at(2ms));
   carry(Kind::kFeedbackDown, [](ByteWriter& out) {
-    wire::put_carried(out, Kind::kFeedbackDown, {.peer = kReceiver, .sealed = feedback()});
+    wire::put_message(out, {{}, wire::Carried{kReceiver, feedback()}});
   });
   const ConvoyRecords records = read().value();
   EXPECT_EQ(rows(records.all<DirectMessage>().at(0).packets), rows(kRequested));
@@ -134,7 +134,7 @@ TEST_F(RecorderTest, RequestsAreReadOnBothLinks) {
 TEST_F(RecorderTest, GrantsAndRepairsNameTheirPackets) {
   const wire::Grant grant{.receivers = {kReceiver}};
   carry(Kind::kUpload, [&](ByteWriter& out) { wire::put_upload(out, grant, packet(7, 3, 9)); });
-  carry(Kind::kRelease, [&](ByteWriter& out) { wire::put_release(out, {grant, SiteId{0}, 7, {3}}); });
+  carry(Kind::kRelease, [&](ByteWriter& out) { wire::put_release(out, {grant, 7, {3}}); });
   carry(Kind::kRepair, [&](ByteWriter& out) { out.put_bytes(packet(7, 3, 9)); });
   const auto datagrams = read().value().all<CellularDatagram>();
   ASSERT_EQ(datagrams.size(), 3);
@@ -149,13 +149,13 @@ TEST_F(RecorderTest, GrantsAndRepairsNameTheirPackets) {
 
 TEST_F(RecorderTest, AReportIsTiedToItsAcknowledgement) {
   carry(Kind::kHeartbeat, [](ByteWriter& out) {
-    wire::put_heartbeat(out, kStream, {.report = {{6, {{kStream, SiteId{0}, {}, 500, 70}}}}});
+    wire::put_message(out, kStream, {{.report = {{6, {{kStream, SiteId{0}, {}, 500, 70}}}}}});
   });
   carry(Kind::kReply, [](ByteWriter& out) { wire::put_reply(out, {.saved_report = 6}); });
   const auto datagrams = read().value().all<CellularDatagram>();
   EXPECT_EQ(datagrams.at(0).entries.at(0).totals.up, 500);
-  EXPECT_EQ(datagrams.at(0).exchange, 6);
-  EXPECT_EQ(datagrams.at(1).exchange, 6);
+  EXPECT_EQ(datagrams.at(0).report, 6);
+  EXPECT_EQ(datagrams.at(1).report, 6);
 }
 
 TEST_F(RecorderTest, AnUnreadableDatagramIsStillBilled) {

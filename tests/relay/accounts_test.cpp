@@ -4,14 +4,14 @@
 namespace sidelink::test {
 namespace {
 
-constexpr SiteId kSecond{1};  // the far receiver's
+constexpr SiteId kRelay{0};  // the stream's
 
 struct LostDownlinks : TripTest {
   void SetUp() override {
     trip.emplace();
     trip->drops = [this](const Datagram& datagram) {
       const bool to_far = datagram.path == Datagram::Path::kToCar && Street::car_at(datagram.to) == kFar;
-      if (to_far && Street::address_of(kSecond) == datagram.from) {
+      if (to_far && Street::address_of(kRelay) == datagram.from) {
         const size_t bytes = datagram.bytes.size() + car::Policy{}.overhead_bytes;
         sent += bytes;
         lost += far_is_deaf ? bytes : 0;
@@ -36,7 +36,7 @@ struct LostDownlinks : TripTest {
     trip->car(kFar).set_modem_up(up, now);
   }
 
-  uint64_t entered(Side side) { return trip->outcome().ledger[{kFar, kSecond, side}].second; }
+  uint64_t entered(Side side) { return trip->outcome().ledger[{kFar, kRelay, side}].second; }
 
   bool far_is_deaf = false;
   size_t sent = 0;

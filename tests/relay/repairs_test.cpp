@@ -88,20 +88,18 @@ TEST_F(Relays, ASecondReceiverIsServedFromTheCache) {
   EXPECT_EQ(trip->core(kFirst).relay().load(trip->now()).cache_bytes, 0);
 }
 
-TEST_F(Relays, AReleaseFollowsTheSendersHandoffBackToTheOldCache) {
+TEST_F(Relays, TheOldRelayServesUntilEveryReceiverHasComeToTheNewOne) {
   begin();
-  delay_far_requests();
-  lose(trip->run_to_next_frame(), 4, 6);
-  trip->hand_off(kSender, kSecond);
-  std::vector<Address> released_to;
-  trip->after_delivery = [&](const Datagram& datagram) {
-    if (datagram.kind() == Kind::kRelease) released_to.push_back(datagram.to);
+  lose_a_packet_of_every(1);
+  trip->extra_delay = [](const Datagram& datagram) {
+    return datagram.kind() == Kind::kAttach && Street::car_at(datagram.from) == kNear ? 200ms : 0ms;
   };
-  EXPECT_EQ(trip->run_counting_missed(200ms), 0);
-  EXPECT_THAT(released_to, ElementsAre(Street::address_of(kSecond)));
-  EXPECT_EQ(count(kFirst, Counter::kUploads), 3);
+  trip->run_to_next_frame();
+  trip->hand_off(kSender, kSecond);
+  EXPECT_EQ(trip->run_counting_missed(150ms), 0);
   EXPECT_EQ(count(kSecond, Counter::kUploads), 0);
-  EXPECT_EQ(count(kFirst, Counter::kCacheHits), 3);
+  EXPECT_EQ(trip->run_counting_missed(300ms), 0);
+  EXPECT_GT(count(kSecond, Counter::kUploads), 0);
 }
 
 TEST_F(Relays, AFullCacheNeverServesTheWrongBytes) {
@@ -140,26 +138,25 @@ TEST_F(Relays, ARestartedRelayHonoursNoGrantOfItsLastRun) {
 
 TEST_F(Relays, ASessionThatIsProvedAfterItsSuccessorDoesNotTakeTheRepairs) {
   begin();
-  const Instant returns = trip->now() + 120ms;
+  // The relay restarts, and all that a receiver sends in its first new session is held until it has another.
+  trip->start_relay(kFirst);
+  std::vector<uint32_t> sessions;
   trip->extra_delay = [&](const Datagram& datagram) {
-    const bool held = trip->now() < returns && Street::car_at(datagram.from) == kFar &&
-                      datagram.to == Street::address_of(kFirst) && datagram.kind() != Kind::kAttach;
-    return held ? 160ms : 0ms;
+    const auto parsed = wire::parse_cellular(datagram.bytes);
+    if (!parsed || Street::car_at(datagram.from) != kFar || !wire::carries_heartbeat(parsed->kind))
+      return 0ms;
+    if (std::ranges::count(sessions, parsed->session) == 0) sessions.push_back(parsed->session);
+    return sessions.size() == 2 && sessions.back() == parsed->session ? 240ms : 0ms;
   };
-  for (const SiteId site : {kFirst, kSecond, kFirst}) {
-    trip->hand_off(kFar, site);
-    trip->run(60ms);
-  }
-  trip->run(2s);
+  while (sessions.size() < 3) trip->run(1ms);
+  trip->change_port(kFar);
+  trip->run(1s);
   lose_a_packet_of_every(5);
   EXPECT_EQ(trip->run_counting_missed(25s), 0);
 }
 
-struct Pause : Relays, testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Site, Pause, testing::Values(0, 1), testing::PrintToStringParamName());
-
-TEST_P(Pause, ARelayThatWakesAfterFiveSecondsServesNothingExpired) {
-  const auto site = static_cast<SiteId>(GetParam());
+TEST_F(Relays, ARelayThatWakesAfterFiveSecondsServesNothingExpired) {
+  const SiteId site = kFirst;
   begin();
   lose_a_packet_of_every(3);
   run_until_sent(Kind::kUpload);
@@ -171,9 +168,9 @@ TEST_P(Pause, ARelayThatWakesAfterFiveSecondsServesNothingExpired) {
   trip->run(1ms);
   EXPECT_EQ(count(site, Counter::kRepairs), repairs);
   EXPECT_GT(count(site, Counter::kStale) + count(site, Counter::kRefusedLate), 0);
-  EXPECT_EQ(trip->run_counting_missed(4s), 0);
+  EXPECT_EQ(trip->run_counting_missed(6s), 0);
   EXPECT_EQ(trip->car(kSender).relay(), kFirst);
-  EXPECT_EQ(trip->car(kFar).relay(), kSecond);
+  EXPECT_EQ(trip->car(kFar).relay(), kFirst);
 }
 
 TEST_F(Relays, RepairsResumeWithinASecondOfEveryRelayWaking) {
@@ -185,19 +182,19 @@ TEST_F(Relays, RepairsResumeWithinASecondOfEveryRelayWaking) {
   trip->run(1s);
   EXPECT_EQ(trip->run_counting_missed(1s), 0);
   for (const CarId car : {kSender, kNear, kFar})
-    EXPECT_EQ(trip->car(car).last_round_trip()->took, 2 * kCellularDelay);
+    EXPECT_NEAR(to_ms(trip->car(car).last_round_trip()->took), to_ms(2 * kCellularDelay), 0.5);
 }
 
 TEST_F(Relays, APauseLongerThanHalfTheRangeOfAStampRevivesNoRepair) {
   begin();
   lose(trip->run_to_next_frame(), 4, 4);
   run_until_sent(Kind::kUpload);
-  trip->machine(kSecond).paused = true;
+  trip->machine(kFirst).paused = true;
   trip->run(100ms);
-  trip->machine(kSecond) = {.clock_offset = 40min};
+  trip->machine(kFirst) = {.clock_offset = 40min};
   trip->run(1ms);
-  EXPECT_EQ(count(kSecond, Counter::kRepairs), 0);
-  EXPECT_EQ(count(kSecond, Counter::kRefusedLate), 1);
+  EXPECT_EQ(count(kFirst, Counter::kRepairs), 0);
+  EXPECT_GE(count(kFirst, Counter::kStale), 1);
 }
 
 TEST_F(Relays, ADeadRelaysConvoysSpreadOverItsNeighboursAndReturn) {

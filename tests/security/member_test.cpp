@@ -4,8 +4,7 @@
 
 #include "join_by_hand.h"
 #include "support/street.h"
-#include "wire/cellular.h"
-#include "wire/channel.h"
+#include "wire/attach.h"
 #include "wire/joining.h"
 
 namespace sidelink::test {
@@ -17,16 +16,19 @@ using wire::Role;
 // Talks to relay 0 by hand, to say things that our own car never would.
 class Caller {
  public:
-  Caller(Street& street, const wire::Identity& identity, StreamId stream, WriterId writer = {})
+  Caller(Street& street, const wire::Identity& identity, StreamId stream, WriterId writer = {},
+         bool with_credential = true)
       : street_(street), stream_(stream) {
-    wire::Initiator initiator(identity, street.city.sites[0].key, street.entropy);
-    Bytes bytes = wire::begin_cellular({Kind::kAttach, stream, SiteId{0}});
-    initiator.write_first(bytes, wire::encode(wire::Attach{writer}), bytes);
+    const auto secret = wire::PairSecret::agree(identity.exchange_keys(), street.city.sites[0].key).value();
+    const Bytes bytes = secret.write_attach(
+        stream, SiteId{0},
+        {.car = CarId{identity.credential.id},
+         .writer = writer,
+         .number = static_cast<uint32_t>(street.entropy.next()),
+         .credential = with_credential ? std::optional(identity.credential) : std::nullopt});
     for (const Datagram& answer : transmit(bytes)) {
-      const wire::Finished finished =
-          initiator.read_second(wire::parse_cellular(answer.bytes).value().body).value();
-      session = wire::parse_attached(finished.payload).value().session;
-      channel_.emplace(finished.keys);
+      channel_.emplace(secret.read_attached(wire::attach_name(bytes), answer.bytes).value());
+      session = wire::parse_attached(wire::parse_cellular(answer.bytes).value().body).value().session;
     }
   }
 
@@ -41,9 +43,10 @@ class Caller {
     return transmit(bytes);
   }
 
-  bool is_answered(const wire::Heartbeat& heartbeat = {}) {
+  bool is_answered(wire::Heartbeat heartbeat = {}) {
+    heartbeat.reply_wanted = true;
     return !send(Kind::kHeartbeat, [&](ByteWriter& out) {
-              wire::put_heartbeat(out, stream_, heartbeat);
+              wire::put_message(out, stream_, {heartbeat});
             }).empty();
   }
 
@@ -88,6 +91,27 @@ TEST_F(Member, OnlyACarCanAttach) {
       Caller(street, wire::Fleet(street.entropy).issue(Role::kCar, 9, street.entropy), stream()).attached());
 }
 
+TEST_F(Member, ACarAttachesWithoutItsCredentialOnlyOnceARelayHasCheckedIt) {
+  const wire::Identity car = issue(Role::kCar, 9);
+  const wire::Identity foreign = wire::Fleet(street.entropy).issue(Role::kCar, 10, street.entropy);
+  const auto resumes = [&](const wire::Identity& identity) {
+    return Caller(street, identity, stream(), {}, false).attached();
+  };
+  EXPECT_FALSE(resumes(car));
+  Caller sender(street, issue(Role::kCar, 8), stream());
+  for (const wire::Identity& each : {car, foreign})
+    EXPECT_TRUE(sender.is_answered({.introduction = each.credential}));
+  EXPECT_TRUE(resumes(car));
+  EXPECT_FALSE(resumes(foreign));
+
+  wire::Identity impostor = issue(Role::kCar, 11);
+  impostor.credential.id = 9;
+  EXPECT_FALSE(resumes(impostor));
+  street.fleet.revoke(Role::kCar, 9);
+  street.publish();
+  EXPECT_FALSE(resumes(car));
+}
+
 TEST_F(Member, OnlyARelayCanSpeakForItsSite) {
   for (const wire::Identity& impostor : {issue(Role::kCar, 1), issue(Role::kRelay, 5)}) {
     street.relay_identities[1] = impostor;
@@ -105,7 +129,7 @@ TEST_F(Member, OneCarCannotWriteAnothersEntries) {
   const WriterId victims_writer = street.car(kNear).writer();
   uint32_t victims_session = 0;
   street.after_delivery = [&](const Datagram& datagram) {
-    if (datagram.kind() == Kind::kHeartbeat && datagram.from == Street::address_of(kNear))
+    if (wire::carries_heartbeat(datagram.kind()) && datagram.from == Street::address_of(kNear))
       victims_session = wire::parse_cellular(datagram.bytes).value().session;
   };
   street.run(1s);
@@ -127,7 +151,7 @@ TEST_F(Member, OneCarCannotWriteAnothersEntries) {
 
 TEST_F(Member, OnlyTheSenderCanGrantRepairs) {
   Caller caller(street, issue(Role::kCar, 9), stream());
-  ASSERT_TRUE(caller.is_answered({.binding = {{CarId{9}}}}));
+  ASSERT_TRUE(caller.is_answered({.sending = true}));
   Bytes packet;
   ByteWriter writer(packet);
   wire::put_packet_header(writer, {.count = 1});
@@ -253,7 +277,7 @@ TEST_F(Member, CarsWithAStaleCityKeepTheirRepairsThroughARelayKeyRotation) {
   street.start_car(street.car_identities.at(kFar));
   street.run(3s);
   EXPECT_GT(shown_in_two_seconds(kFar), 45);
-  EXPECT_EQ(street.car(kFar).relay(), SiteId{1});
+  EXPECT_EQ(street.car(kFar).relay(), SiteId{0});
 }
 
 TEST_F(Member, CarsWithAStaleCityLearnANewFleetKeyFromTheirRelays) {

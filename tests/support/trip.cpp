@@ -52,7 +52,7 @@ void Trip::meter(const Datagram& datagram) {
   if (!cellular) return;
   add(cellular->stream, 0, datagram.bytes.size() + policy_.overhead_bytes);
   if (kind == Kind::kFeedbackUp)
-    note_feedback(car_at(datagram.from), wire::parse_carried(*cellular).value().sealed);
+    note_feedback(car_at(datagram.from), wire::parse_up_message(*cellular).value().carried.value().sealed);
   const std::optional<wire::PacketHeader> packet = packet_in(datagram);
   if (!packet) return;
   if (kind == Kind::kRepair)

@@ -62,8 +62,9 @@ class HandoffTest : public TripTest, public testing::WithParamInterface<Handoff>
   }
 
   void TearDown() override {
-    if (trip && GetParam() != Handoff::kNone) {
-      EXPECT_EQ(trip->car(mover()).relay(), SiteId{1});
+    // A stream's relay follows its sender. A receiver that moves goes on using it from the next cell.
+    if (trip && GetParam() != Handoff::kNone && trip->car(mover()).path_state() != car::PathState::kIdle) {
+      EXPECT_EQ(trip->car(mover()).relay(), SiteId(GetParam() == Handoff::kOfSender ? 1 : 0));
     }
     TripTest::TearDown();
   }

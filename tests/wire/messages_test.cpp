@@ -1,16 +1,16 @@
-// The layouts of version 1. The bytes here were worked out from docs/protocol.md, and cars in the field
+// The layouts of version 2. The bytes here were worked out from docs/protocol.md, and cars in the field
 // depend on them: a change that breaks one needs a new version.
 #include <gtest/gtest.h>
 
 #include <numeric>
 
 #include "base/random.h"
+#include "wire/attach.h"
 #include "wire/backhaul.h"
 #include "wire/fields.h"
 #include "wire/fleet.h"
 #include "wire/hex.h"
 #include "wire/joining.h"
-#include "wire/knock.h"
 
 namespace sidelink::wire {
 namespace {
@@ -68,9 +68,25 @@ auto tagged(auto put) {
   return [=](const auto& message) { return written(put, message) + tag(); };
 }
 
-Bytes write_heartbeat(const Heartbeat& heartbeat) { return written(put_heartbeat, kStream, heartbeat); }
+Bytes write_message(const auto& message) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  if constexpr (requires { message.heartbeat; }) {
+    put_message(out, kStream, message);
+  } else {
+    put_message(out, message);
+  }
+  return bytes;
+}
+Bytes write_heartbeat(const Heartbeat& heartbeat) { return write_message(UpMessage{heartbeat}); }
+
 std::optional<Heartbeat> read_heartbeat(ByteView body) {
-  return parse_heartbeat({.stream = kStream, .body = body});
+  const auto message = parse_up_message({.kind = Kind::kHeartbeat, .stream = kStream, .body = body});
+  return message ? std::optional(message->heartbeat) : std::nullopt;
+}
+std::optional<Reply> parse_reply(ByteView body) {
+  const auto message = parse_down_message({.kind = Kind::kReply, .body = body});
+  return message ? std::optional(message->reply) : std::nullopt;
 }
 
 TEST(Layout, TheFirstByteHoldsVersionAndKind) {
@@ -105,7 +121,7 @@ TEST(Layout, Headers) {
   const Bytes rest = hex("99") + tag();
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
   expect_layout(CellularDatagram{Kind::kAttach, kStream, kSite}, cellular, parse_cellular,
-                hex("48 0102030405060708 0e0f") + rest, 12);
+                hex("48 0102030405060708 0e0f") + rest);
   expect_layout(CellularDatagram{Kind::kUpload, kStream, kNoSite, 5, 6}, cellular, parse_cellular,
                 hex("4a 0102030405060708 00000005 00000006") + rest);
   expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6, DayMark{2}}, cellular, parse_cellular,
@@ -127,7 +143,7 @@ TEST(Layout, Packet) {
 
 TEST(Layout, Feedback) {
   expect_layout(Feedback{.counter = 7, .sent = kSent, .leaving = true, .searching = true},
-                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00") + tag());
+                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00 ffff 00") + tag());
   const Feedback full{
       .counter = 7,
       .sent = kSent,
@@ -136,21 +152,23 @@ TEST(Layout, Feedback) {
       .unreachable = true,
       .notice_wanted = true,
       .burst_loss = 1,
+      .site = kSite,
+      .repairs = 3,
       .decoded = Feedback::Decoded{kFrame, 0x0d},
       .delivered = Feedback::Delivered{true, 0x0506, kSent, 2ms},
       .decode_time = 2ms,
       .since_shown = 40ms,
       .requests = {{.frame = 1, .whole = true}, {.frame = 2, .packets = {3, 4, 12}, .doubtful = {12}}}};
-  expect_layout(
-      full, tagged(put_feedback), parse_feedback,
-      hex("00000007 f6 21222324 ac02 ff 41424344 0000000d 01 0506 21222324 14  0a 05 02  00000001 00 00  "
-          "00000002 01 02030302 010c01") +
-          tag());
+  expect_layout(full, tagged(put_feedback), parse_feedback,
+                hex("00000007 f6 21222324 ac02 ff 0e0f 03 41424344 0000000d 01 0506 21222324 14  0a 05 02  "
+                    "00000001 00 00  "
+                    "00000002 01 02030302 010c01") +
+                    tag());
 }
 
 TEST(Layout, Notice) {
   expect_layout(Notice{.counter = 7, .ended = true, .rejoin = true, .receivers = 2}, tagged(put_notice),
-                parse_notice, hex("00000007 32 0000 00 ffff 00") + tag());
+                parse_notice, hex("00000007 32 0000 00 ffff") + tag());
   const Notice full{.counter = 7,
                     .echo = 9,
                     .credit = 300,
@@ -158,19 +176,19 @@ TEST(Layout, Notice) {
                     .holding = true,
                     .site = kSite,
                     .receivers = 3,
-                    .disturbances = 4,
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
-                hex("00000007 6d 0009 ac02 0e0f 04 21222324 31323334 41424344 00000005") + tag());
+                hex("00000007 6d 0009 ac02 0e0f 21222324 31323334 41424344 00000005") + tag());
 }
 
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
-  expect_layout(Attach{kWriter, kSite, {WallTime{7s}, WallTime{8s}, DayMark{2}}}, write, parse_attach,
-                hex("1112131415161718 0e0f 00000007 00000008 02"));
-  expect_layout(Attached{5, kSent, {.draining = true, .peer_missing = true}, 6, WallTime{7s}}, write,
-                parse_attached, hex("00000005 21222324 05 00000006 00000007"));
-  EXPECT_EQ(encode(Attached{}).size(), kAttachedPayloadBytes);
+  expect_layout(Attach{kCar, kWriter, 300, 6, {WallTime{7s}, WallTime{8s}, DayMark{2}}}, with(put_attach),
+                parse_attach, hex("0a0b0c0d 1112131415161718 ac02 06 00000007 00000008 02 00"));
+  const Bytes answer = hex("00000005 00000006 00000007 01 0009 0000 21222324 ff");
+  expect_layout(Attached{5, 6, WallTime{7s}, {.unfit = true, .echo = 9, .sent = kSent}}, with(put_attached),
+                parse_attached, answer);
+  EXPECT_EQ(begin_cellular({Kind::kAttached}).size() + answer.size() + kTagBytes, kAttachedBytes);
   const Welcome welcome{.full = true,
                         .codec = Codec::kH264,
                         .stream_key = {0x99},
@@ -184,23 +202,6 @@ TEST(Layout, HandshakePayloads) {
                 hex("01 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00000007 770000000000000000000000"),
                 kTagBytes);
-}
-
-TEST(Layout, AKnockAndItsAnswer) {
-  const Trust fleet(FleetKey{.key = {0x99}});
-  const Knock knock{kStream, kSite, 0x0506};
-  const auto read = [&](ByteView bytes) {
-    const auto datagram = parse_cellular(bytes);
-    if (!datagram) return std::optional<Knock>();
-    return datagram->kind == Kind::kKnock ? parse_knock(*datagram, fleet) : parse_knock_answer(*datagram);
-  };
-  const Bytes golden = hex("4f 0102030405060708 0e0f 0506 5cdc8e87");
-  const Bytes answer = hex("55 0102030405060708 0e0f 0506");
-  const auto write = [&](const Knock& each) { return write_knock(each, fleet); };
-  expect_layout(knock, write, read, golden);
-  expect_layout(knock, write_knock_answer, read, answer);
-  EXPECT_EQ(golden.size(), kKnockBytes);
-  EXPECT_EQ(answer.size(), kKnockAnswerBytes);
 }
 
 TEST(Layout, Offer) {
@@ -217,21 +218,23 @@ TEST(Layout, Offer) {
 }
 
 TEST(Layout, Heartbeat) {
-  expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("10"));
+  expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("04"));
   const Heartbeat full{
-      Heartbeat::Binding{kCar, 300, true},
-      UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}, 6};
+      true,         true,
+      false,        6,
+      std::nullopt, UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}};
   expect_layout(full, write_heartbeat, read_heartbeat,
-                hex("0f 0a0b0c0d ac02 00000006 0009 02  00 0e0f ac02 01  03 0000000000000002 0003 "
+                hex("2b 00000006 0009 02  00 0e0f ac02 01  03 0000000000000002 0003 "
                     "1112131415161718 04 05"));
 }
 
 TEST(Layout, Reply) {
   const Bytes record = hex("9998");
-  expect_layout(Reply{.echo = 9, .sent = kSent, .status = {.draining = true, .peer_missing = true}},
-                with(put_reply), parse_reply, hex("05 0009 21222324 ff"));
-  expect_layout(Reply{9, kSent, {.isolated = true}, 128, true, 6, record}, with(put_reply), parse_reply,
-                hex("3a 0009 21222324 80 0006 9998"), kReplyBytesMax);
+  expect_layout(Reply{.unfit = true, .more_revocations = true, .echo = 9, .held = 1ms, .sent = kSent},
+                with(put_reply), parse_reply, hex("05 0009 0014 21222324 ff"));
+  expect_layout(Reply{false, true, false, 9, 1h, kSent, 128, 6, record}, with(put_reply), parse_reply,
+                hex("1a 0009 ffff 21222324 80 0006 02 9998"));
+  EXPECT_EQ(written(put_reply, Reply{.saved_report = 6}).size(), kReplyBytesMax);
 }
 
 TEST(Layout, Grants) {
@@ -240,45 +243,39 @@ TEST(Layout, Grants) {
   const Bytes last = packet(3, 4, 1);
   const auto write = [](const Upload& upload) { return written(put_upload, upload.grant, upload.packet); };
   expect_layout(Upload{grant, {}, last}, write, parse_upload, golden + last);
-  expect_layout(Release{grant, kSite, kFrame, {200, 201}}, with(put_release), parse_release,
-                golden + hex("0e0f 41424344 01 c801 03"));
+  expect_layout(Release{grant, kFrame, {200, 201}}, with(put_release), parse_release,
+                golden + hex("41424344 01 c801 03"));
   EXPECT_EQ(golden.size(), grant_bytes(2));
 }
 
 TEST(Layout, Carried) {
   const Bytes sealed = hex("9998");
-  const auto expect = [&](Kind kind, std::string_view golden, size_t header_bytes) {
-    const auto write = [=](const Carried& carried) { return written(put_carried, kind, carried); };
-    const auto parse = [=](ByteView body) { return parse_carried({.kind = kind, .body = body}); };
-    expect_layout(Carried{kCar, kSent, 128, sealed}, write, parse, hex(golden), header_bytes);
-    EXPECT_EQ(hex(golden).size(), header_bytes + sealed.size());
+  const auto write = [](const auto& message) { return write_message(message); };
+  const auto up = [](ByteView body) { return parse_up_message({.kind = Kind::kFeedbackUp, .body = body}); };
+  const auto down = [](ByteView body) {
+    return parse_down_message({.kind = Kind::kNoticeDown, .body = body});
   };
-  expect(Kind::kFeedbackUp, "0a0b0c0d 9998", kCarriedUpBytes);
-  expect(Kind::kNoticeDown, "0a0b0c0d 21222324 80 9998", kCarriedDownBytes);
+  expect_layout(UpMessage{{.reply_wanted = true}, Carried{kCar, sealed}}, write, up, hex("02 0a0b0c0d 9998"),
+                5);
+  const Bytes golden = hex("08 0009 0000 21222324 ff 0006 0a0b0c0d 9998");
+  expect_layout(DownMessage{{.echo = 9, .sent = kSent, .saved_report = 6}, Carried{kCar, sealed}}, write,
+                down, golden, golden.size() - sealed.size());
+  EXPECT_EQ(golden.size(), carried_down_bytes(sealed.size()));
 }
 
 TEST(Layout, BetweenRelays) {
-  expect_layout(Ping{kSent, 5, 6}, with(put_ping), parse_ping, hex("21222324 00000005 00000006"));
-  const auto parse = [](ByteView body) {
-    ByteReader in(body);
-    const Whereabouts whereabouts = get_whereabouts(in);
-    return in.ok() ? std::optional(whereabouts) : std::nullopt;
-  };
-  expect_layout(Whereabouts{kStream, kCar, CarId{2}, kSite, kWriter, 5, 256ms, true}, with(put_whereabouts),
-                parse, hex("0102030405060708 0a0b0c0d 00000002 0e0f 1112131415161718 00000005 00000100 01"));
-  const Bytes last = packet(3, 4, 1);
-  expect_layout(Forward{Kind::kRepair, 1, kStream, {}, kLater, {kCar}, last}, with(put_forward),
-                parse_forward, hex("12 01 0102030405060708 31323334 01 0a0b0c0d") + last);
-  expect_layout(Forward{Kind::kNoticeDown, 2, kStream, CarId{2}, kLater, {kCar}}, with(put_forward),
-                parse_forward, hex("14 02 0102030405060708 00000002 31323334 01 0a0b0c0d"));
+  EXPECT_EQ(written(put_link_status, LinkStatus{5, true}), hex("0005 01"));
+  EXPECT_EQ(written(put_link_status, LinkStatus{}).size(), kLinkStatusBytes);
 }
 
 TEST(Compatibility, UnknownFlagsAndTrailingBytesAreIgnored) {
-  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 fe 0000 21222324 00 9999") + tag()).value().spent,
+  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 00 fe 0000 21222324 00 9999") + tag())
+                .value()
+                .spent,
             5);
-  EXPECT_EQ(parse_notice(hex("00000007 80 0000 05 ffff 00 9999") + tag()).value().credit, 5);
-  EXPECT_TRUE(read_heartbeat(hex("f0 9999")).value().closing);
-  EXPECT_TRUE(parse_reply(hex("c0 0009 21222324 ff 9999")).value().revocations.empty());
+  EXPECT_EQ(parse_notice(hex("00000007 80 0000 05 ffff 9999") + tag()).value().credit, 5);
+  EXPECT_TRUE(read_heartbeat(hex("c4 9999")).value().closing);
+  EXPECT_TRUE(parse_reply(hex("c0 0009 0000 21222324 ff 9999")).value().revocations.empty());
 }
 
 TEST(Limits, OnlyAFramesLastPacketMayBeShort) {
@@ -293,27 +290,20 @@ TEST(Limits, OnlyAFramesLastPacketMayBeShort) {
 TEST(Limits, TheLargestOfEachMessageFitsInADatagram) {
   const Grant grant{kSent, kLater, {CarId{1}, CarId{2}, CarId{3}}};
   const Bytes largest = packet(0, 2, kPayloadBytesMax);
-  const size_t backhaul_wrap = begin_backhaul({Kind::kBackhaul}).size() + sizeof(Topic) + kTagBytes;
   const Feedback feedback{
       .spent = UINT64_MAX,
       .decoded = Feedback::Decoded{},
       .requests = std::vector(kRequestsMax, Request{1, false, every_index(), every_index()})};
   const Bytes sealed = written(put_feedback, feedback) + tag();
   const ReportEntry entry{StreamId{2}, kSite, kWriter, UINT64_MAX, UINT64_MAX};
-  const Heartbeat heartbeat{Heartbeat::Binding{kCar, UINT32_MAX},
-                            UsageReport{9, std::vector(kReportEntriesMax, entry)}, 6};
+  const Heartbeat heartbeat{true, true,         false,
+                            6,    Credential{}, UsageReport{9, std::vector(kReportEntriesMax, entry)}};
   EXPECT_EQ(parse_feedback(sealed).value().requests.back().packets, every_index());
   for (const size_t bytes : {
            kUplinkWrapBytes + written(put_upload, grant, largest).size(),
            kUplinkWrapBytes + write_heartbeat(heartbeat).size(),
            kDownlinkWrapBytes + kReplyBytesMax + kRevocationBytesMax,
-           kDownlinkWrapBytes + kCarriedDownBytes + kPayloadBytesMax,
-           backhaul_wrap +
-               written(put_forward, Forward{Kind::kRepair, 1, kStream, {}, kLater, grant.receivers, largest})
-                   .size(),
-           backhaul_wrap + written(put_forward, Forward{.kind = Kind::kFeedbackDown, .cars = {kCar}}).size() +
-               kPayloadBytesMax,
-           backhaul_wrap + kWhereaboutsPerMessage * written(put_whereabouts, Whereabouts{}).size(),
+           kDownlinkWrapBytes + carried_down_bytes(kPayloadBytesMax),
        }) {
     EXPECT_LE(bytes, kDatagramBytesMax);
   }
@@ -329,13 +319,12 @@ TEST(Limits, CountsPastTheirLimitsAreRefused) {
   EXPECT_FALSE(feedback_parses({{.packets = {1}, .doubtful = {2}}}));
   for (const Receivers& receivers :
        {Receivers{}, Receivers{kCar, kCar}, Receivers{kCar, CarId{1}, CarId{2}, CarId{3}}})
-    EXPECT_FALSE(
-        parse_release(written(put_release, Release{{kSent, kLater, receivers}, kSite, kFrame, {1}})));
+    EXPECT_FALSE(parse_release(written(put_release, Release{{kSent, kLater, receivers}, kFrame, {1}})));
   EXPECT_FALSE(read_heartbeat(
       write_heartbeat({.report = UsageReport{9, std::vector<ReportEntry>(kReportEntriesMax + 1)}})));
   EXPECT_FALSE(read_heartbeat(write_heartbeat({.report = UsageReport{9, {{.up = UINT64_MAX}}}})));
   EXPECT_FALSE(
-      parse_carried({.kind = Kind::kFeedbackUp, .body = Bytes(kCarriedUpBytes + kPayloadBytesMax + 1)}));
+      parse_up_message({.kind = Kind::kFeedbackUp, .body = Bytes(1 + sizeof(CarId) + kPayloadBytesMax + 1)}));
 }
 
 TEST(Limits, SpansRoundUpAndSaturate) {

@@ -34,12 +34,6 @@ struct Context {
   size_t billed_down(size_t body_bytes) const {
     return body_bytes + wire::kDownlinkWrapBytes + policy().overhead_bytes;
   }
-
-  // Both legs of feedback or a notice.
-  size_t billed_carried(size_t sealed_bytes) const {
-    return billed_up(wire::kCarriedUpBytes + sealed_bytes) +
-           billed_down(wire::kCarriedDownBytes + sealed_bytes);
-  }
 };
 
 }  // namespace sidelink::car

@@ -31,8 +31,9 @@
   X(kRefusedNoPath, "refused_no_path", "Requests refused because a car has no working relay") \
   X(kRefusedCrowded, "refused_crowded", "Requests refused because the cell is crowded") \
   X(kJoinsRefused, "joins_refused", "Receivers turned away because the stream has three") \
-  X(kHandoffs, "handoffs", "Moves to the relay of a new site") \
+  X(kHandoffs, "handoffs", "Moves of a stream to a better relay") \
   X(kFailovers, "failovers", "Moves away from a relay that failed") \
+  X(kOldVersion, "old_version", "Direct datagrams in version 1 of the wire") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")
 // clang-format on

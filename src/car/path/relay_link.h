@@ -1,111 +1,72 @@
-// Keeps a car attached to a working relay for as long as it is in any stream, and its ledger totals
-// reported. Every byte of that is paid for by one of those streams before it is sent.
-//
-// Timers:
-//   heartbeat  after 360 ms without a word from the relay, at any sign that it has failed, and at least every
-//              1.1 s with a report
-//   retry      100 ms after a heartbeat that is unanswered; other relays are tried from then on
-//   failover   260 ms after it, which is longer than a round trip in a spike
+// What the paths of all of a car's streams share: its modem, its sessions, and the business between the car
+// and its relays that rides on their messages, which is ledger reports and revocations. It chooses no relay.
 #pragma once
 
-#include "car/path/bindings.h"
-#include "car/path/closings.h"
-#include "car/path/thrift.h"
+#include "car/common/allowance.h"
+#include "car/path/relay_sessions.h"
 
 namespace sidelink::car {
 
 class RelayLink {
  public:
-  // A repair, feedback or a notice, with the relay's wrapping taken off.
-  struct Delivery {
-    wire::Kind kind{};
+  using Delivery = RelaySessions::Delivery;
+
+  // Where a message goes, and who pays for it.
+  struct Route {
+    SiteId site{};
     StreamId stream{};
-    CarId from{};
-    ByteView payload;
+    Allowance& allowance;
+    int64_t kept = 0;  // must be left afterwards
   };
 
   RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
-  void set_home(SiteId site, Instant now);
-  void set_modem_up(bool up, Instant now);
-  void drop_revoked_relay(Instant now);
+  void set_home(SiteId site) { address_changes_ += std::exchange(home_, site) != site ? 1 : 0; }
+  void set_modem_up(bool up) { address_changes_ += std::exchange(modem_up_, up) != up ? 1 : 0; }
+  SiteId home() const { return home_; }
+  bool online() const { return modem_up_ && home_ != kNoSite; }
+  uint32_t address_changes() const { return address_changes_; }  // relays must hear from the car after each
 
-  // `purse` must last until leave().
-  void join(StreamId stream, CarId sender, Purse& purse, Instant now);
-  void leave(StreamId stream, Instant now);
-  void set_peer_site(StreamId stream, SiteId site, Instant now) {
-    bindings_.set_peer_site(stream, site, now);
-  }
-  void note_peer_heard(StreamId stream) { bindings_.note_peer_heard(stream); }
-  void note_peer_silent(StreamId stream, Instant now);  // the relay may not know that the sender has left
-  void expect_answer(Instant now) { asked_at_ = now; }  // which would do for a heartbeat's reply
-  void check_relay(Instant now);  // there is a sign that it has failed, so the next heartbeat goes now
+  // Each is false if it could not be paid for. A message needs a session.
+  bool attach(const Route& route, bool with_credential, Instant now);
+  bool post(const Route& route, wire::Kind kind, wire::UpMessage message, Instant now);
 
-  // Whether a datagram for that stream has a fair chance now.
-  bool usable(StreamId stream, Instant now) const;
-  bool in_doubt(Instant now) const;  // a heartbeat is overdue
+  // Asks for the relay's next revocation record, if it has one and none was just asked for.
+  void fetch_revocations(const Route& route, Instant now);
 
-  // The caller has paid, and the link is usable.
-  void send(wire::Kind kind, StreamId stream, ByteView body, Instant now, Instant send_by = kNever);
-  void carry(wire::Kind kind, StreamId stream, CarId peer, ByteView sealed, Instant now);
-  wire::Stamp to_relay_clock(Instant ours) const {
-    return sessions_.current()->clock.to_peer(wire::stamp(ours));
-  }
+  // A stream's last report is paid for as the car leaves it, and is tried up to three times.
+  void enter(StreamId stream);
+  void leave(const Route& route, Instant now);
+  bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
-  std::optional<Delivery> on_datagram(ByteView datagram, Instant arrived, Instant now);
-  void note_unsent(const CellularSend& send);
+  std::optional<Delivery> on_datagram(ByteView datagram, Instant arrived);
   void tick(Instant now);
-  Instant next_wakeup() const { return wakeup_; }
+  Instant next_wakeup() const;
 
-  std::optional<SiteId> site() const;
-  bool searching() const { return search_.situation().trouble != Trouble::kNone; }
-  bool closed() const { return bindings_.empty() && closings_.empty(); }
-  uint8_t disturbances() const { return disturbances_; }  // changes whenever the path may have been down
-  wire::Room room() const { return room_; }
-  const RoundTrip& round_trip() const { return round_trip_; }
+  RelaySessions& sessions() { return sessions_; }
+  const RelaySessions& sessions() const { return sessions_; }
 
  private:
-  using Member = Bindings::Member;
+  struct LastReport {
+    StreamId stream{};
+    SiteId site{};
+    Credit fund;
+    Instant began;
+    Instant due;
+  };
 
-  Situation assess(Instant now) const;
-  Instant heartbeat_due() const;
-  Instant standby_due() const;
-  Instant binding_due(const Member& member) const;
-
-  bool listened_in_vain(const Member& member, Instant now) const;
-  Thrift::Beat reason_to_beat(const Member& member, Instant now) const;
-
-  Instant keep_up(Instant now);
-  void dial(Instant now);
-  void consider(RelaySession session, Instant arrived, Instant now);
-  void move_to(RelaySession session, Instant now);
-  bool beat(Member& member, Instant now);
-  Instant close_streams(Instant now);
-  void on_reply(RelaySession& session, const wire::CellularDatagram& parsed, Instant arrived, Instant now);
+  bool send(const Route& route, wire::Kind kind, wire::UpMessage message, size_t entries_max, Instant now);
 
   Context& context_;
   UsageLog& usage_;
-  RoundTrip round_trip_;
-  RelaySessions sessions_{context_, usage_, round_trip_};
-  RelaySearch search_{context_};
-  Heartbeats heartbeats_{usage_, sessions_};
-  Closings closings_{context_, heartbeats_};
-  Thrift thrift_{sessions_.handshake_bytes() + closings_.try_bytes(), sessions_.knock_bytes()};
-  Bindings bindings_{context_, sessions_};
-  std::optional<RelaySession> standby_;  // it answered, but the silence may yet prove to be a spike
-
+  RelaySessions sessions_{context_, usage_};
   SiteId home_ = kNoSite;
   bool modem_up_ = true;
-  bool address_changed_ = false;
-  bool suspect_ = false;
-  uint8_t disturbances_ = 0;
-  wire::Room room_ = wire::kRoomFull;
-  Instant silent_since_ = kNever;  // the first heartbeat that is still unanswered
-  Instant modem_down_at_;
-  Instant asked_at_ = kLongAgo;
-  Instant last_beat_ = kLongAgo;
-  Instant last_report_ = kLongAgo;
-  Instant wakeup_ = kNever;
+  uint32_t address_changes_ = 0;
+  std::vector<StreamId> streams_;
+  std::vector<LastReport> last_reports_;
+  Instant reported_at_ = kLongAgo;
+  std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };
 
 }  // namespace sidelink::car

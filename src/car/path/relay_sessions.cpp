@@ -3,93 +3,91 @@
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kDialLife = 800ms;
-constexpr size_t kSessionsKept = 4;  // a relay that was cut off may still send to one from several moves ago
-constexpr size_t kKnocksKept = 16;
-constexpr size_t kHandshakeHeaderBytes = 11;
-constexpr size_t kAttachPayloadBytes = 10 + wire::kCarClocksBytes;
+constexpr size_t kRemembered = 16;  // sessions, unanswered attaches, and each session's heartbeats
+
+template <typename T>
+void remember(std::vector<T>& recent, const T& item) {
+  if (recent.size() == kRemembered) recent.erase(recent.begin());
+  recent.push_back(item);
+}
 
 }  // namespace
 
-size_t RelaySessions::handshake_bytes() const {
-  return 2 * (kHandshakeHeaderBytes + context_.policy().overhead_bytes) + wire::kFirstOverheadBytes +
-         kAttachPayloadBytes + wire::kSecondOverheadBytes + wire::kAttachedPayloadBytes;
+bool RelaySessions::trusts(SiteId site) const {
+  const wire::Site* known = context_.config.city->find(site);
+  return known != nullptr && !context_.trust.revoked(wire::Role::kRelay, raw(site), known->key_serial);
 }
 
-void RelaySessions::dial(SiteId site, StreamId stream, SiteId peer_site, Instant now) {
-  std::erase_if(dials_, [&](const Dial& dial) { return now - dial.sent > kDialLife; });
-  const wire::PublicKey& key = context_.config.city->find(site)->key;
-  Dial& dial =
-      dials_.emplace_back(Dial{site, stream, {context_.config.identity, key, context_.entropy}, now});
-  Bytes datagram = wire::begin_cellular({wire::Kind::kAttach, stream, site});
-  dial.initiator.write_first(
-      datagram, wire::encode(wire::Attach{context_.writer, peer_site, usage_.clocks()}), datagram);
-  SIDELINK_ASSERT(datagram.size() == kHandshakeHeaderBytes + wire::kFirstOverheadBytes + kAttachPayloadBytes);
+void RelaySessions::drop_untrusted() {
+  sessions_.remove_if([&](const RelaySession& session) { return !trusts(session.site); });
+  std::erase_if(attaching_, [&](const Attaching& attach) { return !trusts(attach.site); });
+}
+
+bool RelaySessions::known_at(SiteId site) const {
+  const auto found = relays_.find(site);
+  return found != relays_.end() && found->second.knows_us;
+}
+
+std::optional<Bytes> RelaySessions::write_attach(SiteId site, StreamId stream, bool with_credential) {
+  if (!trusts(site)) return {};
+  const wire::Identity& identity = context_.config.identity;
+  const std::pair keys{identity.credential.exchange_key, context_.config.city->find(site)->key};
+  Relay& relay = relays_[site];
+  if (relay.keys != keys) relay = {keys, wire::PairSecret::agree(identity.exchange_keys(), keys.second)};
+  if (!relay.secret) return {};
+  return relay.secret->write_attach(
+      stream, site,
+      {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
+       usage_.clocks(), with_credential ? std::optional(identity.credential) : std::nullopt});
+}
+
+void RelaySessions::send_attach(SiteId site, Bytes datagram, Instant now) {
+  remember(attaching_, {site, ++attach_count_, wire::attach_name(datagram), now});
+  relays_[site].knows_us = false;
+  const StreamId stream = wire::parse_cellular(datagram)->stream;
   transmit(site, stream, std::move(datagram), kNever);
 }
 
-std::optional<RelaySession> RelaySessions::on_attached(const wire::CellularDatagram& parsed,
-                                                       size_t datagram_bytes, Instant arrived) {
-  for (auto dial = dials_.begin(); dial != dials_.end(); ++dial) {
-    // The answer's header is not under its tag, so it must be just what we asked for.
-    if (dial->site != parsed.site || dial->stream != parsed.stream) continue;
-    const std::optional<wire::Finished> finished = dial->initiator.read_second(parsed.body);
-    const std::optional<wire::Attached> attached =
-        finished ? wire::parse_attached(finished->payload) : std::nullopt;
-    if (!attached) continue;
+std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::CellularDatagram& parsed,
+                                                                  ByteView datagram, Instant arrived) {
+  const std::optional<wire::Attached> answer = wire::parse_attached(parsed.body);
+  const auto attach = std::ranges::find_if(attaching_, [&](const Attaching& each) {
+    return answer && each.site == parsed.site && static_cast<uint16_t>(each.number) == answer->reply.echo;
+  });
+  if (!answer || attach == attaching_.end()) return {};
+  Relay& relay = relays_[parsed.site];
+  auto channel = relay.secret ? relay.secret->read_attached(attach->name, datagram) : std::nullopt;
+  if (!channel) return {};
 
-    usage_.count_handshake_answer(parsed.stream, parsed.site, datagram_bytes, attached->time);
-    const Instant sent = dial->sent;
-    dials_.erase(dial);
-    if (arrived - sent > kDialLife) return {};
-    round_trip_.observe({sent, arrived - sent});
-    RelaySession session{parsed.site, attached->session, wire::Channel(finished->keys),
-                         {},          attached->status,  attached->revocation_version,
-                         arrived};
-    session.clock.observe({attached->sent, wire::stamp(arrived)});
-    return session;
-  }
-  context_.counters.add(Counter::kUnauthentic);
-  return {};
+  relay.knows_us = true;
+  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), answer->time);
+  if (sessions_.size() == kRemembered)
+    sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
+  const auto older = std::ranges::find_if(
+      sessions_, [&](const RelaySession& session) { return session.attach_number < attach->number; });
+  RelaySession& session = *sessions_.insert(
+      older, {parsed.site, answer->session, attach->number, std::move(*channel), {}, arrived});
+  Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
+  attaching_.erase(attach);
+  take_in(session, delivery);
+  return delivery;
 }
 
-size_t RelaySessions::knock_bytes() const {
-  return wire::kKnockBytes + wire::kKnockAnswerBytes + 2 * context_.policy().overhead_bytes;
+const RelaySession* RelaySessions::find(SiteId site) const {
+  const auto found = std::ranges::find(sessions_, site, &RelaySession::site);
+  return found == sessions_.end() ? nullptr : &*found;
 }
 
-void RelaySessions::knock(SiteId site, StreamId stream) {
-  if (knocks_.size() == kKnocksKept) knocks_.erase(knocks_.begin());
-  knocks_.push_back({stream, site, static_cast<uint16_t>(context_.entropy.next())});
-  transmit(site, stream, wire::write_knock(knocks_.back(), context_.trust), kNever);
-}
-
-bool RelaySessions::on_knock_answer(const wire::CellularDatagram& parsed) {
-  const std::optional<wire::Knock> knock = wire::parse_knock_answer(parsed);
-  if (!knock || std::erase(knocks_, *knock) == 0) {
-    context_.counters.add(Counter::kUnauthentic);
-    return false;
-  }
-  usage_.count_received(parsed.stream, parsed.site, wire::kKnockAnswerBytes, usage_.day_mark());
-  return true;
-}
-
-void RelaySessions::use(RelaySession session) {
-  if (sessions_.size() == kSessionsKept) sessions_.erase(sessions_.begin());
-  sessions_.push_back(std::move(session));
-}
-
-void RelaySessions::clear() {
-  sessions_.clear();
-  dials_.clear();
-}
-
-void RelaySessions::send(wire::Kind kind, StreamId stream, ByteView body, Instant send_by) {
-  RelaySession& session = sessions_.back();
-  Bytes datagram =
-      wire::begin_cellular({kind, stream, kNoSite, session.id, session.channel.counter(), usage_.day_mark()});
+void RelaySessions::send(SiteId site, wire::Kind kind, StreamId stream, ByteView body, Instant now,
+                         Instant send_by) {
+  RelaySession& session = *std::ranges::find(sessions_, site, &RelaySession::site);
+  const uint32_t counter = session.channel.counter();
+  if (kind != wire::Kind::kUpload && kind != wire::Kind::kRelease)
+    remember(session.heartbeats, {static_cast<uint16_t>(counter), now});
+  Bytes datagram = wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.day_mark()});
   ByteWriter(datagram).put_bytes(body);
   session.channel.seal(datagram);
-  transmit(session.site, stream, std::move(datagram), send_by);
+  transmit(site, stream, std::move(datagram), send_by);
 }
 
 void RelaySessions::transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by) {
@@ -98,14 +96,59 @@ void RelaySessions::transmit(SiteId site, StreamId stream, Bytes datagram, Insta
   context_.output.cellular.push_back({site, std::move(datagram), send_by});
 }
 
-RelaySession* RelaySessions::open(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived) {
-  for (auto session = sessions_.rbegin(); session != sessions_.rend(); ++session) {
-    if (session->site != parsed.site || !session->channel.open(datagram, parsed.counter)) continue;
-    session->last_heard = std::max(session->last_heard, arrived);
-    return &*session;
+std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, Instant arrived) {
+  const std::optional<wire::CellularDatagram> parsed = wire::parse_cellular(datagram);
+  if (!parsed || !wire::is_downlink(parsed->kind)) {
+    context_.counters.add(Counter::kMalformed);
+    return {};
   }
-  context_.counters.add(Counter::kUnauthentic);
-  return nullptr;
+  if (parsed->kind == wire::Kind::kAttached) {
+    if (auto delivery = on_attached(*parsed, datagram, arrived)) return delivery;
+  }
+  const auto session = std::ranges::find_if(sessions_, [&](RelaySession& each) {
+    return each.site == parsed->site && each.channel.open(datagram, parsed->counter);
+  });
+  if (session == sessions_.end()) {
+    context_.counters.add(Counter::kUnauthentic);
+    return {};
+  }
+  session->last_heard = std::max(session->last_heard, arrived);
+  usage_.count_received(parsed->stream, parsed->site, datagram.size(), parsed->day);
+  Delivery delivery{parsed->kind, parsed->stream, parsed->site, {}, parsed->body, {}, kLongAgo, arrived};
+  if (parsed->kind == wire::Kind::kRepair) return delivery;
+
+  const std::optional<wire::DownMessage> message = wire::parse_down_message(*parsed);
+  if (!message) {
+    context_.counters.add(Counter::kMalformed);
+    return {};
+  }
+  delivery.reply = message->reply;
+  if (message->carried) {
+    delivery.from = message->carried->peer;
+    delivery.payload = message->carried->sealed;
+  }
+  const auto echoed =
+      std::ranges::find(session->heartbeats, delivery.reply.echo, &std::pair<uint16_t, Instant>::first);
+  if (echoed != session->heartbeats.end()) {
+    delivery.asked = echoed->second;
+    session->heartbeats.erase(echoed);
+  }
+  take_in(*session, delivery);
+  return delivery;
+}
+
+void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
+  const wire::Reply& reply = delivery.reply;
+  session.room = reply.room;
+  session.more_revocations = reply.more_revocations;
+  session.clock.observe({reply.sent, wire::stamp(delivery.arrived)});
+  // The relay's clock may run fast, and a round trip must never seem shorter than it was.
+  const Duration took =
+      delivery.arrived - delivery.asked - reply.held + reply.held / wire::ClockBound::kDriftDivisor;
+  if (delivery.asked != kLongAgo && reply.held < wire::kHeldMax && took > 0us) {
+    delivery.round_trip = took;
+    round_trip_.observe({delivery.asked, took});
+  }
 }
 
 }  // namespace sidelink::car

@@ -1,68 +1,90 @@
-// A car's handshakes and sessions with relays: it seals, opens and counts every cellular datagram. It does
-// not know why one is sent, or who pays.
+// A car's sessions with relays: it attaches, and it seals, opens, times and counts every cellular datagram.
+// It does not know why one is sent, or who pays.
 #pragma once
 
-#include <deque>
+#include <list>
+#include <map>
 
 #include "car/path/round_trip.h"
 #include "car/usage/usage_log.h"
-#include "wire/channel.h"
-#include "wire/knock.h"
+#include "wire/attach.h"
 
 namespace sidelink::car {
 
 struct RelaySession {
   SiteId site{};
   uint32_t id = 0;
+  uint32_t attach_number = 0;
   wire::Channel channel;
   wire::ClockBound clock;
-  wire::RelayStatus status;
-  uint32_t revocation_version = 0;
   Instant last_heard;
+  wire::Room room = wire::kRoomFull;
+  bool more_revocations = false;
+  std::vector<std::pair<uint16_t, Instant>> heartbeats;  // the last few, by counter, with when each was sent
 };
 
 class RelaySessions {
  public:
-  RelaySessions(Context& context, UsageLog& usage, RoundTrip& round_trip)
-      : context_(context), usage_(usage), round_trip_(round_trip) {}
+  // What a relay has sent, with its wrapping taken off.
+  struct Delivery {
+    wire::Kind kind{};
+    StreamId stream{};
+    SiteId site{};
+    CarId from{};      // of feedback or a notice
+    ByteView payload;  // that, or a repair's packet
+    wire::Reply reply;
+    Instant asked = kLongAgo;  // when we sent the newest message that the relay had had by then
+    Instant arrived;
+    std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
+  };
 
-  size_t handshake_bytes() const;  // both ways, as billed
-  void dial(SiteId site, StreamId stream, SiteId peer_site, Instant now);
-  std::optional<RelaySession> on_attached(const wire::CellularDatagram& parsed, size_t datagram_bytes,
-                                          Instant arrived);
+  RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
-  size_t knock_bytes() const;  // both ways, as billed
-  void knock(SiteId site, StreamId stream);
-  bool on_knock_answer(const wire::CellularDatagram& parsed);  // whether it answers one of ours
+  bool trusts(SiteId site) const;
+  void drop_untrusted();
 
-  // The last few sessions still take in what was on its way.
-  void use(RelaySession session);
-  void clear();
-  RelaySession* current() { return sessions_.empty() ? nullptr : &sessions_.back(); }
-  const RelaySession* current() const { return sessions_.empty() ? nullptr : &sessions_.back(); }
+  // Whether that relay answered our last attach to it, and so has our credential unless it has restarted.
+  bool known_at(SiteId site) const;
 
-  // Through the current session.
-  void send(wire::Kind kind, StreamId stream, ByteView body, Instant send_by = kNever);
+  // The first gives the datagram, so that it can be paid for before the second sends it.
+  std::optional<Bytes> write_attach(SiteId site, StreamId stream, bool with_credential);
+  void send_attach(SiteId site, Bytes datagram, Instant now);
 
-  // The session that sealed it, unless it is forged or a copy. The caller counts it.
-  RelaySession* open(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived);
+  const RelaySession* find(SiteId site) const;  // the newest with that relay
+
+  // There must be a session.
+  void send(SiteId site, wire::Kind kind, StreamId stream, ByteView body, Instant now, Instant send_by);
+
+  // Nothing if it is forged or a copy.
+  std::optional<Delivery> open(ByteView datagram, Instant arrived);
+
+  const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
-  struct Dial {
+  struct Relay {
+    std::pair<wire::PublicKey, wire::PublicKey> keys;  // ours and its, from which the secret came
+    std::optional<wire::PairSecret> secret;
+    bool knows_us = false;
+  };
+  struct Attaching {
     SiteId site{};
-    StreamId stream{};
-    wire::Initiator initiator;
+    uint32_t number = 0;
+    uint64_t name = 0;
     Instant sent;
   };
 
+  std::optional<Delivery> on_attached(const wire::CellularDatagram& parsed, ByteView datagram,
+                                      Instant arrived);
+  void take_in(RelaySession& session, Delivery& delivery);
   void transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by);
 
   Context& context_;
   UsageLog& usage_;
-  RoundTrip& round_trip_;
-  std::vector<Dial> dials_;
-  std::vector<wire::Knock> knocks_;
-  std::vector<RelaySession> sessions_;
+  RoundTrip round_trip_;
+  std::map<SiteId, Relay> relays_;
+  std::vector<Attaching> attaching_;
+  std::list<RelaySession> sessions_;  // newest first. A relay may still send in an older one
+  uint32_t attach_count_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -8,10 +8,6 @@ constexpr Duration kFeedbackGapYoung = 20ms;  // until the clock bound is tight 
 constexpr Duration kYouth = 300ms;
 constexpr Duration kDirectTrip = 2500us;
 
-// A handshake and a binding, after which the sender can renew credit.
-constexpr int64_t kProbeCreditKept = 500;
-constexpr Duration kProbeUnsentGap = 20ms;
-
 constexpr size_t kStreamsLeftKept = 16;
 
 bool is_genuine(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key) {
@@ -32,12 +28,12 @@ FrameNumber first_frame(const Context& context, StreamId stream, FrameNumber new
 Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId stream,
                    const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now)
     : context_(context),
-      link_(link),
       sender_(sender),
       stream_(stream),
       acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
+      path_(context, link, stream, sender, credit_, now),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
@@ -45,11 +41,10 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       last_direct_(now),
       last_notice_(now),
       last_direct_notice_(now),
-      feedback_at_(now),
-      prober_(context.id(), link.disturbances(), now + kYouth) {
+      feedback_at_(now) {
   clock_.observe(welcome.timing.clock);
   credit_.renew(welcome.credit, now);
-  link_.join(stream_, sender_, credit_, now);
+  path_.begin(now);
 }
 
 void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
@@ -58,7 +53,6 @@ void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welco
   credit_ = {};
   credit_.renew(welcome.credit, now);
   clock_.observe(welcome.timing.clock);
-  prober_.restart();
   joined_at_ = last_notice_ = feedback_at_ = wakeup_ = now;
 }
 
@@ -77,7 +71,6 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
   observe_frame(header->frame, header->capture);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
-  credit_.note_heard(arrived);
   frame_clock_.observe_size(*header);
   if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
   wakeup_ = kLongAgo;
@@ -87,7 +80,17 @@ void Receiver::observe_frame(FrameNumber number, wire::Stamp capture) {
   if (frame_clock_.observe_capture(number, capture)) assembler_.forget_guesses_after(number);
 }
 
-void Receiver::on_notice(ByteView sealed, bool direct, Instant arrived) {
+void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  path_.on_delivery(delivery, now);
+  if (delivery.kind == wire::Kind::kNoticeDown)
+    on_notice(delivery.payload, delivery.site, delivery.arrived, now);
+  if (delivery.kind != wire::Kind::kRepair) return;
+  ++repair_count_;
+  on_packet(delivery.kind, delivery.payload, delivery.arrived);
+}
+
+void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now) {
+  const bool direct = !via;
   const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
   if (!notice || !channel_.open(sealed, notice->counter)) return context_.counters.add(Counter::kUnauthentic);
   wakeup_ = kLongAgo;
@@ -96,8 +99,9 @@ void Receiver::on_notice(ByteView sealed, bool direct, Instant arrived) {
   last_notice_ = notice->rejoin ? kLongAgo : arrived;
   if (direct) last_direct_ = last_direct_notice_ = arrived;
   if (!direct) deliveries_.note_notice(notice->counter, arrived);
-  if (!direct && notice->answer && prober_.note_answer(notice->echo)) link_.note_peer_heard(stream_);
-  prober_.note_called();
+  if (notice->counter == channel_.newest()) path_.note_named(notice->site, now);
+  if (via && notice->answer) path_.note_answer(*via, now);
+  if (via && !notice->answer) path_.note_call(*via, now);
   if (notice->timing) {
     clock_.observe(notice->timing->clock);
     // On the direct link a notice follows the frames that it counts, so a frame that it does not count and
@@ -115,8 +119,6 @@ void Receiver::on_notice(ByteView sealed, bool direct, Instant arrived) {
   holding_ = notice->holding;
   // Doubts are only worth telling where that is free.
   detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
-  link_.set_peer_site(stream_, notice->site, arrived);
-  prober_.observe_sender(notice->disturbances);
 }
 
 void Receiver::note_decode_time(Duration spent) { decode_time_ += (spent - decode_time_) / 8; }
@@ -127,8 +129,7 @@ void Receiver::note_decode_failed() {
 }
 
 void Receiver::tick(Instant now) {
-  const bool disturbed = prober_.observe_own(link_.disturbances());
-  if (!disturbed && now < wakeup_) return;
+  if (now < next_wakeup()) return;
   const Instant deliver_at = assembler_.deliver(decode_time_, now);
   if (ended()) {
     wakeup_ = std::min(deliver_at, over_at_);
@@ -137,38 +138,25 @@ void Receiver::tick(Instant now) {
   const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
   if (fresh || now >= router_.repeat_at()) ask(fresh, now);
 
-  const bool news = (acknowledges_ && assembler_.delivered_count() != delivered_told_) ||
+  for (const Path::Visit& visit : path_.tick(now)) {
+    wire::Feedback probe = compose(now);
+    probe.notice_wanted = true;
+    path_.probe(visit.site, seal(std::move(probe)), now);
+  }
+
+  const bool searching = path_.searching(now);
+  const bool news = std::exchange(searching_told_, searching) != searching ||
+                    (acknowledges_ && assembler_.delivered_count() != delivered_told_) ||
                     (assembler_.key_wanted() && !key_wanted_told_);
   if (news || now >= feedback_at_) send_direct(compose(now), now);
   for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
   key_wanted_told_ = assembler_.key_wanted();
 
-  const Instant probe_at = probe(now);
-  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.repeat_at(), feedback_at_, probe_at});
-}
-
-int64_t Receiver::kept_from_probe(Instant now) const {
-  // The first probe on a new path is the likeliest to bring credit. Others leave some for heartbeats.
-  return std::max(kProbeCreditKept, credit_.reserve(now) * (prober_.disturbed() ? 1 : 2));
-}
-
-Instant Receiver::probe(Instant now) {
-  if (!context_.policy().repair) return kNever;
-  if (const Instant due = prober_.due(last_direct_notice_, now); now < due) return due;
-  wire::Feedback feedback = compose(now);
-  feedback.notice_wanted = true;
-  if (prober_.first_overdue()) link_.check_relay(now);
-  if (prober_.sender_silent()) link_.note_peer_silent(stream_, now);
-  if (link_.in_doubt(now) || !link_.usable(stream_, now)) return now + kProbeUnsentGap;
-  if (!send_cellular(std::move(feedback), kept_from_probe(now), now)) {
-    if (credit_.reserve(now) == 0) return now + kProbeUnsentGap;
-    prober_.note_withheld(now);
-  }
-  return prober_.due(last_direct_notice_, now);
+  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.repeat_at(), feedback_at_});
 }
 
 Journey Receiver::journey() const {
-  const RoundTrip& trip = link_.round_trip();
+  const RoundTrip& trip = path_.round_trip();
   if (context_.policy().request_copy) return {kDirectTrip + decode_time_ + trip.mean(), trip.deviation()};
   return {decode_time_ + 2 * trip.mean(), trip.deviation() * 3 / 2};
 }
@@ -180,7 +168,7 @@ void Receiver::ask(bool fresh, Instant now) {
   wire::Feedback feedback = compose(now);
   // No repair is quicker than a request and a resend on the direct link, or than the quickest round trip.
   const Duration journey_min =
-      policy.direct_resend || !link_.round_trip().known() ? 4ms : link_.round_trip().mean() / 2;
+      policy.direct_resend || !path_.round_trip().known() ? 4ms : path_.round_trip().mean() / 2;
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   if (feedback.requests.empty()) return;
   feedback.decode_time = decode_time_;
@@ -200,12 +188,13 @@ void Receiver::ask(bool fresh, Instant now) {
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
-    // With several probes unanswered, the credit is better kept for finding the sender.
-    if (prober_.unanswered() <= 2 && router_.worth_cellular(feedback, sender, now)) {
+    // While probes go unanswered, the credit is better kept for finding the sender.
+    if (path_.usable() && !path_.searching(now) && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
       const int64_t kept = now - last_direct_ > kBlindAfter ? 2 * kCreditKept : kCreditKept;
-      paid.notice_wanted = credit_.available(now) < kept + 600 && !prober_.waiting();
-      if (send_cellular(std::move(paid), kept, now)) context_.counters.add(Counter::kRequestsOverCellular);
+      paid.notice_wanted = credit_.available(now) < kept + 600 && !path_.awaits_answer();
+      if (path_.request(seal(paid), paid.notice_wanted, kept, now))
+        context_.counters.add(Counter::kRequestsOverCellular);
     }
   }
   if (!policy.request_copy && !policy.direct_resend) return;
@@ -215,9 +204,11 @@ void Receiver::ask(bool fresh, Instant now) {
 wire::Feedback Receiver::compose(Instant now) const {
   return {.sent = wire::stamp(now),
           .key_wanted = assembler_.key_wanted(),
-          .unreachable = !link_.usable(stream_, now),
-          .searching = link_.searching(),
+          .unreachable = !path_.usable(),
+          .searching = path_.searching(now),
           .burst_loss = detector_.loss_now(),
+          .site = path_.home(),
+          .repairs = repair_count_,
           .decoded = acknowledges_ ? assembler_.decoded() : std::nullopt};
 }
 
@@ -231,34 +222,21 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
                           : unanswered              ? kFeedbackGap / 3
                                                     : kFeedbackGap);
   }
+  delivered_told_ = assembler_.delivered_count();
+  context_.output.direct.push_back(
+      seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));
+}
+
+// Appends it to the datagram.
+Bytes Receiver::seal(wire::Feedback feedback, Bytes datagram) {
   feedback.counter = channel_.counter();
   feedback.spent = credit_.spent();
   feedback.delivered = deliveries_.newest();
-  delivered_told_ = assembler_.delivered_count();
-  Bytes& datagram =
-      context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id()));
   const size_t start = datagram.size();
   ByteWriter out(datagram);
   wire::put_feedback(out, feedback);
   channel_.seal(datagram, start);
-}
-
-bool Receiver::send_cellular(wire::Feedback feedback, int64_t credit_kept, Instant now) {
-  if (!link_.usable(stream_, now)) return false;
-  feedback.counter = channel_.counter();
-  feedback.spent = credit_.spent();
-  Bytes sealed;
-  ByteWriter out(sealed);
-  wire::put_feedback(out, feedback);
-  const auto cost = static_cast<int64_t>(context_.billed_carried(sealed.size() + wire::kTagBytes));
-  if (credit_.available(now) < credit_kept + cost) return false;
-  credit_.spend(cost);
-  channel_.seal(sealed);
-  link_.carry(wire::Kind::kFeedbackUp, stream_, sender_, sealed, now);
-  if (!feedback.notice_wanted) return true;
-  if (!prober_.waiting()) link_.expect_answer(now);
-  prober_.note_sent(static_cast<uint16_t>(feedback.counter), now);
-  return true;
+  return datagram;
 }
 
 void Receiver::leave(Instant now) {
@@ -271,7 +249,7 @@ void Receiver::leave(Instant now) {
     send_direct(farewell, now);
     send_direct(farewell, now);
   }
-  link_.leave(stream_, now);
+  path_.end(now);
 }
 
 }  // namespace sidelink::car

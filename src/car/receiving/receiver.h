@@ -2,11 +2,10 @@
 // for what is lost, and keeps the sender told.
 //
 // Its one timer sends feedback every 100 ms on the direct link, for the clock bound and for credit. The
-// assembler, the loss detector, the request router and the prober have their own.
+// assembler, the loss detector, the request router and the path have their own.
 #pragma once
 
-#include "car/path/prober.h"
-#include "car/path/relay_link.h"
+#include "car/path/receiver_path.h"
 #include "car/receiving/deliveries.h"
 #include "car/receiving/request_router.h"
 #include "wire/joining.h"
@@ -22,16 +21,18 @@ class Receiver {
   void readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now);
 
   void on_packet(wire::Kind kind, ByteView packet, Instant arrived);
-  void on_notice(ByteView sealed, bool direct, Instant arrived);
+  void on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);  // none: direct
+  void on_cellular(const RelayLink::Delivery& delivery, Instant now);
   void note_decode_time(Duration spent);
   void note_decode_failed();
 
   void tick(Instant now);
-  Instant next_wakeup() const { return wakeup_; }
+  Instant next_wakeup() const { return std::min(wakeup_, ended() ? kNever : path_.next_wakeup()); }
   void leave(Instant now);
 
   StreamId stream() const { return stream_; }
   FrameNumber newest_frame() const { return frame_clock_.newest_known(); }
+  const Path& path() const { return path_; }
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_heard() const { return std::max(last_direct_, last_notice_); }
@@ -41,14 +42,11 @@ class Receiver {
   void observe_frame(FrameNumber number, wire::Stamp capture);
   Journey journey() const;
   void ask(bool fresh, Instant now);
-  int64_t kept_from_probe(Instant now) const;
-  Instant probe(Instant now);  // if one is due; gives when to look again
   wire::Feedback compose(Instant now) const;
   void send_direct(wire::Feedback feedback, Instant now);
-  bool send_cellular(wire::Feedback feedback, int64_t credit_kept, Instant now);
+  Bytes seal(wire::Feedback feedback, Bytes datagram = {});
 
   Context& context_;
-  RelayLink& link_;
   CarId sender_;
   StreamId stream_;
   bool acknowledges_;  // the encoder picks its references by what has been decoded
@@ -56,6 +54,7 @@ class Receiver {
   wire::Sealer key_;
   wire::ClockBound clock_;  // from the sender's to ours
   Credit credit_;
+  ReceiverPath path_;
   Assembler assembler_;
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};
@@ -65,6 +64,8 @@ class Receiver {
   Instant over_at_ = kNever;
   bool holding_ = false;
   bool key_wanted_told_ = true;
+  bool searching_told_ = false;
+  uint8_t repair_count_ = 0;
   uint64_t delivered_told_ = 0;
   Duration decode_time_{};
   Instant joined_at_;
@@ -73,7 +74,6 @@ class Receiver {
   Instant last_direct_notice_;
   Instant feedback_at_;
   Instant wakeup_ = kLongAgo;
-  Prober prober_;
 };
 
 }  // namespace sidelink::car

@@ -29,7 +29,7 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
   if (datagram.kind == wire::Kind::kWelcome) {
     if (joining) on_welcome(datagram.body, arrived, now);
   } else if (datagram.kind == wire::Kind::kNotice) {
-    if (watching) receiver_->on_notice(datagram.body, true, arrived);
+    if (watching) receiver_->on_notice(datagram.body, std::nullopt, arrived, now);
     if (watching && receiver_->last_notice() == kLongAgo) wakeup_ = now;
   } else if (watching) {
     // After a long pause the clock bound is too old to trust, and tick() is about to drop the receiver.

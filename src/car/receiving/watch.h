@@ -24,7 +24,7 @@ class Watch {
   void drop_invalid(Instant now);
 
   CarId sender() const { return sender_; }
-  Receiver* receiver() { return receiver_.get(); }
+  Receiver* receiver() const { return receiver_.get(); }
   WatchState state() const;
 
  private:

@@ -16,13 +16,13 @@ constexpr Duration kSilenceYields = 6s;
 constexpr Duration kLeaseSlack = 2s;
 constexpr Duration kLeavingLease = 3s;
 
-constexpr int64_t kCreditWelcome = 1400;  // a few knocks, a handshake, a binding and a probe
+constexpr int64_t kCreditWelcome = 1400;                                 // a few attaches and a probe
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
 constexpr int64_t kCreditUsual = kCreditKept + 1200;
 constexpr int64_t kCreditSearching = 2 * kCreditUsual;
 constexpr int64_t kSenderKeeps = 1200;          // for its own failover, and for answering probes
 constexpr Duration kReceiversFirstFor = 200ms;  // after a welcome, it keeps none
-constexpr double kRenewalShare = 0.12;          // of the stream's income, for each receiver
+constexpr double kRenewalShare = 0.16;          // of the stream's income, for each receiver
 constexpr double kRenewalMin = 2600;            // bytes a second: what a search for a relay takes
 constexpr double kUpkeepBytesPerCar = 600;
 
@@ -51,6 +51,12 @@ std::vector<Watcher*> Audience::unproved(Instant now) {
       newest.push_back(&each->watcher);
   }
   return newest;
+}
+
+std::vector<Watcher*> Audience::welcomed(Instant now) {
+  std::vector<Watcher*> all = unproved(now);
+  for (Watcher& watcher : watchers_) all.push_back(&watcher);
+  return all;
 }
 
 std::vector<CarId> Audience::viewers(Instant now) {
@@ -123,7 +129,8 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
 
   if (std::ranges::count(key_holders_, peer) == 0) key_holders_.push_back(peer);
   const Instant arrived = applicant.arrived;
-  Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
+  Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived};
+  watcher.credential = peer;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);

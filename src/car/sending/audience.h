@@ -6,6 +6,7 @@
 #pragma once
 
 #include "car/common/context.h"
+#include "car/path/timing.h"
 #include "car/sending/advertiser.h"
 #include "car/sending/budget.h"
 #include "car/sending/packetizer.h"
@@ -21,11 +22,10 @@ struct Watcher {
   uint64_t join_name = 0;
   Instant last_heard;
   Instant last_direct;
-  Instant last_cellular;
   Instant welcomed;
   bool proved = false;
   Instant last_notice = kLongAgo;
-  Instant last_reminder = kLongAgo;
+  wire::Credential credential;
 
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
@@ -37,10 +37,9 @@ struct Watcher {
   Instant renewed_at;
 
   bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
-  bool unheard(Instant now) const { return now - last_heard > 500ms; }  // it probes more often than that
+  bool unheard(Instant now) const { return now - last_heard > kProbeGap + kCallGap; }
   int64_t held() const { return credit - spent; }
   bool lacks_first_credit() const { return credit < kCreditKept - 300; }
-  bool stranded(Instant now) const { return unheard(now) || now - last_cellular > 1s; }
 };
 
 class Audience {
@@ -70,6 +69,7 @@ class Audience {
   const std::vector<Watcher>& watchers() const { return watchers_; }
   // Cars that were welcomed and still have room, but have not been heard since, each by its newest join.
   std::vector<Watcher*> unproved(Instant now);
+  std::vector<Watcher*> welcomed(Instant now);  // those and the watchers
   bool has_room_for(CarId car, Instant now) const;
   double upkeep_bytes_per_s() const;
 

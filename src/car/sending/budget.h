@@ -5,13 +5,13 @@
 #include <deque>
 #include <optional>
 
-#include "car/common/purse.h"
+#include "car/common/allowance.h"
 
 namespace sidelink::car {
 
 inline constexpr Duration kBudgetWindow = 10s;
 
-class Budget final : public Purse {
+class Budget final : public Allowance {
  public:
   Budget(double share, double floor_bytes_per_s)
       : share_(share), floor_(floor_bytes_per_s), expected_(floor_bytes_per_s) {}

@@ -97,7 +97,7 @@ std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal
   if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
   const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
-  const wire::Room room = link_.room();
+  const wire::Room room = path_.room();
   const double uploads =
       static_cast<double>(frame.upload_count(deal.asks)) / static_cast<double>(deal.asks.size());
   const bool crowded =
@@ -131,7 +131,7 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
 bool Buyer::holding(const SentFrame& frame, double upkeep_bytes_per_s, Instant now) const {
   const auto bytes =
       static_cast<int64_t>(2 * (can_shrink_ ? 0 : frame.packets.size()) * wire::kDatagramBytesMax);
-  return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(link_.room()) ||
+  return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(path_.room()) ||
          budget_.available_for_repairs(upkeep_bytes_per_s, now) < bytes;
 }
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "car/common/pricing.h"
-#include "car/path/relay_link.h"
+#include "car/path/sender_path.h"
 #include "car/sending/budget.h"
 #include "car/sending/market.h"
 #include "car/sending/sent_frame.h"
@@ -15,8 +15,8 @@ namespace sidelink::car {
 
 class Buyer {
  public:
-  Buyer(Context& context, const Budget& budget, const RelayLink& link, bool can_shrink)
-      : context_(context), budget_(budget), link_(link), can_shrink_(can_shrink) {}
+  Buyer(Context& context, const Budget& budget, const SenderPath& path, bool can_shrink)
+      : context_(context), budget_(budget), path_(path), can_shrink_(can_shrink) {}
 
   // The others are refused, each with its reason.
   Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
@@ -44,7 +44,7 @@ class Buyer {
 
   Context& context_;
   const Budget& budget_;
-  const RelayLink& link_;
+  const SenderPath& path_;
   bool can_shrink_;
   Market market_;
   double waste_left_ = 0;  // how many bytes may still be expected to come late

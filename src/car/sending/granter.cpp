@@ -84,7 +84,7 @@ void Granter::note_cellular_notice(const Watcher& watcher, uint32_t counter, Ins
 }
 
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
-  const RoundTrip& trip = link_.round_trip();
+  const RoundTrip& trip = path_.round_trip();
   return journeys_[ask.car].chance(frame.time_left(ask, now), ask.wanted.size(),
                                    {trip.mean(), trip.deviation()}, now);
 }
@@ -110,9 +110,9 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (ask.unreachable || !link_.usable(stream_, now)) return Counter::kRefusedNoPath;
+  if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
-  if (frame.deadline - now <= link_.round_trip().least()) return Counter::kRefusedLate;
+  if (frame.deadline - now <= path_.round_trip().least()) return Counter::kRefusedLate;
   return {};
 }
 
@@ -129,16 +129,16 @@ bool Granter::holding(Instant now) const {
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   // Ours is early by a real round trip, and the relay's by a real way down, which its clock bound cannot
   // see past. So nothing goes out on either leg that could not arrive in time.
-  const Instant send_by = frame.deadline - link_.round_trip().least();
+  const Instant send_by = frame.deadline - path_.round_trip().least();
   const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
-  wire::Grant grant{link_.to_relay_clock(now), link_.to_relay_clock(frame.deadline - decode_time)};
+  wire::Grant grant{path_.to_relay_clock(now), path_.to_relay_clock(frame.deadline - decode_time)};
   std::vector<wire::Release> releases;
   size_t bytes = 0;
   Bytes body;
   ByteWriter out(body);
   const auto send = [&](wire::Kind kind) {
     bytes += context_.billed_up(body.size());
-    link_.send(kind, stream_, body, now, send_by);
+    path_.send(kind, body, now, send_by);
     body.clear();
   };
 
@@ -155,17 +155,15 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
     bytes += grant.receivers.size() * context_.billed_down(packet.bytes.size());
     context_.counters.add(Counter::kPacketsGranted, grant.receivers.size());
     if (packet.uploaded_to == kNoSite) {
-      packet.uploaded_to = *link_.site();
+      packet.uploaded_to = *path_.site();
       context_.counters.add(Counter::kPacketsUploaded);
       wire::put_upload(out, grant, packet.bytes);
       send(wire::Kind::kUpload);
       continue;
     }
-    auto release = std::ranges::find_if(releases, [&](const wire::Release& each) {
-      return each.cache_site == packet.uploaded_to && each.grant.receivers == grant.receivers;
-    });
-    if (release == releases.end())
-      release = releases.insert(release, {grant, packet.uploaded_to, frame.number});
+    auto release = std::ranges::find_if(
+        releases, [&](const wire::Release& each) { return each.grant.receivers == grant.receivers; });
+    if (release == releases.end()) release = releases.insert(release, {grant, frame.number});
     release->packets.push_back(index);
   }
   for (const wire::Release& release : releases) {

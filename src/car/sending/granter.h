@@ -16,16 +16,16 @@ namespace sidelink::car {
 
 class Granter {
  public:
-  Granter(Context& context, StreamId stream, const SourceInfo& source, Budget& budget, RelayLink& link,
+  Granter(Context& context, StreamId stream, const SourceInfo& source, Budget& budget, SenderPath& path,
           const Audience& audience)
       : context_(context),
         stream_(stream),
         budget_(budget),
-        link_(link),
+        path_(path),
         audience_(audience),
         chain_(source.chained ? std::optional(Chain{}) : std::nullopt),
         sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0),
-        buyer_(context, budget, link, sizer_.can_shrink()),
+        buyer_(context, budget, path, sizer_.can_shrink()),
         resender_(context, stream) {}
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
@@ -56,7 +56,7 @@ class Granter {
   Context& context_;
   StreamId stream_;
   Budget& budget_;
-  RelayLink& link_;
+  SenderPath& path_;
   const Audience& audience_;
   std::optional<Chain> chain_;
   FrameSizer sizer_;

@@ -5,9 +5,6 @@ namespace {
 
 constexpr Duration kRejoinWait = 6s;      // longer than a collision burst
 constexpr Duration kHoldingLife = 250ms;  // it takes a pass over the whole window to judge
-constexpr Duration kReminderGap = 500ms;
-constexpr Duration kReminderGapBlind = 250ms;
-constexpr Duration kRemindedFor = 8s;
 constexpr Duration kAcknowledgerSilenceMax = 1s;
 
 // A wish for a key frame that was sent before the last one could have arrived is already met.
@@ -17,11 +14,10 @@ constexpr Duration kKeyFrameFlight = 55ms;
 
 Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
     : context_(context),
-      link_(link),
       source_(source),
       stream_(make_stream_id(std::chrono::floor<std::chrono::days>(context.wall), context.entropy.next())),
       budget_(context.policy().budget_share, source.floor_bytes_per_s),
-      disturbances_told_(link.disturbances()) {}
+      path_(context, link, stream_, budget_) {}
 
 bool Sender::continues(Instant capture) const {
   return !stopped_ && (!begun() || (capture >= last_capture_ && capture - last_capture_ <= kCaptureGapMax));
@@ -45,7 +41,7 @@ Instant Sender::ends_at() const {
 Instant Sender::next_wakeup() const {
   if (granter_.has_news()) return kLongAgo;
   const bool times_gap = begun() && !stopped_ && gap_seen_at_ == kNever;
-  return std::min(ends_at(), times_gap ? last_capture_ + kCaptureGapMax : kNever);
+  return std::min({ends_at(), path_.next_wakeup(), times_gap ? last_capture_ + kCaptureGapMax : kNever});
 }
 
 void Sender::send_frame(const SourceFrame& frame, Instant now) {
@@ -87,9 +83,12 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   }
   granter_.keep(frame, std::move(made.sealed), std::move(made.packets), now);
 
-  for (Watcher& watcher : audience_.watchers()) remind(watcher, now);
-  for (Watcher* watcher : audience_.unproved(now)) {
-    if (watcher->blind(now)) remind(*watcher, now);
+  if (!context_.policy().repair) return;
+  update_path(now);
+  // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    const bool astray = watcher->proved && !path_.hears(watcher->car, named_, now);
+    if (watcher->lacks_first_credit() || watcher->blind(now) || astray) notify(*watcher, {}, now);
   }
 }
 
@@ -119,38 +118,53 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
 void Sender::answer_joins(Instant now) {
   const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
   audience_.answer_joins({.codec = source_.codec, .timing = timing}, packetizer_, now);
-  if (audience_.anyone_welcomed()) link_.join(stream_, context_.id(), budget_, now);
+  if (audience_.anyone_welcomed()) path_.begin(now);
 }
 
-void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now) {
+void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now) {
+  on_feedback(car, sealed, std::nullopt, arrived, now);
+}
+
+void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  path_.on_delivery(delivery, now);
+  if (delivery.kind == wire::Kind::kFeedbackDown)
+    on_feedback(delivery.from, delivery.payload, delivery.site, delivery.arrived, now);
+}
+
+void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived,
+                         Instant now) {
+  const bool direct = !via;
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(sealed);
   if (!feedback) return context_.counters.add(Counter::kMalformed);
-  const Watcher* known = audience_.find(car);
-  const bool was_searching = known == nullptr || known->state.searching;
   Watcher* watcher = audience_.open(car, sealed, *feedback, arrived, now);
   if (watcher == nullptr) return;
   if (feedback->leaving) return audience_.leave(car, now);
-  (direct ? watcher->last_direct : watcher->last_cellular) = arrived;
-  if (watcher->state.searching && !was_searching) link_.check_relay(now);
+  if (direct) {
+    watcher->last_direct = arrived;
+  } else {
+    update_path(now);
+    path_.note_heard(car, *via, arrived);
+  }
 
   granter_.on_feedback(*watcher, *feedback, direct);
   const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
     return wire::ahead(request.frame, newest_) > 0;
   });
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link.
-  if (feedback->notice_wanted || (asks_ahead && direct)) {
-    notify(*watcher, {.echo = static_cast<uint16_t>(feedback->counter), .answer = true}, direct, now);
-  }
+  const wire::Notice answer{.echo = static_cast<uint16_t>(feedback->counter), .answer = true};
+  if (direct && (feedback->notice_wanted || asks_ahead)) notify(*watcher, answer, now);
+  if (!via || !feedback->notice_wanted) return;
+  const uint32_t counter = watcher->channel.counter();
+  if (path_.answer(*via, {car, seal(*watcher, answer, false, now)}, now))
+    granter_.note_cellular_notice(*watcher, counter, now);
 }
 
-void Sender::notify(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
-  if (!direct && !link_.usable(stream_, now)) return;
+Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  notice.site = link_.site().value_or(kNoSite);
-  notice.disturbances = link_.disturbances();
+  notice.site = path_.named();
   if (!direct || now - holding_judged_at_ >= kHoldingLife) {
     holding_ = granter_.holding(now);
     holding_judged_at_ = now;
@@ -166,37 +180,48 @@ void Sender::notify(Watcher& watcher, wire::Notice notice, bool direct, Instant 
   wire::put_notice(out, notice);
   watcher.channel.seal(datagram, start);
   watcher.last_notice = now;
-  if (direct) {
-    context_.output.direct.push_back(std::move(datagram));
-  } else if (budget_.try_spend(context_.billed_carried(datagram.size()), now)) {
-    link_.carry(wire::Kind::kNoticeUp, stream_, watcher.car, datagram, now);
-    granter_.note_cellular_notice(watcher, notice.counter, now);
-  }
+  return datagram;
+}
+
+void Sender::notify(Watcher& watcher, const wire::Notice& notice, Instant now) {
+  context_.output.direct.push_back(seal(watcher, notice, true, now));
 }
 
 void Sender::notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now) {
-  notify(watcher, notice, true, now);
-  if (watcher.blind(now)) notify(watcher, notice, false, now);
+  notify(watcher, notice, now);
+  if (watcher.blind(now) && path_.usable() && path_.reaches(watcher.car, now))
+    path_.call(*path_.site(), {watcher.car, seal(watcher, notice, false, now)}, std::nullopt, now);
 }
 
-// A receiver that has fallen silent may have no credit left with which to ask for more.
-void Sender::remind(Watcher& watcher, Instant now) {
-  if (!context_.policy().repair || now - watcher.last_heard > kRemindedFor) return;
-  if (watcher.lacks_first_credit() || watcher.blind(now) || watcher.stranded(now))
-    notify(watcher, {}, true, now);
-  const Duration gap = watcher.blind(now) ? kReminderGapBlind : kReminderGap;
-  if (!watcher.stranded(now) || now - watcher.last_reminder < gap) return;
-  if (!watcher.blind(now) && budget_.available(now) < kCreditKept) return;  // the bytes are better lent
-  watcher.last_reminder = now;
-  notify(watcher, {}, false, now);
+void Sender::update_path(Instant now) {
+  absl::InlinedVector<SenderPath::ReceiverNews, kReceiversMax> receivers;
+  for (const Watcher* watcher : audience_.welcomed(now)) {
+    const wire::Feedback& said = watcher->state;
+    receivers.push_back({watcher->car, said.site, said.searching, said.unreachable && !said.searching,
+                         watcher->blind(now), said.repairs});
+  }
+  path_.set_receivers(receivers, now);
+}
+
+// Cellular bytes go only on receivers that the direct link cannot tell, or has told in vain.
+void Sender::call(const Path::Visit& visit, Instant now) {
+  path_.greet(visit.site, now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    const bool blind = watcher->blind(now);
+    if (path_.hears(watcher->car, path_.named(), now) ||
+        !(blind || (visit.insistent && watcher->state.searching)))
+      continue;
+    const auto introduction = blind ? std::optional(watcher->credential) : std::nullopt;
+    path_.call(visit.site, {watcher->car, seal(*watcher, {}, false, now)}, introduction, now);
+  }
 }
 
 void Sender::end(Instant now) {
   for (int copy = 0; copy < 2; ++copy) {
-    for (Watcher& watcher : audience_.watchers()) notify(watcher, {.ended = true}, true, now);
+    for (Watcher& watcher : audience_.watchers()) notify(watcher, {.ended = true}, now);
   }
   for (Watcher& watcher : audience_.watchers()) notify_on_every_link(watcher, {.ended = true}, now);
-  link_.leave(stream_, now);
+  path_.end(now);
 }
 
 void Sender::drop_invalid(Instant now) {
@@ -205,16 +230,18 @@ void Sender::drop_invalid(Instant now) {
   packetizer_.change_key();
   rejoins_until_ = now + kRejoinWait;
   granter_.forget_all();
-  for (Watcher& watcher : audience_.watchers()) notify(watcher, {.rejoin = true}, true, now);
+  for (Watcher& watcher : audience_.watchers()) notify(watcher, {.rejoin = true}, now);
   audience_.remove_all(now);
 }
 
 void Sender::tick(Instant now) {
   if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
   granter_.decide(now);
-  if (link_.disturbances() == disturbances_told_ || !link_.usable(stream_, now)) return;
-  disturbances_told_ = link_.disturbances();
-  for (Watcher& watcher : audience_.watchers()) notify_on_every_link(watcher, {}, now);
+  for (const Path::Visit& visit : path_.tick(now)) call(visit, now);
+  if (std::exchange(named_, path_.named()) == path_.named() || named_ == kNoSite) return;
+  for (Watcher& watcher : audience_.watchers()) {
+    if (!path_.hears(watcher.car, named_, now)) notify_on_every_link(watcher, {}, now);
+  }
 }
 
 }  // namespace sidelink::car

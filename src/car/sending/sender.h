@@ -24,7 +24,8 @@ class Sender {
   void end(Instant now);
 
   void on_join(const wire::DirectDatagram& join, Instant arrived, Instant now);
-  void on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now);
+  void on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now);
+  void on_cellular(const RelayLink::Delivery& delivery, Instant now);
 
   // Shuts out receivers whose credentials no longer hold.
   void drop_invalid(Instant now);
@@ -34,6 +35,7 @@ class Sender {
   Instant ends_at() const;
 
   StreamId stream() const { return stream_; }
+  const Path& path() const { return path_; }
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   size_t receiver_count() const { return audience_.watchers().size(); }
@@ -42,19 +44,22 @@ class Sender {
  private:
   void transmit(const SourceFrame& frame, Instant now);
   void answer_joins(Instant now);
-  void notify(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
-  void remind(Watcher& watcher, Instant now);
+  void on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);
+  Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
+  void notify(Watcher& watcher, const wire::Notice& notice, Instant now);  // on the direct link
   void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
+  void update_path(Instant now);
+  void call(const Path::Visit& visit, Instant now);
 
   Context& context_;
-  RelayLink& link_;
   SourceInfo source_;
   StreamId stream_;
   Advertiser advertiser_{context_, stream_, source_.codec};
   Packetizer packetizer_{context_.entropy};
   Budget budget_;
+  SenderPath path_;
   Audience audience_{context_, stream_, budget_};
-  Granter granter_{context_, stream_, source_, budget_, link_, audience_};
+  Granter granter_{context_, stream_, source_, budget_, path_, audience_};
 
   uint64_t frame_count_ = 0;
   FrameNumber newest_ = 0;
@@ -66,7 +71,7 @@ class Sender {
   // would only have held up fresh ones. It goes out if the next refers to it, or a first receiver is in time
   // for it.
   std::optional<SourceFrame> held_;
-  uint8_t disturbances_told_;
+  SiteId named_ = kNoSite;  // the relay that receivers were last told of
   bool stopped_ = false;
   bool holding_ = false;
   Instant holding_judged_at_ = kLongAgo;

@@ -133,8 +133,8 @@ class CarLedger {
  private:
   // The promise binds from the moment that the relay sends its reply, whether or not the car hears it.
   void note_acknowledgement(const CellularDatagram& datagram) {
-    if (datagram.kind != CellularKind::kHeartbeat || !datagram.exchange) return;
-    const std::pair name{datagram.relay, *datagram.exchange};
+    if (!datagram.report_number()) return;
+    const std::pair name{datagram.relay, *datagram.report_number()};
     if (datagram.direction == Direction::kUp) {
       if (datagram.fate == CellularFate::kDelivered) reports_[name] = &datagram;
       return;

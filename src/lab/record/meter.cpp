@@ -25,26 +25,37 @@ std::vector<PacketRange> requested_in(const wire::Feedback& feedback) {
   return ranges;
 }
 
-void read_heartbeat(const wire::CellularDatagram& datagram, CellularDatagram& record) {
-  const auto heartbeat = wire::parse_heartbeat(datagram);
-  if (!heartbeat || !heartbeat->report) return;
-  record.exchange = heartbeat->report->number;
-  for (const wire::ReportEntry& entry : heartbeat->report->entries)
+void read_report(const wire::UsageReport& report, CellularDatagram& record) {
+  record.report = report.number;
+  for (const wire::ReportEntry& entry : report.entries)
     record.entries.push_back({entry.writer, {entry.stream, entry.site, entry.up, entry.down}});
 }
 
-void read_carried(const wire::CellularDatagram& datagram, CellularDatagram& record) {
-  const auto carried = wire::parse_carried(datagram);
-  if (!carried) return;
+void read_carried(const wire::CellularDatagram& datagram, const wire::Carried& carried,
+                  CellularDatagram& record) {
   const bool at_sender = datagram.kind == Kind::kFeedbackDown || datagram.kind == Kind::kNoticeUp;
-  if (at_sender) record.receivers.push_back(carried->peer);
+  if (at_sender) record.receivers.push_back(carried.peer);
   if (record.kind == CellularKind::kNotice) {
-    if (const auto notice = wire::parse_notice(carried->sealed); notice && notice->answer)
+    if (const auto notice = wire::parse_notice(carried.sealed); notice && notice->answer)
       record.exchange = notice->echo;
-  } else if (const auto feedback = wire::parse_feedback(carried->sealed)) {
+  } else if (const auto feedback = wire::parse_feedback(carried.sealed)) {
     record.exchange = static_cast<uint16_t>(feedback->counter);
     record.packets = requested_in(*feedback);
   }
+}
+
+void read_message(const wire::CellularDatagram& datagram, CellularDatagram& record) {
+  std::optional<wire::Carried> carried;
+  if (record.direction == Direction::kDown) {
+    const auto message = wire::parse_down_message(datagram);
+    if (!message) return;
+    carried = message->carried;
+    record.report = message->reply.saved_report;
+  } else if (const auto message = wire::parse_up_message(datagram)) {
+    carried = message->carried;
+    if (message->heartbeat.report) read_report(*message->heartbeat.report, record);
+  }
+  if (carried) read_carried(datagram, *carried, record);
 }
 
 void read_repair(const wire::CellularDatagram& datagram, CellularDatagram& record) {
@@ -71,8 +82,6 @@ CellularKind classify(Kind kind) {
   switch (kind) {
     case Kind::kAttach:
     case Kind::kAttached:
-    case Kind::kKnock:
-    case Kind::kKnockAnswer:
       return CellularKind::kHandshake;
     case Kind::kHeartbeat:
     case Kind::kReply:
@@ -120,12 +129,8 @@ void read_cellular(ByteView datagram, CellularDatagram& record) {
   if (!parsed || wire::is_uplink(parsed->kind) != (record.direction == Direction::kUp)) return;
   record.stream = parsed->stream;
   record.kind = classify(parsed->kind);
-  if (parsed->kind == Kind::kHeartbeat) {
-    read_heartbeat(*parsed, record);
-  } else if (parsed->kind == Kind::kReply) {
-    if (const auto reply = wire::parse_reply(parsed->body)) record.exchange = reply->saved_report;
-  } else if (record.kind == CellularKind::kFeedback || record.kind == CellularKind::kNotice) {
-    read_carried(*parsed, record);
+  if (wire::carries_heartbeat(parsed->kind) || wire::carries_reply(parsed->kind)) {
+    read_message(*parsed, record);
   } else if (parsed->kind == Kind::kUpload || parsed->kind == Kind::kRelease ||
              parsed->kind == Kind::kRepair) {
     read_repair(*parsed, record);

@@ -118,11 +118,17 @@ struct CellularDatagram {
   std::optional<StreamId> stream;
   std::vector<PacketRange> packets;
   std::vector<CarId> receivers;  // that a grant serves; or the one whose Feedback or Notice this is
-  // Names a Feedback, and the Notice that answers it; or a ledger report, and its acknowledgement.
+  // Names a Feedback, and the Notice that answers it. In a heartbeat of version 1 it stands for `report`.
   std::optional<uint16_t> exchange;
   std::vector<ReportedEntry> entries;
+  std::optional<uint16_t> report;  // names a ledger report going up, and its acknowledgement coming down
+  static constexpr size_t kFieldsInVersion1 = 14;
   SIDELINK_FIELDS(at, car, relay, direction, fate, arrival, in_spike, bytes, kind, stream, packets, receivers,
-                  exchange, entries)
+                  exchange, entries, report)
+
+  std::optional<uint16_t> report_number() const {
+    return kind == CellularKind::kHeartbeat && exchange ? exchange : report;
+  }
 };
 
 }  // namespace sidelink::lab::record

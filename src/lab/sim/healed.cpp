@@ -46,9 +46,7 @@ class HealedViewing {
     if (whole_ >= kWholeFramesMin && shown_ < whole_ / 2)
       return "shows under half of the frames that arrive whole";
     if (viewing_.first_shown > from_) return nullptr;  // a burst may have kept it from joining
-    const auto acknowledges = [](const CellularDatagram& datagram) {
-      return datagram.kind == check::CellularKind::kHeartbeat && datagram.exchange;
-    };
+    const auto acknowledges = [](const CellularDatagram& datagram) { return datagram.report.has_value(); };
     if (!heard(viewing_.stream->sender, acknowledges)) return "its sender gets no ledger acknowledgement";
     if (in_burst_) return nullptr;  // it may rightly have run out of credit
     if (!heard(viewing_.receiver, acknowledges)) return "gets no ledger acknowledgement";

@@ -57,19 +57,18 @@ std::string DirectTrace::take_rows(bool last) {
 
 void CellularTrace::on_sent(ByteView datagram, Instant at) {
   const auto parsed = wire::parse_cellular(datagram);
-  if (!parsed || parsed->kind != wire::Kind::kHeartbeat) return;
-  const auto heartbeat = wire::parse_heartbeat(*parsed);
-  if (!heartbeat || heartbeat->closing) return;  // that reply waits for a disk
+  if (!parsed || !wire::carries_heartbeat(parsed->kind)) return;
   probes_[probes_sent_++ % probes_.size()] = {parsed->stream, static_cast<uint16_t>(parsed->counter), at};
 }
 
 void CellularTrace::on_received(ByteView datagram, Instant at) {
   const auto parsed = wire::parse_cellular(datagram);
-  if (!parsed || parsed->kind != wire::Kind::kReply) return;
-  const auto reply = wire::parse_reply(parsed->body);
-  if (!reply) return;
+  if (!parsed || !wire::carries_reply(parsed->kind)) return;
+  const auto message = wire::parse_down_message(*parsed);
+  if (!message || message->reply.held >= wire::kHeldMax) return;
+  const wire::Reply& reply = message->reply;
   for (Probe& probe : probes_) {
-    if (probe.sent > at || probe.stream != parsed->stream || probe.counter != reply->echo) continue;
+    if (probe.sent > at || probe.stream != parsed->stream || probe.counter != reply.echo) continue;
     const Instant sent = std::exchange(probe.sent, kNever);
     if (row_at_ == kNever)
       rows_ += "time_ms,delay_ms\n";
@@ -78,7 +77,7 @@ void CellularTrace::on_received(ByteView datagram, Instant at) {
     else
       return;
     row_at_ = sent;
-    rows_ += fmt::format("{:.3f},{:.3f}\n", to_ms(time_), to_ms(at - sent) / 2);
+    rows_ += fmt::format("{:.3f},{:.3f}\n", to_ms(time_), to_ms(std::max(at - sent - reply.held, 0us)) / 2);
     return;
   }
 }

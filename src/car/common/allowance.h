@@ -1,0 +1,67 @@
+// What pays for a stream's cellular bytes. Whoever causes a byte pays first, replies and onward legs too.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace sidelink::car {
+
+// What it takes to search for a relay for some seconds, and then to be heard through it. Only that may be
+// paid for out of the last of these bytes.
+inline constexpr int64_t kSearchBytes = 1800;
+
+// Requests leave this much of a receiver's credit alone.
+inline constexpr int64_t kCreditKept = 2600;
+static_assert(kCreditKept > kSearchBytes);
+
+// A receiver that has been off the direct link this long is blind. It is lent, and keeps, twice as much.
+inline constexpr Duration kBlindAfter = 250ms;
+
+// A receiver stops spending this long after the sender last confirmed its credit, so the sender knows when
+// the credit of a receiver that vanished can no longer be used.
+inline constexpr Duration kCreditLease = 12s;
+
+class Allowance {
+ public:
+  virtual ~Allowance() = default;
+
+  virtual int64_t available(Instant now) const = 0;
+  virtual void spend(int64_t bytes) = 0;
+  virtual bool renewable(Instant /*now*/) const { return true; }  // more can come without a relay
+
+  bool ample(Instant now) const { return available(now) >= kSearchBytes; }
+
+  // Spends nothing unless `kept` would be left.
+  bool try_spend(size_t bytes, Instant now, int64_t kept = 0) {
+    const auto amount = static_cast<int64_t>(bytes);
+    if (amount + kept > available(now)) return false;
+    spend(amount);
+    return true;
+  }
+};
+
+// A receiver's allowance. Both totals only grow, so a notice that is lost, repeated or overtaken does no
+// harm.
+class Credit final : public Allowance {
+ public:
+  void renew(uint64_t granted, Instant heard) {
+    granted_ = std::max(granted_, static_cast<int64_t>(granted));
+    heard_ = std::max(heard_, heard);
+  }
+
+  int64_t available(Instant now) const override {
+    return now - heard_ < kCreditLease ? granted_ - spent_ : 0;
+  }
+  bool renewable(Instant now) const override { return now - heard_ <= kBlindAfter; }
+  void spend(int64_t bytes) override { spent_ += bytes; }
+  int64_t spent() const { return spent_; }
+
+ private:
+  int64_t granted_ = 0;
+  int64_t spent_ = 0;
+  Instant heard_ = kLongAgo;
+};
+
+}  // namespace sidelink::car

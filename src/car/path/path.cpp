@@ -1,0 +1,214 @@
+#include "car/path/path.h"
+
+namespace sidelink::car {
+
+using enum PathState;
+
+void Path::begin(Instant now) {
+  if (state_ != kIdle || !context_.policy().repair) return;
+  link_.enter(stream_);
+  enter(kSearching, now);
+  wakeup_ = now;
+}
+
+void Path::end(Instant now) {
+  if (std::exchange(state_, kIdle) != kIdle) link_.leave({relay_, stream_, allowance_}, now);
+}
+
+bool Path::usable() const {
+  return state_ != kIdle && state_ < kSearching && link_.online() && link_.sessions().find(relay_) != nullptr;
+}
+
+PathState Path::judge(Instant now) const {
+  if (!link_.online()) return kOffline;
+  const RelaySession* session = link_.sessions().find(relay_);
+  if (state_ == kSearching || session == nullptr || session->channel.worn() ||
+      now - asked_at_ >= answer_wait())
+    return kSearching;
+  if (trips_in_time(now)) return kWorking;
+  return state_ == kWorking || (state_ == kChecking && asked_at_ != kNever) ? kChecking : kWaiting;
+}
+
+void Path::enter(PathState state, Instant now) {
+  // A question that was open when the modem went down says nothing against the relay.
+  if (state == kOffline && state_ != kSearching) asked_at_ = kNever;
+  if (state == kSearching && move_ && move_->answered != kNever) {
+    shun(relay_, now + kShunTime);
+    switch_to(move_->to, Counter::kFailovers);
+    state = kWaiting;
+  }
+  if (state == kSearching) asked_at_ = std::min(asked_at_, now);
+  if (state >= kSearching) move_.reset();
+  if (state == kChecking) visit(relay_);
+  state_ = state;
+  since_ = now;
+  ask_gap_ = trip_wait();
+  ask_at_ = now + ask_gap_;
+  tries_ = 0;
+  tried_ = kNoSite;
+  try_at_ = state == kSearching ? now : now + try_gap(0, 1, now);
+}
+
+void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
+  if (state_ == kIdle || delivery.kind == wire::Kind::kRepair) return;
+  const SiteId site = delivery.site;
+  wakeup_ = now;
+  const bool answers = delivery.asked >= asked_at_;
+  if (state_ == kSearching) {
+    if (!answers) return;
+    if (site != relay_) shun(relay_, now + kShunTime);
+    switch_to(site, Counter::kFailovers);
+    on_relay_found();
+    enter(kWaiting, now);
+    visit(site);
+  }
+  if (delivery.reply.unfit) shun(site, now + kShunTime);
+  if (site == relay_ && answers) asked_at_ = kNever;
+  const bool moving_there = move_ && move_->to == site;
+  if (delivery.round_trip) on_round_trip(site, *delivery.round_trip, now);
+  if (delivery.kind == wire::Kind::kAttached && (moving_there || site == tried_)) visit(site, !moving_there);
+}
+
+void Path::switch_to(SiteId site, Counter reason) {
+  if (relay_ != kNoSite && relay_ != site) context_.counters.add(reason);
+  if (std::exchange(relay_, site) != site) shunned_until_.erase(site);
+  asked_at_ = kNever;
+  move_.reset();
+  wakeup_ = kLongAgo;
+}
+
+Instant Path::next_wakeup() const {
+  if (state_ == kIdle) return kNever;
+  return address_changes_ == link_.address_changes() ? wakeup_ : kLongAgo;
+}
+
+std::vector<Path::Visit> Path::tick(Instant now) {
+  if (now < next_wakeup()) return {};
+  const bool new_address =
+      std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
+  const PathState state = judge(now);
+  if (state != state_ || (new_address && state == kSearching)) enter(state, now);
+  wakeup_ = kNever;
+  if (state_ >= kSearching) {
+    if (state_ == kSearching) wakeup_ = try_next(now);
+    visits_.clear();
+    return {};
+  }
+
+  Instant next = std::min(review(now), move(now));
+  if (state_ == kWaiting) next = std::min({next, ask_again(now), try_next(now)});
+  if (state_ == kChecking) next = std::min(next, now + answer_wait());
+  // The relay must hear from the car's new address before it sends anything more to the old one.
+  if (new_address && std::ranges::count(visits_, relay_, &Visit::site) == 0)
+    post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = true}}, 0, now);
+  link_.fetch_revocations({relay_, stream_, allowance_, kSearchBytes}, now);
+  wakeup_ = std::min({wakeup_, next, asked_at_ + answer_wait()});
+  return std::exchange(visits_, {});
+}
+
+Instant Path::ask_again(Instant now) {
+  if (now < ask_at_) return ask_at_;
+  visit(relay_, true);
+  ask_gap_ = std::min(2 * ask_gap_, call_gap_max());
+  return ask_at_ = now + ask_gap_;
+}
+
+// A search begins with the relay in use, which may only have restarted, or been hidden by a spike.
+Instant Path::try_next(Instant now) {
+  if (now < try_at_) return try_at_;
+  std::vector<SiteId> sites = candidates();
+  if (state_ == kWaiting) std::erase(sites, relay_);
+  std::ranges::stable_partition(sites, [&](SiteId site) { return (site == relay_) != shunned(relay_, now); });
+  const auto count = static_cast<int>(sites.size());
+  if (count == 0 || (state_ == kWaiting && !allowance_.ample(now))) return try_at_ = now + kCallGap;
+  tried_ = sites[tries_ % count];
+  if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
+  return try_at_ = now + std::max(answer_wait(), try_gap(++tries_, count, now));
+}
+
+void Path::try_first(SiteId site, Instant now) {
+  tries_ = 0;
+  try_at_ = now + (reach(site, false, now) ? answer_wait() : kUnpaidWait);
+  wakeup_ = now;
+}
+
+Instant Path::move(Instant now) {
+  const auto ends = [&] { return (move_->answered == kNever ? move_->began : move_->answered) + kMoveWait; };
+  if (move_ && (now >= ends() || shunned(move_->to, now))) {
+    if (move_->answered != kNever && shunned(relay_, now) && !shunned(move_->to, now)) {
+      switch_to(move_->to, Counter::kFailovers);
+    } else {
+      shun(move_->to, now + kShunTime);
+    }
+    move_.reset();
+  }
+  if (!move_) {
+    const SiteId site = preferred(now);
+    if (site == kNoSite) return kNever;
+    move_ = {site, now, now};
+  }
+  if (now >= move_->try_at)
+    move_->try_at = now + (reach(move_->to, now > move_->began, now) ? kCallGap : kUnpaidWait);
+  return std::min(move_->try_at, ends());
+}
+
+// Most of an attach is the credential. It is left out where the relay should have it, and by a receiver whose
+// credit must last: its sender then gives that to each relay that it calls through.
+bool Path::reach(SiteId site, bool insistent, Instant now) {
+  const RelaySession* session = link_.sessions().find(site);
+  if (state_ != kSearching && session != nullptr && now - session->last_heard < kSessionQuietMax) {
+    visit(site, insistent);
+    return true;
+  }
+  const bool known = state_ != kSearching && link_.sessions().known_at(site);
+  const bool affordable = allowance_.renewable(now) || allowance_.available(now) >= kCreditKept;
+  return link_.attach({site, stream_, allowance_}, !known && affordable, now);
+}
+
+void Path::visit(SiteId site, bool insistent) {
+  if (std::ranges::count(visits_, site, &Visit::site) == 0) visits_.push_back({site, insistent});
+}
+
+bool Path::post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now) {
+  message.heartbeat.sending = sender_ == context_.id();
+  const bool asks = message.heartbeat.reply_wanted && site == relay_;
+  if (state_ == kIdle || !link_.post({site, stream_, allowance_, kept}, kind, std::move(message), now))
+    return false;
+  if (asks) {
+    asked_at_ = std::min(asked_at_, now);
+    wakeup_ = std::min(wakeup_, now + answer_wait());
+  }
+  return true;
+}
+
+// Hashing spreads a dead relay's streams over all its neighbours, and has a stream's cars try them in one
+// order.
+std::vector<SiteId> Path::candidates() const {
+  std::vector<SiteId> sites;
+  if (const wire::Site* home = context_.config.city->find(link_.home())) {
+    sites = home->neighbours;
+    sites.push_back(home->id);
+  }
+  std::erase_if(sites, [&](SiteId site) { return !link_.sessions().trusts(site); });
+  std::ranges::sort(sites, std::greater{}, [&](SiteId site) {
+    return std::pair(rank(site), mix(uint64_t{raw(sender_)} << 16 | raw(site)));
+  });
+  return sites;
+}
+
+bool Path::in_reach(SiteId cell, SiteId relay) const {
+  const wire::Site* site = context_.config.city->find(cell);
+  return site == nullptr || cell == relay || std::ranges::count(site->neighbours, relay) != 0;
+}
+
+void Path::shun(SiteId site, Instant until) {
+  Instant& shunned_until = shunned_until_.try_emplace(site, until).first->second;
+  shunned_until = std::max(shunned_until, until);
+}
+
+bool Path::shunned(SiteId site, Instant now) const {
+  const auto found = shunned_until_.find(site);
+  return found != shunned_until_.end() && now < found->second;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,47 @@
+// The repair path's timers. They all follow from how often a path is proved, and how long a relay may take to
+// answer.
+#pragma once
+
+#include "base/time.h"
+
+namespace sidelink::car {
+
+// Between a receiver's probes. Nothing proves a path between two, and they are most of a stream's upkeep.
+inline constexpr Duration kProbeGap = 660ms;
+
+// For a relay's answer, outside spikes. It is longer on a slower network: see Path::answer_wait().
+inline constexpr Duration kAnswerWait = 80ms;
+
+// Between a sender's calls to a receiver that it misses, and between tries at a relay to move to.
+inline constexpr Duration kCallGap = 3 * kAnswerWait;
+
+// A move is given up if the new relay does not answer in this time, or if the peers have not come in as long
+// again.
+inline constexpr Duration kMoveWait = 2 * kCallGap;
+
+// However long a search lasts, a sender tries every relay in reach this often. For a receiver that the direct
+// link does not reach, and which must then find the relay by itself, it takes half as long, and that receiver
+// half as long again.
+inline constexpr Duration kSearchRound = 880ms;
+
+// What could not be paid for is tried again after this long, since every frame brings more to spend.
+inline constexpr Duration kUnpaidWait = kAnswerWait / 4;
+
+// A relay that was left, or could not be moved to, is not chosen again for this long.
+inline constexpr Duration kShunTime = 4 * kProbeGap;
+
+// A session that has been quiet for longer may be gone at the relay, so a new one is made.
+inline constexpr Duration kSessionQuietMax = 2 * kProbeGap;
+
+inline constexpr Duration kFailoverMax = 2s;  // as promised
+
+// A fault just after a probe: the next is missed, the relay is asked twice, another answers, and a probe
+// passes.
+static_assert(kProbeGap + 8 * kAnswerWait < kFailoverMax);
+// The last relay in the list returns just after it was tried, and the receivers then follow the sender to it.
+static_assert(kSearchRound + kMoveWait + 4 * kAnswerWait < kFailoverMax);
+static_assert(kSearchRound / 2 + 3 * kSearchRound / 2 + 2 * kAnswerWait < kFailoverMax);
+// Receivers that have moved ahead of their sender are not yet missed at its relay when it gives the move up.
+static_assert(kMoveWait < kProbeGap);
+
+}  // namespace sidelink::car

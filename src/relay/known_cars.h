@@ -1,0 +1,40 @@
+// The cars whose credentials this relay has checked, and the secret that it shares with each. They can attach
+// with a short datagram, which costs a few hashes. Nothing here needs to survive a restart.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "relay/context.h"
+#include "wire/attach.h"
+
+namespace sidelink::relay {
+
+class KnownCars {
+ public:
+  struct Car {
+    wire::Credential credential;
+    absl::InlinedVector<wire::PairSecret, 1> secrets;  // one for each of the relay's keys, once worked out
+  };
+  struct Proof {
+    wire::Credential credential;
+    wire::PairSecret secret;
+  };
+
+  explicit KnownCars(const Context& context) : context_(context) {}
+
+  // Nothing unless a car of the fleet, known already or by this attach's credential, sealed the datagram.
+  std::optional<Proof> check(const wire::Attach& attach, ByteView datagram);
+
+  void introduce(const wire::Credential& credential);
+  void forget_secrets();  // the relay's keys have changed
+
+ private:
+  bool accepts(const wire::Credential& credential) const;
+  std::optional<Proof> check(Car& car, ByteView datagram) const;
+  void keep(Car car);
+
+  const Context& context_;
+  absl::flat_hash_map<CarId, Car> cars_;
+};
+
+}  // namespace sidelink::relay

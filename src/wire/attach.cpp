@@ -1,0 +1,93 @@
+#include "wire/attach.h"
+
+#include <openssl/crypto.h>
+
+#include "wire/fields.h"
+
+namespace sidelink::wire {
+namespace {
+
+ByteView without_tag(ByteView datagram) { return datagram.first(datagram.size() - kTagBytes); }
+Key shortened(const Digest& key) { return ByteReader(key).get_array<sizeof(Key)>(); }
+
+}  // namespace
+
+std::optional<Attach> parse_attach(ByteView body) {
+  ByteReader in(body);
+  Attach attach{in.get<CarId>(), in.get<WriterId>(), static_cast<uint32_t>(in.get_varint()),
+                static_cast<uint32_t>(in.get_varint()), get_car_clocks(in)};
+  bool has_credential = false;
+  get_flags(in, has_credential);
+  if (has_credential) attach.credential = get_credential(in);
+  if (!in.ok()) return {};
+  return attach;
+}
+
+void put_attach(ByteWriter& out, const Attach& attach) {
+  out.put(attach.car);
+  out.put(attach.writer);
+  out.put_varint(attach.number);
+  out.put_varint(attach.revocation_version);
+  put_car_clocks(out, attach.clocks);
+  put_flags(out, attach.credential.has_value());
+  if (attach.credential) put_credential(out, *attach.credential);
+}
+
+std::optional<Attached> parse_attached(ByteView body) {
+  ByteReader in(body);
+  const Attached attached{in.get<uint32_t>(), in.get<uint32_t>(), get_wall_time(in), get_reply(in)};
+  if (!in.ok()) return {};
+  return attached;
+}
+
+void put_attached(ByteWriter& out, const Attached& attached) {
+  out.put(attached.session);
+  out.put(attached.salt);
+  put_wall_time(out, attached.time);
+  put_reply(out, attached.reply);
+}
+
+std::optional<PairSecret> PairSecret::agree(const ExchangeKeys& ours, const PublicKey& theirs) {
+  const std::optional<SecretKey> shared = ours.agree(theirs);
+  if (!shared) return {};
+  return PairSecret(hmac(sha256(bytes_of("sidelink attach 2")), *shared));
+}
+
+Bytes PairSecret::write_attach(StreamId stream, SiteId site, const Attach& attach) const {
+  Bytes datagram = begin_cellular({Kind::kAttach, stream, site});
+  ByteWriter out(datagram);
+  put_attach(out, attach);
+  const Digest tag = hmac(secret_, datagram);
+  out.put_bytes(ByteView(tag).first(kTagBytes));
+  return datagram;
+}
+
+bool PairSecret::sealed_attach(ByteView datagram) const {
+  const Digest tag = hmac(secret_, without_tag(datagram));
+  return CRYPTO_memcmp(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) == 0;
+}
+
+// An attach and its answer begin with different bytes, so no attach's tag gives away a session's keys.
+SessionKeys PairSecret::car_keys(uint64_t name, ByteView answer_without_tag) const {
+  Bytes material(answer_without_tag.begin(), answer_without_tag.end());
+  ByteWriter(material).put(name);
+  const auto [up, down] = hkdf(secret_, material);
+  return {shortened(up), shortened(down)};
+}
+
+Channel PairSecret::write_attached(uint64_t name, const Attached& attached, Bytes& out) const {
+  ByteWriter writer(out);
+  put_attached(writer, attached);
+  const SessionKeys keys = car_keys(name, out);
+  Channel channel({.send = keys.receive, .receive = keys.send});
+  channel.seal(out);
+  return channel;
+}
+
+std::optional<Channel> PairSecret::read_attached(uint64_t name, ByteView datagram) const {
+  Channel channel(car_keys(name, without_tag(datagram)));
+  if (!channel.open(datagram, 0)) return {};
+  return channel;
+}
+
+}  // namespace sidelink::wire
