@@ -86,14 +86,22 @@ bool RowTable::write(Statement& statement, const Row& row) {
                        extra_of(row));
 }
 
-uint64_t RowTable::merge_row(const Row& row) {
+// Merges the first row. Catch-up brings long runs that are here already, so it counts in `held` those that
+// follow.
+uint64_t RowTable::merge_first(std::span<const Row> rows, size_t& held) {
+  const Row& row = rows.front();
   if (write(insert_, row)) return digest(row);
   std::optional<Row> stored;
-  each_row({row.key, row.key}, [&](Row& found) {
-    stored = std::move(found);
-    return false;
+  each_row({row.key, branch(row.key, Level::kCar).last}, [&](Row& found) {
+    if (!stored) {
+      stored = std::move(found);
+      return *stored == row;
+    }
+    if (held + 1 == rows.size() || found != rows[held + 1]) return false;
+    ++held;
+    return true;
   });
-  if (!stored) throw_damaged("an entry is both there and missing");
+  if (!stored || stored->key != row.key) throw_damaged("an entry is both there and missing");
   const uint64_t before = digest(*stored);
   if (!ledger::merge(*stored, row)) return 0;
   write(update_, *stored);
@@ -125,7 +133,12 @@ void RowTable::change_each(std::span<const Row> rows, bool may_empty,
 }
 
 void RowTable::merge(std::span<const Row> rows) {
-  change_each(rows, false, [&](const Row& row) { return merge_row(row); });
+  size_t held = 0;
+  change_each(rows, false, [&](const Row& row) -> uint64_t {
+    if (held == 0) return merge_first(rows.subspan(&row - rows.data()), held);
+    --held;
+    return 0;
+  });
 }
 
 void RowTable::erase(std::span<const Row> rows) {

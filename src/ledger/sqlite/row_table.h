@@ -30,7 +30,7 @@ class RowTable {
   ByteView stored_key(const Key& key, Level level, Key& buffer) const;
   Key key_in(const Statement& result, Level level) const;
   bool write(Statement& statement, const Row& row);
-  uint64_t merge_row(const Row& row);
+  uint64_t merge_first(std::span<const Row> rows, size_t& held);
   void change_each(std::span<const Row> rows, bool may_empty,
                    const std::function<uint64_t(const Row&)>& change);
 
