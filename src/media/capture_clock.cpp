@@ -34,7 +34,11 @@ Instant CaptureClock::capture(uint32_t timestamp, Instant arrived) {
   Instant due = arrived;
   if (due_ != kLongAgo) {
     const auto step = std::chrono::round<Duration>(RtpTicks{static_cast<int32_t>(timestamp - timestamp_)});
+    const Duration lag_last = arrived_ - due_;
     due = std::min(due_ + follow_pace(step, arrived - arrived_), arrived);
+    // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
+    if (paced_frames_ >= kPacedRun && !std::exchange(settled_, true))
+      due += std::min(lag_last, arrived - due);
     if (timing_.counted && evenly_spaced(step)) due = arrived;
   }
   due = std::min(due + judge_span(arrived - due, arrived), arrived);
@@ -51,7 +55,6 @@ Duration CaptureClock::follow_pace(Duration step, Duration gap) {
   equal_steps_ = std::chrono::abs(step - std::exchange(step_, step)) < 20us ? equal_steps_ + 1 : 0;
   paced_frames_ = gap >= step * 3 / 4 ? paced_frames_ + 1 : 0;
   slow_frames_ = gap >= step * 11 / 10 ? slow_frames_ + 1 : 0;
-  settled_ = settled_ || paced_frames_ >= kPacedRun;
   slowed_ = slowed_ || slow_frames_ >= kSlowRun;
   // A jump of the camera's clock says nothing of this frame, so it is as late as the last one was.
   if (step <= 0us || step > gap + (arrived_ - due_) + kSecond) return gap;

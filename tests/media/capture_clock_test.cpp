@@ -41,6 +41,10 @@ TEST(CaptureClock, AFrameThatWasHeldUpIsThatMuchOlder) {
   EXPECT_NEAR(to_ms(clock.capture(9000, Instant{175ms}) - Instant{140ms}), 0, 0.3);
 }
 
+TEST(CaptureClock, AFirstPacketThatCameEarlySetsNoStandard) {
+  EXPECT_LT(most_from(ages(60, [](int n) { return nominal(n) + (n == 0 ? 0 : 53); }), 2), 1);
+}
+
 TEST(CaptureClock, FollowsACameraWhoseClockDriftsForAnHour) {
   for (const double interval : {33.300, 33.367}) {
     EXPECT_EQ(most_from(ages(108'000, [&](int n) { return n * interval; }), 0), 0);

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "media/h264_camera.h"
 #include "media/h265.h"
+#include "media/jpeg.h"
 
 namespace sidelink::media {
 namespace {
@@ -286,6 +287,48 @@ TEST(JpegDecoder, ReadsWhatWebcamsSendAndRefusesWhatIsCutShort) {
       EXPECT_FALSE(decoder.decode(damaged));
       EXPECT_EQ(pixel_hash(*decoder.decode(whole).value()), expected);
     }
+  }
+}
+
+// As RFC 2435 has it: the quality stands for the standard tables.
+std::vector<Sent> send_jpeg(ByteView file, uint8_t quality) {
+  const ByteView scan(std::ranges::search(file, Bytes{0xff, 0xda}).begin() + 14, file.end() - 2);
+  std::vector<Sent> sent;
+  for (uint32_t frame = 0; frame < 40; ++frame)
+    for (ByteReader in(scan); in.remaining() > 0;) {
+      Bytes payload;
+      ByteWriter out(payload);
+      out.put(static_cast<uint32_t>(scan.size() - in.remaining()));
+      out.put_bytes(Bytes{1, quality, 256 / 8, 144 / 8});
+      out.put_bytes(in.get_bytes(std::min<size_t>(in.remaining(), 900)));
+      sent.push_back({frame, Instant{frame * H264Camera::kInterval},
+                      write_rtp({in.finished(), kJpegPayloadType, static_cast<uint16_t>(sent.size()),
+                                 3000 * frame, 1, payload})});
+    }
+  return sent;
+}
+
+TEST(RtpDecoder, ALostPacketCostsJpegOnlyItsOwnPicture) {
+  JpegDecoder reference({});
+  const Bytes file = to_jpeg(*reference.decode(jpeg_of("yuvj420p")).value(), 70).value();
+  const ByteView pixels = reference.decode(file).value()->bytes();
+  const Film film{.pictures = std::vector(40, Bytes(pixels.begin(), pixels.end()))};
+  const std::vector<Sent> whole = send_jpeg(file, 70);
+  for (size_t lost = 0; lost < whole.size(); ++lost) {
+    if (whole[lost].frame != 13) continue;
+    std::vector<Sent> sent = whole;
+    sent.erase(sent.begin() + lost);
+    EXPECT_EQ(shown(decode({CameraCodec::kJpeg}, sent), film), all_but(13, 14));
+  }
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    SeededEntropy entropy(seed);
+    std::vector<Sent> sent = whole;
+    for (Sent& packet : sent)
+      if (packet.frame < 39 && entropy.next() % 4 == 0)
+        packet.datagram[12 + entropy.next() % 10] = entropy.next();
+    EXPECT_TRUE(
+        std::ranges::equal(decode({CameraCodec::kJpeg}, sent).pictures.back().bytes(), film.pictures[0]))
+        << seed;
   }
 }
 

@@ -167,7 +167,8 @@ class Rtp(FleetTest):
     def test_a_late_joiner_gets_a_key_frame_by_rtcp(self) -> None:
         sender = self.start_sender()
         self.launch(CAMERA_WITH_KEYS_ONLY_ON_REQUEST)
-        sender.await_more("frames_sent_total", RUN_FRAMES)
+        arrived = 'datagrams_total{link="camera",direction="in"}'
+        until("its first key frame has gone by", lambda: sender.metric(arrived) > 50)
         self.start_receiver().await_more("frames_shown_total", RUN_FRAMES)
 
     def start_encoder(self) -> Member:

@@ -62,7 +62,8 @@ std::optional<Instant> RtpDecoder::capture_of(bool bidirectional) {
   if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
   const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
   const Instant capture = clock_.capture(timestamp_, arrived);
-  if (clock_.settled()) settled_from_ = std::min(settled_from_, capture);
+  if (!clock_.settled()) return capture;
+  settled_from_ = std::min(settled_from_, capture);
   if (arrived - capture > kFrameDeadline) note(fail("{}", say_too_old(arrived - capture)));
   return capture;
 }

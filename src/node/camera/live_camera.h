@@ -28,6 +28,7 @@ class LiveCamera {
  public:
   static constexpr Duration kWaitMax = 50ms;
   static constexpr Duration kSilenceMax = 3s;
+  static constexpr Duration kStartAllowance = 7s;  // more, for a sensor to start or a key frame to come
 
   virtual ~LiveCamera() = default;
 

@@ -11,7 +11,7 @@ RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::Video
                      const CameraSettings& settings)
     : transport_(std::move(transport)),
       decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
-      heard_(system_now()) {}
+      heard_(system_now() + kStartAllowance) {}
 
 Result<Reading> RtpCamera::read() {
   for (const Instant until = system_now() + kWaitMax;;) {

@@ -30,14 +30,17 @@ class V4l2Camera final : public LiveCamera {
     Reading reading;
     if (!wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax)) return silence();
     for (int skipped = 0;; ++skipped) {
+      const Instant asked = system_now();
       const Result<std::optional<V4l2Buffer>> next = device_->dequeue();
       if (!next) return fail(next.error());
       if (!*next) return silence();
       const V4l2Buffer& buffer = **next;
       heard_ = system_now();
-      const bool superseded = skipped < kSkippedMax &&
-                              heard_ - buffer.stamp > from_seconds(0.5 / settings_.format.fps) &&
-                              wait_for(device_->descriptor(), POLLIN, heard_);
+      // A driver that made us wait has nothing newer, whatever poll says.
+      const bool queued_up =
+          heard_ - asked < 1ms && heard_ - buffer.stamp > from_seconds(0.5 / settings_.format.fps);
+      const bool superseded =
+          queued_up && skipped < kSkippedMax && wait_for(device_->descriptor(), POLLIN, heard_);
       if (nal_ || !superseded) {
         const Result<std::optional<media::TimedPicture>> picture = convert(buffer);
         reading.picture = picture.value_or(std::nullopt);
@@ -90,7 +93,7 @@ class V4l2Camera final : public LiveCamera {
   std::optional<media::NalDecoder> nal_;  // it must be given every frame
   Bytes scratch_;
   uint32_t sequence_ = 0;
-  Instant heard_ = system_now() + kSilenceMax;  // a sensor takes a while to start
+  Instant heard_ = system_now() + kStartAllowance;
 };
 
 }  // namespace

@@ -103,7 +103,7 @@ Result<> V4l2Device::find_type() {
   return {};
 }
 
-// A driver that lists no sizes or rates is taken to have the ones that we want.
+// A driver that lists no formats, sizes or rates is taken to have the ones that we want.
 Result<std::vector<V4l2Mode>> V4l2Device::list_modes(const media::PictureFormat& wanted) const {
   std::vector<V4l2Mode> modes;
   std::string others;
@@ -127,6 +127,8 @@ Result<std::vector<V4l2Mode>> V4l2Device::list_modes(const media::PictureFormat&
     if (size.index == 0) modes.push_back({format.pixelformat, wanted.size.width, wanted.size.height});
   }
   std::erase_if(modes, [](const V4l2Mode& mode) { return mode.width == 0 || mode.height == 0; });
+  if (modes.empty() && others.empty())
+    modes.push_back({V4L2_PIX_FMT_YUYV, wanted.size.width, wanted.size.height});
   if (modes.empty()) return fail("it gives no YUV, RGB, MJPEG, H.264 or H.265, but only:{}", others);
   for (V4l2Mode& mode : modes) mode.fps = rate_of(mode, wanted.fps);
   return modes;

@@ -1,0 +1,233 @@
+// Preloaded into a program, this makes /dev/full a V4L2 camera of one mode, with a frame each 1/30 s of the
+// monotonic clock. MOCK_CAMERA is "FOURCC WIDTH HEIGHT STRIDE PLANES FOLDER"; with 0 planes it is
+// single-planar. FOLDER/picture is what it sees. A file FOLDER/late, damaged, silent or unplugged makes it
+// so.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <linux/videodev2.h>
+#include <sys/mman.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <deque>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+namespace {
+
+constexpr long kIntervalNs = 33'333'333;
+constexpr long kSecondNs = 1'000'000'000;
+constexpr long kLateNs = 80'000'000;
+
+template <typename Function>
+Function* real(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+long now_ns() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * kSecondNs + now.tv_nsec;
+}
+
+int refuse(int error) {
+  errno = error;
+  return -1;
+}
+
+struct Camera {
+  Camera() {
+    std::string name;
+    std::istringstream(std::getenv("MOCK_CAMERA")) >> name >> width >> height >> stride >> planes >> folder;
+    format = v4l2_fourcc(name[0], name[1], name[2], name[3]);
+    std::ostringstream all;
+    all << std::ifstream(folder + "/picture").rdbuf();
+    picture = all.str();
+  }
+
+  bool is(const char* fault) const { return access((folder + "/" + fault).c_str(), F_OK) == 0; }
+  uint32_t type() const {
+    return planes > 0 ? V4L2_BUF_TYPE_VIDEO_CAPTURE_MPLANE : V4L2_BUF_TYPE_VIDEO_CAPTURE;
+  }
+
+  // With two planes, the first is brightness.
+  std::string_view plane(uint32_t index) const {
+    const size_t first = planes == 2 ? size_t{stride} * height : picture.size();
+    return index == 0 ? std::string_view(picture).substr(0, first) : std::string_view(picture).substr(first);
+  }
+
+  int describe(v4l2_format& out) const {
+    if (out.type != type()) return refuse(EINVAL);
+    const auto size = static_cast<uint32_t>(picture.size());
+    if (planes == 0)
+      out.fmt.pix = {width, height, format, V4L2_FIELD_NONE, stride, size, V4L2_COLORSPACE_SMPTE170M};
+    if (planes > 0)
+      out.fmt.pix_mp = {.width = width,
+                        .height = height,
+                        .pixelformat = format,
+                        .field = V4L2_FIELD_NONE,
+                        .num_planes = static_cast<uint8_t>(planes)};
+    for (uint32_t i = 0; i < planes; ++i)
+      out.fmt.pix_mp.plane_fmt[i] = {static_cast<uint32_t>(plane(i).size()), stride};
+    return 0;
+  }
+
+  int describe(v4l2_buffer& out) const {
+    if (out.type != type() || out.length < planes) return refuse(EINVAL);
+    out.memory = V4L2_MEMORY_MMAP;
+    if (planes == 0) out.m.offset = 0;
+    out.length = planes > 0 ? planes : picture.size();
+    out.bytesused = picture.size();
+    for (uint32_t i = 0; i < planes; ++i) {
+      const auto size = static_cast<uint32_t>(plane(i).size());
+      out.m.planes[i] = {.bytesused = size, .length = size, .m = {.mem_offset = i}};
+    }
+    return 0;
+  }
+
+  // The timer is readable while a filled buffer waits.
+  int arm() const {
+    const itimerspec due{.it_value = {next_ns / kSecondNs, next_ns % kSecondNs}};
+    return timerfd_settime(timer, TFD_TIMER_ABSTIME, &due, nullptr);
+  }
+
+  int dequeue(v4l2_buffer& out) {
+    if (is("unplugged")) return refuse(ENODEV);
+    const long now = now_ns();
+    if (now < next_ns || queued.empty()) return refuse(EAGAIN);
+    const long stamp = next_ns - (is("late") ? kLateNs : 0);
+    next_ns += kIntervalNs;
+    while (now - next_ns > kIntervalNs * std::ssize(queued)) next_ns += kIntervalNs;
+    arm();
+    if (is("silent")) return refuse(EAGAIN);
+    out.index = queued.front();
+    queued.pop_front();
+    out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
+    out.field = V4L2_FIELD_NONE;
+    out.sequence = sequence++;
+    out.timestamp = {stamp / kSecondNs, stamp % kSecondNs / 1000};
+    return describe(out);
+  }
+
+  int list(unsigned request, void* argument) const {
+    auto* kind = static_cast<v4l2_fmtdesc*>(argument);
+    auto* size = static_cast<v4l2_frmsizeenum*>(argument);
+    auto* rate = static_cast<v4l2_frmivalenum*>(argument);
+    if (kind->index > 0 || (request == VIDIOC_ENUM_FMT && kind->type != type())) return refuse(EINVAL);
+    if (request == VIDIOC_ENUM_FMT) kind->pixelformat = format;
+    if (request == VIDIOC_ENUM_FRAMESIZES) {
+      size->type = V4L2_FRMSIZE_TYPE_DISCRETE;
+      size->discrete = {width, height};
+    }
+    if (request == VIDIOC_ENUM_FRAMEINTERVALS) {
+      rate->type = V4L2_FRMIVAL_TYPE_DISCRETE;
+      rate->discrete = {1, 30};
+    }
+    return 0;
+  }
+
+  int answer(unsigned request, void* argument) {
+    switch (request) {
+      case VIDIOC_QUERYCAP:
+        *static_cast<v4l2_capability*>(argument) = {
+            .capabilities = static_cast<uint32_t>(
+                V4L2_CAP_STREAMING | (planes > 0 ? V4L2_CAP_VIDEO_CAPTURE_MPLANE : V4L2_CAP_VIDEO_CAPTURE))};
+        return is("unplugged") ? refuse(ENODEV) : 0;
+      case VIDIOC_ENUM_FMT:
+      case VIDIOC_ENUM_FRAMESIZES:
+      case VIDIOC_ENUM_FRAMEINTERVALS:
+        return list(request, argument);
+      case VIDIOC_G_FMT:
+      case VIDIOC_S_FMT:
+      case VIDIOC_TRY_FMT:
+        return describe(*static_cast<v4l2_format*>(argument));
+      case VIDIOC_REQBUFS:
+        queued.clear();
+        return static_cast<v4l2_requestbuffers*>(argument)->memory == V4L2_MEMORY_MMAP ? 0 : refuse(EINVAL);
+      case VIDIOC_QUERYBUF:
+        return describe(*static_cast<v4l2_buffer*>(argument));
+      case VIDIOC_QBUF:
+        queued.push_back(static_cast<v4l2_buffer*>(argument)->index);
+        return 0;
+      case VIDIOC_DQBUF:
+        return dequeue(*static_cast<v4l2_buffer*>(argument));
+      case VIDIOC_STREAMON:
+        next_ns = (now_ns() / kIntervalNs + 1) * kIntervalNs;
+        return arm();
+      case VIDIOC_STREAMOFF:
+        return 0;
+      default:
+        return refuse(ENOTTY);
+    }
+  }
+
+  uint32_t format = 0;
+  uint32_t width = 0;
+  uint32_t height = 0;
+  uint32_t stride = 0;
+  uint32_t planes = 0;
+  std::string folder;
+  std::string picture;
+  std::deque<uint32_t> queued;
+  long next_ns = 0;
+  uint32_t sequence = 0;
+  static inline int timer = -1;
+  static inline int duplicate = -1;
+};
+
+Camera& camera() {
+  static Camera only;
+  return only;
+}
+
+bool is_camera(int descriptor) {
+  return descriptor >= 0 && (descriptor == Camera::timer || descriptor == Camera::duplicate);
+}
+
+int open_any(const char* path, int flags, mode_t mode) {
+  if (std::strcmp(path, "/dev/full") != 0) return openat(AT_FDCWD, path, flags, mode);
+  return Camera::timer = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+}
+
+}  // namespace
+
+// Under other names, so as not to clash with the C library's declarations.
+extern "C" {
+int mock_open(const char* path, int flags, mode_t mode) __asm__("open");
+int mock_open64(const char* path, int flags, mode_t mode) __asm__("open64");
+int mock_close(int descriptor) __asm__("close");
+int mock_dup(int descriptor) __asm__("dup");
+int mock_ioctl(int descriptor, unsigned long request, void* argument) __asm__("ioctl");
+void* mock_mmap64(void* at, size_t size, int protection, int flags, int descriptor,
+                  off64_t offset) __asm__("mmap64");
+}
+
+int mock_open(const char* path, int flags, mode_t mode) { return open_any(path, flags, mode); }
+int mock_open64(const char* path, int flags, mode_t mode) { return open_any(path, flags, mode); }
+
+int mock_dup(int descriptor) {
+  const int duplicate = real<int(int)>("dup")(descriptor);
+  if (is_camera(descriptor)) Camera::duplicate = duplicate;
+  return duplicate;
+}
+
+int mock_close(int descriptor) {
+  if (is_camera(descriptor)) (descriptor == Camera::timer ? Camera::timer : Camera::duplicate) = -1;
+  return real<int(int)>("close")(descriptor);
+}
+
+int mock_ioctl(int descriptor, unsigned long request, void* argument) {
+  if (is_camera(descriptor)) return camera().answer(request, argument);
+  return real<int(int, unsigned long, void*)>("ioctl")(descriptor, request, argument);
+}
+
+void* mock_mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) {
+  if (!is_camera(descriptor)) return mmap(at, size, protection, flags, descriptor, offset);
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  camera().plane(offset).copy(static_cast<char*>(memory), size);
+  return memory;
+}
