@@ -9,6 +9,7 @@ function(sidelink_benchmark name)
   target_link_libraries(${name} PRIVATE ${ARGN} CLI11::CLI11 nlohmann_json::nlohmann_json)
 endfunction()
 
+add_subdirectory(cameras)
 add_subdirectory(car)
 add_subdirectory(ledger)
 add_subdirectory(media)

@@ -26,3 +26,8 @@ foreach(script ${scripts})
   set_tests_properties(programs.${name} PROPERTIES LABELS realtime RUN_SERIAL ON TIMEOUT 300
     ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
 endforeach()
+
+add_library(mock_camera MODULE mock_camera.cpp)
+set_target_properties(mock_camera PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_compile_options(mock_camera PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
+target_link_options(mock_camera PRIVATE -fno-sanitize=all)
