@@ -42,6 +42,7 @@ inline constexpr Rule kOverRate{"budget", "over_nominal_rate"};
 inline constexpr Rule kAcknowledgedLost{"ledger", "acknowledged_entry_lost"};
 inline constexpr Rule kDoubleCounted{"ledger", "double_counted"};
 inline constexpr Rule kTotalFell{"ledger", "total_fell"};
+inline constexpr Rule kClosedDayChanged{"ledger", "closed_day_changed"};
 inline constexpr Rule kIncomplete{"ledger", "incomplete"};
 inline constexpr Rule kNoAnswer{"ledger", "no_settled_answer"};
 
@@ -61,6 +62,7 @@ void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& f
 void check_hopeless(const Convoy& convoy, Findings& findings);
 void check_budget(const Convoy& convoy, Findings& findings);
 void check_ledger(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
+void check_closed_days(const Convoy& convoy, Findings& findings);
 void check_answers(const Convoy& convoy, Findings& findings);
 void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings);

@@ -21,6 +21,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_budget(convoy, findings);
   check_ledger(convoy, faults, findings);
   check_answers(convoy, findings);
+  check_closed_days(convoy, findings);
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
   measure_frames(convoy, findings);

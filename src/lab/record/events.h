@@ -171,6 +171,16 @@ struct LedgerAnswer {
   SIDELINK_FIELDS(at, car, answered, settled, rows, rehearsed)
 };
 
+// What a sure query said of one car on a day that the ledger had called closed before the query was asked.
+struct ClosedDay {
+  Instant at;
+  CarId car{};
+  uint16_t day = 0;  // since 1970
+  std::vector<LedgerRow> billed;
+  std::vector<LedgerRow> by_car;
+  SIDELINK_FIELDS(at, car, day, billed, by_car)
+};
+
 // An entry that a car still holds, unacknowledged, when the run has settled.
 struct HeldEntry {
   Instant at;

@@ -41,9 +41,9 @@ class RecordSet {
   std::tuple<std::vector<Kinds>...> lists_;
 };
 
-using ConvoyRecords =
-    RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
-              DirectFrame, DirectMessage, DirectTotals, CellularDatagram, SizeAsked, LegDelays, Scored>;
+using ConvoyRecords = RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault,
+                                LedgerAnswer, HeldEntry, DirectFrame, DirectMessage, DirectTotals,
+                                CellularDatagram, SizeAsked, LegDelays, Scored, ClosedDay>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag>;
 
 }  // namespace sidelink::lab::record

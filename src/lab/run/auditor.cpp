@@ -11,6 +11,7 @@ constexpr size_t kSampleCars = 16;
 constexpr Duration kSampleTimeout = 500ms;
 constexpr Duration kSettledTimeout = 5s;
 constexpr size_t kSettledThreads = 4;
+constexpr Duration kCloseTimeMax = 10min;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ ledger::Ask Auditor::connect(const ledger::QueryClient& client, const std::stop_
 
 Auditor::Auditor(node::EventLoop& loop, const Scenario& scenario, const Product& product,
                  std::vector<CarId> cars, const RunClock& clock, std::unique_ptr<record::Recorder> recorder,
-                 Hooks hooks)
+                 Hooks hooks, const std::filesystem::path& folder)
     : loop_(loop),
       settled_(settled_at(scenario)),
       one_of_many_(cars.size() < scenario.car_count()),
@@ -35,6 +36,9 @@ Auditor::Auditor(node::EventLoop& loop, const Scenario& scenario, const Product&
       hasty_(*product.city(), product.identity(wire::Role::kOperator, 1), kSampleTimeout),
       patient_(*product.city(), product.identity(wire::Role::kOperator, 1), kSettledTimeout),
       recorder_(std::move(recorder)),
+      closers_(std::ranges::count(cars, CarId{1}) > 0
+                   ? std::make_unique<Closers>(scenario, product, clock_, folder)
+                   : nullptr),
       audit_(
           scenario, *recorder_, [this] { return clock_.now(); }, std::move(cars)),
       hooks_(std::move(hooks)),
@@ -54,6 +58,10 @@ void Auditor::work(const std::stop_token& stop) {
     audit_.sample(sample_cars_, connect(hasty_, stop));
   }
   if (!sleep_until(settled_, stop)) return;
+  for (const RunTime give_up = clock_.now() + kCloseTimeMax;
+       closers_ && closers_->busy() && clock_.now() < give_up;) {
+    if (!sleep_until(clock_.now() + 100ms, stop)) return;
+  }
   Result<> answered = ask_until_answered(stop);
   if (!answered && !stop.stop_requested()) {
     loop_.post(hooks_.on_unanswered);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "lab/run/closers.h"
 #include "lab/run/stage.h"
 #include "lab/world/ledger_audit.h"
 #include "lab/world/product.h"
@@ -24,7 +25,8 @@ class Auditor {
 
   // The references must outlive it.
   Auditor(node::EventLoop& loop, const Scenario& scenario, const Product& product, std::vector<CarId> cars,
-          const RunClock& clock, std::unique_ptr<record::Recorder> recorder, Hooks hooks);
+          const RunClock& clock, std::unique_ptr<record::Recorder> recorder, Hooks hooks,
+          const std::filesystem::path& folder);
 
   // For a run that ends sooner than its scenario says. `time` is more than a second away.
   void settle_at(RunTime time) { settled_ = time; }
@@ -43,6 +45,7 @@ class Auditor {
   ledger::QueryClient hasty_;
   ledger::QueryClient patient_;
   std::unique_ptr<record::Recorder> recorder_;
+  std::unique_ptr<Closers> closers_;  // where car 1 is
   LedgerAudit audit_;
   Hooks hooks_;
   std::jthread thread_;

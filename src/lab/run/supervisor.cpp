@@ -128,7 +128,7 @@ Result<> Supervisor::begin() {
     recorded ? finish() : end(recorded);
   };
   auditor_.emplace(loop_, scenario_, *product_, streets_.cars(), *clock_, std::move(*recorder),
-                   Auditor::Hooks{on_unanswered, on_done});
+                   Auditor::Hooks{on_unanswered, on_done}, stage_.folder);
   return {};
 }
 

@@ -71,6 +71,7 @@ struct CitySpec {
   double backhaul_loss = 0.0;
   double cell_uplink_mbps = 200;
   double cell_downlink_mbps = 600;
+  Range close_at_s;  // when each of two operators begins to close the ledger; zeros for never
 
   uint32_t grid_width() const;
   bool are_neighbours(SiteId a, SiteId b) const;  // no site is its own neighbour

@@ -30,6 +30,7 @@ class Drawer {
     for (uint32_t stories = pick({0U, 1U, 2U, 3U, 4U, 6U}); stories > 0; --stories) draw_story();
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
+    draw_closes();
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
   }
@@ -45,6 +46,15 @@ class Drawer {
     return choices.begin()[below(choices.size())];
   }
   SiteId any_site() { return static_cast<SiteId>(below(scenario_.city.sites)); }
+
+  // Half of the pairs begin together.
+  void draw_closes() {
+    const Dice dice = dice_.of("closes");
+    if (!dice[0].chance(0.3)) return;
+    const double first_s = round_ms(dice[1].within({0.5, trouble_s_}));
+    const double second_s = dice[2].chance(0.5) ? first_s : round_ms(dice[3].within({first_s, trouble_s_}));
+    scenario_.city.close_at_s = {first_s, second_s};
+  }
 
   void draw_city() {
     CitySpec& city = scenario_.city;

@@ -1,6 +1,9 @@
 #include "lab/sim/simulate.h"
 
+#include <deque>
+
 #include "lab/scenario/draw.h"
+#include "lab/sim/closer.h"
 #include "lab/sim/huge_pages.h"
 #include "lab/sim/road.h"
 #include "lab/sim/site.h"
@@ -84,6 +87,12 @@ class Simulation {
     for (const Event& event : scenario_.events) record_site_fault(scenario_, event, *recorders_.back());
     audit_.emplace(
         scenario_, *recorders_.back(), [this] { return now_; }, std::vector<CarId>{}, kSimulatedStart);
+    const ledger::Ask ask = [this](SiteId site, const ledger::Question& question) {
+      return sites_[raw(site)]->machine().answer(question);
+    };
+    for (const PlannedClose& plan : planned_closes(scenario_, kSimulatedStart))
+      closers_.emplace_back(scenario_, plan, audit_->layout(), ask,
+                            Dice(scenario_.seed).of("closer")[closers_.size()]);
     return {};
   }
 
@@ -114,6 +123,7 @@ class Simulation {
   // Every other audit cannot reach some of the relays, so that it reads majorities that a lucky one would
   // not.
   void audit() {
+    for (Closer& closer : closers_) closer.take_turn(now_, now_ >= scenario_.duration());
     const uint64_t round = now_ / kAuditEvery;
     const Dice dice = Dice(scenario_.seed).of("audit")[round];
     const auto ask = [&](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
@@ -168,6 +178,7 @@ class Simulation {
   std::vector<std::unique_ptr<Site>> sites_;
   std::vector<std::unique_ptr<Road>> roads_;
   std::optional<LedgerAudit> audit_;
+  std::deque<Closer> closers_;
   size_t threads_;
   ThreadTeam team_;
   RunTime now_{};

@@ -1,7 +1,9 @@
 #include "lab/world/ledger_audit.h"
 
+#include "lab/world/closing_plan.h"
 #include "lab/world/interfaces.h"
 #include "lab/world/product.h"
+#include "ledger/read.h"
 
 namespace sidelink::lab {
 namespace {
@@ -14,7 +16,7 @@ ledger::Filter days_of(const Scenario& scenario, WallTime start) {
     reach_ms += event.fault == Fault::kClockStep ? std::abs(event.ms) : 0;
   using std::chrono::days;
   return {std::chrono::floor<days>(start - from_ms(reach_ms)),
-          std::chrono::floor<days>(start + from_ms(reach_ms))};
+          std::chrono::floor<days>(start + from_ms(reach_ms)) + days{2}};  // for adjustments
 }
 
 }  // namespace
@@ -31,6 +33,7 @@ RunTime settled_at(const Scenario& scenario) {
 LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, std::function<RunTime()> now,
                          std::vector<CarId> cars, std::optional<WallTime> wall_at_start)
     : days_(wall_at_start ? days_of(scenario, *wall_at_start) : ledger::Filter{}),
+      closing_(closes_days(scenario)),
       whole_fleet_(cars.empty() || cars.size() == scenario.car_count()),
       cars_(std::move(cars)),
       layout_(wire::City{.sites = sites_of(scenario.city)}),
@@ -66,11 +69,27 @@ Result<> LedgerAudit::settle(const ledger::Ask& ask, size_t threads) {
   return {};
 }
 
+Result<> LedgerAudit::learn_closed_days(std::span<const CarId> cars, const ledger::Ask& ask) {
+  ledger::ShardSet asked;
+  for (const CarId car : cars) {
+    const ledger::Shard shard = ledger::shard_of(car);
+    if (!closing_ || asked[shard]) continue;
+    asked.set(shard);
+    const auto days = ledger::read_closed_days(layout_, shard, ask);
+    if (!days) return fail(days.error());
+    for (const auto& [day, state] : days->begun()) {
+      if (days->closed(day)) closed_[shard].insert(day);
+    }
+  }
+  return {};
+}
+
 // `cars` is one car, or the whole fleet in order.
 Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const ledger::Ask& ask,
                             size_t threads) {
   ledger::Filter filter = cars.size() == 1 ? days_ : ledger::Filter{};
   if (cars.size() == 1) filter.car = cars.front();
+  if (Result<> learnt = learn_closed_days(cars, ask); !learnt) return learnt;
   const Instant asked = recorded(now_());
   const auto lines = ledger::read_bill(layout_, filter, {}, ask, threads);
   if (!lines) return fail(lines.error());
@@ -80,10 +99,18 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     record::LedgerAnswer answer{asked, car, answered, settled, {}, rehearsing_};
     // In the billed figure, a relay's count can hide the loss of a car's acknowledged entry.
     record::LedgerAnswer by_cars = answer;
+    std::map<ledger::Day, record::ClosedDay> closed;
+    for (const ledger::Day day : closed_[ledger::shard_of(car)])
+      closed[day] = {asked, car, static_cast<uint16_t>(day.time_since_epoch().count())};
     for (; line != lines->end() && line->car == car; ++line) {
       answer.rows.push_back({line->stream, line->site, line->billed.up, line->billed.down});
       by_cars.rows.push_back({line->stream, line->site, line->by_cars.up, line->by_cars.down});
+      if (const auto day = closed.find(line->day); day != closed.end()) {
+        day->second.billed.push_back(answer.rows.back());
+        day->second.by_car.push_back(by_cars.rows.back());
+      }
     }
+    for (const auto& [day, statement] : closed) recorder_.add(statement);
     recorder_.add(answer);
     if (!settled) recorder_.add(by_cars);
   }

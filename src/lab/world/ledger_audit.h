@@ -1,6 +1,8 @@
 // Puts the ledger's public query, and records each sure answer for the checker.
 #pragma once
 
+#include <set>
+
 #include "lab/record/recorder.h"
 #include "lab/scenario/scenario.h"
 #include "ledger/query.h"
@@ -31,10 +33,15 @@ class LedgerAudit {
   // The last query, for every car. An error says why the ledger could not be sure; call it again later.
   Result<> settle(const ledger::Ask& ask, size_t threads = 1);
 
+  const ledger::Layout& layout() const { return layout_; }
+
  private:
+  Result<> learn_closed_days(std::span<const CarId> cars, const ledger::Ask& ask);
   Result<> query(std::span<const CarId> cars, bool settled, const ledger::Ask& ask, size_t threads);
 
   ledger::Filter days_;
+  bool closing_;
+  std::map<ledger::Shard, std::set<ledger::Day>> closed_;  // ever called so
   bool whole_fleet_;
   std::vector<CarId> cars_;
   ledger::Layout layout_;
