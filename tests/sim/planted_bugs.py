@@ -42,7 +42,7 @@ def failing_seeds(program: Path, first: int, count: int, jobs: int, clause: str)
     if search.returncode not in (0, 1):
         sys.exit(search.stderr)
     findings = re.split(r"^Seed ", search.stdout, flags=re.MULTILINE)[1:]
-    return sorted(int(finding.split()[0]) for finding in findings if f" x {clause};" in finding)
+    return sorted(int(finding.split()[0]) for finding in findings if f".{clause}]" in finding)
 
 
 def hunt(copy: Path, bug: str, clause: str, seeds: int, jobs: int) -> bool:
