@@ -15,7 +15,15 @@ enum class SenderTrouble : uint8_t {
   kKeyFramesTooLarge,
   kRadio
 };
-enum class ViewTrouble : uint8_t { kNone, kNothingArrives, kIncomplete, kNoKeyFrame, kLate, kOutput };
+enum class ViewTrouble : uint8_t {
+  kNone,
+  kNothingArrives,
+  kIncomplete,
+  kNoKeyFrame,
+  kLate,
+  kUndecoded,
+  kOutput
+};
 
 constexpr std::string_view describe(SenderTrouble trouble) {
   switch (trouble) {
@@ -49,6 +57,8 @@ constexpr std::string_view describe(ViewTrouble trouble) {
       return "frames arrive, but no key frame to build on comes in time";
     case ViewTrouble::kLate:
       return "frames are past their deadline before they can be shown";
+    case ViewTrouble::kUndecoded:
+      return "the decoder or player waits for a key frame, or fails on the frames";
     case ViewTrouble::kOutput:
       return "its output cannot show the frames";
   }

@@ -30,6 +30,18 @@ Request get_request(ByteReader& in) {
   return request;
 }
 
+void put_requests(ByteWriter& out, const Feedback& feedback) {
+  put_span(out, feedback.decode_time, kDecodeTimeUnit);
+  put_span(out, feedback.since_shown, kSinceShownUnit);
+  out.put(static_cast<uint8_t>(feedback.requests.size()));
+  for (const Request& request : feedback.requests) {
+    out.put(request.frame);
+    put_flags(out, !request.doubtful.empty());
+    put_indexes(out, request.packets);
+    if (!request.doubtful.empty()) put_indexes(out, request.doubtful);
+  }
+}
+
 Feedback::Delivered get_delivered(ByteReader& in) {
   bool repair = false;
   get_flags(in, repair);
@@ -114,6 +126,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
     if (count > kRequestsMax) return {};
     for (int i = 0; i < count; ++i) feedback.requests.push_back(get_request(in));
   }
+  if (in.remaining() > 0) feedback.trouble = in.get<ViewTrouble>();
   if (!in.ok()) return {};
   return feedback;
 }
@@ -133,16 +146,8 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
     out.put(feedback.decoded->mask);
   }
   if (feedback.delivered) put_delivered(out, *feedback.delivered);
-  if (feedback.requests.empty()) return;
-  put_span(out, feedback.decode_time, kDecodeTimeUnit);
-  put_span(out, feedback.since_shown, kSinceShownUnit);
-  out.put(static_cast<uint8_t>(feedback.requests.size()));
-  for (const Request& request : feedback.requests) {
-    out.put(request.frame);
-    put_flags(out, !request.doubtful.empty());
-    put_indexes(out, request.packets);
-    if (!request.doubtful.empty()) put_indexes(out, request.doubtful);
-  }
+  if (!feedback.requests.empty()) put_requests(out, feedback);
+  if (feedback.trouble != ViewTrouble::kNone) out.put(feedback.trouble);
 }
 
 std::optional<Notice> parse_notice(ByteView sealed) {
@@ -157,6 +162,7 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   notice.credit = in.get_varint();
   notice.site = in.get<SiteId>();
   if (has_timing) notice.timing = get_timing(in);
+  if (in.remaining() > 0) notice.trouble = in.get<SenderTrouble>();
   if (!in.ok()) return {};
   return notice;
 }
@@ -169,6 +175,7 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   out.put_varint(notice.credit);
   out.put(notice.site);
   if (notice.timing) put_timing(out, *notice.timing);
+  if (notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
 }
 
 Notice::Timing get_timing(ByteReader& in) {

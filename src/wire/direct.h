@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/frame.h"
+#include "base/trouble.h"
 #include "wire/clock_bound.h"
 #include "wire/frame_tags.h"
 
@@ -90,6 +91,8 @@ struct Feedback {
   Duration decode_time{};
   Duration since_shown{};  // from the capture of its last whole frame, up to 2 s
   std::vector<Request> requests;
+
+  ViewTrouble trouble{};  // why it has shown nothing for a while; only on the direct link
 };
 std::optional<Feedback> parse_feedback(ByteView sealed);
 void put_feedback(ByteWriter& out, const Feedback& feedback);
@@ -112,6 +115,7 @@ struct Notice {
   SiteId site = kNoSite;  // the relay that the receiver should be at; none while the sender searches
   uint8_t receivers = 0;
   std::optional<Timing> timing;
+  SenderTrouble trouble{};  // only on the direct link
 };
 std::optional<Notice> parse_notice(ByteView sealed);
 void put_notice(ByteWriter& out, const Notice& notice);

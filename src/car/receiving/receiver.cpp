@@ -62,6 +62,11 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (kind == wire::Kind::kResend) router_.note_resend();
   const Assembler::Outcome outcome = assembler_.add(*header, packet, key_, kind != wire::Kind::kVideo);
   if (outcome == Assembler::Outcome::kForged) context_.counters.add(Counter::kUnauthentic);
+  if (Troubles::Watched* watched = context_.troubles.find(sender_);
+      watched && outcome != Assembler::Outcome::kForged) {
+    watched->video_at = arrived;
+    watched->key_wanted = assembler_.key_wanted();
+  }
   if (kind == wire::Kind::kRepair &&
       (outcome == Assembler::Outcome::kNew ||
        (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_))))
@@ -98,6 +103,8 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
   last_notice_ = notice->rejoin ? kLongAgo : arrived;
   if (direct) last_direct_ = last_direct_notice_ = arrived;
+  if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
+    watched->sender = {notice->trouble, arrived};
   if (!direct) deliveries_.note_notice(notice->counter, arrived);
   if (notice->counter == channel_.newest()) path_.note_named(notice->site, now);
   if (via && notice->answer) path_.note_answer(*via, now);
@@ -230,6 +237,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
 // Appends it to the datagram.
 Bytes Receiver::seal(wire::Feedback feedback, Bytes datagram) {
   feedback.counter = channel_.counter();
+  if (const Troubles::Watched* watched = context_.troubles.find(sender_)) feedback.trouble = watched->view;
   feedback.spent = credit_.spent();
   feedback.delivered = deliveries_.newest();
   const size_t start = datagram.size();

@@ -141,6 +141,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   if (feedback->leaving) return audience_.leave(car, now);
   if (direct) {
     watcher->last_direct = arrived;
+    context_.troubles.note_receiver(car, feedback->trouble, arrived);
   } else {
     update_path(now);
     path_.note_heard(car, *via, arrived);
@@ -162,6 +163,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
+  if (direct) notice.trouble = context_.troubles.own;
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
   notice.site = path_.named();

@@ -1,0 +1,47 @@
+// Why there is no video, as each end tells the other on the direct link. The protocol only carries these: the
+// driver works them out, and explains what it hears.
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "base/trouble.h"
+
+namespace sidelink::car {
+
+struct Troubles {
+  template <typename Kind>
+  struct Heard {
+    Kind kind{};
+    Instant at = kLongAgo;
+
+    Kind current(Instant now) const { return now - at < 1s ? kind : Kind{}; }
+  };
+
+  struct Watched {
+    ViewTrouble view{};  // the driver's
+    Heard<SenderTrouble> sender;
+    Instant video_at = kLongAgo;  // when a packet last came
+    bool key_wanted = false;
+  };
+
+  void note_receiver(CarId car, ViewTrouble kind, Instant now) {
+    if (kind == ViewTrouble::kNone && receivers.empty()) return;
+    receivers[car] = {kind, now};
+    std::erase_if(receivers,
+                  [now](const auto& each) { return each.second.current(now) == ViewTrouble::kNone; });
+  }
+
+  // Null unless the driver has made an entry for that car.
+  Watched* find(CarId sender) {
+    const auto found = watched.find(sender);
+    return found == watched.end() ? nullptr : &found->second;
+  }
+
+  SenderTrouble own{};  // the driver's
+  std::map<CarId, Heard<ViewTrouble>> receivers;
+  std::map<CarId, Watched> watched;
+};
+
+}  // namespace sidelink::car
