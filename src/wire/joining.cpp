@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kPositionUnits = 1e7;  // in a degree: about a centimetre
 constexpr double kHeadingUnits = 100;
+constexpr double kSpeedUnits = 100;  // in a metre a second
 
 void put_degrees(ByteWriter& out, double degrees) {
   out.put(static_cast<uint32_t>(std::lround(std::clamp(degrees, -180.0, 180.0) * kPositionUnits)));
@@ -31,6 +32,8 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
     put_degrees(out, offer.pose->longitude);
     const double turns = offer.pose->heading / 360;
     out.put(static_cast<uint16_t>(std::lround((turns - std::floor(turns)) * 360 * kHeadingUnits)));
+    out.put(static_cast<uint16_t>(std::lround(offer.pose->speed * kSpeedUnits)));
+    out.put(static_cast<uint16_t>((Instant{} - offer.pose->at) / 1ms));
   }
   out.put(offer.revocation_version);
   put_credential(out, identity.credential);
@@ -45,7 +48,9 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
   get_flags(in, offer.full, has_pose);
-  if (has_pose) offer.pose = Pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits};
+  if (has_pose)
+    offer.pose = Pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits,
+                      in.get<uint16_t>() / kSpeedUnits, Instant{} - in.get<uint16_t>() * 1ms};
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   if (in.remaining() < sizeof(Signature) || offer.codec > Codec::kOther) return {};

@@ -14,7 +14,7 @@ struct Offer {
   uint32_t number = 0;  // grows with each new offer of that run, so an old one can be told
   Codec codec = Codec::kGenerated;
   bool full = false;
-  std::optional<Pose> pose;
+  std::optional<Pose> pose;  // its instant counts back from zero, which is when the offer was signed
   uint32_t revocation_version = 0;
   Credential credential;
 };

@@ -17,19 +17,36 @@ class OnDemand : public TripTest {
 
 TEST_F(OnDemand, VideoStopsWithTheLastReceiverAndOffersCostUnder20Kbps) {
   begin();
-  trip->car(kSender).set_pose({59.3, 18.1, 90});
   leave(kNear);
   EXPECT_GT(video_datagrams_in(1s), 0);
   leave(kFar);
   trip->run(1s);
   trip->sent.clear();
   trip->bytes_sent.clear();
-  EXPECT_EQ(video_datagrams_in(10s), 0);
+  for (int second = 0; second < 10; ++second) {
+    trip->car(kSender).set_pose({59.3, 18.1, 90, 25, trip->now()});
+    EXPECT_EQ(video_datagrams_in(1s), 0);
+  }
   for (const auto& [kind, count] : trip->sent)
     EXPECT_TRUE(count == 0 || kind == Kind::kOffer || wire::is_backhaul(kind));
   constexpr size_t kIpv6HeaderBytes = 48;
   EXPECT_LT((trip->bytes_sent[Kind::kOffer] + kIpv6HeaderBytes * trip->sent[Kind::kOffer]) * 8 / 10, 20'000);
   EXPECT_EQ(trip->car(kNear).offers(trip->now()).size(), 1);
+}
+
+TEST_F(OnDemand, APositionKeepsItsTimeOnAnotherCarsClockAndExpires) {
+  trip.emplace();
+  trip->machine(kNear).clock_offset = 7h;
+  trip->run(1s);
+  const Pose fix{59.3, 18.1, 90, 25, trip->now() - 300ms};
+  trip->car(kSender).set_pose(fix);
+  const auto offered = [&] { return trip->car(kNear).offers(trip->now() + 7h).at(0).pose; };
+  trip->run(1s);
+  EXPECT_LT(
+      offset_between(offered().value().position_at(trip->now() + 7h), fix.position_at(trip->now())).length(),
+      0.3);
+  trip->run(kPoseLife - 1s);
+  EXPECT_FALSE(offered());
 }
 
 TEST_F(OnDemand, AFirstReceiverSeesAFrameWithinOneInterval) {

@@ -79,7 +79,10 @@ std::vector<Offer> OfferBoard::list(Instant now) const {
   std::vector<Offer> offers;
   for (const auto& [car, entry] : entries_) {
     if (now - entry.last_heard > kListedFor) continue;
-    offers.push_back({car, entry.offer.stream, entry.offer.codec, entry.offer.pose, entry.offer.full});
+    std::optional<Pose> pose = entry.offer.pose;
+    if (pose) pose->at += entry.first_heard.time_since_epoch();
+    if (pose && pose->expired(now)) pose.reset();
+    offers.push_back({car, entry.offer.stream, entry.offer.codec, pose, entry.offer.full});
   }
   return offers;
 }

@@ -13,9 +13,16 @@ constexpr Duration kSignGapMin = 4 * kOfferGap;
 }  // namespace
 
 void Advertiser::advertise(bool full, Instant now) {
-  if (sent_count_ >= kFirstOffers && now - sent_at_ < (offer_.full ? kOfferGapFull : kOfferGap)) return;
-  const bool changed = full != offer_.full || context_.pose != offer_.pose;
-  if (now - signed_at_ >= (changed ? kSignGapMin : wire::kOfferSignedFor)) sign(full, now);
+  const bool placed = context_.pose && !context_.pose->expired(now);
+  if (sent_count_ >= kFirstOffers && now - sent_at_ < (offer_.full && !placed ? kOfferGapFull : kOfferGap))
+    return;
+  // A position is true only for the moment at which it is signed.
+  if (placed || offer_.pose ||
+      now - signed_at_ >= (full != offer_.full ? kSignGapMin : wire::kOfferSignedFor)) {
+    offer_.pose = placed ? context_.pose : std::nullopt;
+    if (placed) offer_.pose->at -= now.time_since_epoch();
+    sign(full, now);
+  }
   context_.output.direct.push_back(datagram_);
   sent_at_ = now;
   sent_count_ = std::min(sent_count_ + 1, kFirstOffers);
@@ -26,7 +33,6 @@ void Advertiser::sign(bool full, Instant now) {
   while (!replaced_.empty() && now - replaced_.front().at > wire::kJoinAcceptedFor) replaced_.pop_front();
   offer_.number = ++context_.offers_made;
   offer_.full = full;
-  offer_.pose = context_.pose;
   offer_.revocation_version = context_.trust.revocation_version();
   datagram_ = wire::sign_offer(offer_, context_.config.identity);
   signed_at_ = now;
