@@ -1,5 +1,6 @@
 // `sidelink site`: adds a site to the city file, or retires one.
 #include "cli/member_templates.h"
+#include "wire/neighbours.h"
 
 namespace sidelink::cli {
 namespace {
@@ -15,15 +16,9 @@ struct Options {
   int days = 0;
 };
 
-void join(wire::Site& one, wire::Site& other) {
-  if (one.id == other.id || std::ranges::count(one.neighbours, other.id) > 0) return;
-  one.neighbours.push_back(other.id);
-  if (std::ranges::count(other.neighbours, one.id) == 0) other.neighbours.push_back(one.id);
-}
-
 Result<> add(FleetFolder& folder, const Options& options) {
-  if (options.address.empty() || options.position.empty() || options.neighbours.empty())
-    return fail("a new site needs --address, --position and --neighbours");
+  if (options.address.empty() || options.position.empty())
+    return fail("a new site needs --address and --position");
   const Result<Address> address = parse_site_address(options.address);
   if (!address) return fail(address.error());
   const Result<wire::Position> position = parse_position(options.position);
@@ -44,7 +39,15 @@ Result<> add(FleetFolder& folder, const Options& options) {
   for (const uint16_t id : options.neighbours) {
     const Result<wire::Site*> neighbour = folder.site(id);
     if (!neighbour) return fail(neighbour.error());
-    join(site, **neighbour);
+    wire::make_neighbours(site, **neighbour);
+  }
+  if (options.neighbours.empty()) {
+    if (folder.city().nearest(*position) == kNoSite)
+      return fail("not every site has a position, so give --neighbours");
+    std::vector<wire::Site> all = sites;
+    all.push_back(site);
+    for (const SiteId id : wire::sites_next_to(all, sites.size()))
+      wire::make_neighbours(site, **folder.site(raw(id)));
   }
   return folder.issue(site, options.days).and_then([&] {
     sites.insert(std::ranges::upper_bound(sites, site.id, {}, &wire::Site::id), site);
@@ -66,7 +69,7 @@ Result<> retire(FleetFolder& folder, const Options& options) {
   // A site whose only neighbour has gone would leave its cars nowhere to fail over to.
   for (wire::Site& site : sites) {
     if (!site.neighbours.empty()) continue;
-    for (const SiteId id : gone.neighbours) join(site, **folder.site(raw(id)));
+    for (const SiteId id : gone.neighbours) wire::make_neighbours(site, **folder.site(raw(id)));
   }
   return {};
 }
@@ -98,7 +101,8 @@ Action define(CLI::App& app) {
   app.add_option("id", options->id, "The site's number")->required()->check(CLI::Range(0, raw(kNoSite) - 1));
   app.add_option("--address", options->address, "IP:PORT of the new relay");
   app.add_option("--position", options->position, "Its LATITUDE,LONGITUDE")->delimiter(',')->expected(2);
-  app.add_option("--neighbours", options->neighbours, "The sites whose relays its cars can also reach")
+  app.add_option("--neighbours", options->neighbours,
+                 "The sites whose relays its cars can also reach (default: those next to it)")
       ->delimiter(',');
   app.add_option("--domain", options->domain, "Its failure domain, such as its power feed");
   add_fleet_option(app, options->folder);
