@@ -6,7 +6,13 @@ JOBS ?= $(shell nproc)
 PROMETHEUS := build/tools/prometheus
 export PATH := $(PATH):$(CURDIR)/$(PROMETHEUS)/usr/bin
 
-.PHONY: all demo test sanitize test-programs lint format package benchmarks bench-peers bench-relay clean help
+NATIVE := $(shell dpkg --print-architecture 2> /dev/null)
+ARCH ?= $(NATIVE)
+PACKAGED := $(if $(filter-out $(NATIVE),$(ARCH)),$(ARCH),release)
+ARM64_TESTS := base_tests wire_tests car_tests relay_tests security_tests ledger_tests
+EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
+
+.PHONY: all demo test test-arm64 sanitize test-programs lint format package benchmarks bench-peers bench-relay clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -39,10 +45,19 @@ format:  ## Format all C++
 	@packages/install lint
 	git ls-files -z '*.cpp' '*.h' | xargs -0 clang-format -i
 
-package: all  ## Build a .deb in build/package
-	@packages/install package
-	cmake --build --preset release -j $(JOBS) --target sidelink_api
-	cpack --config build/release/CPackConfig.cmake
+package: build/$(PACKAGED)/build.ninja  ## Build a .deb in build/package; ARCH=arm64 builds it for that
+	@packages/install build package
+	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
+	cpack --config build/$(PACKAGED)/CPackConfig.cmake
+
+test-arm64: all build/arm64/build.ninja  ## Run the cores' tests for ARM64 under emulation, and a stream to and from it
+	@packages/install test
+	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS)
+	for tests in $(ARM64_TESTS); do for shard in $$(seq 0 7); do \
+	  echo GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1; \
+	done; done | xargs -L 1 -P $(JOBS) env
+	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
+	  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
 benchmarks: all
 	@packages/install bench
@@ -64,6 +79,12 @@ help:  ## List the targets
 build/%/build.ninja: CMakePresets.json
 	@packages/install build
 	cmake --preset $* --log-level=WARNING
+
+build/arm64/build.ninja: build/sysroot-arm64/shlibs
+
+build/sysroot-arm64/shlibs: packages/build.txt
+	@packages/install arm64
+	@packages/sysroot make arm64 $(@D)
 
 # Unpacked, because installing either would start its service.
 build/tools/coturn $(PROMETHEUS):

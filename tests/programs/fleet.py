@@ -50,6 +50,7 @@ class Member:
         self.name = f"{role}-{number}"
         self.role = role
         self.prefix = list(prefix)
+        self.program = [str(SIDELINK)]
         self.http = f"127.0.0.1:{free_port()}"
         self.config = folder / f"{self.name}.toml"
         self.log = folder / f"{self.name}.log"
@@ -61,7 +62,7 @@ class Member:
 
     def start(self) -> "Member":
         with self.log.open("ab") as log:
-            command = [*self.prefix, str(SIDELINK), self.role, "--config", str(self.config)]
+            command = [*self.prefix, *self.program, self.role, "--config", str(self.config)]
             process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
         until(
             f"{self.name} is up", lambda: process.poll() is not None or self.call("GET", "/health")[0] == 200

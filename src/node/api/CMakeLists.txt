@@ -2,7 +2,8 @@
 add_library(sidelink_api SHARED sidelink.cpp vehicle.cpp)
 add_library(sidelink::sidelink ALIAS sidelink_api)
 set_target_properties(sidelink_api PROPERTIES
-  OUTPUT_NAME sidelink EXPORT_NAME sidelink CXX_VISIBILITY_PRESET hidden
+  OUTPUT_NAME sidelink EXPORT_NAME sidelink LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+  CXX_VISIBILITY_PRESET hidden
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 target_compile_features(sidelink_api PUBLIC cxx_std_20)
 target_include_directories(sidelink_api PUBLIC
