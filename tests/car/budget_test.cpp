@@ -27,23 +27,28 @@ class GreedySpender : public testing::TestWithParam<uint64_t> {
  protected:
   Duration up_to(Duration most) { return Duration{entropy.next() % (most.count() + 1)}; }
 
-  // The source swings between its floor and several times that, and the encoder takes up to 15 ms.
-  void stream(double floor, Duration span) {
+  // The source swings between its floor and several times that, and the encoder takes up to 15 ms. If it
+  // `shrinks`, then for spells its frames are next to nothing whenever the budget allows.
+  void stream(double floor, Duration span, bool shrinks) {
     Budget budget(kShare, floor);
     const Duration period = GetParam() % 6 == 0 ? 12ms : 20ms + up_to(130ms);
     double excess = 0;
     int64_t lent = 0;
     bool saving = false;
+    bool trouble = false;
     Instant now = kBegin;
     for (Instant capture = kBegin, last = capture - period; capture < kBegin + span;
          capture += period + up_to(period / 4)) {
       if (entropy.next() % (4s / period) == 0)
         excess = static_cast<double>(entropy.next() % 2 * (entropy.next() % 6));
       if (entropy.next() % (3s / period) == 0) saving = !saving;
-      const auto bytes =
-          static_cast<int64_t>(floor * (1 + excess) * to_seconds(capture - std::exchange(last, capture))) + 1;
+      if (shrinks && entropy.next() % (2s / period) == 0) trouble = !trouble;
+      const bool small = trouble && budget.available_for_shrinking(0, capture) >= 0;
+      const double seconds = to_seconds(capture - std::exchange(last, capture));
+      const auto bytes = static_cast<int64_t>(small ? 0 : floor * (1 + excess) * seconds) + 1;
+      small_count += small ? 1 : 0;
       now = std::max(now, capture + up_to(15ms));
-      budget.on_frame(capture, bytes, now);
+      budget.on_frame(capture, bytes, now, small);
       video.push_back({capture, bytes});
       ASSERT_FALSE(budget.below_floor());
       if (saving) continue;
@@ -69,29 +74,41 @@ class GreedySpender : public testing::TestWithParam<uint64_t> {
     return static_cast<double>(sum(cellular, after, until)) / static_cast<double>(sum(video, after, until));
   }
 
+  // Of any window. It expects every rule to hold.
+  double worst_share() const {
+    double worst = 0;
+    for (const std::vector<Event>* events : {&video, &cellular}) {
+      for (const Event& event : *events) {
+        EXPECT_LT(share(kLongAgo, event.at), kShare) << "from the start to " << to_ms(event.at - kBegin);
+        // A share changes only where either end of the window crosses an event.
+        for (const Duration shift :
+             std::initializer_list<Duration>{0us, 1us, kBudgetWindow, kBudgetWindow + 1us}) {
+          const Instant begin = event.at - shift;
+          if (begin < kBegin || begin + kBudgetWindow > video.back().at) continue;
+          worst = std::max(worst, share(begin, begin + kBudgetWindow));
+        }
+      }
+    }
+    EXPECT_LT(worst, kShare);
+    return worst;
+  }
+
   SeededEntropy entropy{GetParam()};
+  int small_count = 0;
   std::vector<Event> video;
   std::vector<Event> cellular;
 };
 INSTANTIATE_TEST_SUITE_P(Seed, GreedySpender, testing::Range<uint64_t>(0, 24));
 
 TEST_P(GreedySpender, KeepsEveryRuleAndComesCloseToTheCap) {
-  stream(25'000 << GetParam() % 7, 26s);
-  double worst = 0;
-  for (const std::vector<Event>* events : {&video, &cellular}) {
-    for (const Event& event : *events) {
-      ASSERT_LT(share(kLongAgo, event.at), kShare) << "from the start to " << to_ms(event.at - kBegin);
-      // A share changes only where either end of the window crosses an event.
-      for (const Duration shift :
-           std::initializer_list<Duration>{0us, 1us, kBudgetWindow, kBudgetWindow + 1us}) {
-        const Instant begin = event.at - shift;
-        if (begin < kBegin || begin + kBudgetWindow > video.back().at) continue;
-        worst = std::max(worst, share(begin, begin + kBudgetWindow));
-        ASSERT_LT(worst, kShare) << "in the window from " << to_ms(begin - kBegin);
-      }
-    }
-  }
-  EXPECT_GT(worst, 0.75 * kShare);
+  stream(25'000 << GetParam() % 7, 26s, false);
+  EXPECT_GT(worst_share(), 0.75 * kShare);
+}
+
+TEST_P(GreedySpender, KeepsEveryRuleThoughFramesShrink) {
+  stream(100'000 << GetParam() % 5, 40s, true);
+  EXPECT_GT(small_count, 0);
+  EXPECT_GT(worst_share(), 0.5 * kShare);
 }
 
 struct SteadyBudget : testing::Test {
@@ -140,6 +157,18 @@ TEST_F(SteadyBudget, OnlyAShortfallOfMoreThanAGapInCaptureIsUnderTheFloor) {
   EXPECT_TRUE(budget.below_floor());
   stream(400ms, 15'000);
   EXPECT_FALSE(budget.below_floor());
+}
+
+TEST_F(SteadyBudget, FramesAskedToBeSmallAreNotUnderTheFloorAndDoNotLowerTheRate) {
+  stream(5s, 12'000);
+  for (int frame = 0; frame < 100; ++frame) {
+    now += 40ms;
+    budget.on_frame(now, 1000, now, true);
+  }
+  EXPECT_FALSE(budget.below_floor());
+  EXPECT_NEAR(budget.stream_bytes_per_s(), 300'000, 1);
+  stream(1s, 1000);
+  EXPECT_TRUE(budget.below_floor());
 }
 
 TEST(Budget, ARepairCountsUntilAWindowAfterItsSecondLegCouldHaveLeft) {

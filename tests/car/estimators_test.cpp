@@ -116,7 +116,7 @@ struct FrameClockTest : testing::Test {
     for (int i = 0; i < count; ++i) {
       capture += period;
       clock.observe_capture(++number, wire::stamp(capture));
-      clock.observe_size({.count = 11, .capture = wire::stamp(capture)});
+      clock.observe_size({.count = 11});
       clock.observe_end({.index = 10, .capture = wire::stamp(capture)}, capture + 7ms, 500us);
     }
   }
@@ -142,13 +142,15 @@ TEST_F(FrameClockTest, EachFrameIsOverdueOnceJustAfterItShouldBeOver) {
   }
 }
 
-TEST_F(FrameClockTest, AfterAFrameOfOnePacketTheNextIsOverdueThatMuchSoonerForAWhile) {
+TEST_F(FrameClockTest, AfterAFrameOfOnePacketTheNextIsOverdueThatMuchSoonerUntilTheBurstEnds) {
   frames(100, 40ms);
   const Duration usual = clock.next_overdue(capture) - capture;
-  clock.observe_size({.count = 1, .capture = wire::stamp(capture)});
+  clock.set_in_burst(true);
+  clock.observe_size({.count = 1});
   frames(1, 40ms);
   EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual - 5ms), 0.01);
-  frames(5, 40ms);
+  clock.set_in_burst(false);
+  frames(1, 40ms);
   EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual), 0.01);
 }
 

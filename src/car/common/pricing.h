@@ -8,6 +8,12 @@ namespace sidelink::car {
 // A display with no fresh frame for this long says that the view is lost.
 inline constexpr Duration kBlankAfter = 200ms;
 
+// A longer gap than this between frames reads as a freeze.
+inline constexpr Duration kFreeze = 500ms;
+
+// By then a resend on the direct link has come or been lost.
+inline constexpr Duration kResendWait = 7ms;
+
 // How long a repair takes from the sender to a receiver, outside spikes.
 struct Journey {
   Duration mean{};

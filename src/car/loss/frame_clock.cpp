@@ -44,12 +44,6 @@ void FrameClock::observe_interval(double interval) {
   interval_ += error / interval_weight_;
 }
 
-void FrameClock::observe_size(const wire::PacketHeader& header) {
-  if (count_ > 0 && header.count >= 2 * count_ && header.capture - counted_ < kCaptureGapMax) return;
-  count_ = header.count;
-  counted_ = header.capture;
-}
-
 void FrameClock::observe_end(const wire::PacketHeader& last, Instant end, Duration spacing) {
   spacing_ = spacing;
   const Duration lag = wire::stamp(end - last.index * spacing) - last.capture;

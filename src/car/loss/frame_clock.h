@@ -22,8 +22,11 @@ class FrameClock {
   // Its last packet came at `end` on our clock, and the others took `spacing` each before it.
   void observe_end(const wire::PacketHeader& last, Instant end, Duration spacing);
 
-  // While frames shrink and grow, the next is expected to have as few packets as the smallest of late.
-  void observe_size(const wire::PacketHeader& header);
+  // In a burst frames may shrink and grow, so the next is expected to be as small as the smallest of them.
+  void observe_size(const wire::PacketHeader& header) {
+    if (count_ == 0 || header.count < 2 * count_ || !in_burst_) count_ = header.count;
+  }
+  void set_in_burst(bool in_burst) { in_burst_ = in_burst; }
   int count() const { return count_; }
 
   // The camera has stalled, and guesses are useless until it is heard from again.
@@ -42,7 +45,7 @@ class FrameClock {
 
   Guess known_;
   int count_ = 0;
-  wire::Stamp counted_{};  // the capture of the frame that had so many packets
+  bool in_burst_ = false;
   Duration spacing_{};
   uint32_t guessed_ = 0;  // frames past the known one that have been given
   Instant suspended_until_ = kLongAgo;

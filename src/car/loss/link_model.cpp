@@ -98,6 +98,20 @@ LinkModel::Odds LinkModel::odds(Run run, Duration waited) const {
   return odds;
 }
 
+double LinkModel::chance_lost(Run run, Duration waited) const {
+  const Odds all = odds(run, waited);
+  return all.no_loss > 0 ? all.loss / (all.loss + all.no_loss) : 1;
+}
+
+double LinkModel::chance_of_loss_among(int packets) const {
+  return 1 - std::pow(1 - std::max(losses_.chance_of_run_or_longer(1), loss_now()), packets);
+}
+
+Duration LinkModel::lateness_max() const {
+  return std::min(kWaitMax,
+                  std::max({overtaken_.longest(), stalled_.longest(), kPriorLateness}) + kUnseenFrom);
+}
+
 double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions) const {
   const Odds all = odds(run, waited);
   if (all.late_packets <= 0) return 0;

@@ -34,6 +34,13 @@ class LinkModel {
   // each link reorders on its own.
   double late_packets_per_loss(Run run, Duration waited, int companions) const;
 
+  // That such a run holds a real loss, and that so many packets which are not yet due will.
+  double chance_lost(Run run, Duration waited) const;
+  double chance_of_loss_among(int packets) const;
+
+  // After this long, a packet that has not come is very unlikely to.
+  Duration lateness_max() const;
+
   // That a packet is still on its way this long after a later one has passed it.
   double chance_overtaken(Duration waited) const;
 

@@ -11,6 +11,10 @@ constexpr double kPacketWorthAlone = 0.22;
 constexpr double kPacketWorthInCompany = 0.5;
 constexpr double kPacketWorthDoubted = 0.15;
 
+// Half a frame is worth nothing. So where bytes are dear, in a burst or among several receivers, a request
+// waits for the rest while more loss is at least this likely.
+constexpr double kMoreLossLikely = 0.3;
+
 constexpr double kWaitCostPerMs = 0.001;  // in frames: even with time to spare, sooner is better
 
 }  // namespace
@@ -75,9 +79,13 @@ void LossDetector::retire(Instant now) {
     // A frame that was guessed at, and then dropped before its time, never existed.
     const bool imagined =
         frame.highest < 0 && open == nullptr && wire::ahead(frame.number, frame_clock_.newest_known()) > 0;
-    if (!frame.counted && !imagined && (whole || now - quiet_since > LinkModel::kWaitMax * 3 / 4)) {
+    // The sender must hear of a burst before it sizes the next frame.
+    const Instant over_at = quiet_since + model_.lateness_max();
+    if (!frame.counted && !whole && now < over_at) wakeup_ = std::min(wakeup_, over_at);
+    if (!frame.counted && !imagined && (whole || now >= over_at)) {
       frame.counted = true;
       model_.observe_frame(frame.arrived.empty() ? std::vector<bool>(frame_clock_.count()) : frame.arrived);
+      frame_clock_.set_in_burst(model_.loss_now() > 0);
     }
     return whole || imagined || (open == nullptr && now - quiet_since > LinkModel::kWaitMax);
   });
@@ -96,20 +104,20 @@ bool LossDetector::judge(const Journey& journey, bool eager, Instant now) {
   for (Track& frame : tracks_) {
     const OpenFrame* open = assembler_.find(frame.number);
     if (open == nullptr) continue;
-    const bool settled = judge_frame(frame, *open, journey, now);
-    // In a burst more losses are on their way, and half a frame is worth nothing.
-    const bool more_coming = !settled && model_.loss_now() > 0 && !eager;
-    if (!frame.has_untold || more_coming) continue;
+    const bool more_coming = judge_frame(frame, *open, journey, now) > kMoreLossLikely;
+    const bool dear = model_.loss_now() > 0 ||
+                      (companions_ > 0 && std::count(frame.lost.begin(), frame.lost.end(), true) > 0);
+    if (!frame.has_untold || (more_coming && dear && !eager)) continue;
     frame.has_untold = false;
     frame.told = found = true;
   }
   return found;
 }
 
-// True if every packet of the frame is now either here or lost.
-bool LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now) {
+// Gives the chance that more of the frame will turn out to be lost.
+double LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now) {
   const int count = static_cast<int>(frame.arrived.size());
-  bool settled = true;
+  double no_more = 1;
   for (int begin = frame.first_missing; begin < count; ++begin) {
     if (frame.arrived[begin]) continue;
     int end = begin > frame.highest ? count : begin;
@@ -117,20 +125,20 @@ bool LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Journe
     bool undecided = false;
     for (int index = begin; index < end && !undecided; ++index)
       undecided = !(frame.lost[index] || open.present[index]);
-    if (undecided && !judge_run(frame, begin, end, {journey, assembler_.deadline(open, now)}, now))
-      settled = false;
+    if (undecided)
+      no_more *= 1 - judge_run(frame, begin, end, {journey, assembler_.deadline(open, now)}, now);
     begin = end;
   }
-  return settled;
+  return 1 - no_more;
 }
 
-// True if it is lost.
-bool LossDetector::judge_run(Track& frame, int begin, int end, const Race& race, Instant now) {
+// Gives the chance that the run, if it is still in doubt, holds a loss.
+double LossDetector::judge_run(Track& frame, int begin, int end, const Race& race, Instant now) {
   const Run run{end - begin, end > frame.highest};
   const Instant since = run.ends_frame ? end_due(frame) : frame.passed_at[end - 1];
   if (now < since) {
     wakeup_ = std::min(wakeup_, since);
-    return false;
+    return model_.chance_of_loss_among(run.length);
   }
   Plan& plan = frame.plans[begin];
   if (plan.end != end) {
@@ -140,7 +148,7 @@ bool LossDetector::judge_run(Track& frame, int begin, int end, const Race& race,
   if (plan.ask_at <= now) {
     std::fill(frame.lost.begin() + begin, frame.lost.begin() + end, true);
     frame.has_untold = true;
-    return true;
+    return 0;
   }
   if (plan.doubt_at <= now) {
     plan.doubt_at = kNever;
@@ -149,7 +157,7 @@ bool LossDetector::judge_run(Track& frame, int begin, int end, const Race& race,
     std::fill(doubted.begin(), doubted.end(), true);
   }
   wakeup_ = std::min({wakeup_, plan.ask_at, plan.doubt_at});
-  return false;
+  return frame.has_untold ? model_.chance_lost(run, now - since) : 1;
 }
 
 // Waiting saves packets that turn up after all, and makes the repair likelier to be late. This finds the

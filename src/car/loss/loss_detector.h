@@ -71,8 +71,8 @@ class LossDetector {
   Track& track(FrameNumber number, Instant now);
   Instant end_due(const Track& frame) const;
   void retire(Instant now);
-  bool judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
-  bool judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
+  double judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
+  double judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
   Instant best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
                            Instant now) const;
 

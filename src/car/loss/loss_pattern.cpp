@@ -55,7 +55,7 @@ void LossPattern::weigh(const Steps& steps) {
       fits[i] += steps.began * std::log(1 - spared * (1 - fade_begins())) +
                  steps.went_on * std::log(1 - spared * (1 - fade_goes_on()));
     }
-    chances_[i] = i == 0 ? chances_[0] + burst_chance_ * 0.02 : chances_[i] * (1 - 0.02) + begun;
+    chances_[i] = i == 0 ? chances_[0] + burst_chance_ * kBurstEnds : chances_[i] * (1 - kBurstEnds) + begun;
   }
   const double fit_best = std::ranges::max(fits);
   for (size_t i = 0; i < kLevels.size(); ++i) chances_[i] *= std::exp(std::max(fits[i] - fit_best, -50.0));

@@ -41,18 +41,19 @@ class RequestRouter {
 
  private:
   static constexpr int kLossesUnresentMax = 6;
-  static constexpr int kSmallFramePackets = 3;
 
   int copies_needed() const;
-  bool frames_small() const { return frame_clock_.count() <= kSmallFramePackets; }
-  size_t missing_at_end(const wire::Request& request) const;
+  int copies(const wire::Feedback& request, const Heard& sender, Instant now) const;
 
   const Context& context_;
   const Assembler& assembler_;
   const FrameClock& frame_clock_;
   const LossDetector& detector_;
   Instant repeat_at_ = kNever;
-  int repeats_ = 0;
+  // Of the newest request.
+  int copies_sent_ = 0;
+  int batches_sent_ = 0;
+
   bool in_burst_told_ = false;
   int losses_unresent_ = 0;  // in a row
 };

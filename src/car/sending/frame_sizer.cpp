@@ -23,16 +23,17 @@ constexpr Duration kSoftenedMax = 3 * kStretchMax;
 static_assert(kSoftenedMax < kSofteningWindow / 4);
 
 // A frame is given this share of what the radio carried while it was busy. Once the queue empties, the rate
-// grows by that factor each second.
+// grows ever faster, and has doubled after that long: a slow radio is tried gently, and one that had only
+// stalled is soon used in full.
 constexpr double kRadioShare = 0.7;
-constexpr double kRadioGrowth = 1.5;
+constexpr Duration kRadioDoubling = 600ms;
 
 }  // namespace
 
 size_t FrameSizer::choose(Instant capture, const Conditions& conditions) {
   const Duration interval = capture - std::exchange(last_capture_, capture);
   if (interval <= 0us || interval > kCaptureGapMax) return 0;
-  gauge_radio(conditions.radio_queue_bytes, interval);
+  gauge_radio(conditions.radio_queue_bytes, capture, interval);
   if (conditions.room < 0) return 0;
 
   const double usual = nominal_ * to_seconds(interval);
@@ -53,17 +54,19 @@ void FrameSizer::note_sent(Instant capture, size_t bytes) {
   while (!asked_small_.empty() && asked_small_.front() <= capture) asked_small_.pop_front();
 }
 
-void FrameSizer::gauge_radio(size_t queue_bytes, Duration interval) {
-  const double carried = static_cast<double>(radio_bytes_) - static_cast<double>(queue_bytes);
+void FrameSizer::gauge_radio(size_t queue_bytes, Instant capture, Duration interval) {
   queue_bytes_ = queue_bytes;
   // Less than a packet may be just feedback or an offer.
   if (queue_bytes > kSmallestFrameBytes) {
-    radio_rate_ = std::clamp(kRadioShare * carried / to_seconds(interval),
-                             kSmallestFrameBytes / to_seconds(interval), nominal_);
-  } else if (radio_rate_) {
-    *radio_rate_ *= std::pow(kRadioGrowth, to_seconds(interval));
-    if (*radio_rate_ >= nominal_) radio_rate_.reset();
+    const double carried = static_cast<double>(radio_bytes_) - static_cast<double>(queue_bytes);
+    busy_rate_ = std::min(std::max<double>(carried, kSmallestFrameBytes) / to_seconds(interval), nominal_);
+    busy_at_ = capture;
+  } else if (!radio_rate_) {
+    return;
   }
+  const double doublings = std::pow(to_seconds(capture - busy_at_) / to_seconds(kRadioDoubling), 2);
+  radio_rate_ = kRadioShare * busy_rate_ * std::exp2(doublings);
+  if (*radio_rate_ >= nominal_) radio_rate_.reset();
 }
 
 size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Conditions& conditions) {

@@ -44,7 +44,7 @@ class FrameSizer {
     Duration interval;
   };
 
-  void gauge_radio(size_t queue_bytes, Duration interval);
+  void gauge_radio(size_t queue_bytes, Instant capture, Duration interval);
   size_t size_for_bursts(Instant capture, Duration interval, const Conditions& conditions);
   bool may_soften(Instant capture);
 
@@ -53,6 +53,8 @@ class FrameSizer {
   std::deque<Instant> asked_small_;  // captures that are still in the encoder
 
   std::optional<double> radio_rate_;
+  Instant busy_at_;         // when the radio last had a queue
+  double busy_rate_ = 0;    // what it carried then
   size_t queue_bytes_ = 0;  // at the last capture
   size_t radio_bytes_ = 0;  // those, and the frame sent since
 

@@ -14,8 +14,8 @@ constexpr double kSteadyMemorySeconds = 30;
 constexpr double kBurstMemorySeconds = 0.3;
 constexpr double kBurstLeftSeconds = 1.5;  // what is expected of one that is under way
 
-// The price is where the chances of running dry at each horizon, so weighted, add up to 1.
-constexpr Market::Supply kRiskWeights{2.45, 0.72};
+// The price is where the chances of running dry at each horizon add up to this.
+constexpr double kRiskMax = 0.7;
 constexpr double kRiskDeviations = 2.1;
 constexpr double kRiskBytesLeast = 1500;
 
@@ -68,7 +68,7 @@ double Market::price(const Supply& supply, Instant now) {
       coming[i].add(steady_[bin], to_seconds(kHorizons[i]) / steady_span);
       coming[i].add(burst_[bin], burst_times[i]);
       const double spread = kRiskDeviations * std::sqrt(coming[i].squares) + kRiskBytesLeast;
-      risk += kRiskWeights[i] / (1 + std::exp((supply[i] - coming[i].bytes) / spread));
+      risk += 1 / kRiskMax / (1 + std::exp((supply[i] - coming[i].bytes) / spread));
     }
     if (risk > 1)
       return kPriceLeast *

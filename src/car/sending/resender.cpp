@@ -1,10 +1,12 @@
 #include "car/sending/resender.h"
 
+#include <cmath>
+
+#include "car/common/pricing.h"
+
 namespace sidelink::car {
 namespace {
 
-// A request that comes sooner than this after a resend has crossed it.
-constexpr Duration kResendWait = 7ms;
 constexpr Duration kTimeLeftMin = 3ms;
 constexpr double kSavedSeconds = 3;
 
@@ -12,6 +14,9 @@ constexpr double kSavedSeconds = 3;
 constexpr double kDamagedShareMax = 0.3;
 constexpr double kDamageMemoryFrames = 150;
 constexpr double kBurstDamage = 0.4;
+
+// A small frame leaves the air free, so it is sent as often as should get one copy through, up to this.
+constexpr double kCopiesMax = 4;
 
 }  // namespace
 
@@ -46,13 +51,16 @@ bool Resender::try_first(SentFrame& frame, const Ask& ask, Instant now) {
     due.push_back(&packet);
     bytes += static_cast<double>(packet.bytes.size());
   }
+  const auto copies = frame.small ? std::lround(1 / std::max(1 - ask.burst_loss, 1 / kCopiesMax)) : 1;
+  bytes *= static_cast<double>(copies);
   if (bytes > bytes_left_) return false;
   bytes_left_ -= bytes;
   for (SentPacket* packet : due) {
     packet->resent_at = now;
-    Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kResend, stream_));
+    Bytes datagram = wire::begin_direct(wire::Kind::kResend, stream_);
     ByteWriter(datagram).put_bytes(packet->bytes);
-    context_.counters.add(Counter::kPacketsResent);
+    context_.output.direct.insert(context_.output.direct.end(), copies, datagram);
+    context_.counters.add(Counter::kPacketsResent, copies);
   }
   return !tried_before;
 }

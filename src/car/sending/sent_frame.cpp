@@ -34,6 +34,7 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
   ask->counter = feedback.counter;
   ask->direct = direct;
   ask->in_burst = feedback.burst_loss > 0;
+  ask->burst_loss = feedback.burst_loss;
   ask->unreachable = feedback.unreachable;
   ask->decode_time = feedback.decode_time;
   ask->since_shown = feedback.since_shown;

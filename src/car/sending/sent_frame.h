@@ -25,6 +25,7 @@ struct Ask {
   uint32_t counter = 0;  // of the feedback that last changed it
   bool direct = false;   // that feedback came on the direct link
   bool in_burst = false;
+  double burst_loss = 0;
   bool unreachable = false;
   Duration decode_time{};
   Duration since_shown{};
