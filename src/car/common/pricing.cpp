@@ -7,11 +7,10 @@
 namespace sidelink::car {
 namespace {
 
-// A gap of over half a second reads as a freeze. There is time for two or three tries before it does.
-constexpr Duration kFreezeNear = 500ms;
-constexpr Duration kFreezeBegun = 520ms;
+// What a frame is worth beyond itself if it prevents a freeze, and if it ends one. The first rises so steeply
+// as the freeze nears that there is time for two or three tries.
 constexpr double kFreezeWorth = 6;
-constexpr double kFreezeBegunWorth = 1.6;
+constexpr double kFreezeBegunWorth = kFreezeWorth / 4;
 constexpr double kFreezeSteepness = 9;
 
 constexpr int kSteadyKeys = 2;
@@ -26,9 +25,10 @@ double chance_in_time(const Journey& journey, Duration left) {
 }
 
 double worth(Duration since_shown) {
-  const double nearness = std::min(1.0, to_ms(since_shown) / to_ms(kFreezeNear));
-  const double freeze =
-      since_shown > kFreezeBegun ? kFreezeBegunWorth : kFreezeWorth * std::pow(nearness, kFreezeSteepness);
+  const double nearness = std::min(1.0, to_ms(since_shown) / to_ms(kFreeze));
+  const double freeze = since_shown > kFreeze + kFrameDeadline / 2
+                            ? kFreezeBegunWorth
+                            : kFreezeWorth * std::pow(nearness, kFreezeSteepness);
   return 1 + freeze;
 }
 

@@ -1,12 +1,9 @@
 // What a repair is worth, in frames. Pure arithmetic: it knows nothing of packets or relays.
 #pragma once
 
-#include "base/time.h"
+#include "base/frame.h"
 
 namespace sidelink::car {
-
-// A display with no fresh frame for this long says that the view is lost.
-inline constexpr Duration kBlankAfter = 200ms;
 
 // A longer gap than this between frames reads as a freeze.
 inline constexpr Duration kFreeze = 500ms;

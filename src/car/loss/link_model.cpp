@@ -6,19 +6,9 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kMemoryPackets = 4000;
-
-// A new link is taken to reorder heavily until it has shown otherwise.
-constexpr double kPriorChance = 0.05;
-constexpr double kPriorPackets = 30;
-constexpr Duration kPriorLateness = 9ms;
-
 // The latest packet seen is not the latest possible. Even a link in perfect order may swap neighbours.
 constexpr double kUnseenPackets = 0.2;
-constexpr double kUnseenFadeMs = 0.7;
 constexpr Duration kUnseenFrom = 1ms;
-
-constexpr double kFadesShared = 0.5;  // a guess: it only scales a small number
 
 }  // namespace
 
@@ -51,15 +41,14 @@ void LinkModel::observe_frame(const std::vector<bool>& arrived) {
   overtaken_.fade(kept);
   stalled_.fade(kept);
   packets_ = packets_ * kept + came;
-  packets_ever_ += came;
 }
 
 double LinkModel::chance_overtaken(Duration waited) const {
   if (waited >= kWaitMax) return 0;
   const Duration beyond = waited - std::max(overtaken_.longest(), kUnseenFrom);
-  const double unseen = kUnseenPackets * (beyond > 0us ? std::exp(-to_ms(beyond) / kUnseenFadeMs) : 1);
-  const double prior = waited < kPriorLateness ? kPriorChance * std::exp(-packets_ever_ / kPriorPackets) : 0;
-  return std::min(1.0, (overtaken_.later_than(waited) + unseen) / (packets_ + 10) + prior);
+  const double unseen =
+      kUnseenPackets * (beyond > 0us ? std::exp(-1.5 * to_ms(beyond) / to_ms(kUnseenFrom)) : 1);
+  return std::min(1.0, (overtaken_.later_than(waited) + unseen) / (packets_ + 10));
 }
 
 // The wait for a frame's end begins when the last packet is due, and its first is then later by the rest.
@@ -108,8 +97,7 @@ double LinkModel::chance_of_loss_among(int packets) const {
 }
 
 Duration LinkModel::lateness_max() const {
-  return std::min(kWaitMax,
-                  std::max({overtaken_.longest(), stalled_.longest(), kPriorLateness}) + kUnseenFrom);
+  return std::min(kWaitMax, std::max({overtaken_.longest(), stalled_.longest(), kWaitMax / 3}) + kUnseenFrom);
 }
 
 double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions) const {
@@ -117,7 +105,7 @@ double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions
   if (all.late_packets <= 0) return 0;
   if (companions == 0) return all.late_packets / all.loss;
   const double late = std::min(1.0, chance_overtaken(waited) + chance_stalled(run, waited));
-  return all.late_packets * std::pow(late, companions) / (all.loss * kFadesShared);
+  return all.late_packets * std::pow(late, companions) / all.loss;
 }
 
 }  // namespace sidelink::car

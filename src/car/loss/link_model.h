@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "base/time.h"
+#include "base/frame.h"
 #include "car/loss/loss_pattern.h"
 
 namespace sidelink::car {
@@ -49,10 +49,11 @@ class LinkModel {
   // The share that a collision burst is taking, or 0.
   double loss_now() const { return losses_.burst_level(); }
 
-  // A frame that always comes in one piece may yet be read in two.
-  static constexpr Duration kEndMargin = 250us;
   static constexpr Duration kStep = 250us;
-  static constexpr Duration kWaitMax = 24ms;
+  // A frame that always comes in one piece may yet be read in two.
+  static constexpr Duration kEndMargin = kStep;
+  static constexpr Duration kWaitMax = kFrameDeadline / 2;  // a repair needs the other half
+  static_assert(kWaitMax % kStep == 0us);
 
  private:
   // How many packets were later than each step, fading.
@@ -82,7 +83,6 @@ class LinkModel {
   Lateness stalled_;
   LossPattern losses_;
   double packets_ = 0;
-  double packets_ever_ = 0;
   double spacing_ = 500;  // microseconds
   double spacing_weight_ = 0;
 };

@@ -7,8 +7,6 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kMemoryPackets = 4000;
-
 // On a link that has lost nothing, a loss is unlikely but not impossible.
 constexpr double kUnseenRuns = 0.05;
 

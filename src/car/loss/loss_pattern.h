@@ -8,6 +8,9 @@
 
 namespace sidelink::car {
 
+// What is learnt of a link fades over this many packets: about ten seconds of a full stream.
+inline constexpr double kMemoryPackets = 4000;
+
 class LossPattern {
  public:
   // A frame is over, and these of its originals came. Empty if none did.

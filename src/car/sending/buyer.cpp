@@ -3,26 +3,22 @@
 namespace sidelink::car {
 namespace {
 
-// Chances of being in time.
-constexpr double kChanceMin = 0.1;
-constexpr double kLongShot = 3 * kChanceMin;
+constexpr double kChanceMin = 0.1;  // of being in time
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
 
-// The rest are amounts of budget, as the time that a stream takes to earn them.
-
-// The market sees only the demand of the moment. This much is kept from it for the start of the next burst.
+// The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
 constexpr Duration kKeptForBursts = 400ms;
 
-// Unless there is plenty, a burst's frames of fixed size may cost only so much, to leave some against a
-// freeze.
+// Unless there is plenty, a burst's frames of fixed size may each cost only this long's income, to leave some
+// against a freeze.
 constexpr Duration kBurstPriceMax = 500ms;
 
-// To shrink a frame gains more for each byte than to repair it. So a small frame's repair leaves enough to
-// shrink the next few, unless the display is about to go blank.
-constexpr Duration kKeptForShrinking = kBlankAfter;
+// A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
+// frame of the usual size is worth more than that.
+constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
 
 }  // namespace
 
@@ -79,21 +75,14 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
     supply[i] = static_cast<double>(budget_.available_within(Market::kHorizons[i], upkeep_bytes_per_s, now)) -
                 income(kKeptForBursts);
   const double market = market_.price(supply, now);
-  const bool in_burst = std::ranges::all_of(asks, &Ask::in_burst);
-  // A small frame costs two legs, and about as much as a third in the income that it gives up. Once that is
-  // given up, it is worth a long shot; and no other frame of a burst is worth more.
-  constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
-  if (frame.small) return std::max(market, kSmallFrameCost / kLongShot);
-  if (in_burst && can_shrink_) return std::min(market, kSmallFrameCost);
+  if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
+  if (can_shrink_) return std::min(market, kSmallFrameCost);
   const bool plenty = supply.front() > income(kBudgetWindow / 2);
-  return in_burst && !plenty ? std::min(market, income(kBurstPriceMax)) : market;
+  return plenty ? market : std::min(market, income(kBurstPriceMax));
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
-  const auto near_blank = [](const Ask* ask) { return ask->since_shown > kBlankAfter - 2 * kFrameDeadline; };
-  const double kept =
-      frame.small && std::ranges::none_of(deal.asks, near_blank) ? income(kKeptForShrinking) : 0;
-  if (static_cast<double>(available - deal.bytes) < kept) return Counter::kRefusedBudget;
+  if (deal.bytes > available) return Counter::kRefusedBudget;
   if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
   const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);

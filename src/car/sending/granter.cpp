@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kFirstPacketSeen = 6ms;
 
 // A receiver that has not been heard for this long cannot ask for a repair either.
-constexpr Duration kBurstNewsLife = 4 * kBlankAfter;
+constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
 }  // namespace
 

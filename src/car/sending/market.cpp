@@ -17,7 +17,6 @@ constexpr double kBurstLeftSeconds = 1.5;  // what is expected of one that is un
 // The price is where the chances of running dry at each horizon add up to this.
 constexpr double kRiskMax = 0.7;
 constexpr double kRiskDeviations = 2.1;
-constexpr double kRiskBytesLeast = 1500;
 
 // The seconds that a fading sum covers, `elapsed` after it began.
 double seconds_covered(double elapsed, double memory) { return memory * -std::expm1(-elapsed / memory); }
@@ -67,7 +66,7 @@ double Market::price(const Supply& supply, Instant now) {
     for (size_t i = 0; i < kHorizons.size(); ++i) {
       coming[i].add(steady_[bin], to_seconds(kHorizons[i]) / steady_span);
       coming[i].add(burst_[bin], burst_times[i]);
-      const double spread = kRiskDeviations * std::sqrt(coming[i].squares) + kRiskBytesLeast;
+      const double spread = kRiskDeviations * std::sqrt(coming[i].squares);
       risk += 1 / kRiskMax / (1 + std::exp((supply[i] - coming[i].bytes) / spread));
     }
     if (risk > 1)
