@@ -47,7 +47,8 @@ SiteId SenderPath::named() const {
 }
 
 Instant SenderPath::overdue_at(const Peer& peer, SiteId via) const {
-  return peer.news.searching ? kLongAgo : peer.heard_via(via) + kProbeGap + trip_wait();
+  const Duration gap = peer.news.blind ? kProbeGap / 2 + answer_wait() : kProbeGap;
+  return peer.news.searching ? kLongAgo : peer.heard_via(via) + gap + trip_wait();
 }
 
 bool SenderPath::hears(CarId car, SiteId via, Instant now) const {
