@@ -3,7 +3,9 @@
 import json
 import re
 import signal
+import socket
 import subprocess
+import tomllib
 from pathlib import Path
 
 from fleet import GENERATED, FleetTest, until, watching
@@ -36,6 +38,28 @@ class Operator(FleetTest):
         self.assertEqual([site["state"] for site in report], ["not ready", "no answer", "no answer"])
         self.assertEqual(report[0]["trouble"], "it reaches no other relay")
         self.assertEqual(self.relays[0].call("GET", "/health")[0], 200)
+
+    def test_a_car_that_has_lost_every_relay_says_so(self) -> None:
+        self.start_relays()
+        car = self.loopback_car(1, GENERATED, "site = 0").start()
+        self.loopback_car(2, watching(1), "site = 0").start()
+        until("its path works", lambda: car.api("GET", "status")["path"] == "working")
+        for relay in self.relays:
+            relay.stop(signal.SIGKILL)
+        until("it logs the loss", lambda: "repair path searching: no relay answers" in car.log.read_text())
+        status = car.api("GET", "status")
+        self.assertEqual((status["path"], status["relay"]), ("searching", None))
+        self.assertIn('sidelink_car_path_state{state="searching"} 1', car.call("GET", "/metrics")[1])
+        self.relays[2].start()
+        until("it logs the return", lambda: "working again, through relay 2" in car.log.read_text())
+
+    def test_a_party_on_version_1_is_named(self) -> None:
+        relay = self.member("relay", 0).start()
+        host, port = tomllib.loads((self.folder / "city.toml").read_text())["sites"][0]["address"].split(":")
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as old:
+            old.sendto(bytes([0x28]) + bytes(226), (host, int(port)))
+            named = f"a car at {host}:{old.getsockname()[1]} speaks version 1 of the wire"
+        until("the relay names it", lambda: named in relay.log.read_text())
 
     def test_a_reload_takes_a_good_city_and_survives_a_bad_one(self) -> None:
         self.start_relays()

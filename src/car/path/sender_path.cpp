@@ -163,7 +163,10 @@ bool SenderPath::answer(SiteId via, const wire::Carried& notice, Instant now) {
 
 bool SenderPath::call(SiteId via, const wire::Carried& notice,
                       const std::optional<wire::Credential>& introduction, Instant now) {
-  return post(via, wire::Kind::kNoticeUp, {{.introduction = introduction}, notice}, 0, now);
+  // A receiver that the direct link reaches has more use for credit than for a call.
+  const Peer* peer = find(notice.peer);
+  const int64_t kept = peer != nullptr && peer->news.blind ? 0 : kSearchBytes;
+  return post(via, wire::Kind::kNoticeUp, {{.introduction = introduction}, notice}, kept, now);
 }
 
 void SenderPath::greet(SiteId site, Instant now) {

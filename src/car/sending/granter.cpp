@@ -22,7 +22,9 @@ size_t Granter::size_wanted(Instant capture) {
     capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + 10ms) == 0);
     trouble = trouble || losses.back() > 0;
   }
-  if (!trouble) return 0;
+  // Small frames earn little, so first the stream must have earned what it takes to find a relay.
+  const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
+  if (!trouble || (context_.policy().repair && !(funded && budget_.ample(capture)))) return 0;
   const size_t bytes = sizer_.choose(
       capture,
       {.burst_losses = losses,

@@ -89,17 +89,19 @@ Result<> CarService::start_core() {
   watches_.emplace(loop, *process_);
   keeper_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                   membership_.city->trust.revocation_version());
-  clock_task_.emplace(loop, [this] { return look_at_clock(); });
+  trouble_task_.emplace(loop, [this] { return look_for_trouble(); });
   follow_site();
   network_.start();
   running_ = true;
   return {};
 }
 
-Instant CarService::look_at_clock() {
+Instant CarService::look_for_trouble() {
   const car::Car& core = process_->core();
   clock_watch_.look(clock_.wall(), core.clock_error(), membership_.identity.credential, core.trust(),
                     clock_.now());
+  path_watch_.look(core.path_state(), core.relay());
+  version_watch_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
   return system_now() + 1s;
 }
 
@@ -268,6 +270,7 @@ CarStatus CarService::status() {
     const car::Car& core = process_->core();
     return CarStatus{.car = own_,
                      .site = site_,
+                     .path = core.path_state(),
                      .relay = core.relay(),
                      .modem_up = cellular_->is_up(),
                      .modem_trouble = cellular_->trouble(),
@@ -327,6 +330,7 @@ Metrics CarService::metrics() {
   out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
             !direct_->trouble().empty());
   out.gauge("modem_up", "Whether the cellular link is up", process_->modem_up());
+  PathWatch::add_metrics(out, core.path_state());
   out.gauge("attached", "Whether a relay is in use", core.relay().has_value());
   out.gauge("entries_held", "Ledger entries that no relay has acknowledged", core.held_entries().size());
   return out;

@@ -7,17 +7,20 @@
 #include "node/car/encoded_feed.h"
 #include "node/car/keeper.h"
 #include "node/car/modem.h"
+#include "node/car/path_watch.h"
 #include "node/car/radio.h"
 #include "node/car/site_choice.h"
 #include "node/service/clock_watch.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
+#include "node/service/version_watch.h"
 
 namespace sidelink::node {
 
 struct CarStatus {
   CarId car{};
   SiteId site = kNoSite;
+  car::PathState path = car::PathState::kIdle;
   std::optional<SiteId> relay;
   bool modem_up = false;
   std::string modem_trouble;
@@ -69,7 +72,7 @@ class CarService {
 
   // On the loop's thread.
   void follow_site();
-  Instant look_at_clock();
+  Instant look_for_trouble();
   Result<> readiness();
   Metrics metrics();
 
@@ -90,7 +93,9 @@ class CarService {
   std::optional<Watches> watches_;
   std::optional<Keeper> keeper_;
   ClockWatch clock_watch_;
-  std::optional<Task> clock_task_;
+  PathWatch path_watch_;
+  VersionWatch version_watch_;
+  std::optional<Task> trouble_task_;
 
   bool running_ = false;
   std::vector<std::pair<std::string, std::shared_ptr<Screen>>> outputs_;

@@ -62,6 +62,7 @@ HttpReply status(CarService& service) {
         {"trouble", text_or_null(now.radio_trouble.empty() ? now.source_trouble : now.radio_trouble)}};
   return reply({{"car", raw(now.car)},
                 {"site", raw(now.site)},
+                {"path", name_of(now.path)},
                 {"relay", now.relay ? Json(raw(*now.relay)) : Json()},
                 {"modem_up", now.modem_up},
                 {"modem_trouble", text_or_null(now.modem_trouble)},

@@ -198,6 +198,13 @@ Instant RelayService::review_alarms() {
   const WallTime wall = clock_.wall();
   clock_watch_.look(wall, wall - process_->core().relay().agreed_time(now), membership_.identity.credential,
                     membership_.city->trust, now);
+  const relay::Relay& relay = process_->core().relay();
+  if (const std::optional<Address> old = relay.old_version_from()) {
+    const auto site = std::ranges::find(membership_.city->sites, *old, &wire::Site::address);
+    const std::string who =
+        site == membership_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
+    version_watch_.look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(*old), now);
+  }
   return system_now() + kAlarmsEvery;
 }
 

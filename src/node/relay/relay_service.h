@@ -12,6 +12,7 @@
 #include "node/service/clock_watch.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
+#include "node/service/version_watch.h"
 
 namespace sidelink::node {
 
@@ -64,6 +65,7 @@ class RelayService {
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
   ClockWatch clock_watch_;
+  VersionWatch version_watch_;
   Task sampler_;
   LedgerAlarms alarms_;
   Task alarm_reviewer_;
