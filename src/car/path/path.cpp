@@ -19,6 +19,11 @@ bool Path::usable() const {
   return state_ != kIdle && state_ < kSearching && link_.online() && link_.sessions().find(relay_) != nullptr;
 }
 
+// A relay that is known to be slow is not taken for a dead one.
+Duration Path::answer_wait() const {
+  return std::clamp(std::max(5 * round_trip().mean() / 2, 5 * last_round_trip_ / 4), kAnswerWait, kMoveWait);
+}
+
 PathState Path::judge(Instant now) const {
   if (!link_.online()) return kOffline;
   const RelaySession* session = link_.sessions().find(relay_);
@@ -65,6 +70,7 @@ void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.reply.unfit) shun(site, now + kShunTime);
   if (site == relay_ && answers) asked_at_ = kNever;
   const bool moving_there = move_ && move_->to == site;
+  if (delivery.round_trip && site == relay_) last_round_trip_ = *delivery.round_trip;
   if (delivery.round_trip) on_round_trip(site, *delivery.round_trip, now);
   if (delivery.kind == wire::Kind::kAttached && (moving_there || site == tried_)) visit(site, !moving_there);
 }
@@ -72,6 +78,7 @@ void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
 void Path::switch_to(SiteId site, Counter reason) {
   if (relay_ != kNoSite && relay_ != site) context_.counters.add(reason);
   if (std::exchange(relay_, site) != site) shunned_until_.erase(site);
+  last_round_trip_ = {};
   asked_at_ = kNever;
   move_.reset();
   wakeup_ = kLongAgo;

@@ -66,7 +66,7 @@ class Path {
   bool in_reach(SiteId cell, SiteId relay) const;
   void shun(SiteId site, Instant until);
   bool shunned(SiteId site, Instant now) const;
-  Duration answer_wait() const { return std::max(kAnswerWait, 5 * round_trip().mean() / 2); }
+  Duration answer_wait() const;
   Duration trip_wait() const { return 3 * answer_wait() / 2; }  // through the relay to a peer, and back
 
   struct Move {
@@ -82,6 +82,7 @@ class Path {
   const CarId sender_;
   Allowance& allowance_;
   SiteId relay_ = kNoSite;
+  Duration last_round_trip_{};  // to it
   std::optional<Move> move_;
   std::map<SiteId, Instant> shunned_until_;
   Instant since_;  // the present state began

@@ -21,6 +21,7 @@ void ReceiverPath::note_named(SiteId site, Instant now) {
 }
 
 void ReceiverPath::note_answer(SiteId via, Instant now) {
+  if (!usable()) return;
   const bool stranded = state() == PathState::kWaiting && now - since_ >= kCallGap;
   if (via != relay_ && (via == named_ || stranded)) switch_to(via, Counter::kHandoffs);
   if (via == relay_) unanswered_since_ = kNever;

@@ -75,7 +75,6 @@ bool SenderPath::trips_in_time(Instant now) const {
 // may well be the car's own.
 void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
   if (site == relay_) {
-    took_ = took;
     slow_since_ = took < kFrameDeadline ? kNever : std::min(slow_since_, now);
     if (now - slow_since_ >= kSpikeMax) {
       move_for_speed_ = move_for_speed_ || !shunned(relay_, now);
@@ -84,7 +83,7 @@ void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
     retime_at_ =
         slow_since_ != kNever && now - slow_since_ < kSpikeMax ? slow_since_ + kSpikeMax - took : kNever;
   } else if (move_ && move_->to == site && move_->answered == kNever) {
-    if (took < (move_for_speed_ ? took_ - kFrameDeadline / 2 : answer_wait())) {
+    if (took < (move_for_speed_ ? last_round_trip_ - kFrameDeadline / 2 : answer_wait())) {
       move_->answered = now;
     } else if (move_for_speed_) {
       shun(site, now + kShunTime);

@@ -64,8 +64,7 @@ class SenderPath final : public Path {
   bool misses(const Peer& peer, Instant now) const;
 
   std::vector<Peer> peers_;
-  Duration took_{};              // the last round trip to the relay in use
-  Instant slow_since_ = kNever;  // none has left time for a repair since
+  Instant slow_since_ = kNever;  // no round trip has left time for a repair since
   Instant retime_at_ = kNever;
   bool move_for_speed_ = false;                  // that is all that is wrong with the relay in use
   absl::InlinedVector<Instant, 3> unconfirmed_;  // the first grants since a receiver last counted a repair

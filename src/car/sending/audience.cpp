@@ -19,11 +19,9 @@ constexpr Duration kLeavingLease = 3s;
 constexpr int64_t kCreditWelcome = 1400;                                 // a few attaches and a probe
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
 constexpr int64_t kCreditUsual = kCreditKept + 1200;
-constexpr int64_t kCreditSearching = 2 * kCreditUsual;
-constexpr int64_t kSenderKeeps = 1200;          // for its own failover, and for answering probes
-constexpr Duration kReceiversFirstFor = 200ms;  // after a welcome, it keeps none
-constexpr double kRenewalShare = 0.16;          // of the stream's income, for each receiver
-constexpr double kRenewalMin = 2600;            // bytes a second: what a search for a relay takes
+constexpr int64_t kSenderKeeps = 1200;  // for its own failover, and for answering probes
+constexpr double kRenewalShare = 0.16;  // of the stream's income, for each receiver
+constexpr double kRenewalMin = 2600;    // bytes a second: what a search for a relay takes
 constexpr double kUpkeepBytesPerCar = 600;
 
 }  // namespace
@@ -184,11 +182,8 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
 }
 
 // What each would hold if all that can be lent were shared out evenly, with none holding more than `target`.
-// The sender keeps a little, except just after a welcome: a receiver that then loses the direct link has only
-// what it was given, while the sender goes on earning.
 int64_t Audience::fair_share(const Watcher& watcher, int64_t target, Instant now) const {
-  const int64_t spare =
-      budget_.available(now) - (now - watcher.welcomed < kReceiversFirstFor ? 0 : kSenderKeeps);
+  const int64_t spare = budget_.available(now) - kSenderKeeps;
   int64_t pool = spare;
   for (const Watcher& each : watchers_) pool += std::min(each.held(), target);
   for (const Pending& each : pending_) pool += std::min(each.watcher.held(), target);
@@ -207,14 +202,13 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
   if (!context_.policy().repair) return;
   const double rate = std::max(kRenewalMin, kRenewalShare * budget_.income_per_s());
   watcher.renewable =
-      std::min<double>(kCreditSearching, watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
+      std::min<double>(2 * kCreditUsual, watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
   watcher.renewed_at = now;
 
   // Without the direct link, a receiver that runs dry away from a relay cannot be given more, and one that is
   // not heard at all has spent more than it has told.
   const int64_t kept = kCreditKept * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
-  const int64_t usual =
-      std::max(kept + kCreditUsual - kCreditKept, watcher.state.searching ? kCreditSearching : 0);
+  const int64_t usual = kept + kCreditUsual - kCreditKept;
   // A young stream has earned little, and repairs need their part of that.
   const int64_t earned_share = budget_.earned() / (watcher.blind(now) ? 4 : 7);
   const int64_t held = watcher.held();
