@@ -43,7 +43,7 @@ it fits, at about 1 ms a try. A full frame is only when it is over twice its siz
 | the reference's step to the power 0.5 | night swung from 0.71 to 1.42 of the size (p5 to p95) |
 | to the power 1.2, or the distance to 0.15 in place of 0.25 | 0.82 to 1.17, and 0.84 to 1.15; **1.0 and 0.2** were kept |
 | learning from every frame alike | the highway at 25 frames a second, played at 30, ran at 1.22 times its rate. The enlarged copy used for tuning had no repeated pictures |
-| **a frame that is far too small counts as 0.74 of its size** | 0.94 |
+| **a frame that is far too small counts as 0.74 of its size** | 0.94, and 1.00 with a slow trim of the usual size, of up to 10% |
 | libvpx's error-resilient mode | its cyclic refresh sends a map of blocks: 3,637 bytes at the coarsest quantiser, against 2,350 |
 | that mode off | **wrong pixels**, which the property test caught: apparently libvpx then refreshes the golden frame unasked |
 | **off when the encoder is made, and on from then** | no map, and exact pixels |

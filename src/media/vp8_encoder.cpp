@@ -24,6 +24,11 @@ constexpr double kReducedAim = 0.92;
 constexpr double kReducedShareMin = 0.75;
 constexpr double kFullShareMax = 2;
 
+// Frames miss their size unevenly, so the usual size is trimmed until their mean is right, over about a
+// second.
+constexpr double kTrimGain = 0.03;
+constexpr double kTrimMax = 0.1;
+
 bool within(double value, double least, double most) { return value >= least && value <= most; }
 
 size_t pixels_of(PictureSize size) { return static_cast<size_t>(size.width) * size.height; }
@@ -42,6 +47,7 @@ struct Vp8Encoder::State {
   EncoderSettings settings;
   FrameNumber number = 0;
   Duration interval{};  // between captures, smoothed
+  double trim = 0;      // a share of the usual size
   Instant capture_last = kLongAgo;
   ReferencePlanner planner;
   PictureSize size{0, 0};
@@ -160,7 +166,8 @@ Result<SourceFrame> Vp8Encoder::encode(const Picture& picture, Instant capture,
   // this very frame.
   if (capture - state.capture_last > kCaptureGapMax) state.planner = {};
   const double usual = state.usual_bytes(capture);
-  const double wanted = receivers.bytes_wanted != 0 ? static_cast<double>(receivers.bytes_wanted) : usual;
+  const double wanted =
+      receivers.bytes_wanted != 0 ? static_cast<double>(receivers.bytes_wanted) : usual * (1 + state.trim);
 
   const size_t level = state.next_level(wanted, receivers.small);
   if (std::exchange(state.level, level) != level) state.planner.forget_buffers();
@@ -178,6 +185,9 @@ Result<SourceFrame> Vp8Encoder::encode(const Picture& picture, Instant capture,
     state.planner = {};  // what the buffers hold is now unknown
     return fail(bytes.error());
   }
+  if (receivers.bytes_wanted == 0)
+    state.trim = std::clamp(state.trim + kTrimGain * (1 - static_cast<double>(bytes->size()) / usual),
+                            -kTrimMax, kTrimMax);
   return SourceFrame{
       .number = state.number++, .reference = plan.reference, .capture = capture, .bytes = std::move(*bytes)};
 }

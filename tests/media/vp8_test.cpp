@@ -143,7 +143,7 @@ TEST(Vp8, EvenNoiseFitsOnePacket) {
   }
 }
 
-TEST(Vp8, RepeatedPicturesDoNotRaiseTheRate) {
+TEST(Vp8, RepeatedPicturesDoNotChangeTheRate) {
   const auto pictures = open_pictures("road", kSmall.format).value();
   const auto encoder = Vp8Encoder::create(kSmall).value();
   const Picture* picture = nullptr;
@@ -153,7 +153,7 @@ TEST(Vp8, RepeatedPicturesDoNotRaiseTheRate) {
     const ReferenceState content{.key_wanted = false, .newest = n - 1, .decoded = ~0ULL};
     bytes += encoder->encode(*picture, Instant{n * 33'333us}, content)->bytes.size();
   }
-  EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / 6, 0.385, 0.025);
+  EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / 6, 0.4, 0.012);
 }
 
 TEST(Vp8, APictureAfterALongDarknessIsNotHuge) {
@@ -163,7 +163,7 @@ TEST(Vp8, APictureAfterALongDarknessIsNotHuge) {
   for (FrameNumber n = 0; n < 40; ++n) {
     const ReferenceState content{.key_wanted = false, .newest = n - 1, .decoded = ~0ULL};
     const Picture& picture = n < 30 ? dark : *pictures->read().value();
-    EXPECT_LE(encoder->encode(picture, Instant{n * 33'333us}, content)->bytes.size(), 2 * 1667U) << n;
+    EXPECT_LE(encoder->encode(picture, Instant{n * 33'333us}, content)->bytes.size(), 2.2 * 1667) << n;
   }
 }
 

@@ -1,43 +1,17 @@
 """The examples with an H.264 encoder and decoder of their own, and the one in C, as real programs."""
 
 import re
-import select
-import socket
 import subprocess
-import threading
 
-from fleet import SIDELINK, FleetTest, free_port
-
-VIDEO_BYTES_MIN = 600  # nothing else on the direct link is as long
-LOSE_EVERY = 100
+from fleet import SIDELINK, FleetTest
+from lossy_radio import lossy_radio
 
 
 class OwnEncoder(FleetTest):
-    def lossy_radio(self, to: str) -> str:
-        """An address that passes datagrams on, but for one video packet in a hundred."""
-        radio = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-        radio.bind(("127.0.0.1", free_port()))
-        stop = threading.Event()
-
-        def forward() -> None:
-            packets = 0
-            while not stop.is_set():
-                if select.select([radio], [], [], 0.1)[0]:
-                    datagram = radio.recv(2000)
-                    packets += len(datagram) >= VIDEO_BYTES_MIN
-                    if len(datagram) < VIDEO_BYTES_MIN or packets % LOSE_EVERY != 0:
-                        radio.sendto(datagram, ("127.0.0.1", int(to.split(":")[1])))
-
-        thread = threading.Thread(target=forward)
-        thread.start()
-        self.addCleanup(thread.join)
-        self.addCleanup(stop.set)
-        return f"127.0.0.1:{radio.getsockname()[1]}"
-
     def stream(self, *mode: str) -> dict[str, int]:
         self.found_city(cars=2)
         receiver = self.loopback_car(2, "[cellular]\nrepair = false")
-        self.direct[2] = self.lossy_radio(self.direct[2])
+        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 100 == 0)
         sender = self.loopback_car(1, "[cellular]\nrepair = false")
         watch = [str(SIDELINK.with_name("example_h264_receiver")), str(receiver.config), "1", "7"]
         with subprocess.Popen(watch, stdout=subprocess.PIPE, text=True) as watching:
