@@ -50,6 +50,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Link models: functions of seed, link and time](link-models.md)
 - [The simulator: exact on any number of threads, and bound by memory](simulator.md)
 - [The checker and its records](checker.md)
+- [Judging small frames, hopeless paths and watched streams](judging-small-frames.md)
 - [The random fault search](fault-search.md)
 - [Comparing with GStreamer and SRT](peers.md)
 - [Running scenarios in real time](real-time-runs.md)
