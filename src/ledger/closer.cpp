@@ -45,6 +45,7 @@ class Attempt {
 
   Result<> write_ballots(Stage stage) const {
     std::vector<Row> rows;
+    rows.reserve(proposals_.size());
     for (const auto& [day, proposal] : proposals_)
       rows.push_back(ballot_row(shard_, day, ballot_, stage, proposal));
     return write_rows(layout_, shard_, rows, ask_);

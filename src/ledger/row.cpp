@@ -166,7 +166,8 @@ void put_extra(ByteWriter& out, const Row& row) {
 void get_extra(ByteReader& in, Row& row) {
   if (row.key.section() == Section::kEntries) {
     for (const auto count : kVideoCounts) {
-      if ((row.video.*count = in.get_varint()) > kTotalMax) in.reject();
+      row.video.*count = in.get_varint();
+      if (row.video.*count > kTotalMax) in.reject();
     }
   } else {
     const ByteView payload = in.get_bytes(in.get_varint());

@@ -1,6 +1,9 @@
 // Closing days: the statement, late bytes, roll-up, and a seeded search through stops, races and lost disks.
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <thread>
+
 #include "ledger/bill.h"
 #include "ledger/closer.h"
 #include "ledger/late_entries.h"
@@ -345,6 +348,64 @@ class ClosingStorm {
   std::set<Day> closed_;
   std::map<std::pair<CarId, Day>, BillLine> answered_, statements_;
 };
+
+// A closer on a thread of its own, which asks one question each time that it is let.
+class SteppedCloser {
+ public:
+  SteppedCloser(const Layout& layout, const Ask& ask, uint64_t seed)
+      : thread_([this, &layout, ask, seed] {
+          SeededEntropy entropy(seed);
+          const Ask stepping = [&](SiteId home, const Question& question) {
+            paused_.release();
+            let_.acquire();
+            return ask(home, question);
+          };
+          EXPECT_TRUE(close_days(layout, kShard, std::array{day(0)}, entropy, stepping));
+          done_ = true;
+          paused_.release();
+        }) {
+    paused_.acquire();
+  }
+
+  void step() {
+    if (done_) return;
+    let_.release();
+    paused_.acquire();
+  }
+  bool done() const { return done_; }
+
+ private:
+  std::binary_semaphore let_{0}, paused_{0};
+  bool done_ = false;
+  std::jthread thread_;
+};
+
+TEST(ClosingModel, ClosersThatTakeTurnsAtRandomGiveOneStatement) {
+  const Layout layout(first_sites(3));
+  for (uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SeededEntropy entropy(seed);
+    std::array<MemoryDisk, 3> disks;
+    std::deque<MemoryStore> stores(disks.begin(), disks.end());
+    const Ask ask = [&](SiteId home, const Question& question) {
+      MemoryStore& store = stores[raw(home)];
+      if (question.want != Question::Want::kWrite) return answer_from(store, question);
+      return store.save(question.rows).map([] { return Answer{}; });
+    };
+    std::deque<SteppedCloser> closers;
+    for (int i = 0; i < 2; ++i) closers.emplace_back(layout, ask, entropy.next());
+    std::optional<BillLine> statement;
+    for (uint64_t bytes = 1; !std::ranges::all_of(closers, &SteppedCloser::done); ++bytes) {
+      EXPECT_TRUE(write_rows(layout, kShard, std::array{to_row(count(0, Side::kCar, bytes, 0))}, ask));
+      SteppedCloser& closer = closers[entropy.next() % 2];
+      for (uint64_t steps = entropy.next() % 8; steps > 0; --steps) closer.step();
+      const auto lines = read_bill(layout, {day(0), day(0), kCar}, kBySite, ask);
+      if (!lines || (!statement && sum_of(*lines).open > 0)) continue;
+      if (!statement) statement = sum_of(*lines);
+      EXPECT_EQ(sum_of(*lines), statement) << "seed " << seed;
+    }
+    EXPECT_TRUE(statement) << "seed " << seed;
+  }
+}
 
 TEST(ClosingModel, NoStatementChangesNoTotalFallsAndEveryByteIsBilledOnce) {
   uint64_t first = 1;

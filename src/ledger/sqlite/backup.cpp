@@ -153,11 +153,12 @@ Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, co
 }
 
 Result<Ask> open_backup(const fs::path& backup) {
-  return Backup::open(backup).map([](std::unique_ptr<Backup> opened) -> Ask {
-    return [source = std::shared_ptr(std::move(opened))](SiteId, const Question& question) {
-      return answer_from(*source, question);
-    };
-  });
+  Result<std::unique_ptr<Backup>> opened = Backup::open(backup);
+  if (!opened) return fail(opened.error());
+  const std::shared_ptr<const Backup> source = std::move(*opened);
+  Result<Ask> ask;
+  *ask = [source](SiteId, const Question& question) { return answer_from(*source, question); };
+  return ask;
 }
 
 Result<std::vector<BillLine>> bill_from_backup(const fs::path& backup, const Filter& filter,
