@@ -13,8 +13,10 @@ missed=0
 for bug in "$root"/tests/planted/ledger-*.patch; do
   patch -s -p1 <"$bug"
   cmake --build build/release --target ledger_tests -j "${JOBS:-$(nproc)}" >/dev/null
+  tests=LedgerModel
+  if [[ $bug == *ledger-close-* ]]; then tests=ClosingModel; fi
   if LEDGER_SEEDS="1 2000" build/release/ledger_tests --gtest_fail_fast \
-    --gtest_filter='SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:LedgerModel.*' >log 2>&1; then
+    --gtest_filter="SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:$tests.*" >log 2>&1; then
     echo "MISSED $(basename "$bug")"
     missed=1
   else
