@@ -22,6 +22,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Who speaks for a site, and what a query may give](ledger-incarnations.md)
 - [Missing sites, failure domains, and 256 shards at 600 sites](ledger-sites.md)
 - [The ledger's store: a log inside SQLite, and sharing a core with repairs](ledger-store.md)
+- [Closing a day without a new protocol between relays](ledger-closing.md)
+- [Format 2, damage, and a full disk](ledger-format-2.md)
 - [Downlinks that no car saw](ledger-completeness.md)
 
 ## Security
