@@ -17,6 +17,7 @@ struct Car::Parts {
   std::optional<SourceInfo> source;
   std::optional<Sender> sender;
   std::list<Watch> watches;
+  uint64_t stream_bytes_counted = 0;
   std::optional<uint32_t> trust_version_enforced;  // none: the credentials in use are due for another look
 
   Parts(Config config, Entropy& entropy, WallTime wall)
@@ -32,6 +33,14 @@ struct Car::Parts {
   Receiver* find_receiver(CarId car) {
     Watch* watch = find_watch(car);
     return watch == nullptr ? nullptr : watch->receiver();
+  }
+
+  // A frame that waited for its first receiver goes out later than it was given.
+  void count_stream_bytes() {
+    const uint64_t sent = context.counters[Counter::kStreamBytes];
+    if (sender && sent > stream_bytes_counted)
+      usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
+    stream_bytes_counted = sent;
   }
 
   void tick_watch(Watch& watch, Instant now) {
@@ -136,11 +145,9 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   std::optional<Sender>& sender = parts_->sender;
   if (sender && !(sender->continues(frame.capture) && sender->follows(frame.number))) parts_->end_stream(now);
   if (!sender) sender.emplace(parts_->context, parts_->link, *parts_->source);
-  const uint64_t sent_before = parts_->context.counters[Counter::kStreamBytes];
   parts_->usage.advance(now);
   sender->send_frame(frame, now);
-  if (const uint64_t sent = parts_->context.counters[Counter::kStreamBytes] - sent_before; sent > 0)
-    parts_->usage.count_video(sender->stream(), {.stream_bytes = sent});
+  parts_->count_stream_bytes();
   return {};
 }
 
@@ -229,6 +236,7 @@ void Car::tick(Instant now) {
   if (parts.sender && now >= parts.sender->ends_at()) parts.end_stream(now);
   parts.link.tick(now);
   if (parts.sender) parts.sender->tick(now);
+  parts.count_stream_bytes();
   for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
 }
 

@@ -161,7 +161,9 @@ TEST_F(Simulate, DrawnScenariosLoadHealAndLoseOnlyTheDisksThatTheLedgerCovers) {
     std::set<SiteId> disks_lost;
     for (const Event& event : scenario.events) {
       faults_seen.insert(event.fault);
-      EXPECT_LE(event.fault == Fault::kClockStep ? event.at : event.until, scenario.duration() - kHealedTime)
+      EXPECT_LE(
+          event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ? event.at : event.until,
+          scenario.duration() - kHealedTime)
           << seed;
       if (event.disk >= DiskFate::kEmpty) disks_lost.insert(event.sites.begin(), event.sites.end());
     }

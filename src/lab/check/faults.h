@@ -42,6 +42,8 @@ class SiteFaults {
   // A relay's pauses and measured stalls, in order.
   std::span<const SiteFault> freezes(SiteId site) const;
 
+  size_t site_count() const { return run_.neighbours.size(); }
+
   // Whether any relay is crashed, paused or cut off.
   bool any_relay_failed(Instant at) const;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/check/left_aside.h"
 #include "lab/check/rules.h"
 
 namespace sidelink::lab::check {
@@ -13,7 +14,6 @@ using namespace record;
 
 constexpr double kGapShareMax = 0.001;
 constexpr double kGapShareMaxWithFaults = 0.005;
-constexpr Duration kKilledPartyLoses = 1s;
 // A car's last report counts its own acknowledgement before that is sent, and it may never be.
 constexpr uint64_t kAcknowledgementBytesMax = 100;
 
@@ -92,41 +92,37 @@ class CarLedger {
         violate(kAcknowledgedLost, answer, line, answered, bytes, "acknowledged");
     }
 
-    // A relay cannot tell that a car is in an outage, so unbilled bytes are no sign of counting twice.
     for (; carried_next_ < datagrams_.size() && datagrams_[carried_next_]->at <= answer.answered;
          ++carried_next_)
-      carried_[line_of(*datagrams_[carried_next_])] += datagrams_[carried_next_]->bytes;
+      carried_[line_of(*datagrams_[carried_next_])] +=
+          billed(*datagrams_[carried_next_]) ? datagrams_[carried_next_]->bytes : 0;
     for (const auto& [line, bytes] : answered) {
       const uint64_t carried = amount(carried_, line);
       const size_t ahead = line.direction == Direction::kDown ? restarts_by(answer.answered) + 1 : 0;
       if (bytes > carried + ahead * kAcknowledgementBytesMax)
         violate(kDoubleCounted, answer, line, answered, carried, "sent");
     }
-    if (answer.settled) settled_ = std::move(answered);
+    if (answer.settled) settled_ = &answer;
   }
 
   void measure_gap(const SiteFaults& faults) {
-    Amounts metered, set_aside;
+    Amounts metered;
     for (const CellularDatagram* datagram : datagrams_) {
-      if (!billed(*datagram)) continue;
-      metered[line_of(*datagram)] += datagram->bytes;
-      if (in_last_second(*datagram, faults)) set_aside[line_of(*datagram)] += datagram->bytes;
+      if (billed(*datagram)) metered[line_of(*datagram)] += datagram->bytes;
     }
     LedgerSums& figures = findings_.ledger;
-    if (!settled_) {
+    if (settled_ == nullptr) {
       figures.cars_unanswered += metered.empty() ? 0 : 1;
       return;
     }
-    for (const HeldEntry& held : convoy_.all<HeldEntry>())
-      if (held.car == car_) add_row(set_aside, held.totals);
+    Amounts answered;
+    for (const LedgerRow& row : settled_->rows) add_row(answered, row);
     for (const auto& [line, bytes] : metered) {
-      const uint64_t missing = bytes - std::min(bytes, amount(*settled_, line));
-      const uint64_t excused = std::min(missing, amount(set_aside, line));
       figures.metered_bytes += bytes;
-      figures.set_aside_bytes += excused;
-      figures.short_bytes += missing - excused;
+      if (const uint64_t entered = amount(answered, line); entered < bytes)
+        figures.short_bytes += unexplained(line, bytes - entered, faults);
     }
-    for (const auto& [line, bytes] : *settled_)
+    for (const auto& [line, bytes] : answered)
       figures.over_bytes += bytes - std::min(bytes, amount(metered, line));
   }
 
@@ -160,16 +156,52 @@ class CarLedger {
     });
   }
 
-  bool in_last_second(const CellularDatagram& datagram, const SiteFaults& faults) const {
-    const auto soon_after = [&](Instant at) {
-      return datagram.at <= at && at <= datagram.at + kKilledPartyLoses;
+  // The most that the line would gain if the car's held entries were saved.
+  uint64_t still_held(const Line& line) const {
+    Amounts held;
+    for (const HeldEntry& entry : convoy_.all<HeldEntry>()) {
+      if (entry.car != car_) continue;
+      LedgerRow gain = entry.totals;
+      // Only a car that never restarted is known to have no other entry for that row.
+      for (const LedgerRow& row : settled_->rows) {
+        if (restarts_by(kNever) > 0 || row.stream != gain.stream || row.site != gain.site) continue;
+        gain.up -= std::min(gain.up, row.up);
+        gain.down -= std::min(gain.down, row.down);
+      }
+      add_row(held, gain);
+    }
+    return amount(held, line);
+  }
+
+  // Lists what the promise leaves aside of a line's missing bytes, and gives the rest.
+  uint64_t unexplained(const Line& line, uint64_t missing, const SiteFaults& faults) {
+    const auto set_aside = [&](const Rule& rule, Instant at, uint64_t bytes_max, const char* why) {
+      const uint64_t bytes = std::min(missing, bytes_max);
+      if (bytes == 0) return;
+      missing -= bytes;
+      findings_.ledger.set_aside_bytes += bytes;
+      findings_.set_aside(
+          rule, at,
+          fmt::format("{} bytes of {} at site {} {}", bytes, convoy_.name_of(car_), raw(line.site), why));
     };
-    const auto ends_car = [&](const CarFault& fault) { return kills_car(fault) && soon_after(fault.at); };
-    const auto ends_relay = [&](const SiteFault& fault) {
-      return fault.trouble == SiteTrouble::kKilled && fault.site == datagram.relay && soon_after(fault.at);
-    };
-    return std::ranges::any_of(convoy_.all<CarFault>(), ends_car) ||
-           std::ranges::any_of(faults.injected(), ends_relay);
+    set_aside(kStillHeld, settled_->at, still_held(line), "are still held by the car");
+    for (const bool last_second : {true, false}) {
+      uint64_t bytes = 0;
+      Instant first = kNever;
+      for (const CellularDatagram* datagram :
+           missing > 0 ? std::span(datagrams_) : std::span<const CellularDatagram*>()) {
+        if (!billed(*datagram) || line_of(*datagram) != line ||
+            in_last_second(convoy_, faults, *datagram) != last_second ||
+            (!last_second && !never_reached_a_disk(convoy_, faults, *datagram)))
+          continue;
+        bytes += datagram->bytes;
+        first = std::min(first, datagram->at);
+      }
+      last_second ? set_aside(kLastSecond, first, bytes, "were sent in a killed party's last second")
+                  : set_aside(kReachedNoDisk, first, bytes,
+                              "never arrived, and their relay could reach no disk that survived");
+    }
+    return missing;
   }
 
   void violate(const Rule& rule, const LedgerAnswer& answer, const Line& line, const Amounts& answered,
@@ -191,7 +223,7 @@ class CarLedger {
   std::map<Line, std::map<std::chrono::sys_days, Acknowledged>> acknowledged_;
   Amounts carried_;
 
-  std::optional<Amounts> settled_;
+  const LedgerAnswer* settled_ = nullptr;
 };
 
 }  // namespace
@@ -203,6 +235,8 @@ void check_ledger(const Convoy& convoy, const SiteFaults& faults, Findings& find
       if (answer.car == car) ledger.check_answer(answer);
     ledger.measure_gap(faults);
   }
+  check_days(convoy, findings);
+  add_ledger_video(convoy, findings);
 }
 
 double ledger_gap_share(const LedgerSums& ledger) {
@@ -217,6 +251,8 @@ void conclude_ledger(const RunInfo& run, Findings& findings) {
     findings.violate(kIncomplete, end,
                      fmt::format("the settled ledger is {} bytes short and {} over, of {}; {}% is allowed",
                                  ledger.short_bytes, ledger.over_bytes, ledger.metered_bytes, 100 * limit));
+
+  if (ledger.cars_unanswered == 0) conclude_ledger_video(run, findings);
 
   // With a relay gone for good, "I cannot be sure" may be the right last answer.
   const bool relay_gone = std::ranges::any_of(findings.faults, [](const FaultSpan& fault) {

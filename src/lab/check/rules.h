@@ -44,6 +44,8 @@ inline constexpr Rule kDoubleCounted{"ledger", "double_counted"};
 inline constexpr Rule kTotalFell{"ledger", "total_fell"};
 inline constexpr Rule kClosedDayChanged{"ledger", "closed_day_changed"};
 inline constexpr Rule kIncomplete{"ledger", "incomplete"};
+inline constexpr Rule kWrongDay{"ledger", "wrong_day"};
+inline constexpr Rule kVideoFigures{"ledger", "video_figures"};
 inline constexpr Rule kNoAnswer{"ledger", "no_settled_answer"};
 
 inline constexpr Rule kDirectInterrupted{"failover", "direct_video_interrupted"};
@@ -54,6 +56,9 @@ inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
 
 // Cases that a promise itself sets aside. They are counted and listed, and fail no run.
 inline constexpr Rule kSourceFell{"budget", "source_below_floor"};
+inline constexpr Rule kStillHeld{"ledger", "still_held"};
+inline constexpr Rule kLastSecond{"ledger", "last_second"};
+inline constexpr Rule kReachedNoDisk{"ledger", "reached_no_disk"};
 inline constexpr Rule kCapWins{"failover", "cap_wins"};
 
 void check_frames(const Convoy& convoy, Findings& findings);
@@ -63,12 +68,15 @@ void check_hopeless(const Convoy& convoy, Findings& findings);
 void check_budget(const Convoy& convoy, Findings& findings);
 void check_ledger(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 void check_closed_days(const Convoy& convoy, Findings& findings);
+void check_days(const Convoy& convoy, Findings& findings);
+void add_ledger_video(const Convoy& convoy, Findings& findings);
 void check_answers(const Convoy& convoy, Findings& findings);
 void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 
 void conclude_late_sent(const record::RunInfo& run, Findings& findings);
 void conclude_ledger(const record::RunInfo& run, Findings& findings);
+void conclude_ledger_video(const record::RunInfo& run, Findings& findings);
 void conclude_rescues(const record::RunInfo& run, Findings& findings);
 
 // Whether the stream's last `span` fell short of its declared floor, by more than a stall of the camera can.

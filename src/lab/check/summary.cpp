@@ -127,10 +127,12 @@ Json describe(const record::RunInfo& run) {
 }
 
 Json describe(const LedgerSums& ledger) {
-  return {{"gap_share", ledger_gap_share(ledger)},    {"short_bytes", ledger.short_bytes},
-          {"over_bytes", ledger.over_bytes},          {"set_aside_bytes", ledger.set_aside_bytes},
-          {"answers_checked", ledger.answers},        {"acknowledgements_checked", ledger.acknowledgements},
-          {"cars_unanswered", ledger.cars_unanswered}};
+  return {{"gap_share", ledger_gap_share(ledger)},     {"short_bytes", ledger.short_bytes},
+          {"over_bytes", ledger.over_bytes},           {"set_aside_bytes", ledger.set_aside_bytes},
+          {"answers_checked", ledger.answers},         {"acknowledgements_checked", ledger.acknowledgements},
+          {"cars_unanswered", ledger.cars_unanswered}, {"frames_due", ledger.frames_due},
+          {"frames_shown", ledger.frames_shown},       {"frames_rescued", ledger.frames_rescued},
+          {"stream_bytes", ledger.stream_bytes}};
 }
 
 Json describe(const FailoverSums& failover) {

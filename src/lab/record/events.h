@@ -143,9 +143,12 @@ struct SiteFault {
   bool cut_from_cars = false;
   std::vector<SiteId> cut_from_sites;  // "relays" and "all" list every other site
   bool one_way = false;
-  uint8_t loss_percent = 100;  // of a blackout
+  uint8_t loss_percent = 100;       // of a blackout
+  Instant disk_lost_from = kNever;  // a kill takes with it what the disk was given from then on
+  Duration sync_extra{};            // of a slow disk
   static constexpr size_t kFieldsInVersion1 = 7;
-  SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way, loss_percent)
+  SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way, loss_percent,
+                  disk_lost_from, sync_extra)
 };
 
 // The billed bytes of one car for one stream at one site.
@@ -187,6 +190,17 @@ struct HeldEntry {
   CarId car{};
   LedgerRow totals;
   SIDELINK_FIELDS(at, car, totals)
+};
+
+// What the settled ledger says of one car's video, over all its streams and sites.
+struct LedgerVideo {
+  Instant at;
+  CarId car{};
+  uint64_t due = 0;
+  uint64_t shown = 0;
+  uint64_t rescued = 0;
+  uint64_t stream_bytes = 0;
+  SIDELINK_FIELDS(at, car, due, shown, rescued, stream_bytes)
 };
 
 // One for each run of a relay's process. The simulator knows only the datagrams, and leaves the rest zero.

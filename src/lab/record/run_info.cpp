@@ -24,19 +24,22 @@ json describe(const RunInfo& run) {
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
     convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}});
-  return {{"version", kFormatVersion},
-          {"mode", run.mode},
-          {"scenario", run.scenario},
-          {"seed", run.seed},
-          {"duration_us", run.duration.count()},
-          {"budget_share", run.budget_share},
-          {"repair", run.repair},
-          {"direct_resend", run.direct_resend},
-          {"backhaul_delay_us", run.backhaul_delay.count()},
-          {"cell_uplink_mbps", run.cell_uplink_mbps},
-          {"neighbours", run.neighbours},
-          {"groups", groups},
-          {"convoys", convoys}};
+  return {
+      {"version", kFormatVersion},
+      {"mode", run.mode},
+      {"scenario", run.scenario},
+      {"seed", run.seed},
+      {"duration_us", run.duration.count()},
+      {"budget_share", run.budget_share},
+      {"repair", run.repair},
+      {"direct_resend", run.direct_resend},
+      {"backhaul_delay_us", run.backhaul_delay.count()},
+      {"cell_uplink_mbps", run.cell_uplink_mbps},
+      {"wall_at_start_s", run.wall_at_start ? json(run.wall_at_start->time_since_epoch().count()) : json()},
+      {"wrong_clocks", run.wrong_clocks},
+      {"neighbours", run.neighbours},
+      {"groups", groups},
+      {"convoys", convoys}};
 }
 
 RunInfo interpret(const json& in) {
@@ -51,6 +54,9 @@ RunInfo interpret(const json& in) {
                           group.value("generated", true), group.value("adaptive", false)});
   for (const json& convoy : in.at("convoys")) run.convoys.push_back({convoy.at("group"), convoy.at("cars")});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
+  if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
+    run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};
+  run.wrong_clocks = in.value("wrong_clocks", run.wrong_clocks);
   return run;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ struct RunInfo {
   std::vector<GroupInfo> groups;
   std::vector<ConvoyInfo> convoys;  // of the whole run, on every machine
   double cell_uplink_mbps = 200;
+  std::optional<WallTime> wall_at_start;  // the true time, in the simulator
+  uint32_t wrong_clocks = 0;              // of cars and relays, over a second off
 };
 
 // Starts a run's records: makes the folder, removes any earlier run's records and verdict, and writes

@@ -5,6 +5,7 @@
 #include "lab/run/child.h"
 #include "lab/run/trunk_port.h"
 #include "lab/run/worker.h"
+#include "lab/scenario/wall_clocks.h"
 #include "ledger/service/query_server.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/usage.h"
@@ -67,6 +68,15 @@ class RelayWorker final : public Worker {
   }
 
  private:
+  struct SteppedClock : node::Clock {
+    explicit SteppedClock(const RelayWorker& owner) : worker(owner) {}
+    WallTime wall() const override {
+      const RunTime time = worker.clock_ ? worker.clock_->now() : RunTime{};
+      return Clock::wall() + relay_clock_error(worker.post_.scenario, worker.site_, time);
+    }
+    const RelayWorker& worker;
+  };
+
   Result<> serve_queries(const relay::Config& config) {
     const auto answer = [this](const ledger::Question& question) {
       return process_->core().answer(question);
@@ -108,7 +118,7 @@ class RelayWorker final : public Worker {
 
   Post& post_;
   SiteId site_;
-  node::Clock machine_clock_;
+  SteppedClock machine_clock_{*this};
   std::optional<RunClock> clock_;
   FaultyDisk disk_;
   std::unique_ptr<node::UdpSocket> socket_;

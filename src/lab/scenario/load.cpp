@@ -11,6 +11,8 @@
 namespace sidelink::lab {
 namespace {
 
+constexpr double kClockStepMsMax = 2e12;  // reaches 1970
+
 constexpr int64_t kRepeatsMax = 1000;
 
 // A key that is absent leaves the value as it is: the default, or that of the table above.
@@ -136,7 +138,8 @@ void read_car_event(const TomlTable& table, const Scenario& scenario, Event& eve
   if (!table.ok()) return;
   const uint32_t cars = scenario.groups[group_of(scenario, event.convoy)].cars;
   event.car = static_cast<uint32_t>(table.integer("car", 0, 0, cars - 1));
-  if (event.fault == Fault::kClockStep) event.ms = table.number("ms", TomlTable::kRequired, -1e12, 1e12);
+  if (event.fault == Fault::kClockStep)
+    event.ms = table.number("ms", TomlTable::kRequired, -kClockStepMsMax, kClockStepMsMax);
   if (event.fault == Fault::kSlowLeg) event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
   if (event.fault == Fault::kDetour) table.number("for_s", TomlTable::kRequired, 0.002, kSecondsMax);
 }
@@ -156,6 +159,8 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
     table.number("for_s", TomlTable::kRequired, 0, 86'400);
   } else if (event.fault == Fault::kSlowDisk) {
     event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
+  } else if (event.fault == Fault::kRelayClockStep) {
+    event.ms = table.number("ms", TomlTable::kRequired, -kClockStepMsMax, kClockStepMsMax);
   } else if (event.fault == Fault::kLag) {
     event.ms = table.number("ms", TomlTable::kRequired, to_ms(kFrameDeadline), kMsMax);
   } else if (event.fault == Fault::kCut) {
@@ -176,7 +181,7 @@ Event read_event(const TomlTable& table, const Scenario& scenario) {
   Event event;
   event.fault = static_cast<Fault>(table.choice("do", TomlTable::kRequired, names));
   event.at = from_seconds(table.number("at_s", TomlTable::kRequired, 0, kSecondsMax));
-  if (event.fault != Fault::kClockStep && table.has("for_s"))
+  if (event.fault != Fault::kClockStep && event.fault != Fault::kRelayClockStep && table.has("for_s"))
     event.until = event.at + std::max(1us, from_seconds(table.number("for_s", 0, 0, kSecondsMax)));
   strikes_a_car(event.fault) ? read_car_event(table, scenario, event)
                              : read_site_event(table, scenario, event);
@@ -233,6 +238,8 @@ Result<Scenario> load_scenario(const std::filesystem::path& file, const Override
   Scenario scenario{.name = file.stem().string()};
   scenario.seed = static_cast<uint64_t>(top->integer("seed", 1));
   scenario.duration_s = top->number("duration_s", scenario.duration_s, kDuration.min, kDuration.max);
+  scenario.midnight_at =
+      std::chrono::seconds{top->integer("midnight_at_s", scenario.midnight_at.count(), 0, 86'399)};
   const TomlTable city = top->table("city");
   visit_city(scenario.city, KeyReader(city));
   read_groups(*top, scenario);

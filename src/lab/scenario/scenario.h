@@ -146,6 +146,7 @@ enum class Fault : uint8_t {
   kDropRepairs,
   kReplace,
   kTwin,
+  kRelayClockStep,
   kClockStep,
   kKillCar,
   kStallUplink,
@@ -206,6 +207,7 @@ struct Scenario {
   std::string name;  // the file's stem
   uint64_t seed = 1;
   double duration_s = 60;
+  std::chrono::seconds midnight_at = 20s;  // in the simulator
   CitySpec city;
   std::vector<Group> groups{Group{}};
   std::vector<Event> events;  // by `at`

@@ -74,8 +74,8 @@ void write_event(const Event& event, const KeyWriter& key) {
   } else {
     key.sites("site", event.sites);
   }
-  if (event.fault == Fault::kClockStep || event.fault == Fault::kSlowDisk || event.fault == Fault::kLag ||
-      event.fault == Fault::kSlowLeg)
+  if (event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ||
+      event.fault == Fault::kSlowDisk || event.fault == Fault::kLag || event.fault == Fault::kSlowLeg)
     key("ms", event.ms);
   if (event.fault == Fault::kKill) key.text("disk", kDiskFateNames[raw(event.disk)]);
   if (event.fault == Fault::kBlackout) key("level", event.level);
@@ -95,6 +95,7 @@ std::string to_toml(const Scenario& scenario) {
   const KeyWriter key(out);
   key("seed", static_cast<int64_t>(scenario.seed));
   key("duration_s", scenario.duration_s);
+  key("midnight_at_s", static_cast<uint32_t>(scenario.midnight_at.count()));
   key.heading("[city]");
   visit_city(scenario.city, key);
   for (const Group& group : scenario.groups) write_group(group, key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/scenario/draw.h"
+#include "lab/sim/clock_stories.h"
 #include "lab/sim/ledger_stories.h"
 
 namespace sidelink::lab::sim {
@@ -31,6 +32,7 @@ class Drawer {
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
     draw_closes();
+    add_clock_stories(scenario_, trouble_s_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
   }

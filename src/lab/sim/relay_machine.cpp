@@ -6,7 +6,10 @@
 namespace sidelink::lab::sim {
 namespace {
 
-WallTime wall_time(RunTime now) { return kSimulatedStart + std::chrono::floor<std::chrono::seconds>(now); }
+WallTime wall_time(const Scenario& scenario, SiteId site, RunTime now) {
+  return simulated_start(scenario) + std::chrono::floor<std::chrono::seconds>(now) +
+         relay_clock_error(scenario, site, now);
+}
 
 }  // namespace
 
@@ -60,7 +63,7 @@ void RelayMachine::start(RunTime now) {
   host_->uptime_at_zero = Duration(dice.of("uptime").below(Duration(24h).count()));
   host_->store = std::make_unique<ledger::MemoryStore>(host_->disk);
   auto started = ledger::RelayWithLedger::start(product_.relay_config(site_), *host_->store, host_->entropy,
-                                                wall_time(now), read_clock(now));
+                                                wall_time(scenario_, site_, now), read_clock(now));
   if (started) host_->core = std::move(*started);
   if (!started) error_ = started.error();
 }
@@ -104,7 +107,7 @@ std::vector<relay::Send>& RelayMachine::advance(RunTime now) {
   wake_ = kEndOfTime;
   if (!host_->core || paused_) return sends_;
 
-  if (now - wall_set_ >= 1s) host_->core->relay().set_wall_time(wall_time(wall_set_ = now));
+  if (now - wall_set_ >= 1s) host_->core->relay().set_wall_time(wall_time(scenario_, site_, wall_set_ = now));
   const Instant reading = read_clock(now);
   host_->core->tick(reading);
   std::swap(sends_, host_->core->sends());

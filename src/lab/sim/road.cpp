@@ -15,9 +15,11 @@ Road::Road(uint32_t number, Stage& stage, record::Recorder& recorder, uint32_t f
     for (uint32_t position = 0; position < convoy.plan().cars.size(); ++position) {
       const CarPlan& car = convoy.plan().cars[position];
       stage.cars[raw(car.id)] = {&car, this};
-      convoy.seat(position, vehicles_.emplace_back(stage.scenario, convoy.plan(), position, stage.product,
-                                                   convoy.host(position), recorder,
-                                                   VehicleOptions{.decode_time = kDecodeTime}));
+      convoy.seat(
+          position,
+          vehicles_.emplace_back(
+              stage.scenario, convoy.plan(), position, stage.product, convoy.host(position), recorder,
+              VehicleOptions{.wall_at_start = simulated_start(stage.scenario), .decode_time = kDecodeTime}));
     }
     floors_.emplace_back();
     needed_.emplace_back();

@@ -86,11 +86,12 @@ class Simulation {
     });
     for (const Event& event : scenario_.events) record_site_fault(scenario_, event, *recorders_.back());
     audit_.emplace(
-        scenario_, *recorders_.back(), [this] { return now_; }, std::vector<CarId>{}, kSimulatedStart);
+        scenario_, *recorders_.back(), [this] { return now_; }, std::vector<CarId>{},
+        simulated_start(scenario_));
     const ledger::Ask ask = [this](SiteId site, const ledger::Question& question) {
       return sites_[raw(site)]->machine().answer(question);
     };
-    for (const PlannedClose& plan : planned_closes(scenario_, kSimulatedStart))
+    for (const PlannedClose& plan : planned_closes(scenario_, simulated_start(scenario_)))
       closers_.emplace_back(scenario_, plan, audit_->layout(), ask,
                             Dice(scenario_.seed).of("closer")[closers_.size()]);
     return {};

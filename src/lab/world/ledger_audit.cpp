@@ -13,9 +13,10 @@ ledger::Filter days_of(const Scenario& scenario, WallTime start) {
   for (const Group& group : scenario.groups)
     reach_ms += std::max(-group.clock_offset_ms.low, group.clock_offset_ms.high);
   for (const Event& event : scenario.events)
-    reach_ms += event.fault == Fault::kClockStep ? std::abs(event.ms) : 0;
+    reach_ms +=
+        event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ? std::abs(event.ms) : 0;
   using std::chrono::days;
-  return {std::chrono::floor<days>(start - from_ms(reach_ms)),
+  return {std::max(std::chrono::floor<days>(start - from_ms(reach_ms)), std::chrono::sys_days{}),
           std::chrono::floor<days>(start + from_ms(reach_ms)) + days{2}};  // for adjustments
 }
 
@@ -102,7 +103,12 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     std::map<ledger::Day, record::ClosedDay> closed;
     for (const ledger::Day day : closed_[ledger::shard_of(car)])
       closed[day] = {asked, car, static_cast<uint16_t>(day.time_since_epoch().count())};
+    record::LedgerVideo video{asked, car};
     for (; line != lines->end() && line->car == car; ++line) {
+      video.due += line->video.due;
+      video.shown += line->video.shown;
+      video.rescued += line->video.rescued;
+      video.stream_bytes += line->video.stream_bytes;
       answer.rows.push_back({line->stream, line->site, line->billed.up, line->billed.down});
       by_cars.rows.push_back({line->stream, line->site, line->by_cars.up, line->by_cars.down});
       if (const auto day = closed.find(line->day); day != closed.end()) {
@@ -112,6 +118,7 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     }
     for (const auto& [day, statement] : closed) recorder_.add(statement);
     recorder_.add(answer);
+    if (settled) recorder_.add(video);
     if (!settled) recorder_.add(by_cars);
   }
   SIDELINK_ASSERT(line == lines->end());

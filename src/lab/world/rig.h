@@ -7,16 +7,14 @@
 #include "base/random.h"
 #include "lab/record/recorder.h"
 #include "lab/scenario/plan.h"
+#include "lab/scenario/wall_clocks.h"
 #include "lab/world/interfaces.h"
 #include "media/picture.h"
 
 namespace sidelink::lab {
 
-// The simulator's calendar. A run of over 20 s sees the day change.
-inline constexpr WallTime kSimulatedStart = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1} - 20s;
-
 struct VehicleOptions {
-  WallTime wall_at_start = kSimulatedStart;
+  WallTime wall_at_start = kSimulatedMidnight;
   Entropy* entropy = nullptr;  // none: seeded
   Duration decode_time{};      // added for each real frame, where the clock does not run while it is decoded
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "lab/scenario/plan.h"
+#include "lab/scenario/wall_clocks.h"
 #include "lab/world/interfaces.h"
 
 namespace sidelink::lab {
@@ -37,6 +38,8 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
                        .direct_resend = scenario.policy.direct_resend,
                        .backhaul_delay = scenario.city.backhaul_delay(),
                        .cell_uplink_mbps = scenario.city.cell_uplink_mbps};
+  if (mode == "sim") info.wall_at_start = simulated_start(scenario);
+  info.wrong_clocks = wrong_clock_count(scenario);
   for (uint32_t site = 0; site < scenario.city.sites; ++site)
     info.neighbours.push_back(scenario.city.neighbours(static_cast<SiteId>(site)));
   for (const Group& group : scenario.groups)
@@ -56,6 +59,7 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
     for (const Event& part : as_pauses_and_a_kill(event)) record_site_fault(scenario, part, recorder);
     return;
   }
+  if (event.fault == Fault::kRelayClockStep) return;  // it excuses nothing
   using record::SiteTrouble;
   constexpr std::array kTroubles = {
       SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
@@ -64,6 +68,9 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
   for (const SiteId site : event.sites) {
     record::SiteFault fault{recorded(event.at), site, kTroubles.at(raw(event.fault)), recorded(event.until)};
     fault.loss_percent = static_cast<uint8_t>(std::lround(100 * event.level));
+    if (event.fault == Fault::kSlowDisk) fault.sync_extra = from_ms(event.ms);
+    if (event.disk == DiskFate::kEmpty) fault.disk_lost_from = recorded({});
+    if (event.disk == DiskFate::kOld) fault.disk_lost_from = recorded(std::max(event.at - kOldDiskAge, 0us));
     if (event.fault == Fault::kCut) {
       fault.cut_from_cars = event.cuts_cars();
       fault.one_way = event.one_way;

@@ -8,7 +8,11 @@ Screen::Screen(const Rig& rig, node::CarProcess& car, CarId sender, std::vector<
 }
 
 void Screen::take(const ReceivedFrame& frame) {
-  if (!watching_) return;
+  const bool in_time = rig_.plan.clock.read(rig_.host.now()) <= frame.deadline;
+  if (watching_ && !show(frame) && in_time) car_.change().note_not_shown(sender_);
+}
+
+bool Screen::show(const ReceivedFrame& frame) {
   const media::Picture* picture = nullptr;
   RunTime shown = rig_.host.now();
   if (frame.codec == Codec::kVp8) {
@@ -16,7 +20,10 @@ void Screen::take(const ReceivedFrame& frame) {
     const RunTime began = shown;
     if (display_.tick_before(decode_time_, rig_.plan.clock.read(began))) blank(began);
     const Result<const media::Picture*> decoded = decoder_->decode(frame.bytes);
-    if (!decoded) return car_.change().note_decode_failed(sender_);
+    if (!decoded) {
+      car_.change().note_decode_failed(sender_);
+      return false;
+    }
     picture = *decoded;
     shown = rig_.host.now() + rig_.options.decode_time;
     decode_time_ = shown - began;
@@ -24,15 +31,16 @@ void Screen::take(const ReceivedFrame& frame) {
   }
   const Instant reading = rig_.plan.clock.read(shown);
   if (display_.tick(reading)) blank(shown);
-  if (chain_ && !chain_->admit(frame)) return;
+  if (chain_ && !chain_->admit(frame)) return false;
   if (display_.offer(frame, reading) != media::Showing::kShown) {
     if (chain_) chain_->note_withheld();
-    return;
+    return false;
   }
   const uint64_t hash = content_hash(picture != nullptr ? picture->bytes() : ByteView(frame.bytes));
   rig_.recorder.add(record::Shown{recorded(shown), rig_.plan.id, sender_, frame.number, hash});
   if (picture != nullptr && rig_.options.on_picture)
     rig_.options.on_picture(rig_.plan.id, sender_, frame.number, *picture, frame.repaired);
+  return true;
 }
 
 void Screen::blank(RunTime now) {

@@ -20,6 +20,7 @@ class Screen {
   RunTime next_wake() const;
 
  private:
+  bool show(const ReceivedFrame& frame);
   void blank(RunTime now);
 
   const Rig& rig_;

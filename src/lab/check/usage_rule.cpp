@@ -1,0 +1,87 @@
+// What the settled ledger says besides its totals: the day of each byte, and the cars' figures for their
+// video.
+#include <fmt/chrono.h>
+
+#include "base/calendar.h"
+#include "lab/check/rules.h"
+
+namespace sidelink::lab::check {
+namespace {
+
+using namespace record;
+
+// Wall clocks are read once a second, in whole seconds, and one of them may come by way of another party.
+constexpr Duration kMidnightSlack = 4s;
+
+// A car cannot know of frames from before it was let in, nor of those after the last that it heard of. Nor
+// can it always tell that a lost packet would have come in time after all.
+constexpr double kVideoSlackShare = 0.01;
+constexpr double kRescuedSlackShare = 0.15;
+constexpr double kFramesSlack = 60;  // for each convoy
+
+// The most that can rightly be filed in that row, in one direction.
+uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, Direction direction) {
+  const RunInfo& run = convoy.run();
+  const Duration slack = kMidnightSlack + (run.wrong_clocks > 0 ? kClocksAgreeWithin : 0s);
+  const Instant begins{day_of(row.stream) - *run.wall_at_start};
+  uint64_t bytes = 0;
+  for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
+    if (datagram.car == car && datagram.relay == row.site && datagram.direction == direction &&
+        datagram.stream && same_stream(*datagram.stream, row.stream) && begins - slack <= datagram.at &&
+        datagram.at < begins + 24h + slack)
+      bytes += datagram.bytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void check_days(const Convoy& convoy, Findings& findings) {
+  if (!convoy.run().wall_at_start || convoy.run().wrong_clocks > 1) return;
+  for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>()) {
+    for (const LedgerRow& row : answer.settled ? std::span(answer.rows) : std::span<const LedgerRow>()) {
+      const uint64_t up = sent_on_its_day(convoy, answer.car, row, Direction::kUp);
+      const uint64_t down = sent_on_its_day(convoy, answer.car, row, Direction::kDown);
+      if (row.up <= up && row.down <= down) continue;
+      findings.violate(
+          kWrongDay, answer.at,
+          fmt::format("{} has {} bytes up and {} down at site {} on {:%F}, and {} and {} were sent that day",
+                      convoy.name_of(answer.car), row.up, row.down, raw(row.site),
+                      fmt::gmtime(WallTime{day_of(row.stream)}.time_since_epoch().count()), up, down));
+    }
+  }
+}
+
+void add_ledger_video(const Convoy& convoy, Findings& findings) {
+  for (const LedgerVideo& video : convoy.all<LedgerVideo>()) {
+    ++findings.ledger.video_answers;
+    findings.ledger.frames_due += video.due;
+    findings.ledger.frames_shown += video.shown;
+    findings.ledger.frames_rescued += video.rescued;
+    findings.ledger.stream_bytes += video.stream_bytes;
+  }
+}
+
+void conclude_ledger_video(const RunInfo& run, Findings& findings) {
+  GroupSums meter;
+  for (const auto& [number, group] : findings.groups) merge(meter, group);
+  const LedgerSums& ledger = findings.ledger;
+  const auto compare = [&](const char* what, uint64_t reported, uint64_t metered, double slack_share,
+                           double unit) {
+    const double slack = slack_share * static_cast<double>(metered) +
+                         unit * kFramesSlack * static_cast<double>(run.convoys.size());
+    const double excess = static_cast<double>(reported) - static_cast<double>(metered);
+    if (excess > slack || (-excess > slack && findings.faults.empty()))
+      findings.violate(kVideoFigures, Instant{run.duration},
+                       fmt::format("the ledger has {} {}, and the meter {}", reported, what, metered));
+  };
+  if (!run.repair || ledger.video_answers == 0) return;
+  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1);
+  compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1);
+  compare("frames rescued", ledger.frames_rescued, meter.frames.rescued + meter.frames.resent,
+          kRescuedSlackShare, 1);
+  compare("stream bytes", ledger.stream_bytes, meter.cellular.stream_bytes, kVideoSlackShare,
+          run.groups.front().frame_bytes());
+}
+
+}  // namespace sidelink::lab::check

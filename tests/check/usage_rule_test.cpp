@@ -1,0 +1,111 @@
+// What promise 4 leaves aside and its nearest neighbours that it does not, the day of each byte, and the
+// cars' figures for their video.
+#include "base/calendar.h"
+#include "check/drive.h"
+
+namespace sidelink::lab::check {
+namespace {
+
+// A downlink is lost at 1 s, and the settled ledger lacks it.
+struct LostDownlink : testing::Test {
+  LostDownlink() {
+    drive.send(at(1s), kSender, Direction::kDown, CellularKind::kOther, 1000).fate = CellularFate::kLost;
+    drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {}});
+  }
+
+  void cut_until(Instant until) {
+    SiteFault cut{at(500ms), kHome, SiteTrouble::kCut, until};
+    for (size_t site = 1; site < drive.run.neighbours.size(); ++site)
+      cut.cut_from_sites.push_back(static_cast<SiteId>(site));
+    drive.fault(cut);
+  }
+
+  void kill(Instant disk_lost_from) {
+    drive.fault({.at = at(3900ms),
+                 .site = kHome,
+                 .trouble = SiteTrouble::kKilled,
+                 .until = at(4s),
+                 .disk_lost_from = disk_lost_from});
+  }
+
+  bool incomplete() { return std::ranges::count(drive.broken(), "ledger.incomplete") > 0; }
+
+  Drive drive;
+};
+
+TEST_F(LostDownlink, IsSetAsideAndListedIfItsRelayWasCutOffAndLostItsDisk) {
+  cut_until(at(2901ms));
+  kill(at(0s));
+  EXPECT_FALSE(incomplete());
+  const Judgement judgement = drive.judge();
+  EXPECT_EQ(judgement.summary["ledger"]["set_aside_bytes"], 1000);
+  EXPECT_EQ(judgement.summary["set_aside"][0]["clause"], "reached_no_disk");
+}
+
+TEST_F(LostDownlink, IsNotIfTheCutEndedASecondBeforeTheKill) {
+  cut_until(at(2900ms));
+  kill(at(0s));
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskSurvivedUnlessThatWasFull) {
+  cut_until(at(4s));
+  kill(kNever);
+  EXPECT_TRUE(incomplete());
+  drive.fault({at(0s), kHome, SiteTrouble::kFullDisk, at(4s)});
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotIfItArrived) {
+  cut_until(at(4s));
+  kill(at(0s));
+  CellularDatagram& downlink = drive.all<CellularDatagram>().back();
+  downlink.fate = CellularFate::kDelivered;
+  downlink.arrival = at(1005ms);
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsInTheLastSecondOfARelayThatWasPausedUntilItWasKilled) {
+  kill(kNever);
+  EXPECT_TRUE(incomplete());
+  drive.fault({at(2s), kHome, SiteTrouble::kPaused, at(4s)});
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotHiddenByWhatTheCarHoldsAndTheLedgerHasAlready) {
+  drive.send(at(2s), kSender, Direction::kDown, CellularKind::kOther, 5000);
+  drive.all<LedgerAnswer>().back().rows = {{kStream, kHome, 0, 4990}};
+  drive.add(HeldEntry{at(9s), kSender, {kStream, kHome, 0, 5000}});
+  EXPECT_TRUE(incomplete());
+}
+
+TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong) {
+  const Day day{std::chrono::year{2030} / 1 / 1};
+  Drive drive;
+  drive.run.wall_at_start = day + 1min;
+  drive.spend(at(3s), 1000);
+  StreamId& filed =
+      drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{on_day(kStream, day), kHome, 1000, 0}}})
+          .rows[0]
+          .stream;
+  EXPECT_THAT(drive.broken(), nothing());
+  filed = on_day(kStream, day - std::chrono::days{1});
+  drive.run.wrong_clocks = 1;
+  EXPECT_THAT(drive.broken(), only(kWrongDay));
+  drive.run.wrong_clocks = 2;
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {
+  Drive drive(20s);
+  const uint64_t frames = drive.all<Captured>().size();
+  LedgerVideo& video = drive.add(LedgerVideo{at(30s), kSender, frames, frames, 0, frames * 10'000});
+  EXPECT_THAT(drive.broken(), nothing());
+  for (FrameNumber frame = 100; frame < 400; frame += 3) drive.lose(frame);
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+  video.shown -= 100;
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+}
+
+}  // namespace
+}  // namespace sidelink::lab::check
