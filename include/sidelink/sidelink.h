@@ -33,11 +33,16 @@ typedef struct SidelinkLocation {
   double latitude;  // degrees
   double longitude;
   double heading;  // degrees clockwise from north
+  double speed;    // metres a second. Negative: work it out from earlier fixes
+  int64_t fix_ns;  // when the car was there
 } SidelinkLocation;
 
-// A location goes into this car's offer, and picks the nearest relay until sidelink_set_site() names one.
+// Give each fix as it comes. It goes into this car's offer for 2.5 s, and picks the nearest relay until
+// sidelink_set_site() names one.
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
+// While the modem has no service, nothing is sent over cellular or billed.
+bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);
 
 // ---- Streaming. One source streams at a time: the config file's, your pictures, or your encoder's frames.
 
@@ -102,7 +107,7 @@ typedef struct SidelinkOffer {
   SidelinkCodec codec;
   bool full;  // it has three receivers, and would refuse a fourth
   bool has_location;
-  SidelinkLocation location;
+  SidelinkLocation location;  // moved on at its speed to the time of the call
 } SidelinkOffer;
 
 // Fills in up to `capacity` offers, and sets `count` to how many there are, which may be more.
@@ -139,6 +144,10 @@ typedef struct SidelinkViewer {
 // call.
 bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer);
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car);
+// The same for the nearest car ahead that is going our way, whichever that is. The view is lost between two
+// cars, and while it is not clear. Both cars need current locations.
+bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer);
+bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
 
 // ---- Status
 
@@ -171,6 +180,8 @@ typedef struct SidelinkStatus {
   size_t receivers;
   bool below_floor;  // so the stream gets no repairs
   char source_trouble[SIDELINK_TEXT_BYTES];
+  int64_t ahead;  // the car that sidelink_watch_ahead() has picked, or -1
+  char ahead_trouble[SIDELINK_TEXT_BYTES];
   size_t watch_count;
   SidelinkWatchStatus watches[SIDELINK_WATCHES_MAX];
 } SidelinkStatus;

@@ -74,7 +74,10 @@ class Vehicle {
 
   // A location goes into this car's offer, and picks the nearest relay until set_site() names one.
   void set_site(uint16_t site);
-  void set_location(const Location& location);
+  void set_location(const Location& location);  // as it is now; the speed follows from earlier calls
+  void set_location(const Location& location, double metres_per_second,
+                    std::chrono::steady_clock::time_point fix);
+  void set_service(bool available);
 
   // Streams the config file's source.
   void start_streaming();
@@ -92,6 +95,9 @@ class Vehicle {
   // Lasts until stop_watching(), through that car's pauses and restarts. No callback follows that call.
   void watch(uint32_t car, Viewer viewer);
   void stop_watching(uint32_t car);
+  // The same for the nearest car ahead that is going our way, whichever that is.
+  void watch_ahead(Viewer viewer);
+  void stop_watching_ahead();
 
   SidelinkStatus status();
 

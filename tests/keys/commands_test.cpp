@@ -95,7 +95,7 @@ TEST_F(KeyCommands, TheConfigsThatItWritesLoadAndPairCarsUp) {
     return node::load_car_config(folder / fmt::format("car-{}.toml", id), true).value();
   };
   EXPECT_TRUE(car(1).video.autostart);
-  EXPECT_EQ(car(4).outputs.at(0).watch, CarId{1});
+  EXPECT_EQ(car(4).outputs.at(0).watch, node::Target{CarId{1}});
   EXPECT_THAT(car(1).direct_to, ElementsAre(car(2).direct.bind, car(3).direct.bind, car(4).direct.bind));
   EXPECT_NE(node::load_relay_config(folder / "relay-0.toml").value().member.http,
             node::load_relay_config(folder / "relay-1.toml").value().member.http);

@@ -129,12 +129,22 @@ bool sidelink_reload(SidelinkVehicle* vehicle) {
 
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location) {
   return attempt({vehicle, location}, [&] {
-    return vehicle->service->set_pose({location->latitude, location->longitude, location->heading});
+    const int64_t age_ns = sidelink_now_ns() - std::max<int64_t>(location->fix_ns, 0);
+    return vehicle->service->set_fix({location->latitude, location->longitude, location->heading,
+                                      location->speed < 0 ? std::nullopt : std::optional(location->speed),
+                                      Duration(age_ns / 1000)});
   });
 }
 
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site) {
   return attempt({vehicle}, [&] { return vehicle->service->set_site(SiteId{site}); });
+}
+
+bool sidelink_set_service(SidelinkVehicle* vehicle, bool available) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->set_service(available);
+    return Result<>();
+  });
 }
 
 bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
@@ -206,7 +216,10 @@ bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t cap
       const car::Offer& offer = all[i];
       offers[i] = {raw(offer.car), static_cast<SidelinkCodec>(offer.codec), offer.full,
                    offer.pose.has_value()};
-      if (offer.pose) offers[i].location = {offer.pose->latitude, offer.pose->longitude, offer.pose->heading};
+      if (!offer.pose) continue;
+      const Position at = offer.pose->position_at(node::system_now());
+      offers[i].location = {at.latitude, at.longitude, offer.pose->heading, offer.pose->speed,
+                            sidelink_now_ns()};
     }
     return Result<>();
   });
@@ -214,13 +227,25 @@ bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t cap
 
 bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer) {
   return attempt({vehicle, viewer}, [&] {
-    return vehicle->service->watch(CarId{car}, std::make_shared<ViewerScreen>(*viewer));
+    return vehicle->service->watch({CarId{car}}, std::make_shared<ViewerScreen>(*viewer));
   });
 }
 
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car) {
   return attempt({vehicle}, [&] {
-    vehicle->service->unwatch(CarId{car});
+    vehicle->service->unwatch({CarId{car}});
+    return Result<>();
+  });
+}
+
+bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer) {
+  return attempt({vehicle, viewer},
+                 [&] { return vehicle->service->watch({}, std::make_shared<ViewerScreen>(*viewer)); });
+}
+
+bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->unwatch({});
     return Result<>();
   });
 }
@@ -236,6 +261,8 @@ bool sidelink_status(SidelinkVehicle* vehicle, SidelinkStatus* status) {
                .streaming = now.streaming,
                .receivers = now.receivers,
                .below_floor = now.below_floor};
+    status->ahead = now.ahead && now.ahead->car ? int64_t{raw(*now.ahead->car)} : -1;
+    if (now.ahead) copy_text(now.ahead->reason, status->ahead_trouble);
     copy_text(now.modem_trouble, status->modem_trouble);
     copy_text(now.radio_trouble, status->radio_trouble);
     copy_text(now.source_trouble, status->source_trouble);

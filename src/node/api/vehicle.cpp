@@ -41,11 +41,21 @@ void on_refused(void* user, const char* reason) {
   if (viewer_of(user).on_refused) viewer_of(user).on_refused(reason);
 }
 
+SidelinkViewer plain_viewer(Viewer& viewer) {
+  return {.user = &viewer,
+          .codecs = 1 << SIDELINK_CODEC_H264,
+          .on_show = on_show,
+          .on_late = on_late,
+          .on_view_lost = on_view_lost,
+          .on_refused = on_refused};
+}
+
 }  // namespace
 
 struct Vehicle::State {
   std::mutex watching;
   std::map<uint32_t, std::unique_ptr<Viewer>> viewers;  // by car; they outlive the vehicle, which calls them
+  std::unique_ptr<Viewer> viewer_ahead;
   std::unique_ptr<SidelinkVehicle, decltype(&sidelink_close)> vehicle{nullptr, sidelink_close};
 };
 
@@ -61,8 +71,12 @@ SidelinkVehicle* Vehicle::handle() { return state_->vehicle.get(); }
 void Vehicle::reload() { check(sidelink_reload(handle())); }
 void Vehicle::set_site(uint16_t site) { check(sidelink_set_site(handle(), site)); }
 
-void Vehicle::set_location(const Location& location) {
-  const SidelinkLocation plain{location.latitude, location.longitude, location.heading};
+void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
+void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
+
+void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix) {
+  const SidelinkLocation plain{location.latitude, location.longitude, location.heading, metres_per_second,
+                               nanoseconds_of(fix)};
   check(sidelink_set_location(handle(), &plain));
 }
 
@@ -108,12 +122,7 @@ std::vector<VideoOffer> Vehicle::offers() {
 
 void Vehicle::watch(uint32_t car, Viewer viewer) {
   auto kept = std::make_unique<Viewer>(std::move(viewer));
-  const SidelinkViewer plain{.user = kept.get(),
-                             .codecs = 1 << SIDELINK_CODEC_H264,
-                             .on_show = on_show,
-                             .on_late = on_late,
-                             .on_view_lost = on_view_lost,
-                             .on_refused = on_refused};
+  const SidelinkViewer plain = plain_viewer(*kept);
   const std::scoped_lock lock(state_->watching);
   check(sidelink_watch(handle(), car, &plain));
   state_->viewers[car] = std::move(kept);
@@ -123,6 +132,20 @@ void Vehicle::stop_watching(uint32_t car) {
   const std::scoped_lock lock(state_->watching);
   check(sidelink_stop_watching(handle(), car));
   state_->viewers.erase(car);
+}
+
+void Vehicle::watch_ahead(Viewer viewer) {
+  auto kept = std::make_unique<Viewer>(std::move(viewer));
+  const SidelinkViewer plain = plain_viewer(*kept);
+  const std::scoped_lock lock(state_->watching);
+  check(sidelink_watch_ahead(handle(), &plain));
+  state_->viewer_ahead = std::move(kept);
+}
+
+void Vehicle::stop_watching_ahead() {
+  const std::scoped_lock lock(state_->watching);
+  check(sidelink_stop_watching_ahead(handle()));
+  state_->viewer_ahead.reset();
 }
 
 SidelinkStatus Vehicle::status() {

@@ -92,7 +92,12 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
                       .table = table};
   if (table.choice("codec", 0, {"h264", "vp8"}) == 1) output.codec = Codec::kVp8;
   if (!output.rtp && table.has("codec")) table.reject("codec", "goes with rtp");
-  if (table.has("watch")) output.watch = static_cast<CarId>(table.integer("watch", 0, 0, UINT32_MAX));
+  if (table.is_text("watch")) {
+    table.choice("watch", 0, {"ahead"});
+    output.watch.emplace();
+  } else if (table.has("watch")) {
+    output.watch = {static_cast<CarId>(table.integer("watch", 0, 0, UINT32_MAX))};
+  }
   if (output.rtp && !output.raw.empty()) table.reject("rtp", "give either raw or rtp");
   if (!output.rtp && !output.sdp.empty()) table.reject("sdp", "goes with rtp");
   if (earlier.size() == car::kWatchesMax)

@@ -24,6 +24,13 @@ struct VideoConfig {
 
 inline constexpr std::string_view kGeneratedSource = "generated";
 
+// What to watch.
+struct Target {
+  std::optional<CarId> car;  // none: whichever is ahead
+
+  friend bool operator==(const Target&, const Target&) = default;
+};
+
 // Where a watched car's video goes.
 struct OutputConfig {
   std::string name;
@@ -32,7 +39,7 @@ struct OutputConfig {
   std::optional<Address> rtp;
   std::filesystem::path sdp;
   Codec codec = Codec::kH264;
-  std::optional<CarId> watch;      // from the start
+  std::optional<Target> watch;     // from the start
   std::optional<TomlTable> table;  // that it was read from
 };
 

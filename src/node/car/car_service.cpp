@@ -134,7 +134,8 @@ CarService::~CarService() {
   if (!running_) return;
   http_.reset();
   stop_streaming();
-  for (const WatchStatus& watch : status().watches) unwatch(watch.car);
+  unwatch({});
+  for (const WatchStatus& watch : status().watches) unwatch({watch.car});
   const auto closed = [this] { return ask(network_.loop(), [this] { return process_->core().closed(); }); };
   for (const Instant until = system_now() + kClosingWait; !closed() && system_now() < until;)
     std::this_thread::sleep_for(kClosingPoll);
@@ -181,17 +182,14 @@ void CarService::set_service(bool available) {
   });
 }
 
-// Written so that NaN fails too.
-Result<> CarService::set_pose(const car::Pose& pose) {
-  if (!(std::abs(pose.latitude) <= 90)) return fail("latitude must be from -90 to 90");
-  if (!(std::abs(pose.longitude) <= 180)) return fail("longitude must be from -180 to 180");
-  if (!(std::abs(pose.heading - 180) <= 180)) return fail("heading must be from 0 to 360");
-  ask(network_.loop(), [&] {
-    process_->change().set_pose(pose);
-    choice_.move_to({pose.latitude, pose.longitude}, *membership_.city);
-    follow_site();
+Result<> CarService::set_fix(const Fix& fix) {
+  return ask(network_.loop(), [&] {
+    return fixes_.take(fix, process_->now()).map([&](const Pose& pose) {
+      process_->change().set_pose(pose);
+      choice_.move_to({pose.latitude, pose.longitude}, *membership_.city);
+      follow_site();
+    });
   });
-  return {};
 }
 
 Result<> CarService::start_streaming() {
@@ -248,22 +246,45 @@ std::vector<car::Offer> CarService::offers() {
   return ask(network_.loop(), [&] { return process_->core().offers(process_->now()); });
 }
 
-Result<> CarService::watch(CarId sender, std::shared_ptr<Screen> screen) {
-  if (sender == own_) return fail("a car cannot watch itself");
-  return watches_->add(sender, std::move(screen));
+Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen) {
+  const std::scoped_lock changing(watch_change_);
+  if (target.car == own_) return fail("a car cannot watch itself");
+  if (target.car) return watches_->add(*target.car, std::move(screen));
+  if (follower_) return fail("the car ahead is already being watched");
+  follower_ = std::make_unique<Follower>(network_.loop(), *process_, fixes_, *watches_, std::move(screen));
+  return {};
 }
 
-Result<> CarService::watch(CarId sender, const std::optional<std::string>& output) {
-  const std::vector<WatchStatus> watches = status().watches;
-  if (!output && std::ranges::count(watches, sender, &WatchStatus::car) > 0) return {};
-  for (const auto& [name, screen] : outputs_)
-    if (output ? name == *output : std::ranges::count(watches, screen.get(), &WatchStatus::screen) == 0)
-      return watch(sender, screen);
+std::optional<Target> CarService::shown_on(const Screen* screen) {
+  const CarStatus now = status();
+  if (now.ahead && now.ahead->screen == screen) return Target{};
+  const auto watch = std::ranges::find(now.watches, screen, &WatchStatus::screen);
+  return watch == now.watches.end() ? std::nullopt : std::optional(Target{watch->car});
+}
+
+Result<> CarService::watch(const Target& target, const std::optional<std::string>& output) {
+  const std::scoped_lock changing(watch_change_);
+  if (target.car == own_) return fail("a car cannot watch itself");
+  for (const auto& [name, screen] : outputs_) {
+    if (shown_on(screen.get()) != target) continue;
+    if (output.value_or(name) == name) return {};
+    return fail("it is already being watched on output \"{}\"", name);
+  }
+  for (const auto& [name, screen] : outputs_) {
+    const std::optional<Target> shown = shown_on(screen.get());
+    if (output ? name != *output : shown.has_value()) continue;
+    if (shown) unwatch(*shown);
+    return watch(target, screen);
+  }
   if (output) return fail("the config file has no output \"{}\"", *output);
   return fail("none of the config file's {} [[outputs]] is free", outputs_.size());
 }
 
-bool CarService::unwatch(CarId sender) { return watches_->remove(sender); }
+bool CarService::unwatch(const Target& target) {
+  const std::scoped_lock changing(watch_change_);
+  if (!target.car) return std::exchange(follower_, nullptr) != nullptr;
+  return !(follower_ && follower_->status().car == target.car) && watches_->remove(*target.car);
+}
 
 CarStatus CarService::status() {
   CarStatus status = ask(network_.loop(), [&] {
@@ -282,6 +303,7 @@ CarStatus CarService::status() {
                      .clock_trouble = clock_watch_.trouble(),
                      .watches = watches_->status()};
   });
+  if (const std::scoped_lock changing(watch_change_); follower_) status.ahead = follower_->status();
   const std::scoped_lock using_feed(feed_use_);
   status.streaming = feed_ != nullptr;
   if (feed_) status.source_trouble = feed_->trouble();

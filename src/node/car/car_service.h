@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "node/car/encoded_feed.h"
+#include "node/car/follower.h"
 #include "node/car/keeper.h"
 #include "node/car/modem.h"
 #include "node/car/path_watch.h"
@@ -33,6 +34,7 @@ struct CarStatus {
   size_t entries_held = 0;
   std::string clock_trouble;
   std::vector<WatchStatus> watches;
+  std::optional<FollowerStatus> ahead;
 };
 
 class CarService {
@@ -46,7 +48,7 @@ class CarService {
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   void set_service(bool available);               // as the car's software knows it from the modem
-  Result<> set_pose(const car::Pose& pose);
+  Result<> set_fix(const Fix& fix);
 
   Result<> start_streaming();
   Result<> send_picture(const media::Picture& picture, Instant capture);
@@ -55,9 +57,10 @@ class CarService {
   void stop_streaming();
 
   std::vector<car::Offer> offers();
-  Result<> watch(CarId sender, std::shared_ptr<Screen> screen);
-  Result<> watch(CarId sender, const std::optional<std::string>& output);  // none: the first that is free
-  bool unwatch(CarId sender);
+  Result<> watch(const Target& target, std::shared_ptr<Screen> screen);
+  // An output that is named drops what it was showing. None: the first that is free.
+  Result<> watch(const Target& target, const std::optional<std::string>& output);
+  bool unwatch(const Target& target);
 
   CarStatus status();
   std::string name_of_output(const Screen* screen) const;
@@ -69,6 +72,8 @@ class CarService {
   Result<> start_core();
   Result<> start_video();
   Result<> start_http();
+
+  std::optional<Target> shown_on(const Screen* screen);
 
   // On the loop's thread.
   void follow_site();
@@ -83,6 +88,7 @@ class CarService {
 
   // The loop's, once it runs.
   Membership membership_;
+  Fixes fixes_;
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;
@@ -99,7 +105,9 @@ class CarService {
 
   bool running_ = false;
   std::vector<std::pair<std::string, std::shared_ptr<Screen>>> outputs_;
-  std::mutex feed_change_;  // held while a source opens or closes, which can take seconds
+  std::recursive_mutex watch_change_;
+  std::unique_ptr<Follower> follower_;  // under that lock
+  std::mutex feed_change_;              // held while a source opens or closes, which can take seconds
   std::mutex feed_use_;
   std::unique_ptr<Feed> feed_;  // changed under both locks, so either is enough to read it
   std::unique_ptr<HttpServer> http_;

@@ -31,10 +31,18 @@ const char* state_of(const WatchStatus& watch) {
 
 HttpReply offers(CarService& service) {
   Json all = Json::array();
-  for (const car::Offer& offer : service.offers()) {
+  const std::vector<car::Offer> heard = service.offers();
+  const Instant now = system_now();
+  for (const car::Offer& offer : heard) {
     Json position;
-    if (const auto& pose = offer.pose)
-      position = {{"latitude", pose->latitude}, {"longitude", pose->longitude}, {"heading", pose->heading}};
+    if (const auto& pose = offer.pose) {
+      const Position at = pose->position_at(now);
+      position = {{"latitude", at.latitude},
+                  {"longitude", at.longitude},
+                  {"heading", pose->heading},
+                  {"speed", pose->speed},
+                  {"age_ms", (now - pose->at) / 1ms}};
+    }
     all.push_back({{"car", raw(offer.car)},
                    {"stream", text_of(offer.stream)},
                    {"codec", text_of(offer.codec)},
@@ -53,6 +61,11 @@ HttpReply status(CarService& service) {
                         {"state", state_of(watch)},
                         {"reason", text_or_null(watch.refusal)},
                         {"view_lost", watch.view_lost}});
+  Json ahead;
+  if (now.ahead)
+    ahead = {{"output", text_or_null(service.name_of_output(now.ahead->screen))},
+             {"car", now.ahead->car ? Json(raw(*now.ahead->car)) : Json()},
+             {"reason", text_or_null(now.ahead->reason)}};
   Json streaming;
   if (now.streaming)
     streaming = {
@@ -69,6 +82,7 @@ HttpReply status(CarService& service) {
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
                 {"streaming", streaming},
+                {"ahead", ahead},
                 {"watching", watching}});
 }
 
@@ -84,10 +98,11 @@ Result<Json> object_of(const HttpRequest& request, std::initializer_list<std::st
   return body;
 }
 
-Result<CarId> car_of(const HttpRequest& request) {
+Result<Target> target_of(const HttpRequest& request) {
+  if (request.captured == "ahead") return Target{};
   const std::optional<uint32_t> number = parse_number<uint32_t>(request.captured);
   if (!number) return fail("\"{}\" is not a car's number", request.captured);
-  return CarId{*number};
+  return Target{CarId{*number}};
 }
 
 HttpReply put_site(CarService& service, const HttpRequest& request) {
@@ -101,11 +116,16 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply put_position(CarService& service, const HttpRequest& request) {
-  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading"};
+  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed", "age_ms"};
   const auto apply = [&](const Json& body) -> Result<> {
-    for (const std::string_view key : keys)
-      if (!body.value(std::string(key), Json()).is_number()) return fail("{} must be a number", key);
-    return service.set_pose({body["latitude"], body["longitude"], body["heading"]});
+    for (const std::string_view key : keys) {
+      const Json absent = key == "speed" || key == "age_ms" ? Json(0) : Json();
+      if (!body.value(std::string(key), absent).is_number()) return fail("{} must be a number", key);
+    }
+    return service.set_fix(
+        {body["latitude"], body["longitude"], body["heading"],
+         body.contains("speed") ? std::optional(body["speed"].get<double>()) : std::nullopt,
+         from_ms(std::clamp(body.value("age_ms", 0.0), -1.0, 1e9))});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }
@@ -126,7 +146,7 @@ HttpReply put_streaming(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply put_watching(CarService& service, const HttpRequest& request) {
-  const Result<CarId> car = car_of(request);
+  const Result<Target> car = target_of(request);
   const Result<Json> body = object_of(request, {"output"});
   if (!car || !body) return error_reply(kBadRequest, (car ? body.error() : car.error()).message);
   std::optional<std::string> output;
@@ -138,10 +158,10 @@ HttpReply put_watching(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply delete_watching(CarService& service, const HttpRequest& request) {
-  const Result<CarId> car = car_of(request);
+  const Result<Target> car = target_of(request);
   if (!car) return error_reply(kBadRequest, car.error().message);
   if (!service.unwatch(*car))
-    return error_reply(kNotFound, fmt::format("car {} is not being watched", raw(*car)));
+    return error_reply(kNotFound, fmt::format("car {} is not being watched", request.captured));
   return status(service);
 }
 

@@ -1,0 +1,32 @@
+"""An output that follows whichever car is ahead, as a car's software would drive it."""
+
+from typing import Any
+
+from fleet import GENERATED, FleetTest, until
+
+
+class Ahead(FleetTest):
+    def test_an_output_follows_the_nearest_car_and_switches_in_one_call(self) -> None:
+        self.found_city(3)
+        alone = "[cellular]\nrepair = false\n"
+        ours = self.loopback_car(1, alone + '[[outputs]]\nname = "dash"\nwatch = "ahead"\n').start()
+        cars = [ours] + [self.loopback_car(number, alone + GENERATED).start() for number in (2, 3)]
+
+        def showing(metres_north: list[float], car: int) -> bool:
+            for member, metres in zip(cars, metres_north):
+                member.api("PUT", "position", latitude=metres / 111_320, longitude=0, heading=0, speed=0)
+            watching: list[Any] = ours.api("GET", "status")["watching"]
+            return [(each["car"], each["view_lost"]) for each in watching] == [(car, False)]
+
+        until("it says why", lambda: "no current position" in ours.api("GET", "status")["ahead"]["reason"])
+        until("the near car shows", lambda: showing([0, 90, 12], 3))
+        self.assertEqual(cars[1].metric("frames_sent_total"), 0)
+        until("the other shows", lambda: showing([30, 90, 12], 2))
+        until("the fixes expire", lambda: not ours.api("GET", "status")["watching"])
+        self.assertEqual([offer["position"] for offer in ours.api("GET", "offers")], [None, None])
+
+        self.assertIsNone(ours.api("PUT", "watching/3", output="dash")["ahead"])
+        until("the named car shows", lambda: showing([30, 90, 12], 3))
+        ours.api("PUT", "watching/ahead", output="dash")
+        until("the car ahead shows again", lambda: showing([30, 90, 12], 2))
+        self.assertEqual(ours.api("DELETE", "watching/ahead")["watching"], [])
