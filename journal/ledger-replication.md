@@ -36,6 +36,8 @@ and incarnations are random. Three ways to get one were thought through; only th
 | the wall clock, raised by what peers remember | a clock stepped back while all peers restart breaks it, and peers must pass on what they know |
 | a challenge: take on a new incarnation only when it echoes a number drawn after the last was taken on | chosen: needs no clock, no disk and no passing on |
 
+(The challenge was later replaced by [a count that the peers keep](ledger-incarnations.md).)
+
 Even so, a voter's knowledge may be out of date, so the acceptor does not ask which is newer. It needs a majority in which each voter names the incarnation
 of each other. If B helped the new A before voting, B names the new A, and the two votes do not count together. If B helped it after voting, the new A has
 the write. If B restarted in between, it cannot have met the old A. The cost is a few milliseconds after a restart in which some votes are wasted.

@@ -23,6 +23,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches under half of its peers"}
+      - alert: RelayTwins
+        expr: sidelink_relay_sites_with_twins > 0
+        labels: {severity: critical}
+        annotations: {summary: "Two live relays have one identity; sidelink status names them"}
       - alert: RelaySlow
         expr: histogram_quantile(0.99, rate(sidelink_relay_hold_seconds_bucket[5m])) > 0.001
         for: 10m

@@ -55,7 +55,14 @@ void ModelCity::query(CarId car, const Layout& layout, const std::function<bool(
   const auto entries = read_entries(layout, {.car = car}, [&](SiteId id, const Question& question) {
     return in_reach(id) ? ask()(id, question) : fail("out of reach");
   });
-  for (const LedgerEntry& entry : entries.value_or(std::vector<LedgerEntry>{})) note(acknowledged, entry);
+  if (!entries) return;
+  std::map<Key, Row> given;
+  for (const LedgerEntry& entry : *entries) note(given, entry);
+  for (const auto& [key, row] : acknowledged) {
+    if (to_entry_key(key).car == car && merge(given[key], row))
+      violations.emplace_back("a sure answer is low");
+  }
+  for (const LedgerEntry& entry : *entries) note(acknowledged, entry);
   check(shard_of(car));
 }
 

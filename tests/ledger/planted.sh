@@ -16,7 +16,7 @@ for bug in "$root"/tests/planted/ledger-*.patch; do
   tests=LedgerModel
   if [[ $bug == *ledger-close-* ]]; then tests=ClosingModel; fi
   if LEDGER_SEEDS="1 2000" build/release/ledger_tests --gtest_fail_fast \
-    --gtest_filter="SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:$tests.*" >log 2>&1; then
+    --gtest_filter="SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:WokenProcess.*:$tests.*" >log 2>&1; then
     echo "MISSED $(basename "$bug")"
     missed=1
   else

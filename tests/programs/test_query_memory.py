@@ -18,8 +18,8 @@ class QueryMemory(FleetTest):
         entries = os.environ.get("ENTRIES_PER_CAR_DAY", "200")
         subprocess.run([SIDELINK.with_name("seed_backup"), "seed.db", entries], cwd=self.folder, check=True)
         with ThreadPoolExecutor() as pool:
-            restore = ["ledger", "restore", "seed.db"]
-            list(pool.map(lambda n: self.sidelink(*restore, f"--site={n}", f"--data=data/relay-{n}"), range(3)))
+            restores = [["restore", "seed.db", f"--site={n}", f"--data=data/relay-{n}"] for n in range(3)]
+            list(pool.map(lambda words: self.sidelink("ledger", *words), restores))
             self.start_relays()
             before = self.resident()
             backups = [["backup", f"{n}.db"] for n in range(2)]

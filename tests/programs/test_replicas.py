@@ -13,7 +13,7 @@ from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watc
 
 
 class ReplicaTest(FleetTest):
-    """Each relay has its own copy of the city file. One that gives a peer a deaf address cuts the backhaul."""
+    """Each relay has its own city file. One that gives a peer a deaf address cuts the backhaul."""
 
     def found(self, sites: int) -> None:
         self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(sites)]
