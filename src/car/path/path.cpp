@@ -38,7 +38,7 @@ void Path::enter(PathState state, Instant now) {
   // A question that was open when the modem went down says nothing against the relay.
   if (state == kOffline && state_ != kSearching) asked_at_ = kNever;
   if (state == kSearching && move_ && move_->answered != kNever) {
-    shun(relay_, now + kShunTime);
+    shun(relay_, now);
     switch_to(move_->to, Counter::kFailovers);
     state = kWaiting;
   }
@@ -47,11 +47,12 @@ void Path::enter(PathState state, Instant now) {
   if (state == kChecking) visit(relay_);
   state_ = state;
   since_ = now;
+  troubled_since_ = state == kWorking ? kNever : std::min(troubled_since_, now);
   ask_gap_ = trip_wait();
   ask_at_ = now + ask_gap_;
   tries_ = 0;
   tried_ = kNoSite;
-  try_at_ = state == kSearching ? now : now + try_gap(0, 1, now);
+  try_at_ = state == kSearching ? now : troubled_since_ + try_gap(0, 1, now);
 }
 
 void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
@@ -61,13 +62,14 @@ void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const bool answers = delivery.asked >= asked_at_;
   if (state_ == kSearching) {
     if (!answers) return;
-    if (site != relay_) shun(relay_, now + kShunTime);
+    // One silence may have been a spike of the car's own. A second so soon is the relay's fault.
+    if (site != relay_ || now - std::exchange(silent_at_, now) < kSessionQuietMax) shun(relay_, now);
     switch_to(site, Counter::kFailovers);
     on_relay_found();
     enter(kWaiting, now);
     visit(site);
   }
-  if (delivery.reply.unfit) shun(site, now + kShunTime);
+  if (delivery.reply.unfit) shun(site, now);
   if (site == relay_ && answers) asked_at_ = kNever;
   const bool moving_there = move_ && move_->to == site;
   if (delivery.round_trip && site == relay_) last_round_trip_ = *delivery.round_trip;
@@ -77,7 +79,11 @@ void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
 
 void Path::switch_to(SiteId site, Counter reason) {
   if (relay_ != kNoSite && relay_ != site) context_.counters.add(reason);
-  if (std::exchange(relay_, site) != site) shunned_until_.erase(site);
+  if (std::exchange(relay_, site) != site) {
+    shunned_.erase(site);
+    troubled_since_ = kNever;
+    silent_at_ = kLongAgo;
+  }
   last_round_trip_ = {};
   asked_at_ = kNever;
   move_.reset();
@@ -130,7 +136,7 @@ Instant Path::try_next(Instant now) {
   if (count == 0 || (state_ == kWaiting && !allowance_.ample(now))) return try_at_ = now + kCallGap;
   tried_ = sites[tries_ % count];
   if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
-  return try_at_ = now + std::max(answer_wait(), try_gap(++tries_, count, now));
+  return try_at_ = now + std::max(kAnswerWait, try_gap(++tries_, count, now));
 }
 
 void Path::try_first(SiteId site, Instant now) {
@@ -140,18 +146,22 @@ void Path::try_first(SiteId site, Instant now) {
 }
 
 Instant Path::move(Instant now) {
-  const auto ends = [&] { return (move_->answered == kNever ? move_->began : move_->answered) + kMoveWait; };
+  const auto ends = [&] {
+    if (move_->answered != kNever) return move_->answered + kMoveWait;
+    return move_->began + (shunned(relay_, now) ? kCallGap : kMoveWait);
+  };
   if (move_ && (now >= ends() || shunned(move_->to, now))) {
     if (move_->answered != kNever && shunned(relay_, now) && !shunned(move_->to, now)) {
       switch_to(move_->to, Counter::kFailovers);
     } else {
-      shun(move_->to, now + kShunTime);
+      shun(move_->to, now);
     }
     move_.reset();
   }
   if (!move_) {
     const SiteId site = preferred(now);
     if (site == kNoSite) return kNever;
+    shunned_.erase(site);
     move_ = {site, now, now};
   }
   if (now >= move_->try_at)
@@ -208,14 +218,14 @@ bool Path::in_reach(SiteId cell, SiteId relay) const {
   return site == nullptr || cell == relay || std::ranges::count(site->neighbours, relay) != 0;
 }
 
-void Path::shun(SiteId site, Instant until) {
-  Instant& shunned_until = shunned_until_.try_emplace(site, until).first->second;
-  shunned_until = std::max(shunned_until, until);
+void Path::shun(SiteId site, Instant now, Duration span) {
+  Shunning& shunning = shunned_[site];
+  shunning = {now, std::max(shunning.until, now + span)};
 }
 
 bool Path::shunned(SiteId site, Instant now) const {
-  const auto found = shunned_until_.find(site);
-  return found != shunned_until_.end() && now < found->second;
+  const auto found = shunned_.find(site);
+  return found != shunned_.end() && now < found->second.until;
 }
 
 }  // namespace sidelink::car

@@ -64,11 +64,15 @@ class Path {
   void switch_to(SiteId site, Counter reason);
   std::vector<SiteId> candidates() const;  // the relays in reach, best first
   bool in_reach(SiteId cell, SiteId relay) const;
-  void shun(SiteId site, Instant until);
+  void shun(SiteId site, Instant now, Duration span = kShunTime);
   bool shunned(SiteId site, Instant now) const;
   Duration answer_wait() const;
   Duration trip_wait() const { return 3 * answer_wait() / 2; }  // through the relay to a peer, and back
 
+  struct Shunning {
+    Instant from = kLongAgo;
+    Instant until = kLongAgo;
+  };
   struct Move {
     SiteId to{};
     Instant began;
@@ -84,8 +88,9 @@ class Path {
   SiteId relay_ = kNoSite;
   Duration last_round_trip_{};  // to it
   std::optional<Move> move_;
-  std::map<SiteId, Instant> shunned_until_;
-  Instant since_;  // the present state began
+  std::map<SiteId, Shunning> shunned_;
+  Instant since_;                    // the present state began
+  Instant troubled_since_ = kNever;  // trips last stopped being in time, or the relay was taken
   Instant wakeup_ = kNever;
 
  private:
@@ -97,7 +102,8 @@ class Path {
   bool reach(SiteId site, bool insistent, Instant now);
 
   PathState state_ = PathState::kIdle;
-  Instant asked_at_ = kNever;  // the oldest question that the relay in use has not answered
+  Instant asked_at_ = kNever;     // the oldest question that the relay in use has not answered
+  Instant silent_at_ = kLongAgo;  // when it last came back after a silence
   Instant ask_at_;
   Duration ask_gap_{};
   Instant try_at_;

@@ -11,7 +11,7 @@ ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, C
 
 void ReceiverPath::note_named(SiteId site, Instant now) {
   last_word_ = now;
-  const bool was_shunned = site != relay_ && shunned_until_.erase(site) != 0;
+  const bool was_shunned = site != relay_ && shunned_.erase(site) != 0;
   const bool changed = std::exchange(named_, site) != site;
   if (changed || was_shunned) wakeup_ = now;
   if (!changed) return;

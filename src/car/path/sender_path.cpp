@@ -78,7 +78,7 @@ void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
     slow_since_ = took < kFrameDeadline ? kNever : std::min(slow_since_, now);
     if (now - slow_since_ >= kSpikeMax) {
       move_for_speed_ = move_for_speed_ || !shunned(relay_, now);
-      shun(relay_, now + kProbeGap + kCallGap);
+      shun(relay_, now, kProbeGap + kCallGap);
     }
     retime_at_ =
         slow_since_ != kNever && now - slow_since_ < kSpikeMax ? slow_since_ + kSpikeMax - took : kNever;
@@ -86,7 +86,7 @@ void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
     if (took < (move_for_speed_ ? last_round_trip_ - kFrameDeadline / 2 : answer_wait())) {
       move_->answered = now;
     } else if (move_for_speed_) {
-      shun(site, now + kShunTime);
+      shun(site, now);
     }
   }
 }
@@ -97,7 +97,7 @@ void SenderPath::judge_repairs(Instant now) {
   if (unconfirmed_.size() < kGrantsLostMax || now - unconfirmed_.front() < kProbeGap ||
       now - unconfirmed_.back() < kCallGap)
     return;
-  shun(relay_, now + 4 * kShunTime);
+  shun(relay_, now, 4 * kShunTime);
   unconfirmed_.clear();
 }
 
@@ -113,11 +113,11 @@ Instant SenderPath::review(Instant now) {
   };
   if (move_ && move_->answered != kNever && std::ranges::none_of(peers_, left_behind)) {
     const Counter reason = shunned(relay_, now) ? Counter::kFailovers : Counter::kHandoffs;
-    shun(relay_, now + kShunTime);
+    shun(relay_, now);
     slow_since_ = kNever;
     switch_to(move_->to, reason);
   }
-  Instant next = std::min(now + kProbeGap, retime_at_);
+  Instant next = std::min(now + (shunned(relay_, now) ? kCallGap : kProbeGap), retime_at_);
   for (const Peer& peer : peers_) {
     const Instant overdue = std::max(overdue_at(peer, relay_), overdue_at(peer, named()));
     if (overdue > now) next = std::min(next, overdue);
@@ -133,7 +133,7 @@ int SenderPath::rank(SiteId site) const {
 
 SiteId SenderPath::preferred(Instant now) const {
   // A receiver that is only ever heard through another relay cannot reach ours, whatever the city file says.
-  if (state() == PathState::kWaiting && now - since_ >= kProbeGap) {
+  if (state() == PathState::kWaiting && now - troubled_since_ >= kProbeGap) {
     for (const Peer& peer : peers_) {
       const SiteId via = peer.heard.empty() ? relay_ : peer.heard.back().first;
       if (via != relay_ && misses(peer, now) && now < overdue_at(peer, via) && !shunned(via, now)) return via;
@@ -145,7 +145,15 @@ SiteId SenderPath::preferred(Instant now) const {
     if (site == relay_ || shunned(site, now)) continue;
     return must_leave || (rank(site) > rank(relay_) && allowance_.ample(now)) ? site : kNoSite;
   }
-  return kNoSite;
+  // When every relay has failed, one may have mended since. The one that failed longest ago is tried again.
+  SiteId oldest = kNoSite;
+  Instant failed_at = now - kSearchRound;
+  for (const SiteId site : must_leave ? candidates() : std::vector<SiteId>{}) {
+    if (site == relay_ || shunned_.at(site).from > failed_at) continue;
+    oldest = site;
+    failed_at = shunned_.at(site).from;
+  }
+  return oldest;
 }
 
 // A receiver that the direct link reaches is told where to come. One that is blind must be looked for.

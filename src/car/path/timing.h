@@ -27,7 +27,8 @@ inline constexpr Duration kSearchRound = 880ms;
 // What could not be paid for is tried again after this long, since every frame brings more to spend.
 inline constexpr Duration kUnpaidWait = kAnswerWait / 4;
 
-// A relay that was left, or could not be moved to, is not chosen again for this long.
+// A relay that was left, or could not be moved to, is not chosen again for this long, unless the one in use
+// fails too.
 inline constexpr Duration kShunTime = 4 * kProbeGap;
 
 // A session that has been quiet for longer may be gone at the relay, so a new one is made.
