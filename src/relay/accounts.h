@@ -56,9 +56,7 @@ class Accounts {
   size_t unsaved_count() const;  // totals that are yet to be handed over
 
   WallTime agreed_time(Instant now) const { return vote_.result(context_.wall, now); }
-  std::optional<CarId> take_car_with_wrong_clock() {
-    return std::exchange(car_with_wrong_clock_, {});
-  }  // the last
+  CarId car_with_wrong_clock() const { return car_with_wrong_clock_; }  // the last one counted
 
  private:
   struct Key {
@@ -107,7 +105,7 @@ class Accounts {
   Context& context_;
   ClockVote vote_;
   Day today_;
-  std::optional<CarId> car_with_wrong_clock_;
+  CarId car_with_wrong_clock_{};
   Instant date_due_ = kLongAgo;
   std::optional<Handshake> answering_;
   absl::flat_hash_map<uint64_t, Handshake> unproved_;

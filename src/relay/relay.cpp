@@ -213,6 +213,8 @@ bool Relay::drained(Instant now) const {
 
 WallTime Relay::agreed_time(Instant now) const { return parts_->accounts.agreed_time(now); }
 
+CarId Relay::car_with_wrong_clock() const { return parts_->accounts.car_with_wrong_clock(); }
+
 WriterId Relay::incarnation() const { return parts_->context.incarnation; }
 
 Load Relay::load(Instant now) const {

@@ -48,6 +48,7 @@ class Relay {
   bool drained(Instant now) const;
 
   WallTime agreed_time(Instant now) const;  // by which it dates bytes: its own, unless its cars outvote that
+  CarId car_with_wrong_clock() const;       // the last one counted
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;

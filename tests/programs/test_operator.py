@@ -53,6 +53,20 @@ class Operator(FleetTest):
         self.relays[2].start()
         until("it logs the return", lambda: "working again, through relay 2" in car.log.read_text())
 
+    def test_the_ledger_and_the_relay_show_the_video_that_cars_report(self) -> None:
+        self.start_relays()
+        cars = [self.loopback_car(1, GENERATED, "site = 0"), self.loopback_car(2, watching(1), "site = 0")]
+        for car in cars:
+            car.start()
+        until("the relay hears of frames", lambda: self.relays[0].metric("frames_shown_total") > 60)
+        shown = cars[1].metric("frames_shown_total")
+        for car in reversed(cars):
+            car.stop()
+        lines = json.loads(self.sidelink("ledger", "--video", "--by", "car", "--format", "json"))["rows"]
+        self.assertGreater(lines[0]["stream_bytes"], 10_000 * shown)
+        self.assertTrue(0 < lines[0]["cap_used_share"] < 1)
+        self.assertGreaterEqual(lines[1]["frames_due"] - lines[1]["frames_missed"], shown)
+
     def test_a_party_on_version_1_is_named(self) -> None:
         relay = self.member("relay", 0).start()
         host, port = tomllib.loads((self.folder / "city.toml").read_text())["sites"][0]["address"].split(":")

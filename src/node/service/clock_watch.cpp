@@ -8,7 +8,7 @@
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kRefusalLogGap = 10min;
+constexpr Duration kLogGap = 1min;
 
 }  // namespace
 
@@ -39,12 +39,18 @@ void ClockWatch::look(WallTime wall, std::optional<std::chrono::seconds> error, 
   }
 
   const wire::Trust::Expired expired = trust.expired();
-  if (std::exchange(refusals_, expired.refusals) >= expired.refusals ||
-      now - refusal_logged_ < kRefusalLogGap)
+  if (std::exchange(refusals_, expired.refusals) >= expired.refusals || now - refusal_logged_ < kLogGap)
     return;
   refusal_logged_ = now;
   spdlog::warn("refused {} {}, whose credential expired on {}; this machine's clock reads {}",
                name_of(expired.last.role), expired.last.id, text_of(expired.last.expiry), text_of(wall));
+}
+
+void ClockWatch::look_at_cars(uint64_t sessions, CarId last, Instant now) {
+  if (sessions == sessions_ || now - car_logged_ < kLogGap) return;
+  sessions_ = sessions;
+  car_logged_ = now;
+  spdlog::warn("car {} has a wrong clock; its bytes are dated by other clocks", raw(last));
 }
 
 void ClockWatch::add_metrics(Metrics& out) const {

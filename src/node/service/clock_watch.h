@@ -17,6 +17,9 @@ class ClockWatch {
   void look(WallTime wall, std::optional<std::chrono::seconds> error, const wire::Credential& own,
             const wire::Trust& trust, Instant now);
 
+  // Nobody can scrape a car, so its relay names it. `sessions` counts those begun with a wrong clock.
+  void look_at_cars(uint64_t sessions, CarId last, Instant now);
+
   const std::string& trouble() const { return trouble_; }  // empty if there is none
   void add_metrics(Metrics& out) const;
 
@@ -28,6 +31,8 @@ class ClockWatch {
   std::chrono::seconds error_{};
   uint64_t refusals_ = 0;
   Instant refusal_logged_ = kLongAgo;
+  uint64_t sessions_ = 0;
+  Instant car_logged_ = kLongAgo;
 };
 
 std::string text_of(WallTime time);
