@@ -118,6 +118,14 @@ TEST(BudgetRule, AStreamEndsWhenItsLastReceiverLeaves) {
   EXPECT_THAT(drive.broken(), only(kOverFromStart));
 }
 
+TEST(BudgetRule, LeavingOutAFrameBeforeAnyIsShownBeginsNoNewStream) {
+  Drive drive;
+  for (FrameNumber frame = 0; frame < 3; ++frame) drive.withhold(frame);
+  drive.keep_back(3, 3);
+  drive.spend(capture_of(4), 3000);
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
 TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {
   Drive drive = drive_with_a_break();
   EXPECT_THAT(drive.broken(), only(kOverWindow));

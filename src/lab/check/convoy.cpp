@@ -130,7 +130,9 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
         return viewing.first_shown <= last->deadline() && viewing.closed > frame.capture() &&
                !drove_away(viewing, last->capture());
       };
-      if (last != nullptr && (last + 1 != &frame || last->sent->stream != frame.sent->stream) &&
+      // A frame or two may be left out as stale, which is no breaking off.
+      if (last != nullptr &&
+          (frame.capture() - last->capture() > kCaptureGapMax || last->sent->stream != frame.sent->stream) &&
           std::ranges::none_of(stream.viewings, watched_across))
         beginnings.insert((last + 1)->captured);
       last = &frame;

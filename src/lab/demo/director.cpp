@@ -133,8 +133,6 @@ void Director::show(run::Progress progress) {
                      {"lag_ms", to_ms(progress.lag_p99)},
                      {"relays", relays},
                      {"repairs", progress.relays["repairs"]},
-                     {"handoffs", progress.cars["handoffs"]},
-                     {"failovers", progress.cars["failovers"]},
                      {"spend", spend_},
                      {"faults", faults_}});
 }

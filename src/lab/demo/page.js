@@ -135,8 +135,7 @@ function showRelays(run, ended) {
     ended ? element("td", "stopped") : element("td", `● ${relay.state}`, relay.state === "running" ? "held" : "broken"),
     element("td", ended || relay.state === "down" ? "" : counted(relay.cars, "connection")),
   ])));
-  byId("relay-note").textContent =
-    [counted(run.repairs, "repair"), counted(run.handoffs, "car handoff"), counted(run.failovers, "move") + " to a spare relay"].join(" · ");
+  byId("relay-note").textContent = `${counted(run.repairs, "packet")} repaired so far.`;
 }
 
 function showLedger({ rows, unsure }, relays) {
