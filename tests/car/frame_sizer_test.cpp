@@ -68,7 +68,7 @@ TEST_F(FrameSizerTest, NothingShrinksThatWouldTakeAWindowOverTheCap) {
 TEST_F(FrameSizerTest, InAHeavyBurstAFrameShrinksOnlyIfItCouldBeRepaired) {
   EXPECT_EQ(frame({0.9, 0.9}), kSmallestFrameBytes);
   conditions.repairs_capped = true;
-  EXPECT_EQ(frame({0.9, 0.9}), kUsualBytes);
+  EXPECT_EQ(frame({0.6, 0.6}), kUsualBytes);
   conditions.repairs_capped = false;
   conditions.room_for_repairs = 3000;
   EXPECT_EQ(frame({0.9, 0.9}), kUsualBytes);

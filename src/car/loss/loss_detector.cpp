@@ -5,7 +5,8 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kPacketWorth = 0.35;  // what a needless packet costs, in frames
+// What a needless packet costs, in frames, for each receiver that draws on the budget.
+constexpr double kPacketWorth = 0.15;
 
 // Half a frame is worth nothing. So where bytes are dear, in a burst or among several receivers, a request
 // waits for the rest while more loss is at least this likely.
@@ -160,6 +161,7 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
 // moment at which the two together cost least, if it takes that many other receivers' word as well.
 Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
                                        Instant now) const {
+  const double worth = kPacketWorth * (1 + companions_);
   Instant best = now;
   double cost_best = INFINITY;
   for (Instant when = now; when < suspect_since + LinkModel::kWaitMax + LinkModel::kStep;
@@ -168,7 +170,7 @@ Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int secon
         kWaitCostPerMs * to_ms(when - now) - chance_in_time(race.journey, race.deadline - when);
     if (wait_cost >= cost_best) break;
     const double cost =
-        wait_cost + kPacketWorth * model_.late_packets_per_loss(run, when - suspect_since, seconders);
+        wait_cost + worth * model_.late_packets_per_loss(run, when - suspect_since, seconders);
     if (cost < cost_best) {
       best = when;
       cost_best = cost;

@@ -23,9 +23,6 @@ constexpr int kCopiesDead = kCopiesMax / 5;
 
 constexpr double kOvertakenOften = 0.08;
 
-// A request also goes over cellular if its copies are this likely to be lost.
-constexpr double kRequestLossPaid = 10 * kRequestLossMax;
-
 }  // namespace
 
 void RequestRouter::note_fresh_loss() {
@@ -65,6 +62,9 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   copies_sent_ += copies_now;
   if (copies_sent_ < all) {
     repeat_at_ = now + kCopyGap * (1 << batches_sent_++);
+  } else if (request.requests.back().whole && frame_clock_.count() > 1 &&
+             now - sender.last_direct < kFreeze) {
+    repeat_at_ = now + 3 * kCopyGap;  // a young outage may end in time
   } else if (expects_resend() || (context_.policy().direct_resend && copies_sent_ <= all)) {
     repeat_at_ = now + kResendWait + kCopyGap / 3;
   }
@@ -76,7 +76,7 @@ bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& s
   if (!context_.policy().request_copy) return true;
   const bool silent = now - sender.last_direct > frame_clock_.interval() * 3 / 4;
   const double loss = detector_.loss_now();
-  return silent && (loss == 0 || std::pow(loss, copies(request, sender, now)) > kRequestLossPaid);
+  return silent && (loss == 0 || std::pow(loss, copies(request, sender, now)) > kRequestLossMax);
 }
 
 }  // namespace sidelink::car

@@ -8,13 +8,15 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
+constexpr double kWasteEach = 0.5;
 
 // The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
 constexpr Duration kKeptForBursts = 400ms;
 
-// Unless there is plenty, a burst's frames of fixed size may each cost only this long's income, to leave some
-// against a freeze.
-constexpr Duration kBurstPriceMax = 500ms;
+// In a burst, frames of fixed size are bought at any price while there is plenty, since most outages are
+// short. After that each may cost only this long's income, to leave some against a freeze.
+constexpr Duration kPlenty = kBudgetWindow * 3 / 8;
+constexpr Duration kBurstPriceMax = kFreeze;
 
 // A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
 // frame of the usual size is worth more than that.
@@ -77,13 +79,12 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
   const double market = market_.price(supply, now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
-  const bool plenty = supply.front() > income(kBudgetWindow / 2);
-  return plenty ? market : std::min(market, income(kBurstPriceMax));
+  return supply.front() > income(kPlenty) ? income(kBudgetWindow) : std::min(market, income(kBurstPriceMax));
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
   if (deal.bytes > available) return Counter::kRefusedBudget;
-  if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
+  if (deal.waste() > waste_left_ * std::min(1.0, deal.value * kWasteEach)) return Counter::kRefusedLate;
 
   const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
   const wire::Room room = path_.room();

@@ -15,8 +15,11 @@ constexpr double kAgePower = 1.5;
 constexpr double kWeightMin = 0.5 / kSamplesMax;
 
 // At first the guess weighs this much, and half as much after so many samples.
-constexpr double kGuessWeight = 0.3;
+constexpr double kGuessWeight = 0.15;
 constexpr double kGuessSamples = 8;
+
+// A sample is this many times surer of a journey like its own than the guess is.
+constexpr int kSharper = 6;
 
 // Repairs stop after this many samples in a row were too slow, unless that could still be a spike. The first
 // quick notice starts them again.
@@ -75,7 +78,7 @@ double Journeys::chance(Duration left, size_t packets, const Journey& guess, Ins
   for (const Sample& sample : samples_) {
     const double weight = sample.weight * weight_at(now - sample.at);
     weights += weight;
-    in_time += weight * chance_in_time({sample.took, guess.deviation / 3}, left);
+    in_time += weight * chance_in_time({sample.took, guess.deviation / kSharper}, left);
   }
   return in_time / weights;
 }
