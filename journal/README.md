@@ -39,6 +39,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Real frames of one packet](one-packet-frames.md)
 - [A car's own encoder and decoder](own-codec.md)
 - [H.264 over RTP, passed through](pass-through.md)
+- [The way in from a camera](cameras.md)
 
 ## Processes
 

@@ -4,7 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/number.h"
-#include "cameras/gstreamer_camera.h"
+#include "node/camera/live_camera.h"
 #include "node/io/clock.h"
 
 namespace {
@@ -18,8 +18,7 @@ double read_ms(clockid_t clock) {
 }
 
 Result<> run(const std::string& source, int pictures) {
-  const auto camera = source.find('!') == std::string::npos ? node::open_live_camera(source, {})
-                                                            : node::open_gstreamer_camera(source, {});
+  const auto camera = node::open_live_camera(source, {});
   if (!camera) return fail(camera.error());
   for (double cpu_before = read_ms(CLOCK_THREAD_CPUTIME_ID); pictures > 0;) {
     const Result<node::Reading> reading = (*camera)->read();

@@ -19,22 +19,23 @@ from scripted_camera import CYCLE, RtspCamera, shoot  # noqa: E402
 INTERVAL_MS = 33.333333
 WARM_UP = 30
 V4L2 = {
-    "NV12": ("NV12 1280 720 1280 0", "-pix_fmt nv12 -f rawvideo", "video/x-raw"),
-    "YUYV": ("YUYV 1280 720 2560 0", "-pix_fmt yuyv422 -f rawvideo", "video/x-raw"),
-    "MJPEG": ("MJPG 1280 720 0 0", "-pix_fmt yuvj422p -q 3 -f mjpeg", "jpegdec"),
+    "NV12": ("NV12 1280 720 1280 0", "-pix_fmt nv12 -f rawvideo"),
+    "YUYV": ("YUYV 1280 720 2560 0", "-pix_fmt yuyv422 -f rawvideo"),
+    "MJPEG": ("MJPG 1280 720 0 0", "-pix_fmt yuvj422p -q 3 -f mjpeg"),
 }
 RTSP = {
-    "H.264": ("H264", "-c:v libx264 -f h264", "rtph264depay ! openh264dec"),
-    "H.264-baseline": ("H264", "-c:v libx264 -profile:v baseline -f h264", "rtph264depay ! openh264dec"),
-    "H.264-422": ("H264", "-c:v libx264 -pix_fmt yuv422p -f h264", "rtph264depay ! avdec_h264"),
-    "H.265": ("H265", "-c:v libx265 -f hevc", "rtph265depay ! h265parse ! libde265dec"),
+    "H.264": ("H264", "-c:v libx264 -f h264"),
+    "H.264-baseline": ("H264", "-c:v libx264 -profile:v baseline -f h264"),
+    "H.264-422": ("H264", "-c:v libx264 -pix_fmt yuv422p -f h264"),
+    "H.265": ("H265", "-c:v libx265 -f hevc"),
 }
 
 
 def read(build: Path, source: str, pictures: int, **environment: str) -> tuple[list[list[float]], str]:
     command = [str(build / "camera_reader"), source, str(WARM_UP + pictures)]
     began = time.monotonic()
-    output = subprocess.check_output(command, env={**os.environ, **environment}, text=True, timeout=pictures / 15 + 9)
+    patience_s = pictures / 15 + 9
+    output = subprocess.check_output(command, env=os.environ | environment, text=True, timeout=patience_s)
     *lines, megabytes = output.splitlines()
     rows = [list(map(float, line.split())) for line in lines]
     return rows[WARM_UP:], f"first picture in {rows[0][0] - began * 1e3:.0f} ms, {megabytes} MB"
@@ -45,22 +46,20 @@ def spread(values: list[float]) -> str:
     return f"{values[len(values) // 2]:.2f} / {values[len(values) * 99 // 100]:.2f}"
 
 
-def time_v4l2(build: Path, name: str, pictures: int, gstreamer: bool) -> None:
-    mode, options, elements = V4L2[name]
+def time_v4l2(build: Path, name: str, pictures: int) -> None:
+    mode, options = V4L2[name]
     with tempfile.TemporaryDirectory() as folder:
         scene = "-f lavfi -i testsrc2=s=1280x720,noise=alls=6 -frames:v 1"
         subprocess.run(f"ffmpeg -v error {scene} {options} {folder}/picture".split(), check=True)
-        source = f"v4l2src device=/dev/full ! {elements}" if gstreamer else "/dev/full"
         mock = str(build / "mock_camera.so")
-        rows, more = read(build, source, pictures, LD_PRELOAD=mock, MOCK_CAMERA=f"{mode} {folder}")
+        rows, more = read(build, "/dev/full", pictures, LD_PRELOAD=mock, MOCK_CAMERA=f"{mode} {folder}")
     report(f"V4L2 {name}", [row[0] % INTERVAL_MS for row in rows], rows, more)
 
 
-def time_rtsp(build: Path, name: str, pictures: int, gstreamer: bool) -> None:
-    codec, options, elements = RTSP[name]
+def time_rtsp(build: Path, name: str, pictures: int) -> None:
+    codec, options = RTSP[name]
     camera = RtspCamera(shoot("1280x720", options, "4M"), codec)
     source = f"rtsp://127.0.0.1:{camera.port}/main"
-    source = f"rtspsrc location={source} latency=0 protocols=tcp ! {elements}" if gstreamer else source
     rows, more = read(build, source, pictures)
     camera.close()
     ends: dict[int, list[float]] = {number: [] for number in range(CYCLE)}
@@ -73,7 +72,7 @@ def time_rtsp(build: Path, name: str, pictures: int, gstreamer: bool) -> None:
 def report(name: str, delays: list[float], rows: list[list[float]], more: str) -> None:
     waits = [max(delay - row[2], 0) for delay, row in zip(delays, rows)]
     ages = [row[1] for row in rows]
-    print(f"{name}: {spread(delays)} ms; less its own work {spread(waits)}; reckoned age {spread(ages)}; {more}")
+    print(f"{name}: {spread(delays)} ms; less CPU time {spread(waits)}; reckoned age {spread(ages)}; {more}")
 
 
 def main() -> None:
@@ -81,11 +80,10 @@ def main() -> None:
     parser.add_argument("cameras", nargs="*", default=[*V4L2, *RTSP])
     parser.add_argument("--build", type=Path, default=ROOT / "build/release")
     parser.add_argument("--seconds", type=int, default=20)
-    parser.add_argument("--gstreamer", action="store_true")
     options = parser.parse_args()
     print("p50 / p99")
     for name in options.cameras:
-        (time_v4l2 if name in V4L2 else time_rtsp)(options.build, name, options.seconds * 30, options.gstreamer)
+        (time_v4l2 if name in V4L2 else time_rtsp)(options.build, name, options.seconds * 30)
 
 
 if __name__ == "__main__":

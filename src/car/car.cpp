@@ -287,6 +287,8 @@ std::optional<std::chrono::seconds> Car::clock_error() const { return parts_->co
 
 WriterId Car::writer() const { return parts_->context.writer; }
 const wire::Trust& Car::trust() const { return parts_->context.trust; }
+Troubles& Car::troubles() { return parts_->context.troubles; }
+
 const Counters<Counter>& Car::counters() const { return parts_->context.counters; }
 
 }  // namespace sidelink::car

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/common/troubles.h"
 #include "car/path/path_state.h"
 
 namespace sidelink::car {
@@ -59,6 +60,7 @@ class Car {
   Instant next_wakeup() const;
 
   Output& output();
+  Troubles& troubles();
 
   // Takes back the ledger's count of a datagram from output() that the driver did not send.
   void note_unsent(const CellularSend& send);

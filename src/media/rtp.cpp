@@ -59,7 +59,8 @@ Bytes write_rtp(const RtpPacket& packet) {
 }
 
 std::string_view name_of(CameraCodec codec) {
-  return codec == CameraCodec::kH264 ? "H.264" : codec == CameraCodec::kH265 ? "H.265" : "JPEG";
+  constexpr std::array kNames{"H.264", "H.265", "JPEG", "MPEG-4"};
+  return kNames.at(static_cast<size_t>(codec));
 }
 
 std::optional<CameraCodec> recognise_codec(ByteView datagram) {

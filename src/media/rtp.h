@@ -11,11 +11,14 @@ namespace sidelink::media {
 
 using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 
-enum class CameraCodec : uint8_t { kH264, kH265, kJpeg };
+enum class CameraCodec : uint8_t { kH264, kH265, kJpeg, kMpeg4 };
 std::string_view name_of(CameraCodec codec);
 
 inline constexpr uint8_t kJpegPayloadType = 26;
 inline constexpr uint8_t kFreePayloadTypeMin = 35;  // RFC 3551 gives those below to fixed formats
+
+inline constexpr std::string_view kNoBFrames =
+    "B-frames cannot be shown in time: turn them off in the encoder";
 
 struct RtpPacket {
   bool marker = false;

@@ -100,7 +100,7 @@ void RtpInput::on_slice(ByteView unit) {
   frame_.key = key;
   frame_.counted = h264::is_reference(unit[0]);
   frame_.reference |= h264::is_reference(unit[0]) || prelude_.pps;  // later frames may need that set
-  if (slice->bidirectional) damage("B-frames cannot be shown in time: turn them off in the encoder");
+  if (slice->bidirectional) damage(kNoBFrames);
   if (!sets_.cover(slice->pps))
     damage("its SPS or PPS has not come: have the encoder repeat them, or give its SDP");
   if (!frame_.damaged && fits(frame_.bytes.size() + prelude_.bytes.size() + unit.size())) {

@@ -35,6 +35,11 @@ Result<> read_parameter_sets(Text parameters, size_t line, std::vector<Bytes>& s
   for (const Text parameter : absl::StrSplit(parameters, absl::ByAnyChar("; \t"))) {
     const std::pair<std::string, Text> pair = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     const std::string& key = pair.first;
+    if (key == "config" && pair.second.size() % 2 == 0 &&
+        std::ranges::all_of(pair.second, absl::ascii_isxdigit)) {
+      const std::string headers = absl::HexStringToBytes(pair.second);
+      if (!headers.empty()) sets.emplace_back(headers.begin(), headers.end());
+    }
     if (key != "sprop-parameter-sets" && key != "sprop-vps" && key != "sprop-sps" && key != "sprop-pps")
       continue;
     for (const Text word : absl::StrSplit(pair.second, ',', absl::SkipEmpty())) {
@@ -78,6 +83,7 @@ Result<VideoDescription> parse_sdp(std::string_view text) {
   for (Media& video : videos) {
     video.description.session_control = session_control;
     if (video.encoding == "H265" || video.encoding == "HEVC") video.description.codec = CameraCodec::kH265;
+    if (video.encoding == "MP4V-ES") video.description.codec = CameraCodec::kMpeg4;
     if (video.encoding == "JPEG") video.description.codec = CameraCodec::kJpeg;
     if (video.encoding == "H264" || video.description.codec != CameraCodec::kH264) return video.description;
   }

@@ -11,7 +11,7 @@ namespace sidelink::media {
 
 struct VideoDescription {
   CameraCodec codec = CameraCodec::kH264;
-  std::vector<Bytes> parameter_sets;  // NAL units that the stream itself may lack
+  std::vector<Bytes> parameter_sets;  // NAL units, or MPEG-4's headers, that the stream itself may lack
   std::string session_control;        // RTSP's addresses
   std::string control;
 };

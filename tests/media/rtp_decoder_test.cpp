@@ -242,6 +242,33 @@ TEST(RtpDecoder, OfAStreamWithBFramesTheOthersAreShown) {
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("B-frames")));
 }
 
+TEST(RtpDecoder, Mpeg4IsJoinedAtAKeyFrameWithTheHeadersOfItsSdp) {
+  const Scratch scratch;
+  run_ffmpeg({"-f", "lavfi", "-i", "testsrc2=s=256x144:r=30", "-frames:v", "40", "-g", "10", "-f", "m4v",
+              scratch.path("a")});
+  run_ffmpeg({"-i", scratch.path("a"), "-fps_mode", "passthrough", scratch.path("a.yuv")});
+  const Bytes stream = scratch.read("a");
+  const Bytes pixels = scratch.read("a.yuv");
+  Film film;
+  std::vector<Sent> sent;
+  Bytes headers;
+  for (const ByteView unit : h264::split_units(stream)) {
+    const auto frame = static_cast<uint32_t>(film.pictures.size());
+    Bytes payload{0, 0, 1};
+    ByteWriter(payload).put_bytes(unit);
+    if (unit[0] != 0xb6 && frame == 0) ByteWriter(headers).put_bytes(payload);
+    if (unit[0] != 0xb6) continue;
+    const ByteView picture = ByteView(pixels).subspan(frame * pixels.size() / 40, pixels.size() / 40);
+    film.pictures.emplace_back(picture.begin(), picture.end());
+    if (frame > 3 && frame != 23)
+      sent.push_back({frame, Instant{frame * H264Camera::kInterval},
+                      write_rtp({true, 96, static_cast<uint16_t>(frame), 3000 * frame, 1, payload})});
+  }
+  const std::string config = absl::BytesToHexString(std::string(headers.begin(), headers.end()));
+  const auto video = parse_sdp("m=video 0 RTP/AVP 96\na=rtpmap:96 MP4V-ES/90000\na=fmtp:96 config=" + config);
+  EXPECT_THAT(shown(decode(video.value(), sent, 39), film), Contains(39));
+}
+
 TEST(Rtp, RecognisesEachCodec) {
   for (const CameraCodec codec : {CameraCodec::kH264, CameraCodec::kH265}) {
     const std::vector<Sent> sent = send(shoot(codec, "slices=3"));

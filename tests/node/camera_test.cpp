@@ -1,11 +1,13 @@
 #include <gmock/gmock.h>
 #include <linux/videodev2.h>
 
+#include "base/random.h"
 #include "media/scratch.h"
+#include "media/sdp.h"
 #include "node/camera/live_camera.h"
 #include "node/camera/rtsp_message.h"
 #include "node/camera/v4l2_format.h"
-#include "node/car/source_health.h"
+#include "node/car/view_health.h"
 
 namespace sidelink::node {
 namespace {
@@ -107,6 +109,37 @@ TEST(Rtsp, AMessageIsReadOnlyOnceWholeAndWithinBounds) {
   EXPECT_FALSE(parse_rtsp_message("HTTP/1.1 400 Bad Request\r\n"));
   EXPECT_FALSE(parse_rtsp_message("RTSP/1.0 200 OK\r\nContent-Length: 99999999\r\n\r\n"));
   EXPECT_FALSE(parse_rtsp_message("RTSP/1.0 200 OK\r\n" + std::string(RtspMessage::kBytesMax, 'a')));
+}
+
+TEST(Rtsp, GarbledTextGivesAnAnswerOrAnError) {
+  const std::string whole =
+      "RTSP/1.0 401 No\r\nWWW-Authenticate: Digest realm=\"a\", nonce=\"b\", qop=auth\r\nContent-Length: "
+      "78\r\n\r\n"
+      "m=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\na=fmtp:96 sprop-sps=Z0I=\na=control:";
+  int understood = 0;
+  for (uint64_t seed = 0; seed < 20'000; ++seed) {
+    SeededEntropy entropy(seed);
+    std::string text = whole;
+    for (int i = 0; i < 3; ++i) text[entropy.next() % text.size()] = whole[entropy.next() % whole.size()];
+    const std::optional<RtspMessage> message = parse_rtsp_message(text).value_or(std::nullopt);
+    if (!message) continue;
+    ASSERT_LE(message->size, text.size()) << seed;
+    const Result<std::string> answer = authorise(*message, {}, "PLAY", "rtsp://a", 1);
+    ASSERT_EQ(answer.value_or("").find('\n'), std::string::npos) << seed;
+    understood += answer && media::parse_sdp(message->body) ? 1 : 0;
+  }
+  EXPECT_GT(understood, 1000);
+}
+
+TEST(ViewHealth, NamesEachCauseAfterTwoSeconds) {
+  const Instant now{10s};
+  const Instant lately = now - 100ms;
+  EXPECT_EQ(diagnose_view({now - 1900ms, lately}, {}, now), ViewTrouble::kNone);
+  EXPECT_EQ(diagnose_view({}, {}, now), ViewTrouble::kNothingArrives);
+  EXPECT_EQ(diagnose_view({}, {.video_at = lately}, now), ViewTrouble::kIncomplete);
+  EXPECT_EQ(diagnose_view({}, {.video_at = lately, .key_wanted = true}, now), ViewTrouble::kNoKeyFrame);
+  EXPECT_EQ(diagnose_view({.late = lately}, {.video_at = lately}, now), ViewTrouble::kLate);
+  EXPECT_EQ(diagnose_view({.undecoded = lately}, {.video_at = lately}, now), ViewTrouble::kUndecoded);
 }
 
 // One picture every 33 ms for 3 s, with a key frame each `key_every`.

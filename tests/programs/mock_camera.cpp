@@ -42,7 +42,9 @@ int refuse(int error) {
 struct Camera {
   Camera() {
     std::string name;
-    std::istringstream(std::getenv("MOCK_CAMERA")) >> name >> width >> height >> stride >> planes >> folder;
+    const char* mode = std::getenv("MOCK_CAMERA");
+    if (mode == nullptr) std::abort();
+    std::istringstream(mode) >> name >> width >> height >> stride >> planes >> folder;
     format = v4l2_fourcc(name[0], name[1], name[2], name[3]);
     std::ostringstream all;
     all << std::ifstream(folder + "/picture").rdbuf();

@@ -49,7 +49,8 @@ def shoot(size: str = "256x144", options: str = "-c:v libx264 -f h264", rate: st
 def fragments(unit: bytes, h265: bool) -> list[bytes]:
     if len(unit) <= FRAGMENT_BYTES:
         return [unit]
-    head, kind = (bytes([98, unit[1]]), unit[0] >> 1) if h265 else (bytes([unit[0] & 0xE0 | 28]), unit[0] & 31)
+    head = bytes([98, unit[1]] if h265 else [unit[0] & 0xE0 | 28])
+    kind = unit[0] >> 1 if h265 else unit[0] & 31
     starts = range(len(head), len(unit), FRAGMENT_BYTES)
     return [
         head + bytes([kind | (at == starts[0]) << 7 | (at == starts[-1]) << 6]) + unit[at:at + FRAGMENT_BYTES]
@@ -132,7 +133,8 @@ class RtspCamera(Camera):
     def knows_password(self, request: str, method: str, url: str) -> bool:
         given = dict(re.findall(r'(\w+)="?([^",\r]*)', request))
         nonces = NONCE, given.get("nc", ""), given.get("cnonce", ""), "auth"
-        return given.get("response") == digest(digest("car", "road", self.password), *nonces, digest(method, url))
+        secret = digest("car", "road", self.password)
+        return given.get("response") == digest(secret, *nonces, digest(method, url))
 
     def answer(self, client: socket.socket, request: str) -> None:
         method, url = request.split()[:2]

@@ -1,5 +1,7 @@
 // Frames go in as IVF, which gives each one's length, so that ffmpeg need not wait for the next. Beside each
 // picture it prints the number of the frame that made it.
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <map>
@@ -23,12 +25,12 @@ void put_little_endian(Bytes& out, T value) {
   std::reverse(out.end() - sizeof value, out.end());
 }
 
-Bytes ivf_header(CameraCodec codec) {
+// The decoder is named in the arguments.
+Bytes ivf_header() {
   Bytes header;
   ByteWriter(header).put_bytes(bytes_of("DKIF"));
   put_little_endian<uint32_t>(header, 32 << 16);  // version, and this header's size
-  ByteWriter(header).put_bytes(bytes_of(codec == CameraCodec::kH264 ? "H264" : "HEVC"));
-  for (const uint32_t field : {0, 1000, 1, 0, 0}) put_little_endian(header, field);  // times are in ms
+  for (const uint32_t field : {0, 0, 1000, 1, 0, 0}) put_little_endian(header, field);  // times are in ms
   return header;
 }
 
@@ -37,39 +39,15 @@ class FfmpegDecoder final : public SliceDecoder {
   ~FfmpegDecoder() override { stop_.request_stop(); }
 
   Result<> start(CameraCodec codec, PictureSize most) {
-    std::vector<std::string> words{"-xerror",
-                                   "-copyts",
-                                   "-filter_threads",
-                                   "1",
-                                   "-threads",
-                                   "1",
-                                   "-flags",
-                                   "-output_corrupt",
-                                   "-probesize",
-                                   "32",
-                                   "-analyzeduration",
-                                   "1",
-                                   "-fpsprobesize",
-                                   "0",
-                                   "-c:v",
-                                   codec == CameraCodec::kH264 ? "h264" : "hevc",
-                                   "-f",
-                                   "ivf",
-                                   "-i",
-                                   "pipe:0",
-                                   "-c:v",
-                                   "wrapped_avframe",
-                                   "-fps_mode",
-                                   "passthrough",
-                                   "-enc_time_base",
-                                   "-1",
-                                   "-flush_packets",
-                                   "1",
-                                   "-f",
-                                   "mkvtimestamp_v2",
-                                   "pipe:1",
-                                   "-enc_time_base",
-                                   "-1"};
+    const char* name = codec == CameraCodec::kH264 ? "h264" : codec == CameraCodec::kH265 ? "hevc" : "mpeg4";
+    const std::string line = fmt::format(
+        "-xerror -copyts -filter_threads 1 -threads 1 -flags -output_corrupt "
+        "-probesize 32 -analyzeduration 1 -fpsprobesize 0 -c:v {} -f ivf -i pipe:0 "
+        "-c:v wrapped_avframe -fps_mode passthrough -enc_time_base -1 -flush_packets 1 -f mkvtimestamp_v2 "
+        "pipe:1 "
+        "-enc_time_base -1",
+        name);
+    std::vector<std::string> words = absl::StrSplit(line, ' ');
     std::ranges::move(y4m_output(most), std::back_inserter(words));
     Result<std::unique_ptr<Ffmpeg>> started = Ffmpeg::start(words, stop_.get_token());
     if (!started) return fail(started.error());
@@ -80,7 +58,7 @@ class FfmpegDecoder final : public SliceDecoder {
       outcome_ = outcome;
       changed_.notify_one();
     });
-    return ffmpeg_->write(ivf_header(codec));
+    return ffmpeg_->write(ivf_header());
   }
 
   Result<> add_unit(ByteView unit) override {

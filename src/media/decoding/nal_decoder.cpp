@@ -8,7 +8,6 @@ namespace sidelink::media {
 namespace {
 
 constexpr size_t kSetBytesMax = 4096;
-constexpr std::string_view kNoBFrames = "B-frames cannot be shown in time: turn them off in the encoder";
 
 }  // namespace
 

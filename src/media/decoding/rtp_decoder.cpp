@@ -5,18 +5,27 @@
 namespace sidelink::media {
 
 RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, PictureSize most, uint32_t ssrc)
-    : codec_(video.codec), timing_(timing), ssrc_(ssrc), nal_decoder_(codec_, most), jpeg_decoder_(most) {
+    : codec_(video.codec),
+      timing_(timing),
+      ssrc_(ssrc),
+      nal_decoder_(codec_, most),
+      mpeg4_decoder_(video.parameter_sets, most),
+      jpeg_decoder_(most) {
+  if (codec_ == CameraCodec::kMpeg4) return;
   for (const Bytes& unit : video.parameter_sets)
     note(nal_decoder_.push(unit, false, [](bool) { return std::nullopt; }));
 }
 
 std::optional<TimedPicture> RtpDecoder::take_picture() {
-  const std::optional<TimedPicture> newest = jpeg_ ? std::exchange(jpeg_, std::nullopt) : nal_decoder_.take();
+  const std::optional<TimedPicture> newest = jpeg_ ? std::exchange(jpeg_, std::nullopt)
+                                             : codec_ == CameraCodec::kMpeg4 ? mpeg4_decoder_.take()
+                                                                             : nal_decoder_.take();
   return newest && newest->capture >= settled_from_ ? newest : std::nullopt;
 }
 
 std::optional<Bytes> RtpDecoder::take_key_request(Instant now) {
-  if (codec_ == CameraCodec::kJpeg || !sequence_.ssrc() || !nal_decoder_.needs_key() || now < key_request_at_)
+  if ((codec_ != CameraCodec::kH264 && codec_ != CameraCodec::kH265) || !sequence_.ssrc() ||
+      !nal_decoder_.needs_key() || now < key_request_at_)
     return std::nullopt;
   key_request_at_ = now + kKeyRequestGap;
   return write_key_request(ssrc_, *sequence_.ssrc());
@@ -34,6 +43,7 @@ void RtpDecoder::on_loss(std::string_view cause) {
   depacketiser_.reset();
   jpeg_depacketiser_.reset();
   nal_decoder_.note_loss();
+  mpeg4_decoder_.note_loss();
   if (cause.empty()) return;
   note(fail("{}: {}",
             codec_ == CameraCodec::kJpeg ? "withheld a picture" : "dropping frames until the next key frame",
@@ -44,6 +54,9 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
   arrived_ = arrived;
   if (std::exchange(timestamp_, packet.timestamp) != timestamp_ || !began_) began_ = arrived;
   if (codec_ == CameraCodec::kJpeg) return note(push_jpeg(packet));
+  if (codec_ == CameraCodec::kMpeg4)
+    return note(
+        mpeg4_decoder_.push(packet, [this](bool bidirectional) { return capture_of(bidirectional); }));
   const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
   if (!units) return on_loss(units.error().message);
   for (const ByteView& unit : *units)

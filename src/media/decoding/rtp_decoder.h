@@ -4,6 +4,7 @@
 #include "media/capture_clock.h"
 #include "media/decoding/jpeg_decoder.h"
 #include "media/decoding/jpeg_depacketiser.h"
+#include "media/decoding/mpeg4_decoder.h"
 #include "media/decoding/nal_decoder.h"
 #include "media/depacketiser.h"
 #include "media/rtp_sequence.h"
@@ -42,6 +43,7 @@ class RtpDecoder : RtpSequence::Reader {
   CaptureClock clock_{timing_};
   Depacketiser depacketiser_{codec_};
   NalDecoder nal_decoder_;
+  Mpeg4Decoder mpeg4_decoder_;
   JpegDepacketiser jpeg_depacketiser_;
   JpegDecoder jpeg_decoder_;
   std::optional<TimedPicture> jpeg_;

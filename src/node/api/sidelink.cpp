@@ -270,7 +270,7 @@ bool sidelink_status(SidelinkVehicle* vehicle, SidelinkStatus* status) {
     for (const node::WatchStatus& watch : now.watches) {
       SidelinkWatchStatus& out = status->watches[status->watch_count++];
       out = {raw(watch.car), state_of(watch), watch.view_lost};
-      copy_text(watch.refusal, out.reason);
+      copy_text(watch.reason, out.reason);
     }
     return Result<>();
   });

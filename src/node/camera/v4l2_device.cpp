@@ -42,9 +42,9 @@ Instant to_system(const timeval& stamp) {
   for (const clockid_t clock : {CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_REALTIME}) {
     timespec reading{};
     clock_gettime(clock, &reading);
-    const double age_s = static_cast<double>(reading.tv_sec) - static_cast<double>(stamp.tv_sec) +
-                         static_cast<double>(reading.tv_nsec / 1000 - stamp.tv_usec) /
-                             1e6;  // NOLINT(bugprone-integer-division)
+    const auto seconds = [](auto whole, double part) { return static_cast<double>(whole) + part; };
+    const double age_s =
+        seconds(reading.tv_sec, 1e-9 * reading.tv_nsec) - seconds(stamp.tv_sec, 1e-6 * stamp.tv_usec);
     if (stamp.tv_sec != 0 && age_s >= 0 && age_s < to_seconds(kStampAgeMax)) return now - from_seconds(age_s);
   }
   return now;

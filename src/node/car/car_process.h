@@ -16,6 +16,7 @@ struct CarLinks {
   Port& direct;
   std::vector<Address> direct_to;  // one multicast group, or each peer
   Port& cellular;                  // relays are at their addresses in the city
+  std::function<bool()> direct_too_slow = [] { return false; };
 };
 
 class CarProcess {
@@ -46,6 +47,9 @@ class CarProcess {
   // The handler is called after each turn of the loop in which a receiver needs a key frame. It may be empty.
   void on_key_wanted(std::function<void()> handler) { on_key_wanted_ = std::move(handler); }
   bool key_wanted() const { return core_.receiver_count() > 0 && core_.references(now_).key_wanted; }
+
+  bool radio_too_slow() const { return links_.direct_too_slow(); }
+  car::Troubles& troubles() { return core_.troubles(); }
 
   bool modem_up() const { return modem_up_; }
 

@@ -83,7 +83,8 @@ Result<> CarService::start_core() {
   EventLoop& loop = network_.loop();
   process_.emplace(loop, clock_,
                    CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
-                            recorder_ ? recorder_->cellular() : *cellular_},
+                            recorder_ ? recorder_->cellular() : *cellular_,
+                            [this] { return !direct_->trouble().empty(); }},
                    car::Config{membership_.identity, city, policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   watches_.emplace(loop, *process_);

@@ -48,6 +48,7 @@ StreamHandle::StreamHandle(EventLoop& loop, CarProcess& car, Feed& feed, const S
 StreamHandle::~StreamHandle() {
   ask(loop_, [&] {
     review_.reset();
+    car_.troubles().own = SenderTrouble::kNone;
     car_.change().stop_streaming(car_.now());
   });
 }
@@ -94,6 +95,12 @@ Instant StreamHandle::review() {
   if (diagnosis.text.empty() && now - below_floor_since_ > kExplainAfter)
     diagnosis.text =
         "the video is under floor_percent of bitrate_mbps, as in the dark, so it gets no repairs";
+  car::Troubles& troubles = car_.troubles();
+  troubles.own = car_.radio_too_slow() ? SenderTrouble::kRadio : diagnosis.trouble;
+  for (const auto& [receiver, heard] : troubles.receivers)
+    if (const ViewTrouble view = heard.current(now);
+        diagnosis.trouble == SenderTrouble::kNone && view != ViewTrouble::kNone)
+      diagnosis.text = fmt::format("car {} has shown nothing for 2 s: {}", raw(receiver), describe(view));
   feed_.tell(diagnosis.text, now);
   return now + kReviewEvery;
 }

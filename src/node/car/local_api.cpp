@@ -59,7 +59,7 @@ HttpReply status(CarService& service) {
     watching.push_back({{"car", raw(watch.car)},
                         {"output", text_or_null(service.name_of_output(watch.screen))},
                         {"state", state_of(watch)},
-                        {"reason", text_or_null(watch.refusal)},
+                        {"reason", text_or_null(watch.reason)},
                         {"view_lost", watch.view_lost}});
   Json ahead;
   if (now.ahead)

@@ -36,7 +36,8 @@ class RtpPort final : public RtpTransport {
       heard_ = now;
       const std::optional<CameraCodec> seen = media::recognise_codec(batch.arrivals[i].bytes);
       if (seen == codec_) codec_seen_ = now;
-      if (!seen || now - codec_seen_ < kCaptureGapMax) continue;
+      // MPEG-4 is known only from an SDP, and its packets may look like anything.
+      if (!seen || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
       codec_ = *seen;
       codec_seen_ = now;
       keep(batch.arrivals.subspan(i));

@@ -50,7 +50,12 @@ void SourceHealth::note_key_wanted(bool wanted, Instant now) {
 
 Diagnosis SourceHealth::diagnose(Instant now) {
   while (!samples_.empty() && now - samples_.front().at > kExplainAfter) samples_.pop_front();
-  if (now - problem_at_ <= kExplainAfter) return problem_;
+  if (now - problem_at_ <= kExplainAfter) {
+    // Receivers need not hear of a problem that has passed.
+    if (samples_.empty() || samples_.back().at < problem_at_) return problem_;
+    return {samples_.back().age > kFrameDeadline ? SenderTrouble::kTooOld : SenderTrouble::kNone,
+            problem_.text};
+  }
   if (now - began_ < kExplainAfter) return {};
   if (samples_.empty()) return {SenderTrouble::kCamera, "the source has given no picture for 2 s"};
   const Diagnosis keys = diagnose_keys(now);

@@ -1,7 +1,5 @@
 #include "node/car/view.h"
 
-#include "node/io/clock.h"
-
 namespace sidelink::node {
 namespace {
 
@@ -27,7 +25,8 @@ View::~View() {
 
 void View::offer(ReceivedFrame frame) {
   if (backlog_ >= kBacklogMax) {
-    ++counters_.undecoded;
+    note_undecoded();
+    if (system_now() <= frame.deadline) ++withheld_;
     dropping_ = true;
     return;
   }
@@ -36,7 +35,9 @@ void View::offer(ReceivedFrame frame) {
   thread_.loop().post(
       [this, frame = std::move(frame), after_gap = std::exchange(dropping_, false), offered = system_now()] {
         broken_ = broken_ || after_gap;
+        const Instant shown_before = shown_at_;
         present(frame, offered);
+        if (offered <= frame.deadline && shown_at_.load() == shown_before) ++withheld_;
         --backlog_;
         timer_.wake(watch_for_loss());
       });
@@ -62,11 +63,13 @@ void View::present(const ReceivedFrame& frame, Instant offered) {
   if (display_.offer(frame, now) != media::Showing::kShown) {
     screen_.skip(frame);
     ++counters_.late;
+    late_at_ = now;
   } else if (screen_.show(frame, picture)) {
     lost_ = false;
+    shown_at_ = now;
     ++counters_.shown;
   } else {
-    ++counters_.undecoded;
+    note_undecoded();
   }
   decode_time_ = now - offered;
   if (screen_.take_key_wanted()) want_key();
@@ -74,8 +77,13 @@ void View::present(const ReceivedFrame& frame, Instant offered) {
 
 void View::give_up() {
   broken_ = true;
-  ++counters_.undecoded;
+  note_undecoded();
   want_key();
+}
+
+void View::note_undecoded() {
+  ++counters_.undecoded;
+  undecoded_at_ = system_now();
 }
 
 void View::want_key() {

@@ -8,6 +8,8 @@
 
 #include "media/display.h"
 #include "media/vp8_decoder.h"
+#include "node/car/view_health.h"
+#include "node/io/clock.h"
 #include "node/io/loop_thread.h"
 
 namespace sidelink::node {
@@ -52,12 +54,17 @@ class View {
   // Whether that is still so. A key frame that was offered since has answered it.
   bool key_wanted() const { return keys_needed_ > keys_offered_; }
 
+  ViewHistory history() const { return {shown_at_, late_at_, undecoded_at_}; }
+  // Frames that were offered in time and not shown, since the last call.
+  int take_withheld() { return withheld_.exchange(0); }
+
   bool lost() const { return lost_; }
   Duration decode_time() const { return decode_time_; }  // from offer() to ready, for the last frame
 
  private:
   void present(const ReceivedFrame& frame, Instant offered);
   void give_up();
+  void note_undecoded();
   void want_key();
   void blank();
   Instant watch_for_loss();
@@ -72,6 +79,10 @@ class View {
   uint64_t keys_offered_ = 0;  // likewise
   uint64_t keys_presented_ = 0;
   std::atomic<uint64_t> keys_needed_ = 0;
+  std::atomic<Instant> shown_at_ = system_now();
+  std::atomic<Instant> late_at_ = kLongAgo;
+  std::atomic<Instant> undecoded_at_ = kLongAgo;
+  std::atomic<int> withheld_ = 0;
   std::atomic<int> backlog_ = 0;
   std::atomic<bool> lost_ = true;
   std::atomic<Duration> decode_time_{};

@@ -7,7 +7,7 @@
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kRefusalPoll = 200ms;
+constexpr Duration kReviewEvery = 200ms;
 
 std::string what_it_needs(Codec codec) {
   if (codec == Codec::kVp8) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
@@ -20,7 +20,7 @@ std::string what_it_needs(Codec codec) {
 }  // namespace
 
 Watches::Watches(EventLoop& loop, CarProcess& car)
-    : loop_(loop), car_(car), task_(loop, [this] { return tell_refusals(); }) {}
+    : loop_(loop), car_(car), task_(loop, [this] { return review(); }) {}
 
 Result<> Watches::add(CarId sender, std::shared_ptr<Screen> screen) {
   auto view = std::make_unique<View>(*screen, counters_, [this, sender] {
@@ -47,6 +47,7 @@ Result<> Watches::add(CarId sender, std::shared_ptr<Screen> screen) {
 bool Watches::remove(CarId sender) {
   const auto removed = ask(loop_, [&] {
     if (watches_.contains(sender)) car_.change().unwatch(sender, car_.now());
+    car_.troubles().watched.erase(sender);
     return watches_.extract(sender);
   });
   return !removed.empty();
@@ -57,6 +58,8 @@ void Watches::deliver(ReceivedFrame frame) {
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   watch.unfit = watch.screen->shows(frame.codec) ? std::nullopt : std::optional(frame.codec);
+  for (int left = watch.view->take_withheld(); left > 0; --left) car_.change().note_not_shown(frame.sender);
+  if (watch.unfit && system_now() <= frame.deadline) car_.change().note_not_shown(frame.sender);
   if (watch.unfit) return;
   // Told a frame late, which saves this thread a wake-up for each.
   if (const Duration spent = watch.view->decode_time(); spent > 0us)
@@ -72,19 +75,29 @@ std::vector<WatchStatus> Watches::status() const {
     if (watch.unfit) refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.unfit));
     if (state == car::WatchState::kRefusedFull)
       refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
-    all.push_back({sender, state, refusal, watch.view->lost(), watch.screen.get()});
+    all.push_back({sender, state, refusal, watch.view->lost(), watch.screen.get(),
+                   refusal.empty() ? watch.reason : refusal});
   }
   return all;
 }
 
-Instant Watches::tell_refusals() {
-  for (const WatchStatus& now : status()) {
-    Watch& watch = watches_.at(now.car);
-    if (std::exchange(watch.refusal, now.refusal) == now.refusal || now.refusal.empty()) continue;
-    spdlog::warn("refused: {}", now.refusal);
-    watch.view->refuse(now.refusal);
-  }
-  return watches_.empty() ? kNever : system_now() + kRefusalPoll;
+Instant Watches::review() {
+  for (const WatchStatus& now : status()) review(now.car, watches_.at(now.car), now);
+  return watches_.empty() ? kNever : system_now() + kReviewEvery;
+}
+
+void Watches::review(CarId sender, Watch& watch, const WatchStatus& status) {
+  const Instant now = system_now();
+  car::Troubles::Watched& link = car_.troubles().watched[sender];
+  link.view = diagnose_view(watch.view->history(), link, now);
+  if (link.view != ViewTrouble::kNone && watch.unfit) link.view = ViewTrouble::kOutput;
+  watch.reason =
+      status.refusal.empty() ? explain_view(sender, status.state, link.view, link.sender.current(now)) : "";
+  if (!watch.reason.empty() && watch.logged.is_news(watch.reason, now))
+    spdlog::warn("watching: {}", watch.reason);
+  if (std::exchange(watch.refusal, status.refusal) == status.refusal || status.refusal.empty()) return;
+  spdlog::warn("refused: {}", status.refusal);
+  watch.view->refuse(status.refusal);
 }
 
 }  // namespace sidelink::node

@@ -14,6 +14,7 @@ struct WatchStatus {
   std::string refusal;  // why there will be no video, if that is known
   bool view_lost = true;
   const Screen* screen = nullptr;
+  std::string reason;  // the refusal, or why nothing has been shown for a while, or the sender's own trouble
 };
 
 class Watches {
@@ -35,9 +36,12 @@ class Watches {
     std::unique_ptr<View> view;
     std::optional<Codec> unfit;  // the sender's codec, if the screen does not show it
     std::string refusal;
+    std::string reason;
+    RepeatFilter logged;
   };
 
-  Instant tell_refusals();
+  Instant review();
+  void review(CarId sender, Watch& watch, const WatchStatus& status);
 
   EventLoop& loop_;
   CarProcess& car_;

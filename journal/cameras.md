@@ -1,0 +1,90 @@
+# The way in from a camera
+
+## The problem
+
+Live cameras went through the ffmpeg command, and a picture's arrival stood for its capture. Over RTSP that held every picture for a
+frame, showed a backlog a second old as fresh, and showed 48 damaged pictures after two lost packets. Over V4L2 it dropped the driver's
+timestamp, took YUYV at 10 frames a second where MJPEG gave 30, and could not open multi-planar devices.
+
+## GStreamer, or our own
+
+Both were built as a `LiveCamera`; GStreamer's is `bench/cameras/gstreamer_camera.cpp` at 7c43976. Milliseconds from the driver's timestamp or a
+frame's last packet until a 720p picture is ready for the encoder, p50 / p99. `bench/cameras/latency.py`, 15 s each, mock cameras, on a
+machine with a load of 50 to 80 on 32 cores, so p99 is mostly the scheduler's:
+
+| camera | ours | GStreamer 1.22 |
+| --- | --- | --- |
+| V4L2 NV12 | 0.37 / 1.8 | 1.23 / 2.9 |
+| V4L2 YUYV | 1.01 / 3.5 (1.5 in another run) | 1.03 / 3.1 |
+| V4L2 MJPEG | 4.5 / 5.0 | 4.6 / 5.2 |
+| RTSP H.264 Baseline, OpenH264 | 3.1 / 7.1 | 3.8 / 9.1 |
+| RTSP H.264 High, OpenH264 | 7.5 / 9.1 | 41.6 / 48.9 |
+| RTSP H.265, libde265 | 8.8 / 18.5 | 43.9 / 56.6 |
+| RTSP H.264 4:2:2, libavcodec | 6.7 / 10.6, in a child process | 4.3 / 9.3, in ours |
+| the first picture | 20 to 50 from V4L2 | 50 to 80 |
+
+On V4L2 the two are level, which we had not expected. It was decided by the rest:
+
+- GStreamer's only software decoder that was quick here is `avdec_*`. That plugin calls itself LGPL, but loads Debian's libavcodec and libx264,
+  which are GPL. The two that we may load hold each picture for a frame, unless it is Baseline H.264.
+- Its depayloaders and jitter buffer hide what we need: when each packet came, and whether a picture is whole. Our own RTP code would have had
+  to stay in front of it.
+- It would add plugins-base, -good and -bad to the package, and a module to keep it out of relays. Our way adds libde265 (LGPL), which has no
+  dependencies of its own.
+
+So `source` cannot name a pipeline, and hardware decoders go unused. That is a real loss on small ARM boards. There, a pipeline can send H.264
+or JPEG to `rtp`, or the car's software can hand pictures to the library.
+
+libcurl's RTSP was not tried: it would bring some thirty libraries into every relay. TCP is asked for first, since one lost datagram costs every picture up
+to the next key frame, whereas a backlog is known by its timestamps.
+
+## Decoders
+
+| decoder | what we found | so |
+| --- | --- | --- |
+| OpenH264 2.3 | equals ffmpeg on 90 of 90 Main and High pictures, but on only 34 of 90 with B-frames. It refuses missing slices and references. Outside Baseline it keeps each picture until the next | we flush after each picture, skip B-frames that nothing needs, and refuse the others |
+| libde265 1.0.11 | says nothing of a missing slice. With several slices and SAO, its colour differed from ffmpeg's by up to 15 levels in 1.5% of samples; brightness was exact | we strew new pictures with a pattern, and look for what is left of it. The difference stands |
+| the ffmpeg command | reads MPEG-4, 4:2:2, 10 bits and interlacing, and joins intra refresh. Given whole frames in IVF, it holds none back | kept for those only, so that released configs work. It relies on marker bits, and does not notice an H.265 slice that the camera itself left out |
+
+The first try at H.265 showed nothing: libde265 takes our memory only while its SAO filter is off. The first join of intra refresh showed nothing
+either, as we had kept the recovery point's SEI from ffmpeg.
+
+H.264 is never re-encoded unasked. We thought of switching when receivers starve, but a receiver's H.264 player cannot show VP8, and a camera with a key frame
+every 5 s, which works, would look the same.
+
+## Lag, drift and counted timestamps
+
+An encoder that falls behind and a camera that slows down while adding a fixed step to its timestamps send the very same packets. The first
+must be withheld for ever, and the second forgiven. No rule can be right for both, so ours goes by what is likely, and errs toward withholding.
+
+The released rule let the offset slip by 0.2% always, which swallowed 80 ms in 18 s, and forgave any lag after a silence of 200 ms. Now slip is
+followed only while frames are on time, or as a small change in a steady lag. `capture_clock.h` has the table. What it gets wrong:
+
+- An encoder that stays over 400 ms behind, or over 150 ms after falling back slowly, is forgiven, and its frames are stale.
+- A counting camera that drops a few frames, or pauses for less than 400 ms, is withheld from then on. The log names `counted_timestamps`.
+
+Taking the quickest frame as the standard failed on GStreamer's RTSP server, which sends its very first packet 51 ms ahead of its pace: nothing was ever shown. The standard is now
+set once two frames have come at their own pace. Decoded pictures are withheld until then, which also hides the burst of old frames that some servers send to a new client.
+
+## The CAVLC walk stays
+
+CPU milliseconds to prove a frame whole, p50 / p99, on the highway clip at 720p and 4 Mbps:
+
+| x264 preset | the walk, in all | after the last packet | OpenH264's parser, all after the last packet |
+| --- | --- | --- | --- |
+| ultrafast | 0.46 / 1.05 | 0.04 / 0.10 | 1.07 / 2.13 |
+| veryfast, Baseline | 0.36 / 1.22 | 0.03 / 0.10 | 1.22 / 3.21 |
+
+Its 420 lines save 0.6 to 1.2 ms on every frame, which is 0.1 to 0.2 points of missed frames, and up to 3 ms on key frames. It is also time on the
+thread that answers repair requests. Decoded streams do not use it.
+
+## Players
+
+ffmpeg's RTP reader gives H.264 to a parser that finds a frame's end only when the next begins. A delimiter after each frame might
+release it, but frames must leave as they were sent, so that was not tried. ffplay is no longer recommended. `test_cameras.py` runs the manual's own
+player commands against a camera at 10 frames a second, where a held frame is 100 ms old.
+
+## Saying why
+
+Each end works out its own trouble, and tells the other in one last byte of its direct feedback or notice. A sender with no pictures has no stream, so its receivers can only list
+the possible causes. A key frame is blamed for its size only if receivers also go on asking for one, since `rate_mbps` may understate the radio.

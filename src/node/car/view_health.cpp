@@ -1,0 +1,33 @@
+#include "node/car/view_health.h"
+
+#include <fmt/core.h>
+
+namespace sidelink::node {
+
+ViewTrouble diagnose_view(const ViewHistory& view, const car::Troubles::Watched& link, Instant now) {
+  const auto lately = [now](Instant at) { return now - at < kExplainAfter / 2; };
+  if (now - view.shown < kExplainAfter) return ViewTrouble::kNone;
+  if (lately(view.late)) return ViewTrouble::kLate;
+  if (lately(view.undecoded)) return ViewTrouble::kUndecoded;
+  if (!lately(link.video_at)) return ViewTrouble::kNothingArrives;
+  return link.key_wanted ? ViewTrouble::kNoKeyFrame : ViewTrouble::kIncomplete;
+}
+
+std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, SenderTrouble senders) {
+  const std::string said = senders == SenderTrouble::kNone
+                               ? ""
+                               : fmt::format("car {} says that {}", raw(sender), describe(senders));
+  if (own == ViewTrouble::kNone) return said;
+  if (state == car::WatchState::kWaiting)
+    return fmt::format(
+        "car {} offers no video: it is out of range, is not streaming, or gets no whole and fresh "
+        "picture from its camera",
+        raw(sender));
+  if (state == car::WatchState::kJoining)
+    return fmt::format(
+        "car {} offers video but does not answer: it cannot hear us, or rejects our credential", raw(sender));
+  return fmt::format("nothing of car {} has been shown for 2 s: {}{}{}", raw(sender), describe(own),
+                     said.empty() ? "" : "; ", said);
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,216 @@
+"""Each kind of camera through two real cars: what is shown, how old it is, and the words if nothing is."""
+
+import re
+import signal
+import statistics
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import IO
+
+from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
+from scripted_camera import Camera, RtspCamera, age_ms, number_of, shoot
+
+WIDTH, HEIGHT = 256, 144  # of the picture that says that the view is lost, too
+PICTURE_BYTES = WIDTH * HEIGHT * 3 // 2
+RAW = f'raw = "ahead.y4m"\nwidth = {WIDTH}\nheight = {HEIGHT}'
+VIDEO = "[video]\nautostart = true\nbitrate_mbps = 0.3\nfloor_percent = 0\n"
+DOCS = Path(__file__).resolve().parents[2] / "docs"
+
+
+class Screen:
+    """Each picture but the lost view's, which alone is red in its first corner, with when it came."""
+
+    def __init__(self, pipe: IO[bytes], lines: bool) -> None:
+        self.seen: list[tuple[bytes, float]] = []
+        threading.Thread(target=self.watch, args=(pipe, lines), daemon=True).start()
+
+    def watch(self, pipe: IO[bytes], lines: bool) -> None:
+        with pipe:
+            if lines:
+                pipe.readline()
+            while not lines or pipe.readline():
+                if len(picture := pipe.read(PICTURE_BYTES)) < PICTURE_BYTES:
+                    return
+                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165:
+                    self.seen.append((picture, time.monotonic()))
+
+    def await_more(self, count: int) -> list[tuple[bytes, float]]:
+        before = len(self.seen)
+        until(f"{count} more pictures are shown", lambda: len(self.seen) >= before + count)
+        return self.seen[before:]
+
+    def ages_ms(self, count: int, fps: float = 30) -> list[float]:
+        return [age_ms(number_of(picture[8 * WIDTH:]), at, fps) for picture, at in self.await_more(count)]
+
+
+class CameraTest(FleetTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.found_city(cars=2)
+        self.port = free_port()
+
+    def start_cars(self, video: str, output: str = RAW, prefix: tuple[str, ...] = ()) -> None:
+        self.receiver = self.loopback_car(2, watching(1) + output).start()
+        self.sender = self.loopback_car(1, VIDEO + video)
+        self.sender.prefix = list(prefix)
+        self.sender.start()
+
+    def open_screen(self) -> Screen:
+        return Screen((self.folder / "ahead.y4m").open("rb"), lines=True)
+
+    def start_rtp(self, camera: Camera, video: str = "", output: str = RAW) -> Camera:
+        self.addCleanup(camera.close)
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"\nrtcp = "127.0.0.1:{self.port}"\n{video}', output)
+        camera.send_to(self.port)
+        return camera
+
+    def expect_trouble(self, words: str) -> None:
+        self.expect_said(self.sender, words)
+
+    def expect_said(self, car: Member, words: str) -> None:
+        until(f"{car.name}'s status says {words}", lambda: words in car.call("GET", "/v1/status")[1])
+        self.assertIn(words, car.log.read_text())
+
+
+class V4l2(CameraTest):
+    def start_mock(self, mode: str, options: str) -> Screen:
+        """The camera sees white on the left and black on the right, with grey in the padding beyond."""
+        scene = "color=white:s=128x144,pad=256:144:0:0:black,pad=320:144:0:0:gray"
+        picture = self.folder / "picture"
+        subprocess.check_call(f"ffmpeg -v error -f lavfi -i {scene} -frames:v 1 {options} {picture}".split())
+        prefix = (
+            "env",
+            f"LD_PRELOAD={SIDELINK.with_name('mock_camera.so')}",
+            f"MOCK_CAMERA={mode} {self.folder}",
+            "ASAN_OPTIONS=verify_asan_link_order=0",
+        )
+        self.start_cars('source = "/dev/full"', prefix=prefix)
+        screen = self.open_screen()
+        last_row = screen.await_more(5)[-1][0][(HEIGHT - 1) * WIDTH:]
+        for x, brightness in ((4, 235), (120, 235), (136, 16), (252, 16)):
+            self.assertAlmostEqual(last_row[x], brightness, delta=4)
+        return screen
+
+    def test_mjpeg(self) -> None:
+        self.start_mock("MJPG 256 144 0 0", "-vf crop=256:144:0:0 -pix_fmt yuvj422p -f mjpeg")
+
+    def test_a_multi_planar_camera_and_its_faults(self) -> None:
+        screen = self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo")
+        faults = {"late": "ms old before", "damaged": "flagged as damaged", "unplugged": "unplugged"}
+        for fault, words in faults.items():
+            (self.folder / fault).touch()
+            self.expect_trouble(words)
+            until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+            (self.folder / fault).unlink()
+            screen.await_more(3)
+
+
+class Rtsp(CameraTest):
+    def start_rtsp(self, camera: RtspCamera, user: str = "") -> Screen:
+        self.addCleanup(camera.close)
+        self.start_cars(f'source = "rtsp://{user}127.0.0.1:{camera.port}/main"')
+        screen = self.open_screen()
+        self.assertLess(statistics.median(screen.ages_ms(10)), 50)
+        return screen
+
+    def test_a_backlog_after_a_stall_is_not_shown(self) -> None:
+        camera = RtspCamera(shoot())
+        screen = self.start_rtsp(camera)
+        camera.stalled_until = time.monotonic() + 1
+        self.assertLess(max(screen.ages_ms(20)), 300)
+        self.sender.send(signal.SIGSTOP)
+        threading.Timer(1, self.sender.send, [signal.SIGCONT]).start()
+        self.assertLess(max(screen.ages_ms(20)), 300)
+
+    def test_h265_over_udp_with_a_digest_password(self) -> None:
+        camera = RtspCamera(shoot(options="-c:v libx265 -f hevc"), "H265", tcp=False, password="a/b")
+        self.start_rtsp(camera, "car:a%2Fb@")
+        until("the session is kept alive", lambda: "OPTIONS" in camera.methods[camera.methods.index("PLAY"):])
+        self.assertEqual(self.sender.stop(), 0)
+        until("the session is ended", lambda: camera.methods[-1] == "TEARDOWN")
+
+
+class Rtp(CameraTest):
+    def test_jpeg_is_recognised_and_so_is_a_change_to_h265(self) -> None:
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"')
+        pipeline = (
+            f"videotestsrc is-live=true pattern=white ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT}"
+            f" ! jpegenc ! rtpjpegpay ! udpsink host=127.0.0.1 port={self.port} sync=false"
+        )
+        screen = self.open_screen()
+        with subprocess.Popen(["gst-launch-1.0", "-q", *pipeline.split()]) as jpeg:
+            try:
+                self.assertGreater(min(screen.await_more(5)[-1][0][:WIDTH * HEIGHT]), 210)
+            finally:
+                jpeg.kill()
+        camera = Camera(shoot(options="-c:v libx265 -f hevc"))
+        self.addCleanup(camera.close)
+        camera.send_to(self.port)
+        self.assertLess(statistics.median(screen.ages_ms(15)), 50)
+        self.assertIn("H.265", self.sender.log.read_text())
+
+    def test_an_encoder_that_stays_behind_is_withheld_and_both_ends_say_why(self) -> None:
+        camera = self.start_rtp(Camera(shoot()), output=f'rtp = "127.0.0.1:{free_port()}"')
+        self.receiver.await_more("frames_shown_total", 10)
+        camera.behind_s = 0.08
+        self.expect_trouble("ms old when they arrive")
+        self.expect_said(self.receiver, "car 1 says that its frames are too old")
+        camera.behind_s = 0
+        self.receiver.await_more("frames_shown_total", 10)
+        until("the reason is gone", lambda: not self.receiver.api("GET", "status")["watching"][0]["reason"])
+
+    def test_the_sender_hears_why_a_receiver_shows_nothing(self) -> None:
+        self.start_rtp(Camera(shoot()))
+        self.expect_said(self.receiver, "car 1 sends H.264")
+        self.expect_trouble("car 2 has shown nothing for 2 s: its output cannot")
+
+    def test_a_silent_camera_is_named_at_both_ends(self) -> None:
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"')
+        self.expect_trouble("no RTP is arriving")
+        self.expect_said(self.receiver, "car 1 offers no video")
+
+    def test_drops_at_the_cameras_socket_are_counted(self) -> None:
+        camera = self.start_rtp(Camera(shoot()), "reencode = true")
+        self.open_screen().await_more(5)
+        self.sender.send(signal.SIGSTOP)
+        for _ in range(300):
+            camera.output(bytes(60000))
+        self.sender.send(signal.SIGCONT)
+        until("they are counted", lambda: self.sender.metric('kernel_drops_total{link="camera"}') > 0)
+
+
+class Players(CameraTest):
+    """The manual's commands, with a pipe for a window. At 10 frames a second, a held one stands out."""
+
+    def expect_fresh(self, file: str, video: str, output: str) -> None:
+        manual = (DOCS / "video.md").read_text() + (DOCS / "integration.md").read_text()
+        lines = "".join(re.findall(r"```sh(.*?)```", manual, re.S)).splitlines()
+        commands = [line for line in lines if file in line]
+        self.assertEqual(len(commands), 1)
+        self.assertIn("autovideosink", commands[0])
+        self.start_rtp(Camera(shoot(), fps=10), f"fps = 10\n{video}", output)
+        command = commands[0].replace("autovideosink", "video/x-raw,format=I420 ! fdsink")
+        player = subprocess.Popen(
+            "exec " + command.replace("gst-launch-1.0", "gst-launch-1.0 -q"),
+            shell=True, cwd=self.folder, stdout=subprocess.PIPE,
+        )
+        self.addCleanup(player.wait)
+        self.addCleanup(player.kill)
+        assert player.stdout
+        screen = Screen(player.stdout, lines=False)
+        screen.await_more(3)
+        ages = screen.ages_ms(10, fps=10)
+        print(f"ages: median {statistics.median(ages):.1f}, most {max(ages):.1f} ms")
+        self.assertLess(statistics.median(ages), 50)
+
+    def test_h264(self) -> None:
+        self.expect_fresh("ahead.sdp", "", f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"')
+
+    def test_vp8(self) -> None:
+        output = f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"\ncodec = "vp8"'
+        self.expect_fresh("ahead.sdp", "reencode = true", output)
+
+    def test_raw_pictures(self) -> None:
+        self.expect_fresh("ahead.y4m", "reencode = true", RAW)
