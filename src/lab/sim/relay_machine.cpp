@@ -34,7 +34,7 @@ bool RelayMachine::suffers(Fault fault, RunTime now) const {
 }
 
 void RelayMachine::kill(const Event& event) {
-  for (Host* host : {&first_, second_ ? &*second_ : &first_}) {
+  for (Host* host : {&first_, second_ ? second_.get() : &first_}) {
     if (host->store && event.disk == DiskFate::kKept) host->store->flush();
     host->core.reset();
     host->store.reset();
@@ -50,8 +50,8 @@ void RelayMachine::take_turns(RunTime now) {
     return event->runs_a_second_process() && event->covers(now);
   };
   const auto event = std::ranges::find_if(faults_, has_second);
-  if (event != faults_.end() && !second_) second_.emplace();
-  host_ = event != faults_.end() && (*event)->is_second_turn(now) ? &*second_ : &first_;
+  if (event != faults_.end() && !second_) second_ = std::make_unique<Host>();
+  host_ = event != faults_.end() && (*event)->is_second_turn(now) ? second_.get() : &first_;
   if (host_ != before) backlog_.take();
   if (event == faults_.end()) second_.reset();
 }

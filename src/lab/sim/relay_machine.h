@@ -58,8 +58,8 @@ class RelayMachine {
   Agenda<Change> changes_;
   std::map<const Event*, ledger::MemoryDisk> disks_old_;
   Host first_;
-  std::optional<Host> second_;  // a replacement or a twin
-  Host* host_ = &first_;        // the one that has the site's address; the other is frozen
+  std::unique_ptr<Host> second_;  // a replacement or a twin
+  Host* host_ = &first_;          // the one that has the site's address; the other is frozen
   bool paused_ = false;
   Backlog<Address> backlog_;
   RunTime wake_ = kEndOfTime;
