@@ -181,8 +181,10 @@ TEST(Backup, OneThatFailsLeavesNoFileAndADamagedOneIsRefused) {
   EXPECT_FALSE(write_backup(folder / "b.db", unsure).has_value());
   EXPECT_TRUE(fs::is_empty(folder.path()));
 
+  std::ofstream(folder / "b.db.partial-1") << "left by a run that was killed";
   ASSERT_TRUE(
       write_backup(folder / "b.db", [](const RowSink& take) { return take(some_rows(500)); }).has_value());
+  EXPECT_FALSE(fs::exists(folder / "b.db.partial-1"));
   EXPECT_THAT(write_backup(folder / "b.db", unsure).error().message, HasSubstr("exists already"));
   flip_a_total(folder / "b.db");
   EXPECT_THAT(restore_backup(folder / "b.db", ~ShardSet(), folder / "relay").error().message,

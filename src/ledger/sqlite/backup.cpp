@@ -130,7 +130,13 @@ Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(c
   if (count && !rename_unless_taken(partial, path))
     count = fail("{}: {}", path.string(), std::strerror(errno));
   fs::remove(partial, error);
-  sync_folder(fs::absolute(path).parent_path());
+  const fs::path folder = fs::absolute(path).parent_path();
+  // Runs that were killed have left theirs, and any that still runs has lost the name.
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    if (count && entry.path().filename().string().starts_with(path.filename().string() + ".partial-"))
+      fs::remove(entry, error);
+  }
+  sync_folder(folder);
   return count;
 }
 
