@@ -51,18 +51,18 @@ A second test steps two closers on threads in a random order, and catches that a
 
 `ledger_bench --closed-days 548 --homes 3` seeds one relay's 3,333 cars with twelve streams a day, each through all 60 sites: 548 statements, nine days of details, and two open days. That file is **5.7 GB**.
 
-The machine was too crowded to time it: at a load of 100 on 32 cores the stores got a twentieth of a core, and starting took 214 s. So times are from six quiet cores, with 3 of a relay's 21 shards at their true size (`--shards 3 --cars 476`), one run.
+The machine was too crowded to time it: at a load of 100 on 32 cores the stores got a twentieth of a core, and starting took 214 s. So the times are single runs on six quiet cores, each at true size in one dimension.
 
-| | measured | times seven |
+| three homes | all 548 days, 3 of 21 shards (`--shards 3 --cars 476`) | all 21 shards, one closed day (`--closed-days 1`) |
 | --- | --- | --- |
-| the file | 0.80 GB | 5.6 GB |
-| an empty relay caught up | 31 s | 220 s |
-| a day closed and archived | 6.4 s | 45 s |
-| a restart with its disk | 0.25 s | 1.8 s |
-| one car's month, median and worst of 100 | 29 and 40 ms | |
-| hold at p99, during the close | 0.16 ms | |
+| the file | 0.80 GB | 0.67 GB |
+| an empty relay caught up | 31 s | 34 s |
+| a day closed and archived | 6.4 s | 22 s |
+| a restart with its disk, worst of three | 0.25 s | 0.96 s |
+| one car's month, median and worst of 100 | 29 and 40 ms | 36 and 52 ms |
+| hold at p99 during the close | 0.16 ms | 0.32 ms |
 
-The operator's machine closes 256 shards, not 21, so a whole city's day is not measured here.
+In proportion, an empty relay needs about 220 s, and the operator's machine, which closes 256 shards, about 270 s. Neither was measured whole.
 
-A restart with long streams first took 2.5 s. A day has at most 120 entries for a stream, however long it runs, but all of them are fetched when one differs, and each cost a failed insert and a look-up. One scan that passes over a run of
+With five homes, a restart with long streams first took 2.5 s. A day has at most 120 entries for a stream, however long it runs, but all of them are fetched when one differs, and each cost a failed insert and a look-up. One scan that passes over a run of
 equal rows made it 1.2 s (9a35f71). Sending only recent rows would do less still, and would have been a second way to catch up; it was not built.

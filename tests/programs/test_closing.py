@@ -59,7 +59,9 @@ class ClosingTest(FleetTest):
         with subprocess.Popen(close, cwd=self.folder) as killed:
             time.sleep(0.2)
             killed.kill()
-        racers = [subprocess.Popen(close, cwd=self.folder, stdout=subprocess.PIPE, text=True) for _ in range(2)]
+        racers = [
+            subprocess.Popen(close, cwd=self.folder, stdout=subprocess.PIPE, text=True) for _ in range(2)
+        ]
         statement, other = (racer.communicate(timeout=120)[0] for racer in racers)
         self.assertEqual([racer.returncode for racer in racers], [0, 0])
         self.assertEqual(statement, other)
