@@ -25,6 +25,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Closing a day without a new protocol between relays](ledger-closing.md)
 - [Format 2, damage, and a full disk](ledger-format-2.md)
 - [Downlinks that no car saw](ledger-completeness.md)
+- [Counts that must not die with a relay, and what the ledger's traffic costs](usage-outbox.md)
+- [Whose clock dates a byte](usage-dates.md)
 
 ## Security
 

@@ -199,6 +199,8 @@ Instant RelayService::review_alarms() {
   clock_watch_.look(wall, wall - process_->core().relay().agreed_time(now), membership_.identity.credential,
                     membership_.city->trust, now);
   const relay::Relay& relay = process_->core().relay();
+  clock_watch_.look_at_cars(relay.counters()[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(),
+                            now);
   if (const std::optional<Address> old = relay.old_version_from()) {
     const auto site = std::ranges::find(membership_.city->sites, *old, &wire::Site::address);
     const std::string who =
