@@ -65,6 +65,11 @@ TEST_F(FrameSizerTest, NothingShrinksThatWouldTakeAWindowOverTheCap) {
   EXPECT_EQ(frame({0.5}), kUsualBytes);
 }
 
+TEST_F(FrameSizerTest, WhatIsKeptForLaterShrinksNothing) {
+  conditions.kept = conditions.room + 1;
+  EXPECT_EQ(frame({0.5}), kUsualBytes);
+}
+
 TEST_F(FrameSizerTest, InAHeavyBurstAFrameShrinksOnlyIfItCouldBeRepaired) {
   EXPECT_EQ(frame({0.9, 0.9}), kSmallestFrameBytes);
   conditions.repairs_capped = true;

@@ -8,6 +8,10 @@ namespace sidelink::car {
 // A longer gap than this between frames reads as a freeze.
 inline constexpr Duration kFreeze = 500ms;
 
+// After this long without a frame, the next is the last that could keep the display from going blank.
+inline constexpr Duration kBlankNear = kCaptureGapMax - kFrameDeadline;
+static_assert(2 * kBlankNear < kFreeze, "there must be time for several tries before a freeze");
+
 // By then a resend on the direct link has come or been lost.
 inline constexpr Duration kResendWait = 7ms;
 

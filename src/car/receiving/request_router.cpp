@@ -20,6 +20,7 @@ constexpr Duration kCopyGap = 1500us;
 // A link on which nothing of so many packets has come is dead, and more than a few copies are only noise.
 constexpr int kDeadPackets = 30;
 constexpr int kCopiesDead = kCopiesMax / 5;
+static_assert(kCopiesMin < kCopiesDead && kCopiesMax <= 64, "the pauses double, so six batches at most");
 
 constexpr double kOvertakenOften = 0.08;
 
@@ -72,7 +73,8 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
 }
 
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
-  if (sender.holding && request.requests.back().whole) return false;
+  const bool last_resort = request.since_shown > kBlankNear && frame_clock_.count() == 1;
+  if (sender.holding && request.requests.back().whole && !last_resort) return false;
   if (!context_.policy().request_copy) return true;
   const bool silent = now - sender.last_direct > frame_clock_.interval() * 3 / 4;
   const double loss = detector_.loss_now();

@@ -8,7 +8,6 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
-constexpr double kWasteEach = 0.5;
 
 // The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
 constexpr Duration kKeptForBursts = 400ms;
@@ -21,6 +20,10 @@ constexpr Duration kBurstPriceMax = kFreeze;
 // A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
 // frame of the usual size is worth more than that.
 constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
+
+// The income of this long is kept for the small frames that would prevent a blank display or a freeze.
+constexpr Duration kKeptAgainstFreezes = kKeptForBursts / 2;
+static_assert(kKeptAgainstFreezes < kKeptForBursts && kKeptForBursts < kPlenty);
 
 }  // namespace
 
@@ -83,8 +86,11 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
-  if (deal.bytes > available) return Counter::kRefusedBudget;
-  if (deal.waste() > waste_left_ * std::min(1.0, deal.value * kWasteEach)) return Counter::kRefusedLate;
+  const bool urgent =
+      std::ranges::any_of(deal.asks, [](const Ask* ask) { return ask->since_shown > kBlankNear; });
+  if (deal.bytes > available - (frame.small && !urgent ? kept_against_freezes() : 0))
+    return Counter::kRefusedBudget;
+  if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
   const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
   const wire::Room room = path_.room();
@@ -118,9 +124,11 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
   }
 }
 
-bool Buyer::holding(const SentFrame& frame, double upkeep_bytes_per_s, Instant now) const {
-  const auto bytes =
-      static_cast<int64_t>(2 * (can_shrink_ ? 0 : frame.packets.size()) * wire::kDatagramBytesMax);
+int64_t Buyer::kept_against_freezes() const { return static_cast<int64_t>(income(kKeptAgainstFreezes)); }
+
+bool Buyer::holding(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const {
+  const auto whole = static_cast<int64_t>(2 * frame.packets.size() * wire::kDatagramBytesMax);
+  const int64_t bytes = !can_shrink_ ? whole : shrinking ? kept_against_freezes() : 0;
   return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(path_.room()) ||
          budget_.available_for_repairs(upkeep_bytes_per_s, now) < bytes;
 }

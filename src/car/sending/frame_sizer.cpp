@@ -72,9 +72,10 @@ void FrameSizer::gauge_radio(size_t queue_bytes, Instant capture, Duration inter
 size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Conditions& conditions) {
   const std::span<const double> losses = conditions.burst_losses;
   const auto troubled = std::ranges::count_if(losses, [](double loss) { return loss > 0; });
-  if (troubled == 0 || conditions.repairs_capped) return 0;
+  if (troubled == 0 || conditions.repairs_capped || conditions.room < conditions.kept) return 0;
   const double loss_mean = std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(troubled);
-  const bool repairable = conditions.room_for_repairs >= (1 + troubled) * conditions.packet_leg_bytes;
+  const bool repairable =
+      conditions.room_for_repairs - conditions.kept >= (1 + troubled) * conditions.packet_leg_bytes;
   if (loss_mean > kLossUnaidedMax && !repairable) return 0;
   if (troubled < std::ssize(losses)) {
     if (!may_soften(capture)) return 0;

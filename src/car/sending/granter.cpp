@@ -15,11 +15,12 @@ size_t Granter::size_wanted(Instant capture) {
   if (!sizer_.can_shrink()) return 0;
   absl::InlinedVector<double, kReceiversMax> losses;
   bool capped = false;
+  bool urgent = false;
   bool trouble = context_.radio_queue_bytes > 0 || sizer_.radio_bytes_per_s();
   for (const Watcher& watcher : audience_.watchers()) {
-    // One that is not heard cannot ask for a repair either.
     losses.push_back(capture - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0);
-    capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + 10ms) == 0);
+    capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + kFrameDeadline / 5) == 0);
+    urgent = urgent || (losses.back() > 0 && capture - shown_[watcher.car] > kBlankNear);
     trouble = trouble || losses.back() > 0;
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
@@ -31,6 +32,7 @@ size_t Granter::size_wanted(Instant capture) {
        .radio_queue_bytes = context_.radio_queue_bytes,
        .room = budget_.available_for_shrinking(audience_.upkeep_bytes_per_s(), capture),
        .room_for_repairs = budget_.available_for_repairs(audience_.upkeep_bytes_per_s(), capture),
+       .kept = urgent ? 0 : buyer_.kept_against_freezes(),
        .packet_leg_bytes = static_cast<int64_t>(wire::kDatagramBytesMax + context_.policy().overhead_bytes),
        .repairs_capped = capped});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
@@ -40,9 +42,11 @@ size_t Granter::size_wanted(Instant capture) {
 void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now) {
   const bool small = sizer_.asked_small(frame.capture);
   sizer_.note_sent(frame.capture, frame.bytes.size());
-  std::erase_if(journeys_, [&](const auto& each) {
+  const auto gone = [&](const auto& each) {
     return std::ranges::count(audience_.watchers(), each.first, &Watcher::car) == 0;
-  });
+  };
+  std::erase_if(journeys_, gone);
+  std::erase_if(shown_, gone);
   quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
@@ -72,6 +76,8 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   for (const wire::Request& request : feedback.requests) {
     const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
     if (frame == frames_.end()) continue;
+    if (&request == &feedback.requests.back())
+      shown_[watcher.car] = frame->deadline - kFrameDeadline - feedback.since_shown;
     // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
     if (request.whole && feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us) {
       context_.counters.add(Counter::kRefusedPremature);
@@ -125,7 +131,7 @@ bool Granter::chain_broken() const {
 
 bool Granter::holding(Instant now) const {
   return frames_.empty() || !context_.policy().repair ||
-         buyer_.holding(frames_.back(), audience_.upkeep_bytes_per_s(), now);
+         buyer_.holding(frames_.back(), now - small_last_ < kFreeze, audience_.upkeep_bytes_per_s(), now);
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {

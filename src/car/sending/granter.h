@@ -62,6 +62,7 @@ class Granter {
   FrameSizer sizer_;
   RepairQuota quota_;
   std::map<CarId, Journeys> journeys_;
+  std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
   Buyer buyer_;
   Resender resender_;
   std::deque<SentFrame> frames_;

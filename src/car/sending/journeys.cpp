@@ -25,6 +25,7 @@ constexpr int kSharper = 6;
 // quick notice starts them again.
 constexpr int kLateRunMax = 4;
 constexpr Duration kSpikeMax = 700ms;
+static_assert(kLateRunMax <= 5 && kSpikeMax + kAlike < 1s, "the promise is five late frames, or a second");
 
 double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kAlike), -kAgePower) + kWeightMin; }
 

@@ -16,7 +16,8 @@ constexpr double kBurstLeftSeconds = 1.5;  // what is expected of one that is un
 
 // The price is where the chances of running dry at each horizon add up to this.
 constexpr double kRiskMax = 0.7;
-constexpr double kRiskDeviations = 2.1;
+constexpr double kRiskDeviations = 2.1;  // over how many of the demand's deviations such a chance rises
+static_assert(kRiskMax < Market::kHorizons.size(), "or no price would ever be too high");
 
 // The seconds that a fading sum covers, `elapsed` after it began.
 double seconds_covered(double elapsed, double memory) { return memory * -std::expm1(-elapsed / memory); }
