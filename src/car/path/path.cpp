@@ -111,9 +111,10 @@ std::vector<Path::Visit> Path::tick(Instant now) {
   Instant next = std::min(review(now), move(now));
   if (state_ == kWaiting) next = std::min({next, ask_again(now), try_next(now)});
   if (state_ == kChecking) next = std::min(next, now + answer_wait());
-  // The relay must hear from the car's new address before it sends anything more to the old one.
+  // The relay must hear from the car's new address before it sends anything more to the old one. Whether it
+  // can still be reached only needs asking if it is not a neighbour.
   if (new_address && std::ranges::count(visits_, relay_, &Visit::site) == 0)
-    post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = true}}, 0, now);
+    post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = !in_reach(link_.home(), relay_)}}, 0, now);
   link_.fetch_revocations({relay_, stream_, allowance_, kSearchBytes}, now);
   wakeup_ = std::min({wakeup_, next, asked_at_ + answer_wait()});
   return std::exchange(visits_, {});
@@ -136,7 +137,7 @@ Instant Path::try_next(Instant now) {
   if (count == 0 || (state_ == kWaiting && !allowance_.ample(now))) return try_at_ = now + kCallGap;
   tried_ = sites[tries_ % count];
   if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
-  return try_at_ = now + std::max(kAnswerWait, try_gap(++tries_, count, now));
+  return try_at_ = now + try_gap(++tries_, count, now);
 }
 
 void Path::try_first(SiteId site, Instant now) {

@@ -59,7 +59,7 @@ SiteId ReceiverPath::preferred(Instant now) const {
 Duration ReceiverPath::try_gap(int tries, int relays, Instant now) const {
   const bool in_touch = allowance_.renewable(now);
   if (state() == PathState::kWaiting || (in_touch && named_ == kNoSite)) return kProbeGap;
-  if (tries < relays) return {};
+  if (tries < relays) return kAnswerWait;
   const Duration thinned = kCallGap * kSearchBytes / std::max(allowance_.available(now), kSearchBytes / 5);
   return std::max(3 * kSearchRound / 2 / relays, thinned);
 }

@@ -160,8 +160,8 @@ SiteId SenderPath::preferred(Instant now) const {
 Duration SenderPath::try_gap(int tries, int relays, Instant /*now*/) const {
   const bool blind = std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; });
   if (tries == 0) return blind ? kCallGap : kProbeGap;
-  if (tries < relays && state() == PathState::kSearching) return {};
-  return kSearchRound / (blind ? 2 : 1) / relays;
+  if (tries < relays && state() == PathState::kSearching) return kAnswerWait / 2;
+  return std::max(kAnswerWait, kSearchRound / (blind ? 2 : 1) / relays);
 }
 
 bool SenderPath::answer(SiteId via, const wire::Carried& notice, Instant now) {

@@ -7,7 +7,7 @@
 namespace sidelink::car {
 
 // Between a receiver's probes. Nothing proves a path between two, and they are most of a stream's upkeep.
-inline constexpr Duration kProbeGap = 660ms;
+inline constexpr Duration kProbeGap = 600ms;
 
 // For a relay's answer, outside spikes. It is longer on a slower network: see Path::answer_wait().
 inline constexpr Duration kAnswerWait = 80ms;

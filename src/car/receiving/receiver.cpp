@@ -148,6 +148,8 @@ void Receiver::tick(Instant now) {
   for (const Path::Visit& visit : path_.tick(now)) {
     wire::Feedback probe = compose(now);
     probe.notice_wanted = true;
+    // While the direct link works, it carries this for nothing.
+    if (now - last_direct_notice_ > kBlindAfter) probe.delivered = deliveries_.newest();
     path_.probe(visit.site, seal(std::move(probe)), now);
   }
 
@@ -229,6 +231,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
                           : unanswered              ? kFeedbackGap / 3
                                                     : kFeedbackGap);
   }
+  feedback.delivered = deliveries_.newest();
   delivered_told_ = assembler_.delivered_count();
   context_.output.direct.push_back(
       seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));
@@ -239,7 +242,6 @@ Bytes Receiver::seal(wire::Feedback feedback, Bytes datagram) {
   feedback.counter = channel_.counter();
   if (const Troubles::Watched* watched = context_.troubles.find(sender_)) feedback.trouble = watched->view;
   feedback.spent = credit_.spent();
-  feedback.delivered = deliveries_.newest();
   const size_t start = datagram.size();
   ByteWriter out(datagram);
   wire::put_feedback(out, feedback);
