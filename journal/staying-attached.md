@@ -1,5 +1,7 @@
 # Staying attached: heartbeats, probes, the search for a relay, and credit
 
+This is the first release's design. [One relay for each stream](repair-path.md) has replaced it.
+
 Three targets pull against each other: a proven repair path within 1 s of a fault, upkeep under 0.6% of stream bytes, and
 no byte that the sender has not set aside first.
 
@@ -41,7 +43,7 @@ silent, and a heartbeat after the third unanswered probe too.
 Without the direct link, credit comes only through a relay, and reaching a relay takes credit. The
 [fault search](fault-search.md) found this deadlock in many forms. Lending more to everyone would be simplest, but lent bytes
 count against every window, and so come out of repairs. The standing credit is therefore unchanged, at 3,800 bytes. What changed is how soon it is
-lent, and what it may be spent on ([the rules](../docs/protocol.md#the-budget-and-credit)).
+lent, and what it may be spent on (docs/protocol.md at 6ff8630).
 
 The search meets such a case once in 2,000 seeds, which is too seldom to steer by. So we drew 800 seeds with a total blackout and one to three
 extra relay faults in each, from a scratch copy of the generator. *Young* blackouts begin in the first half second, and *later* ones after about two.

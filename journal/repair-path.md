@@ -1,0 +1,83 @@
+# One relay for each stream, and one state machine
+
+## The problem
+
+[Staying attached](staying-attached.md) had grown a rule for each failing seed: five classes, with their states in flags and timestamps.
+Holes remained that the search had never drawn.
+
+- A relay sent downlinks to the session that was proved last, so one held datagram stopped repairs for good. That was mended first (ad7d704).
+- Heartbeats could eat the credit that a probe needed, for up to 67 s.
+- A relay that ran for 20 ms in every 220 answered often enough never to be left.
+- Every relay pinged every other ten times a second, and a failover was told to all.
+
+## The two shapes
+
+**Each car at its own relay** is the first release's shape, with a directory, forwarding and announcements. It was measured as it stood at
+e68827f, the last commit that has it. It was not rebuilt on the cheaper attach, which would have saved it about 0.03 points of upkeep.
+
+**One relay for each stream** is 5cc0c7b. The sender chooses and names it, and receivers follow. Relays know nothing of each other's cars.
+
+Both ran under `sim` on seed 7001. The chained city is `city-chain` cut to 9 sites and 300 cars, and `flood` ran for 22 s.
+
+| own relay, then one relay | missed % | upkeep % | backhaul, MB | worst failover, ms |
+| --- | --- | --- | --- | --- |
+| `handoff`, 30 s | 6.38, 6.36 | 0.60, 0.57 | 21.6, 12.8 | |
+| the same, standing still | 6.12, 6.07 | 0.47, 0.42 | 14.4, 12.8 | |
+| the same, with a backhaul of 10 ms | 7.39, **6.86** | 0.60, 0.58 | 20.9, 12.9 | |
+| `faults` | 7.49, 7.41 | 0.56, 0.50 | 31.0, 20.2 | 897, 957 |
+| `flood` | 15.28, 15.29 | **0.70**, 0.77 | 8.5, 8.3 | |
+| the chained city | 8.94, 8.94 | **0.44**, 0.53 | 26.0, 14.1 | 917, 843 |
+| a stuttering relay's convoys (control: 1.3) | 7.22, **1.84** | 0.24, 0.15 | 3.2, 3.0 | 1,199, 911 |
+
+We kept one relay. It misses no more anywhere, and less on a slow backhaul. It has no directory, and a cut between relays no longer
+touches repairs. It loses on upkeep in chains, where one heartbeat used to serve four streams and each stream now proves its own path.
+
+Its one real limit is that a stream's cars must reach a relay in common. Cars within radio range are in the same or touching cells, so
+they always have several. The checker still counts a path through two relays as a path, so a seed that needed one would fail.
+
+## Reaching a relay
+
+The cellular leg is authenticated and not secret, so ephemeral keys bought nothing. Car and relay now derive a lasting secret from their
+own keys, and a relay that has met the car does no public-key work.
+
+| bytes, with IPv4 headers | before | now |
+| --- | --- | --- |
+| a first attach, until the car can be sent to | 481 | 290, and the first probe does the rest |
+| to a relay that knows the car | 481 | 148 |
+| a try at a dead relay | 355, or a knock of 86 | the same 290 or 148, since the answer is paid for ahead |
+
+Designs that we dropped on paper:
+
+- **No round trip at all.** A restarted relay would have the same keys, so it would honour a recorded grant again and repeat its nonces.
+  The relay's salt costs one round trip and ends both.
+- **Tickets that any relay can open** need a secret that all relays share, so one stolen relay would open the city.
+- **"Send me your credential."** That answer cannot be billed to anyone, which is what put knocks outside the ledger. So a relay stays silent,
+  and the sender, which goes on earning, introduces its blind receivers.
+
+## What the search found in the new design
+
+| seeds failing on the path | cause | rule |
+| --- | --- | --- |
+| 11 of 1,000 | a stream born in a burst shrank its frames at once, earned 90 bytes a frame, and spent those on calls to receivers that had no credit to answer | frames shrink only once the path is funded; a call that the direct link could carry gives way to credit |
+| 4 of 500 | a relay slower than the 80 ms wait was declared dead, answered, and was taken again, for ever. Each turn cancelled the move away from it | the wait follows the last round trip |
+| 7 of 700 | the only good relay was still shunned for an earlier fault; or a relay fell silent again and again | when the relay in use fails, the one that failed longest ago is tried again; a second silence is the relay's fault |
+| 0 of 900 | | |
+
+## Our own mistakes
+
+- We reckoned a try at a dead relay at its 76 bytes going up. But an answer that does not come may still have been sent and billed, so it
+  costs twice that, and a blind receiver's credit ran out in 4.5 s. It now spreads what is left ever thinner.
+- Every car first searched at full speed. With all relays down at 1 Mbps that spent more than the stream earned. Receivers that hear their
+  sender now leave the search to it.
+- We expected riding reports on probes to halve the upkeep. Heartbeats did fall from 0.19% to 0.05%, but probes must come more often when they
+  are the only sign of life, and they carry more.
+
+## What was missed
+
+**Upkeep of 0.3%.** A probe's four legs cost 148 bytes in IP headers, first bytes and stream names alone, and 360 with tags and counters.
+Three receivers proving their path within a second of any fault cannot cost less than about 0.35%.
+
+**A worst failover of 600 ms.** A fault that the stream does not feel is only over, by the promise's measure, at the next probe.
+
+**900 lines.** The path has about 1,300 where it had 1,565, and 23 constants where it had 48, counting every `constexpr`. The relay lost its
+directory, 280 lines, and most of its forwarding.
