@@ -11,6 +11,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [When to ask: a cost in frames, stalls, and telling a burst from a fade](when-to-ask.md)
 - [Which frames to buy](pricing.md)
 - [Pricing by the risk of running dry](market.md)
+- [Frames that shrink to what can be repaired](small-frames.md)
+- [Learning from what became of repairs](journeys.md)
 - [Staying attached: heartbeats, probes, the search for a relay, and credit](staying-attached.md)
 - [How cellular bytes are counted](cellular-bytes.md)
 - [What feedback and resends cost in airtime](airtime.md)
