@@ -163,10 +163,11 @@ H264Encoder::Frame H264Encoder::encode(const sidelink::Image& image, const Sidel
         layer.pBsBuf + std::reduce(layer.pNalLengthInByte, layer.pNalLengthInByte + layer.iNalCount));
   if (frame.bytes.empty()) throw std::runtime_error("OpenH264 gave no frame");
   frame.reference_distance = note_references(frame.bytes, made.eFrameType == videoFrameTypeIDR);
-  // At the end of the scale the rule of six no longer holds.
-  if (quantiser < 51)
-    hardness_[key] +=
-        (quantiser - staleness + 6 * std::log2(frame.bytes.size()) - hardness_[key]) * (key ? 1 : 0.3);
+  // Learning from bytes, and not their logarithm, keeps the mean right when some frames are nearly empty.
+  const double surprise =
+      static_cast<double>(frame.bytes.size()) / std::exp2((hardness_[key] + staleness - quantiser) / 6);
+  if (quantiser < 51)  // at the end of the scale the rule of six no longer holds
+    hardness_[key] += key ? 6 * std::log2(surprise) : 1.5 * (std::min(surprise, 4.0) - 1);
   ++count_;
   return frame;
 }
