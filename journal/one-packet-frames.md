@@ -48,6 +48,11 @@ it fits, at about 1 ms a try. A full frame is only when it is over twice its siz
 | that mode off | **wrong pixels**, which the property test caught: apparently libvpx then refreshes the golden frame unasked |
 | **off when the encoder is made, and on from then** | no map, and exact pixels |
 
+The night clip found what no test of the encoder alone had. In a long burst every full frame is a key frame, and with sensor noise a key frame's size
+falls off a cliff at one quantiser. Each was tried at over twice its size, corrected to a quarter of it, and learnt from that alone, so the next did the
+same. The stream earned a quarter of the budget that the sender had counted on, and repairs stopped. The key frames' slope is now learnt, from rejected
+tries too. Over four seeds, frozen time went from 1.1% to none, and missed frames from 6.3% to 5.7%.
+
 ## Where the bits go
 
 The first pictures showed the weak point: the key frame that begins a burst. Cars near the horizon were smudges, where a few frames later
@@ -64,6 +69,10 @@ they were clear. PSNR of the middle of the picture, at one packet:
 
 Blurring earned little, and would hide what comes from the side. At a third of the width the road's key frames did not fit, and were
 encoded twice.
+
+In crops at full size, a car 20 pixels wide, which is about 100 m away, is a dark shape in its lane in the other frames, by day and by night. In a key
+frame it is a smudge, and a dark red car nearer by merges with the verge. That matters more than it should: when the sender puts a full frame between small
+ones, each change is a key frame. VP9's scaled references would avoid those.
 
 ## Scoring pictures
 

@@ -55,3 +55,25 @@ On seed 1001, with sidelink in the simulator and its tuning not yet finished:
 
 sidelink won the first row and lost the other two, while spending a third or less of what the winner did. Without the copy of each request on
 the direct link no system is worth much, and on the measured traces none repairs more than 7% of the missed frames.
+
+## Three receivers, and resends on the direct link
+
+Neither peer has multicast with repairs, so each runs one session for each receiver. Charging it three times would have been a straw man. The proxy
+puts each packet on the air once for all three, and uploads a repair once for all who ask, as if the peer had our relay's cache. The three
+share one cap. A resend on the direct link is heard by all, and has no limit on its airtime, where ours has.
+
+The settings for resending were tuned on ten streams of 50 s, on seed 101:
+
+| | missed | extra airtime |
+| --- | --- | --- |
+| GStreamer, as tuned for cellular | 6.05% | 3.3% |
+| asking after 6 ms and then every 10 | 5.29% | 4.7% |
+| after 2 ms and then every 5 | 3.41% | 6.9% |
+| **at once, and then every 3 ms** | 3.00% | 14.0% |
+| SRT, as tuned for cellular | 5.85% | 5.7% |
+| packets live 35 ms, periodic NAK | 5.58% | 4.1% |
+| 44 ms, no periodic NAK | 4.15% | 7.8% |
+| **44 ms, periodic NAK** | 3.78% | 4.7% |
+
+Two things are against the peers in the new rows. Their settings for cellular were not tuned again for three receivers. And the machine had a load
+of 30 to 75 on 32 cores, so the proxy was over 1 ms late for 2 to 17% of datagrams, which a peer can take for loss.

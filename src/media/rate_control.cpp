@@ -22,6 +22,12 @@ constexpr double kInterGain = 0.5;
 // A picture that repeats the last costs next to nothing, and says nothing about the next.
 constexpr double kSurpriseMin = -0.3;
 
+// A key frame's slope is taken from two whose steps differ enough. A steeper one is believed at once, and a
+// flatter one slowly, since it may be that of the ground below the cliff.
+constexpr double kKeyMoveMin = 0.1;
+constexpr double kKeyStepPowerMin = -4;
+constexpr double kKeyFlattening = 0.1;
+
 // VP8's step for the brightness coefficients, at every seventh quantiser (RFC 6386, section 14.1).
 double log_step(int quantiser) {
   static const auto table = [] {
@@ -48,11 +54,12 @@ int nearest_quantiser(double bytes, LogBytes log_bytes) {
 // The first guess is that of a busy road, so a first frame is more often too small than too large.
 RateControl::RateControl(size_t pixels)
     : key_level_(std::log(0.5 * static_cast<double>(pixels))),
-      inter_level_(std::log(0.3 * static_cast<double>(pixels))) {}
+      inter_level_(std::log(0.3 * static_cast<double>(pixels))),
+      key_power_(kKeyStepPower) {}
 
 double RateControl::log_bytes(int quantiser, FrameBasis basis) const {
   const double step = log_step(quantiser);
-  if (basis.distance == 0) return key_level_ + kKeyStepPower * step;
+  if (basis.distance == 0) return key_level_ + key_power_ * step;
   return inter_level_ + kInterStepPower * step + kDistancePower * std::log(basis.distance) +
          kRefinementPower * (log_step(basis.reference_quantiser) - step);
 }
@@ -63,10 +70,18 @@ int RateControl::quantiser_for(double bytes, FrameBasis basis) const {
 
 void RateControl::learn(int quantiser, FrameBasis basis, size_t bytes) {
   const double surprise = std::log(static_cast<double>(bytes)) - log_bytes(quantiser, basis);
-  if (basis.distance == 0)
-    key_level_ += surprise;
-  else
+  if (basis.distance != 0) {
     inter_level_ += kInterGain * std::max(surprise, kSurpriseMin);
+    return;
+  }
+  const double step = log_step(quantiser);
+  const double moved = step - log_step(key_quantiser_last_.value_or(quantiser));
+  if (std::abs(moved) > kKeyMoveMin) {
+    const double seen = std::clamp(key_power_ + surprise / moved, kKeyStepPowerMin, kKeyStepPower);
+    key_power_ = std::min(seen, std::lerp(key_power_, seen, kKeyFlattening));
+  }
+  key_level_ = std::log(static_cast<double>(bytes)) - key_power_ * step;
+  key_quantiser_last_ = quantiser;
 }
 
 int corrected_quantiser(int quantiser, FrameBasis basis, size_t bytes, double bytes_wanted) {

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 namespace sidelink::media {
 
@@ -28,6 +29,9 @@ class RateControl {
   // How hard the pictures are: the logarithm of a frame's bytes at a step of 1.
   double key_level_;
   double inter_level_;
+  // Sensor noise makes a key frame's size fall off a cliff at one step, so its slope is learnt too.
+  double key_power_;
+  std::optional<int> key_quantiser_last_;
 };
 
 // For another try at a frame that had `bytes` at `quantiser`. It is at least one step from that, if there is

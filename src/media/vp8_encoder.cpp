@@ -122,6 +122,7 @@ struct Vp8Encoder::State {
       const bool too_large = made > bytes_max(bytes_wanted, small) && quantiser < kQuantiserMax;
       const bool too_small = made < kReducedShareMin * bytes_wanted && quantiser > 0 && first && !full;
       if (too_large || too_small) {
+        if (!plan.reference) at.control.learn(quantiser, basis, bytes->size());
         quantiser = corrected_quantiser(quantiser, basis, bytes->size(), aim);
         continue;
       }

@@ -156,6 +156,19 @@ TEST(Vp8, RepeatedPicturesDoNotChangeTheRate) {
   EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / 6, 0.4, 0.012);
 }
 
+TEST(Vp8, KeyFramesOfANoisyPictureSettleAtTheirSize) {
+  const auto encoder = Vp8Encoder::create({.format = kSmall.format, .bitrate_mbps = 0.25}).value();
+  SeededEntropy entropy(1);
+  Picture picture(kSmall.format.size);
+  for (FrameNumber n = 0; n < 40; ++n) {
+    for (uint8_t& sample : picture.bytes()) sample = 60 + entropy.next() % 19;
+    const size_t bytes = encoder->encode(picture, Instant{n * 33'333us}, {})->bytes.size();
+    if (n >= 20) {
+      EXPECT_NEAR(bytes, 1042, 400) << n;
+    }
+  }
+}
+
 TEST(Vp8, APictureAfterALongDarknessIsNotHuge) {
   const auto pictures = open_pictures("road", kSmall.format).value();
   const auto encoder = Vp8Encoder::create(kSmall).value();
