@@ -10,6 +10,7 @@ constexpr size_t kRoundEntriesFull = 128;  // so many go at once
 constexpr Duration kKeepAfter = 200ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kStallAfter = 2s;
+constexpr Duration kLongStall = 10s;
 constexpr Duration kTicketLife = 10s;
 
 // In each kRoundInterval.
@@ -102,6 +103,11 @@ void Outbox::retry_shards(Instant now) {
     const auto shard = static_cast<Shard>(first + step);
     size_t& left = stalled(shard, now) ? probes : retries;
     if (left == 0) continue;
+    // Every relay that a shard's cars pass through comes to wait for it, and each of them probes.
+    if (ShardState& state = shards_[shard]; now - state.unanswered_since > kLongStall) {
+      if (now - state.probed < kRetryAfter) continue;
+      state.probed = now;
+    }
     left -= retry(shard, stalled(shard, now) ? std::min<size_t>(left, 2) : left, now);
     if (left == 0 && probe_next_ == first) probe_next_ = shard + 1;
   }

@@ -6,7 +6,8 @@
 //   round  every 100 ms, so that one datagram to a home carries many entries
 //   keep   a total that has waited for 200 ms is written to the disk
 //   retry  and one that has for 500 ms is submitted again
-//   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved
+//   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved;
+//          after 10 s, only every 500 ms
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +41,7 @@ class Outbox {
     size_t waiting = 0;
     Key retried_last;
     Instant unanswered_since = kNever;
+    Instant probed = kLongAgo;
   };
   struct InFlight {
     Instant sent;

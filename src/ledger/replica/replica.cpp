@@ -42,7 +42,7 @@ Replica::Replica(SiteId self, const Layout& layout, Membership membership, Store
       recovery_(context_, roster_),
       membership_(std::move(membership)),
       remembered_(store.membership()),
-      standing_{layout} {
+      standing_{.layout = layout, .lives = roster_.lives()} {
   restart_recovery();
 }
 
