@@ -55,6 +55,12 @@ would mend the first and make the second worse. What would mend both is to choos
 ## Half an hour without a majority
 
 `LongOutage` cuts four of nine sites off from a relay whose cars begin new entries every 3 s. With 700 cars its worst 10 s cost 1.02 times
-the usual 250 kB/s; with 100 cars 1.74 times, and with 8 cars 2.05 times, because the retries of a stalled shard go at a fixed rate. Reports
+the usual 250 kB/s; with 100 cars 1.71 times, and with 8 cars 1.22 times. Reports
 for the other shards were all acknowledged, as quickly as before, and every byte was in the ledger afterwards. While the backlog is then saved,
 traffic is 3.5 times the usual with 700 cars, and 6.4 times with 100.
+
+That test has one relay, and it hid something. In `sim`, with 12 cars moving through nine sites, the same outage cost 4.5 times the usual
+traffic: every relay that a car had passed through went on probing its shard 20 times a second. After 10 s a stalled shard is now probed
+twice a second, and ten minutes of that outage cost 2.0 times the usual.
+
+With one convoy a site, for 20 s, a relay sent 568 kB over the backhaul at 60 sites and 479 kB at 600, its start included.
