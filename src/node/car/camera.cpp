@@ -6,30 +6,32 @@
 namespace sidelink::node {
 namespace {
 
-ThreadFeed::Step generated_step(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
-                                const media::EncoderSettings& settings, CarId own) {
+Result<> start_generated(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
+                         const media::EncoderSettings& settings, CarId own) {
   const auto generator =
       std::make_shared<media::FrameGenerator>(media::GeneratorSettings{.bitrate_mbps = settings.bitrate_mbps,
                                                                        .fps = settings.format.fps,
                                                                        .floor_share = settings.floor_share},
                                               0, own);
   const auto stream = std::make_shared<StreamHandle>(loop, car, feed, generator->info());
-  return [&feed, generator, stream] {
+  feed.start([&feed, generator, stream] {
     const std::optional<Instant> capture = feed.await_frame();
     return capture ? stream->send(generator->next(*capture, stream->references(*capture))) : Result<>();
-  };
+  });
+  return {};
 }
 
-Result<ThreadFeed::Step> clip_step(ThreadFeed& feed, const std::string& source,
-                                   const std::shared_ptr<PictureStream>& stream) {
+Result<> start_clip(ThreadFeed& feed, const std::string& source,
+                    const std::shared_ptr<PictureStream>& stream) {
   auto opened = media::open_pictures(source, feed.settings().format, feed.settings().stop);
   if (!opened) return fail(opened.error());
-  return [&feed, pictures = std::shared_ptr(std::move(*opened)), stream] {
+  feed.start([&feed, pictures = std::shared_ptr(std::move(*opened)), stream] {
     return pictures->read().and_then([&](const media::Picture* picture) {
       const std::optional<Instant> capture = feed.await_frame();
       return capture ? stream->send(*picture, *capture) : Result<>();
     });
-  };
+  });
+  return {};
 }
 
 // The camera is read even while nobody watches, so that a joiner's first picture is at most a frame away.
@@ -64,14 +66,13 @@ class LiveStep {
   std::shared_ptr<LiveCamera> camera_;
 };
 
-Result<ThreadFeed::Step> encoded_step(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
-                                      const VideoConfig& config) {
+Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const VideoConfig& config) {
   auto encoder = media::Vp8Encoder::create(config.encoder);
   if (!encoder) return fail(encoder.error());
   const auto stream = std::make_shared<PictureStream>(loop, car, feed, std::move(*encoder));
-  if (!is_live_camera(config.source)) return clip_step(feed, config.source, stream);
+  if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream);
   LiveStep step(feed, config.source, stream);
-  return step.open().map([&] { return ThreadFeed::Step(std::move(step)); });
+  return step.open().map([&] { feed.start(std::move(step)); });
 }
 
 }  // namespace
@@ -79,11 +80,10 @@ Result<ThreadFeed::Step> encoded_step(ThreadFeed& feed, EventLoop& loop, CarProc
 Result<std::unique_ptr<Feed>> open_camera(EventLoop& loop, CarProcess& car, const CarConfig& config,
                                           CarId own) {
   auto feed = std::make_unique<ThreadFeed>(config);
-  Result<ThreadFeed::Step> step = config.video.source == kGeneratedSource
-                                      ? generated_step(*feed, loop, car, config.video.encoder, own)
-                                      : encoded_step(*feed, loop, car, config.video);
-  if (!step) return fail(step.error());
-  feed->start(std::move(*step));
+  const Result<> started = config.video.source == kGeneratedSource
+                               ? start_generated(*feed, loop, car, config.video.encoder, own)
+                               : start_encoded(*feed, loop, car, config.video);
+  if (!started) return fail(started.error());
   return feed;
 }
 

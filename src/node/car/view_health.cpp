@@ -14,9 +14,9 @@ ViewTrouble diagnose_view(const ViewHistory& view, const car::Troubles::Watched&
 }
 
 std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, SenderTrouble senders) {
-  const std::string said = senders == SenderTrouble::kNone
-                               ? ""
-                               : fmt::format("car {} says that {}", raw(sender), describe(senders));
+  std::string said = senders == SenderTrouble::kNone
+                         ? ""
+                         : fmt::format("car {} says that {}", raw(sender), describe(senders));
   if (own == ViewTrouble::kNone) return said;
   if (state == car::WatchState::kWaiting)
     return fmt::format(
@@ -25,7 +25,9 @@ std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, S
         raw(sender));
   if (state == car::WatchState::kJoining)
     return fmt::format(
-        "car {} offers video but does not answer: it cannot hear us, or rejects our credential", raw(sender));
+        "car {} offers video but does not answer: it cannot hear us, rejects our credential, or makes no key "
+        "frame in time",
+        raw(sender));
   return fmt::format("nothing of car {} has been shown for 2 s: {}{}{}", raw(sender), describe(own),
                      said.empty() ? "" : "; ", said);
 }
