@@ -3,7 +3,7 @@
 **Problem.** Collision bursts take 3.5% of the time, and nearly every frame in them was missed, so the view went blank for seconds.
 A burst's frames cost 20 to 75 kB each against an income of 1.3 kB, so no pricing could help.
 
-Figures are from `sim`, seed 1, 60 s, as missed and frozen percent, unless they say otherwise. Rows compare only within a table. With
+Figures are from `sim`, seed 1, 60 s, as missed and frozen percent, unless they say otherwise. Other work went on between rows, so under 0.1 says little. With
 fixed frames `street` gave 5.96, 1.86 and `street-single` 4.18, 0.93. Trials that name no commit were throwaway patches.
 
 ## The arithmetic
@@ -38,8 +38,8 @@ We kept 0.2 s (7092f34). A twentieth of a point of missed frames halves the froz
 - That small frames need a price of their own. A floor under the market's price changed nothing, and went.
 - That more requests over cellular help in a heavy burst. With losses of 90 to 100%, each receiver's requests take 6 kB a second.
 
-**Not built: making up the bytes afterwards.** A frame that is a tenth larger earns 4 kB a second more, and meets enough more fades to
-cost the same. Streams average 3.8 Mbps without it. The sources can do it, but the car never asks.
+**Not built: making up the bytes afterwards.** On paper, frames that are a tenth larger earn 4 kB a second more, and meet enough more fades to
+cost the same. Streams average 3.8 Mbps without it. The generator could do it in de10bc0, but the car never asked.
 
 **What is left.** In a total blackout every request crosses cellular, so a repair has four legs and about one chance in three, and
 three receivers' requests take half the income. Such a blackout stays frozen nine tenths of the time, whatever is kept.

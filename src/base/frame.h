@@ -50,7 +50,7 @@ struct ReferenceState {
   FrameNumber newest = 0;  // the last frame sent
   uint64_t decoded = 0;    // bit i: every live receiver has decoded frame newest - i
   // 0: the usual size. Else the size to come as near to as it can, without going over if that can be helped:
-  // from one packet, up to a little over the usual size.
+  // from one packet, up to the usual size.
   size_t bytes_wanted = 0;
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
 };

@@ -17,9 +17,6 @@ constexpr size_t kNoiseStarts = 4096;
 // Well under a packet, so that one packet in the place of any other changes the frame's hash.
 constexpr size_t kStampEvery = 256;
 
-// Of the nominal rate. Frames that are wanted larger than usual take no second past this.
-constexpr double kSecondShareMax = 1.1;
-
 ByteView noise() {
   static const auto bytes = [] {
     std::array<uint8_t, kNoiseBytes> drawn{};
@@ -64,15 +61,9 @@ Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& 
   if (++place_in_group_ >= settings_.keyframe_every) place_in_group_ = 0;
 
   const uint64_t draw = mix(identity_ + number_);
-  double size = size_of(mix(draw), key, receivers.bytes_wanted);
-  if (receivers.bytes_wanted > 0 && !receivers.small) grown_last_ = capture;
-  const double left = left_of_second(capture);
-  if (capture - grown_last_ <= 1s) size = std::min(size, left);
-  const bool asked = receivers.bytes_wanted > 0 || capture - grown_last_ <= 1s;
-  const size_t bytes =
-      std::clamp<int64_t>(std::llround(size), asked ? kSmallestFrameBytes : 1, kFrameBytesMax);
-  second_.emplace_back(capture, bytes);
-
+  const double size = size_of(mix(draw), key, receivers.bytes_wanted);
+  const size_t least = receivers.bytes_wanted > 0 ? kSmallestFrameBytes : 1;
+  const size_t bytes = std::clamp<size_t>(std::llround(size), least, kFrameBytesMax);
   SourceFrame frame{.number = number_, .capture = capture, .bytes = content(draw, bytes)};
   if (!key) frame.reference = number_ - 1;
   ++number_;
@@ -80,19 +71,12 @@ Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& 
 }
 
 double FrameGenerator::size_of(uint64_t draw, bool key, size_t wanted) const {
-  double size = wanted > 0 ? static_cast<double>(wanted) : nominal_bytes_per_s() / settings_.fps;
+  double size = nominal_bytes_per_s() / settings_.fps;
+  if (wanted > 0) size = std::min(size, static_cast<double>(wanted));
   if (const double group = settings_.keyframe_every; group > 0)
     size *= group / (group - 1 + settings_.keyframe_ratio) * (key ? settings_.keyframe_ratio : 1);
   const double either_way = static_cast<double>(draw >> 11) * 0x1p-52 - 1;
   return wanted > 0 ? size : size * (1 + settings_.size_spread * either_way);
-}
-
-// What the second that ends at that capture can still hold.
-double FrameGenerator::left_of_second(Instant capture) {
-  while (!second_.empty() && capture - second_.front().first > 1s) second_.pop_front();
-  double left = std::floor(kSecondShareMax * nominal_bytes_per_s());
-  for (const auto& frame : second_) left -= static_cast<double>(frame.second);
-  return left;
 }
 
 }  // namespace sidelink::media

@@ -3,8 +3,6 @@
 // and sizes aside.
 #pragma once
 
-#include <deque>
-
 #include "media/frame_source.h"
 
 namespace sidelink::media {
@@ -31,7 +29,6 @@ class FrameGenerator final : public FrameSource {
  private:
   double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }
   double size_of(uint64_t draw, bool key, size_t wanted) const;
-  double left_of_second(Instant capture);
 
   GeneratorSettings settings_;
   uint64_t identity_;
@@ -39,8 +36,6 @@ class FrameGenerator final : public FrameSource {
   uint32_t place_in_group_ = 0;
   Instant capture_last_ = kLongAgo;
   Instant key_last_ = kLongAgo;
-  Instant grown_last_ = kLongAgo;                  // when a frame was last wanted larger than usual
-  std::deque<std::pair<Instant, size_t>> second_;  // the last second's captures and sizes
 };
 
 }  // namespace sidelink::media
