@@ -67,16 +67,17 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   for (const auto& [number, group] : findings.groups) merge(meter, group);
   const LedgerSums& ledger = findings.ledger;
   const auto compare = [&](const char* what, uint64_t reported, uint64_t metered, double slack_share,
-                           double unit) {
+                           double unit, uint64_t unknowable = 0) {
     const double slack = slack_share * static_cast<double>(metered) +
                          unit * kFramesSlack * static_cast<double>(run.convoys.size());
     const double excess = static_cast<double>(reported) - static_cast<double>(metered);
-    if (excess > slack || (-excess > slack && findings.faults.empty()))
+    if (excess > slack || (-excess > slack + static_cast<double>(unknowable) && findings.faults.empty()))
       findings.violate(kVideoFigures, Instant{run.duration},
                        fmt::format("the ledger has {} {}, and the meter {}", reported, what, metered));
   };
   if (!run.repair || ledger.video_answers == 0) return;
-  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1);
+  // A burst can hide the whole start or end of a stream from a receiver.
+  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1, meter.frames.due_in_burst);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued + meter.frames.resent,
           kRescuedSlackShare, 1);
