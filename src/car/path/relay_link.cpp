@@ -24,7 +24,10 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
 }
 
 bool RelayLink::post(const Route& route, wire::Kind kind, wire::UpMessage message, Instant now) {
-  return (now - reported_at_ >= kReportGap && send(route, kind, message, wire::kReportEntriesMax, now)) ||
+  // An acknowledgement rides on a later downlink, which a car that keeps moving on may never stay for.
+  const bool outrunning = reports_unanswered_ > 1 && route.site != reported_to_;
+  return ((outrunning || now - reported_at_ >= kReportGap) &&
+          send(route, kind, message, wire::kReportEntriesMax, now)) ||
          send(route, kind, std::move(message), 0, now);
 }
 
@@ -51,6 +54,8 @@ bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage messag
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
     reported_at_ = now;
+    reported_to_ = route.site;
+    ++reports_unanswered_;
   }
   sessions_.send(route.site, kind, route.stream, body, now, kNever);
   return true;
@@ -89,6 +94,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   if (!reply.revocations.empty()) context_.trust.apply_revocations(reply.revocations);
   if (!reply.saved_report) return delivery;
   usage_.note_saved(*reply.saved_report);
+  reports_unanswered_ = 0;
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.stream == delivery->stream && delivery->asked >= report.began;
   });

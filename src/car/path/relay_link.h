@@ -65,6 +65,8 @@ class RelayLink {
   uint32_t address_changes_ = 0;
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
+  SiteId reported_to_ = kNoSite;
+  uint32_t reports_unanswered_ = 0;
   Instant reported_at_ = kLongAgo;
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };
