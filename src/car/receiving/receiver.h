@@ -58,7 +58,7 @@ class Receiver {
   Assembler assembler_;
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};
-  RequestRouter router_{context_, assembler_, frame_clock_, detector_};
+  RequestRouter router_{context_, frame_clock_, detector_};
   Deliveries deliveries_;
 
   Instant over_at_ = kNever;

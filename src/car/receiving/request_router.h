@@ -14,9 +14,8 @@ class RequestRouter {
     bool holding = false;
   };
 
-  RequestRouter(const Context& context, const Assembler& assembler, const FrameClock& frame_clock,
-                const LossDetector& detector)
-      : context_(context), assembler_(assembler), frame_clock_(frame_clock), detector_(detector) {}
+  RequestRouter(const Context& context, const FrameClock& frame_clock, const LossDetector& detector)
+      : context_(context), frame_clock_(frame_clock), detector_(detector) {}
 
   // Whether the sender is likely to answer on the direct link, which makes repeats worth their airtime.
   bool expects_resend() const {
@@ -46,7 +45,6 @@ class RequestRouter {
   int copies(const wire::Feedback& request, const Heard& sender, Instant now) const;
 
   const Context& context_;
-  const Assembler& assembler_;
   const FrameClock& frame_clock_;
   const LossDetector& detector_;
   Instant repeat_at_ = kNever;

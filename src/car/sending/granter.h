@@ -19,7 +19,6 @@ class Granter {
   Granter(Context& context, StreamId stream, const SourceInfo& source, Budget& budget, SenderPath& path,
           const Audience& audience)
       : context_(context),
-        stream_(stream),
         budget_(budget),
         path_(path),
         audience_(audience),
@@ -54,7 +53,6 @@ class Granter {
   void grant(SentFrame& frame, const Asks& asks, Instant now);
 
   Context& context_;
-  StreamId stream_;
   Budget& budget_;
   SenderPath& path_;
   const Audience& audience_;
