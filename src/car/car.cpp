@@ -105,6 +105,7 @@ void Car::set_site(SiteId site, Instant /*now*/) {
   parts_->link.set_home(site);
 }
 
+void Car::set_overhead_bytes(size_t bytes) { parts_->context.config.policy.overhead_bytes = bytes; }
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
 void Car::set_modem_up(bool up, Instant /*now*/) { parts_->link.set_modem_up(up); }
 

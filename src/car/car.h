@@ -24,6 +24,7 @@ class Car {
   void set_city(std::shared_ptr<const wire::City> city, Instant now);
   void set_identity(const wire::Identity& identity);  // a renewed credential of the same car
   void set_site(SiteId site, Instant now);
+  void set_overhead_bytes(size_t bytes);  // in place of the policy's
   void set_pose(const Pose& pose);
   void set_modem_up(bool up, Instant now);  // while it is down, nothing is sent over cellular or counted
 

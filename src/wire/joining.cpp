@@ -68,12 +68,13 @@ Bytes encode(const Join& join) {
   out.put(join.sent);
   out.put(join.offer_number);
   put_wall_time(out, join.wall);
+  out.put(join.overhead_bytes);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
-  const Join join{in.get<Stamp>(), in.get<uint32_t>(), get_wall_time(in)};
+  const Join join{in.get<Stamp>(), in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>()};
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 
@@ -86,6 +87,7 @@ Bytes encode(const Welcome& welcome) {
   out.put_bytes(welcome.tag_key);
   put_timing(out, welcome.timing);
   out.put_varint(welcome.credit);
+  out.put(welcome.overhead_bytes);
   put_wall_time(out, welcome.wall);
   for (const FrameTag& tag : welcome.tags) out.put_bytes(tag);
   return payload;
@@ -100,6 +102,7 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   welcome.tag_key = in.get_array<sizeof(Key)>();
   welcome.timing = get_timing(in);
   welcome.credit = in.get_varint();
+  welcome.overhead_bytes = in.get<uint8_t>();
   welcome.wall = get_wall_time(in);
   while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
     welcome.tags.push_back(in.get_array<kTagBytes>());

@@ -31,7 +31,9 @@ inline constexpr Duration kJoinLife = 1s;
 inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 
 struct Join {
-  Stamp sent{};
+  Stamp sent {
+    uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
+  };
   uint32_t offer_number = 0;
   WallTime wall{};  // each end keeps the other's clock, as a check on its own date
 };
@@ -48,6 +50,7 @@ struct Welcome {
   Notice::Timing timing;
   uint64_t credit = 0;  // enough to reach a relay, should the direct link fail at once
   WallTime wall{};
+  uint8_t overhead_bytes = 0;
   std::vector<FrameTag> tags;  // for the newest frames, which went out before the receiver was known
 };
 Bytes encode(const Welcome& welcome);

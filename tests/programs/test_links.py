@@ -83,6 +83,28 @@ class Links(NamespaceTest):
         self.shell(car.prefix, "ip address del fd53:2::2/64 dev modem0")
         self.check_modem_goes_and_returns(car, "no address", bearer)
 
+    def test_a_translated_car_counts_the_headers_of_ipv6(self) -> None:
+        self.build_city(ipv6=False)
+        self.car(1, GENERATED)
+        car = self.car(2, '[[outputs]]\nname = "ahead"')
+        self.shell(self.hub, "ip address add 192.0.0.2/29 dev cell2")
+        self.shell(
+            car.prefix,
+            """ip -4 address flush dev modem0
+            ip address add 192.0.0.1/29 dev modem0; ip route add default via 192.0.0.2""",
+        )
+        car.api("PUT", "watching/1")
+        car.await_more("frames_repaired_total", 1)
+        car.api("DELETE", "watching/1")
+
+        def header_bytes() -> float:
+            ways = [f'{{link="cellular",direction="{way}"}}' for way in ("in", "out")]
+            payload = sum(car.metric("payload_bytes_total" + way) for way in ways)
+            datagrams = sum(car.metric("datagrams_total" + way) for way in ways)
+            return (car.metric("cellular_bytes_total") - payload) / datagrams
+
+        until("48 bytes are counted for each datagram", lambda: header_bytes() == 48)
+
     def check_relay_answers_from(self, second: str, how: str) -> None:
         """The relay listens on every address, and the kernel would not pick `second` by itself."""
         self.build_hub(ipv6=":" in second)

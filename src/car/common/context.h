@@ -17,7 +17,8 @@ struct Context {
   WriterId writer{};
   wire::Trust trust;
   std::optional<Pose> pose;
-  size_t radio_queue_bytes = 0;  // as the driver last said
+  size_t radio_queue_bytes = 0;     // as the driver last said
+  size_t peers_overhead_bytes = 0;  // the most that a car in one of our streams has said that it pays
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
@@ -28,13 +29,14 @@ struct Context {
 
   CarId id() const { return CarId{config.identity.credential.id}; }
   const Policy& policy() const { return config.policy; }
+  void note_peer_overhead(size_t bytes) { peers_overhead_bytes = std::max(peers_overhead_bytes, bytes); }
 
-  // What the carrier bills for a datagram with a body of that size.
+  // The most that a carrier bills for a datagram with a body of that size, to us or to a peer.
   size_t billed_up(size_t body_bytes) const {
-    return body_bytes + wire::kUplinkWrapBytes + policy().overhead_bytes;
+    return body_bytes + wire::kUplinkWrapBytes + std::max(policy().overhead_bytes, peers_overhead_bytes);
   }
   size_t billed_down(size_t body_bytes) const {
-    return body_bytes + wire::kDownlinkWrapBytes + policy().overhead_bytes;
+    return body_bytes + wire::kDownlinkWrapBytes + std::max(policy().overhead_bytes, peers_overhead_bytes);
   }
 };
 

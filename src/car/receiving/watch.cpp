@@ -57,6 +57,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   context_.calendar.note_witness(welcome->wall, arrived);
 
   credential_ = join.credential;
+  context_.note_peer_overhead(welcome->overhead_bytes);
   if (receiver_ && receiver_->stream() == join.stream)
     return receiver_->readmit(finished->keys, *welcome, now);
   stop(now);
@@ -125,7 +126,8 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      entry.last_heard,
                      now,
                      now});
-  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number, context_.wall});
+  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number, context_.wall,
+                                                static_cast<uint8_t>(context_.policy().overhead_bytes)});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

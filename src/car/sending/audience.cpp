@@ -92,6 +92,7 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     return context_.counters.add(Counter::kUnauthentic);
   }
   context_.calendar.note_witness(said->wall, arrived);
+  context_.note_peer_overhead(said->overhead_bytes);
   applicants_.push_back({std::move(*handshake), name, {said->sent, wire::stamp(arrived)}, arrived, seen});
 }
 
@@ -111,6 +112,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   } else {
     welcome.timing.clock = applicant.clock;
     welcome.wall = context_.wall;
+    welcome.overhead_bytes = static_cast<uint8_t>(context_.policy().overhead_bytes);
     packetizer.add_keys(car, welcome);
     // Others may be about to join.
     const int64_t share =

@@ -87,6 +87,9 @@ Result<> CarService::start_core() {
                             [this] { return !direct_->trouble().empty(); }},
                    car::Config{membership_.identity, city, policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
+  cellular_->on_translation([this, usual = policy.overhead_bytes](bool translated) {
+    process_->change().set_overhead_bytes(translated ? std::max(usual, kIpv6HeaderBytes) : usual);
+  });
   watches_.emplace(loop, *process_);
   keeper_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                   membership_.city->trust.revocation_version());

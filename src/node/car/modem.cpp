@@ -79,7 +79,7 @@ bool Modem::reaches(const Address& relay) {
   const std::optional<Address> source = routes_.source_for(relay, bound_to_, carried_by_);
   if (!source) return false;
   reached_ = relay;
-  translated_ = is_translator_address(*source);
+  if (is_translator_address(*source) != translated_) on_translation_(translated_ = !translated_);
   return true;
 }
 

@@ -26,8 +26,11 @@ class Modem final : public Port {
   bool is_up() override;
   PortCounters counters() const override { return socket_->counters(); }
 
-  // IPv4 leaves the car as IPv6, with that header's size.
-  bool translated() const { return translated_; }
+  // The handler is told when IPv4 begins or ceases to leave the car as IPv6, and at once how it is now.
+  void on_translation(std::function<void(bool translated)> handler) {
+    on_translation_ = std::move(handler);
+    on_translation_(translated_);
+  }
   const std::string& trouble() const { return trouble_; }  // why it is not up
 
  private:
@@ -47,6 +50,7 @@ class Modem final : public Port {
   std::optional<Address> reached_;  // since the last look
   bool service_ = true;
   bool translated_ = false;
+  std::function<void(bool)> on_translation_ = [](bool) {};
   std::string trouble_;
   Instant look_due_ = kLongAgo;
 };

@@ -46,7 +46,7 @@ void log_reload(const Result<>& outcome) {
 }
 
 size_t header_bytes(const wire::City& city) {
-  return std::ranges::all_of(city.sites, is_ipv4, &wire::Site::address) ? 28 : 48;
+  return std::ranges::all_of(city.sites, is_ipv4, &wire::Site::address) ? kIpv4HeaderBytes : kIpv6HeaderBytes;
 }
 
 Result<Membership> load_membership(const MemberConfig& config, wire::Role role, WallTime wall,
