@@ -32,6 +32,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 
 ## Security
 
+- [Only the sender can make a frame; recorded joins; video only while watched](frame-tags.md)
 - [Sealing datagrams: OpenSSL's GCM mode, without EVP's GCM](sealing.md)
 - [Revocation and rotation: one signed chain of small records](revocation.md)
 - [Showing that outsiders change nothing, and fuzzing behind the authentication](security-tests.md)
@@ -47,6 +48,9 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 
 ## Processes
 
+- [Radios, modems and HTTP clients that misbehave](radios-and-modems.md)
+- [Which car is ahead](car-ahead.md)
+- [Carriers' files, and the list of sites](operators-files.md)
 - [The event loop: Asio, or epoll by hand](event-loop.md)
 - [The processes around the cores](processes.md)
 - [What would break at ten times the city](ten-times-the-city.md)
