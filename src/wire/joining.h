@@ -31,11 +31,10 @@ inline constexpr Duration kJoinLife = 1s;
 inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 
 struct Join {
-  Stamp sent {
-    uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
-  };
+  Stamp sent{};
   uint32_t offer_number = 0;
-  WallTime wall{};  // each end keeps the other's clock, as a check on its own date
+  WallTime wall{};             // each end keeps the other's clock, as a check on its own date
+  uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

@@ -57,6 +57,18 @@ TEST_F(RogueReceiver, CannotChangeOnePacketOfAGenuineFrame) {
   EXPECT_EQ(street.frames_shown(kNear), shown);
 }
 
+TEST_F(RogueReceiver, LosesThePictureWithinFiveSecondsOfTheRelaysRevokingIt) {
+  for (uint32_t other = 100; other < 103; ++other) street.fleet.revoke(wire::Role::kCar, other);
+  street.fleet.revoke(wire::Role::kCar, raw(kFar));
+  street.publish();
+  street.run(4s);
+  const size_t shown_near = street.frames_shown(kNear);
+  const size_t shown_far = street.frames_shown(kFar);
+  street.run(1s);
+  EXPECT_EQ(street.frames_shown(kFar), shown_far);
+  EXPECT_GE(street.frames_shown(kNear), shown_near + 25);
+}
+
 TEST_F(RogueReceiver, AJoinThatWasAnsweredIsNeverWelcomedAnew) {
   const Datagram join = prepare_join(street, kRogue).datagram;
   const Bytes welcome = street.inject(join).at(0).bytes;
