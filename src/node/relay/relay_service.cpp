@@ -279,10 +279,9 @@ Metrics RelayService::metrics() const {
   for (const relay::Twins& pair : twins())
     out.gauge("twins", "Two live relays have this site's identity", 1,
               {{"site", std::to_string(raw(pair.site))}});
-  if (oldest_open_day_) {
-    out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
-              to_seconds(oldest_open_day_->time_since_epoch()));
-  }
+  out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
+            to_seconds(oldest_open_day_.value_or(std::chrono::floor<std::chrono::days>(clock_.wall()))
+                           .time_since_epoch()));
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }
