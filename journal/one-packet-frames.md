@@ -79,3 +79,15 @@ ones, each change is a key frame. VP9's scaled references would avoid those.
 The first plan was to record every encoded frame and score them after the run, which needs the clip and 30 MB a minute. But a shown frame has
 a loss-free decoder's pixels, and a screen keeps one for under 200 ms. So the sender scores each picture against its last six frames and
 VIEW LOST, and the checker picks among those seven numbers.
+
+## On the street
+
+`bench/media/real_clip.py` at c69ceaa, with the highway at its own 960 by 540, over seeds 2001 to 2020:
+
+| | missed | frozen | blank | small | PSNR, mean and p1 |
+| --- | --- | --- | --- | --- | --- |
+| frames of fixed size | 7.03% | 2.46% | 2.58% | | 45.69, 16.4 |
+| small frames in bursts | 5.78% | 0.36% | 0.42% | 4.9% | 45.79, 29.0 |
+
+The mean rises, because a soft picture scores far better than VIEW LOST. Before the trim, at 0.94 of the rate, ten of these seeds missed 5.47%. The trim
+stayed: the stream is to be 4 Mbps, and frames are to be smaller only in trouble.

@@ -25,3 +25,19 @@ did. The example reads each slice header to find out, and names the marking fram
 frame holds the slot. Its decoder gives up at a gap unless concealment is on, although there is nothing to conceal; the test compares every
 picture with a loss-free decode. Its rate control was replaced by six quantiser steps to a halving. H.264 reaches one packet without
 changing resolution, except in key frames.
+
+## What it is worth
+
+A throwaway patch put the example's encoder and decoder into the lab's camera and screen, with the advice worked out as the library does. The highway
+clip on the reference street, under `sim`, seeds 2001 to 2004 for 60 s each, all charged the same 4 and 3 ms:
+
+| | missed | frozen | PSNR, mean and p1 |
+| --- | --- | --- | --- |
+| H.264, a fixed chain with key frames on request | 8.78% | 3.28% | 47.2, 13.2 |
+| H.264, long-term references | 7.45% | 2.59% | 47.2, 13.8 |
+| our VP8 | 7.44% | 2.89% | 45.6, 13.7 |
+| H.264, long-term references and small frames | 6.08% | 0.40% | 47.2, 26.8 |
+| our VP8 with small frames | 5.95% | 0.00% | 45.8, 29.8 |
+
+So such an encoder gets what ours gets. The chain does far better than a camera's would, because its key frames come at once and are no larger than
+other frames. The first run of this table was void: the example ran at 5.3 Mbps on the clip's repeated pictures, as our own encoder had.

@@ -1,4 +1,4 @@
-"""A hop on the direct link between two cars on loopback, which loses the video packets that a test chooses."""
+"""A hop on the direct link between two cars on loopback, which loses the video packets of our choice."""
 
 import select
 import socket
