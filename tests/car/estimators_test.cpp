@@ -27,7 +27,7 @@ double waste(const LinkModel& model, int length, Duration waited, int companions
   return model.late_packets_per_loss({length, false}, waited, companions);
 }
 
-TEST(LinkModel, ANewLinkIsTakenToSwapNeighbours) { EXPECT_GT(waste(LinkModel(), 1, 500us), 1); }
+TEST(LinkModel, ANewLinkIsTakenToSwapNeighbours) { EXPECT_GT(waste(LinkModel(), 1, 500us), 0.5); }
 
 TEST(LinkModel, OnALinkInOrderAGapIsLossAtOnce) {
   LinkModel model;

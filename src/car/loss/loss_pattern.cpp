@@ -7,8 +7,8 @@
 namespace sidelink::car {
 namespace {
 
-// On a link that has lost nothing, a loss is unlikely but not impossible.
-constexpr double kUnseenRuns = 0.05;
+// On a link that has lost nothing a fade is unlikely, but the first must not pass for a burst.
+constexpr double kUnseenRuns = 0.5;
 
 // From one frame to the next.
 constexpr double kBurstBegins = 0.001;

@@ -1,0 +1,50 @@
+// What small frames gain and cost, with the whole product in virtual time.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "lab/check/check.h"
+#include "lab/scenario/file.h"
+#include "lab/sim/simulate.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+// The summary's figures for frames. Every promise must hold.
+nlohmann::json frames_of(const std::string& text, bool adaptive) {
+  const ScratchFolder folder;
+  std::ofstream(folder / "s.toml") << "duration_s = 16\nvideo.adaptive = " << std::boolalpha << adaptive
+                                   << "\n"
+                                   << text;
+  EXPECT_TRUE(simulate(load_scenario(folder / "s.toml").value(), {folder / "out", 1}));
+  const check::Judgement judgement = check::judge(folder / "out", 1).value();
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  return judgement.summary["frames"];
+}
+
+TEST(SmallFrames, KeepTheViewThroughABurst) {
+  const std::string burst = R"(direct.burst_loss = 0
+    convoys = [{ count = 4, receivers = 1 }]
+    events = [{ at_s = 11, do = "blackout", site = [0, 1, 2], for_s = 2, level = 0.6 }])";
+  const nlohmann::json fixed = frames_of(burst, false);
+  const nlohmann::json small = frames_of(burst, true);
+  EXPECT_EQ(fixed["small_share"], 0);
+  EXPECT_GT(fixed["blank_share"], 0.03);
+  EXPECT_LT(small["blank_share"], 0.005);
+  EXPECT_LT(small["missed_share"], fixed["missed_share"].get<double>() / 2);
+  EXPECT_LT(small["small_share"], 0.15);
+}
+
+TEST(SmallFrames, AreNextToNoneOnALinkWithoutBursts) {
+  EXPECT_LT(frames_of("direct.burst_loss = 0\nconvoys = [{ count = 4 }]", true)["small_share"], 0.005);
+}
+
+TEST(SmallFrames, FitARadioThatIsSlowerThanTheStream) {
+  const std::string slow =
+      "direct = { rate_mbps = 3, burst_loss = 0 }\nconvoys = [{ count = 4, receivers = 1 }]";
+  EXPECT_LT(frames_of(slow, true)["missed_share"], 0.15);
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
