@@ -56,3 +56,15 @@ The old rule excused a line by the whole of any entry that its car held. Nearly 
 that could have hidden a whole stream's loss. It now excuses only what the ledger lacks of that entry. What else is left aside is worked out in
 `left_aside.cpp`, from the schedule of faults and the fate of each datagram.
 
+Seeds 7,300,000 to 7,302,999 at 4586d62 had no incomplete ledger, and 11 of them set a downlink aside as having reached no disk. They showed two other things:
+
+- Our rule for frames due was wrong. A burst can hide a stream's whole start or end from a receiver, which then cannot count it.
+- In three, a car that changed relay every 1.3 s went without acknowledgements, since one rides on a later downlink. After two unanswered reports a car now reports to a new relay at once.
+
+## What is left
+
+The bill is the larger of two running totals, so it is not complete by construction. Say a relay has saved a count that includes lost downlinks, is then cut
+off from the others for seconds, and loses its disk. The car's count goes on, passes the saved one, and hides those earlier losses. The promise does not set them aside.
+We built that case on purpose (one convoy, cut for 4 s, six seeds each): it stayed under 0.17% at 0.5% and 2% cellular loss, and broke 0.5% in one seed at 5% loss and in two at 15%.
+
+The mend would be for each acknowledgement to carry the relay's count, so that the car holds it too. That costs two or three bytes a report, and we did not build it.

@@ -28,7 +28,7 @@ TEST(ClockWatch, NamesEachWayOfBeingWrong) {
 TEST(ClockWatch, CountsGenuineCredentialsThatThisClockCallsExpired) {
   SeededEntropy entropy(1);
   const wire::Fleet fleet(entropy);
-  const wire::Trust trust = fleet.trust();
+  const wire::Trust& trust = fleet.trust();
   wire::Credential peer = fleet.issue(wire::Role::kCar, 7, entropy, kToday).credential;
   const WallTime later = kToday + std::chrono::days{900};
   EXPECT_FALSE(trust.accepts(peer, later));
