@@ -14,6 +14,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Frames that shrink to what can be repaired](small-frames.md)
 - [Learning from what became of repairs](journeys.md)
 - [Staying attached: heartbeats, probes, the search for a relay, and credit](staying-attached.md)
+- [One relay for each stream, and one state machine](repair-path.md)
 - [How cellular bytes are counted](cellular-bytes.md)
 - [What feedback and resends cost in airtime](airtime.md)
 - [A crowded cell](overload.md)

@@ -5,7 +5,7 @@
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kReportGap = 5 * kProbeGap / 2;  // so a receiver's rides on every third probe
+constexpr Duration kReportGap = 3 * kProbeGap / 2;  // so a receiver's rides on every second probe
 constexpr int kLastReportTries = 3;
 constexpr size_t kSmallBodyBytes = 32;  // a probe, or a report of two or three entries
 

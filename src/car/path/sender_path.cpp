@@ -156,11 +156,13 @@ SiteId SenderPath::preferred(Instant now) const {
   return oldest;
 }
 
-// A receiver that the direct link reaches is told where to come. One that is blind must be looked for.
+// Receivers get a moment to come when told. One that is blind must find the relay by itself, which takes
+// longer.
 Duration SenderPath::try_gap(int tries, int relays, Instant /*now*/) const {
   const bool blind = std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; });
-  if (tries == 0) return blind ? kCallGap : kProbeGap;
+  if (tries == 0) return kCallGap;
   if (tries < relays && state() == PathState::kSearching) return kAnswerWait / 2;
+  if (tries < relays) return kAnswerWait;
   return std::max(kAnswerWait, kSearchRound / (blind ? 2 : 1) / relays);
 }
 

@@ -205,7 +205,8 @@ void Sender::update_path(Instant now) {
   path_.set_receivers(receivers, now);
 }
 
-// Cellular bytes go only on receivers that the direct link cannot tell, or has told in vain.
+// Cellular bytes go only on receivers that the direct link cannot tell, or has told in vain. In a
+// deep burst a receiver's many requests get through where our one notice does not.
 void Sender::call(const Path::Visit& visit, Instant now) {
   path_.greet(visit.site, now);
   for (Watcher* watcher : audience_.welcomed(now)) {
@@ -213,8 +214,7 @@ void Sender::call(const Path::Visit& visit, Instant now) {
     if (path_.hears(watcher->car, path_.named(), now) ||
         !(blind || (visit.insistent && watcher->state.searching)))
       continue;
-    const auto introduction = blind ? std::optional(watcher->credential) : std::nullopt;
-    path_.call(visit.site, {watcher->car, seal(*watcher, {}, false, now)}, introduction, now);
+    path_.call(visit.site, {watcher->car, seal(*watcher, {}, false, now)}, watcher->credential, now);
   }
 }
 
