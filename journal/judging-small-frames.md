@@ -13,6 +13,9 @@ Video is now sent only while someone watches, so the camera no longer bounds a s
 | at the true moment when the last receiver stops wanting it | the sender cannot know that moment: a leave can be lost, and a newcomer can ask just before it |
 | **where sending breaks off or is renamed, and no receiver that had been shown a frame watches across** | chosen |
 
+My first version took any frame left out for a break. On an overloaded machine a sender dropped one stale frame before its first
+had been shown, and the checker charged the stream's handshakes to a new stream. Under one name, a break now needs over 200 ms (e4f5ad6).
+
 A receiver that drives away never says so. It counts as gone after 14 s with no frame shown and no feedback over cellular.
 That is our reading of "leaves". It needs 14 s of no video to claim, so there is nothing to gain by it.
 
