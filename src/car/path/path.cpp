@@ -179,8 +179,7 @@ bool Path::reach(SiteId site, bool insistent, Instant now) {
     return true;
   }
   const bool known = state_ != kSearching && link_.sessions().known_at(site);
-  const int64_t kept = now - since_ < kMoveWait ? kSearchBytes : kCreditKept;
-  const bool affordable = allowance_.renewable(now) || allowance_.available(now) >= kept;
+  const bool affordable = allowance_.renewable(now) || allowance_.available(now) >= kCreditKept;
   return link_.attach({site, stream_, allowance_}, !known && affordable, now);
 }
 
