@@ -52,7 +52,10 @@ void RelayMachine::take_turns(RunTime now) {
   const auto event = std::ranges::find_if(faults_, has_second);
   if (event != faults_.end() && !second_) second_ = std::make_unique<Host>();
   host_ = event != faults_.end() && (*event)->is_second_turn(now) ? second_.get() : &first_;
-  if (host_ != before) backlog_.take();
+  if (host_ != before) {
+    backlog_.take();
+    wall_set_ = now - 1s;  // a process that wakes reads its wall clock at once
+  }
   if (event == faults_.end()) second_.reset();
 }
 
