@@ -24,12 +24,12 @@ def acknowledgements(drive: Drive) -> list[tuple[float, int, wire.Entry]]:
     found = []
     for sent in sorted(drive.up + drive.down, key=lambda sent: sent.at):
         message = sent.message
-        if message.kind == wire.HEARTBEAT and message.number is not None:
+        if message.entries:
             run = -1 - drive.restarts(sent.car, sent.at)
-            reports[sent.car, message.number] = [replace(entry, writer=entry.writer or run)
+            reports[sent.car, message.report] = [replace(entry, writer=entry.writer or run)
                                                  for entry in message.entries]
-        elif message.kind == wire.REPLY and message.number is not None:
-            found += [(sent.earliest, sent.car, entry) for entry in reports[sent.car, message.number]]
+        elif message.kind >= wire.REPLY and message.report is not None:
+            found += [(sent.earliest, sent.car, entry) for entry in reports[sent.car, message.report]]
     return found
 
 

@@ -163,6 +163,7 @@ def _match_frames(drive: Drive) -> None:
         message = sent.message
         if message.kind == wire.VIDEO and message.packets[0][1] == message.count - 1:
             size = (message.count - 1) * wire.PACKET_VIDEO_BYTES + message.video_bytes
+            size -= wire.RECEIVER_TAG_BYTES
             earlier = [frame for frame in by_size[size] if frame.captured < sent.at]
             if not earlier:
                 raise BrokenRecord(f"at {sent.at:.3f} s car {sent.car} aired a frame of no known size")
@@ -201,7 +202,7 @@ def _load_drive(record: Record, number: int, folder: Path, answers: list[Answer]
 
 def _answers(path: Path) -> list[Answer]:
     return [Answer(asked, answered, code,
-                   [((int(row["car"]), int(row["stream"].removeprefix("s"), 16), int(row["site"])),
+                   [((int(row["car"]), int(row["stream"].removeprefix("s"), 16) % 2**48, int(row["site"])),
                      int(row["up_bytes"]), int(row["down_bytes"]))
                     for row in csv.DictReader(text.splitlines())], complaint)
             for asked, answered, code, text, complaint in _rows(path)["answer"]]

@@ -7,12 +7,16 @@ ATTACH, HEARTBEAT, UPLOAD, RELEASE, FEEDBACK_UP, NOTICE_UP = 8, 9, 10, 11, 12, 1
 ATTACHED, REPLY, REPAIR, FEEDBACK_DOWN, NOTICE_DOWN = 16, 17, 18, 19, 20
 WHOLE_FRAME = -1
 PACKET_VIDEO_BYTES = 1156
+RECEIVER_TAG_BYTES = 36
+_VERSION = 2
 _VIDEO_OVERHEAD = 1 + 8 + 14 + 12
+_DAY = 1 << 48
 
 
 @dataclass(frozen=True)
 class Entry:
     stream: int
+    day: int | None
     site: int
     writer: int | None
     up: int
@@ -21,7 +25,10 @@ class Entry:
 
 @dataclass
 class Message:
-    """`packets` are the (frame, index) carried, granted or asked for. `number` ties answer to question."""
+    """`packets` are the (frame, index) carried, granted or asked for. `number` ties answer to question.
+
+    `stream` is without its day. `report` numbers a car's `entries`, or names those that a relay has saved.
+    """
 
     kind: int
     stream: int
@@ -30,7 +37,13 @@ class Message:
     video_bytes: int = 0
     cars: list[int] = field(default_factory=list)
     number: int | None = None
+    report: int | None = None
     entries: list[Entry] = field(default_factory=list)
+
+
+def split_day(stream: int) -> tuple[int, int]:
+    """A stream's UTC day, and the rest of its name."""
+    return divmod(stream, _DAY)
 
 
 class _Reader:
@@ -66,25 +79,40 @@ def _feedback(reader: _Reader, message: Message) -> None:
     message.number, flags = reader.number(4) % 65536, reader.number(1)
     reader.take(4)
     reader.var()
+    reader.take(4)
     reader.take(8 if flags & 32 else 0)
-    for _ in range(reader.take(4)[3] if flags & 64 else 0):
-        frame, doubtful = reader.number(4), reader.number(1) & 2
+    reader.take(8 if flags & 128 else 0)
+    for _ in range(reader.take(3)[2] if flags & 64 else 0):
+        frame, doubtful = reader.number(4), reader.number(1) & 1
         indexes = reader.indexes() + (reader.indexes() if doubtful else [])
         message.packets += [(frame, index) for index in indexes or [WHOLE_FRAME]]
 
 
+def _entry(reader: _Reader, message: Message) -> Entry:
+    flags = reader.number(1)
+    stream = reader.number(8) % _DAY if flags & 1 else message.stream
+    day = reader.number(2) if flags & 4 else None
+    site, writer = reader.number(2), reader.number(8) if flags & 2 else None
+    entry = Entry(stream, day, site, writer, reader.var(), reader.var())
+    for _ in range((3 if flags & 8 else 0) + (1 if flags & 16 else 0)):
+        reader.var()
+    return entry
+
+
 def _heartbeat(reader: _Reader, message: Message) -> None:
     flags = reader.number(1)
-    if flags & 1:
-        reader.take(4)
-        reader.var()
     reader.take(4 if flags & 8 else 0)
-    if flags & 4:
-        message.number = reader.number(2)
-        for _ in range(reader.number(1)):
-            named = reader.number(1)
-            message.entries.append(Entry(reader.number(8) if named & 1 else message.stream, reader.number(2),
-                                         reader.number(8) if named & 2 else None, reader.var(), reader.var()))
+    reader.take(142 if flags & 16 else 0)
+    if flags & 32:
+        message.report = reader.number(2)
+        message.entries = [_entry(reader, message) for _ in range(reader.number(1))]
+
+
+def _reply(reader: _Reader, message: Message) -> None:
+    flags = reader.number(1)
+    reader.take(9)
+    message.report = reader.number(2) if flags & 8 else None
+    reader.take(reader.number(1) if flags & 16 else 0)
 
 
 def _grant(reader: _Reader, message: Message) -> None:
@@ -93,14 +121,12 @@ def _grant(reader: _Reader, message: Message) -> None:
     if message.kind == UPLOAD:
         _packet(reader, message)
     else:
-        reader.take(2)
         frame = reader.number(4)
         message.packets = [(frame, index) for index in reader.indexes()]
 
 
 def _carried(reader: _Reader, message: Message) -> None:
     message.cars = [reader.number(4)]
-    reader.take(5 if message.kind in (FEEDBACK_DOWN, NOTICE_DOWN) else 0)
     if message.kind in (NOTICE_UP, NOTICE_DOWN):
         answers, echo = reader.take(5)[4] & 1, reader.number(2)
         message.number = echo if answers else None
@@ -111,12 +137,18 @@ def _carried(reader: _Reader, message: Message) -> None:
 def parse(data: bytes, size: int) -> Message:
     """`data` may be only the start of a datagram whose payload has `size` bytes."""
     reader = _Reader(data)
-    message = Message(reader.number(1) - 32, reader.number(8))
-    kind = message.kind
+    version, kind = divmod(reader.number(1), 32)
+    if version != _VERSION:
+        raise ValueError(f"a datagram is not of version {_VERSION}: {data.hex()}")
+    message = Message(kind, reader.number(8) % _DAY)
     if HEARTBEAT <= kind <= NOTICE_UP:
         reader.take(8)
     elif REPLY <= kind <= NOTICE_DOWN:
         reader.take(6)
+    if kind in (HEARTBEAT, FEEDBACK_UP, NOTICE_UP):
+        _heartbeat(reader, message)
+    elif kind in (REPLY, FEEDBACK_DOWN, NOTICE_DOWN):
+        _reply(reader, message)
     if kind in (VIDEO, REPAIR):
         _packet(reader, message)
         message.video_bytes = size - _VIDEO_OVERHEAD if kind == VIDEO else 0
@@ -124,8 +156,4 @@ def parse(data: bytes, size: int) -> Message:
         _carried(reader, message)
     elif kind in (UPLOAD, RELEASE):
         _grant(reader, message)
-    elif kind == HEARTBEAT:
-        _heartbeat(reader, message)
-    elif kind == REPLY and reader.take(8)[0] & 16:
-        message.number = reader.number(2)
     return message
