@@ -31,9 +31,9 @@ last quick one is 700 ms old. Comparing with the present request's time was wron
 We kept the frames.
 
 **Outages on the measured traces.** Optimism lost: taking every journey for 3 ms quicker rescued a sixth fewer frames, because long
-shots used up the allowance for late bytes. Buying at any price while there is plenty, and repeating a request while an outage is
-young, won back the 0.1 that the simpler market had lost there. Buying everything with a chance over 30% gained 0.05 more, but the
-same greed freezes `street-single` for 0.2 longer.
+shots used up the allowance for late bytes. Buying wholly lost frames at any price while there is plenty, and repeating a request while an outage is
+young, won back the 0.1 that the simpler market had lost there. The same greed for every frame of a burst
+(0041088) froze `street-single` for 0.14 longer.
 
 **Requests over cellular only.** A receiver had reckoned on a direct request even so, and waited too long. Mending that, and buying down
 to a chance of 10%, took `street-single` from 11.63 to 11.3. Asking at once and buying everything gave 10.9, with 29% of repair bytes spurious.

@@ -30,7 +30,9 @@ The sender shrinks while any level is above zero. The first loop is 613c550.
 | keep the last 0.25 s of income for a display that is about to go blank | 4.79, 0.20 | 2.27, 0.09 |
 | the same with 0.5 s, and only for a gap of 250 ms | 4.93, 0.10 | 2.35, 0.03 |
 
-We kept 0.2 s (7092f34). A twentieth of a point of missed frames halves the frozen time.
+A twentieth of a point of missed frames halves the frozen time. With 0.2 s and a gap of 150 ms (7092f34), `street` missed 5.01 on fresh
+seeds at full length, over its target of 4.9. We kept 0.13 s and 250 ms, with 0.8 s held back from the market, which gained 0.06. Some
+twenty other settings were each within 0.03 of that, or worse.
 
 **Wrong guesses.**
 - That a large cushion would pay once bursts were cheap. Each point that it gains in bursts loses nearly two in fades.

@@ -8,9 +8,9 @@ namespace sidelink::car {
 // A longer gap than this between frames reads as a freeze.
 inline constexpr Duration kFreeze = 500ms;
 
-// After this long without a frame, the next is the last that could keep the display from going blank.
-inline constexpr Duration kBlankNear = kCaptureGapMax - kFrameDeadline;
-static_assert(2 * kBlankNear < kFreeze, "there must be time for several tries before a freeze");
+// After this long without a frame, only a few more tries can prevent one.
+inline constexpr Duration kFreezeNear = kFreeze / 2;
+static_assert(kFreeze - kFreezeNear > 3 * kFrameDeadline);
 
 // By then a resend on the direct link has come or been lost.
 inline constexpr Duration kResendWait = 7ms;

@@ -73,7 +73,7 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
 }
 
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
-  const bool last_resort = request.since_shown > kBlankNear && frame_clock_.count() == 1;
+  const bool last_resort = request.since_shown > kFreezeNear && frame_clock_.count() == 1;
   if (sender.holding && request.requests.back().whole && !last_resort) return false;
   if (!context_.policy().request_copy) return true;
   const bool silent = now - sender.last_direct > frame_clock_.interval() * 3 / 4;

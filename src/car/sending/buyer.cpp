@@ -9,20 +9,21 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
 
-// The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
+// The market sees only the demand of the moment. The income of this long is kept from it for the next burst,
+// and twice that if frames can shrink, which makes a burst's frames cheap.
 constexpr Duration kKeptForBursts = 400ms;
 
-// In a burst, frames of fixed size are bought at any price while there is plenty, since most outages are
-// short. After that each may cost only this long's income, to leave some against a freeze.
-constexpr Duration kPlenty = kBudgetWindow * 3 / 8;
+// Frames of fixed size that are wholly lost are bought at any price while there is plenty, since most outages
+// are short. A burst's others may each cost only this long's income, to leave some against a freeze.
+constexpr Duration kPlenty = kBudgetWindow / 5;
 constexpr Duration kBurstPriceMax = kFreeze;
 
 // A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
 // frame of the usual size is worth more than that.
 constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
 
-// The income of this long is kept for the small frames that would prevent a blank display or a freeze.
-constexpr Duration kKeptAgainstFreezes = kKeptForBursts / 2;
+// The income of this long is kept for the small frames that would prevent a freeze.
+constexpr Duration kKeptAgainstFreezes = kKeptForBursts / 3;
 static_assert(kKeptAgainstFreezes < kKeptForBursts && kKeptForBursts < kPlenty);
 
 }  // namespace
@@ -78,16 +79,18 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
   Market::Supply supply{};
   for (size_t i = 0; i < supply.size(); ++i)
     supply[i] = static_cast<double>(budget_.available_within(Market::kHorizons[i], upkeep_bytes_per_s, now)) -
-                income(kKeptForBursts);
+                income(kKeptForBursts) * (can_shrink_ ? 2 : 1);
   const double market = market_.price(supply, now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
-  return supply.front() > income(kPlenty) ? income(kBudgetWindow) : std::min(market, income(kBurstPriceMax));
+  const bool outage = asks.front()->wanted.size() == frame.packets.size();
+  if (outage && supply.front() > income(kPlenty)) return income(kBudgetWindow);
+  return std::min(market, income(kBurstPriceMax));
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
   const bool urgent =
-      std::ranges::any_of(deal.asks, [](const Ask* ask) { return ask->since_shown > kBlankNear; });
+      std::ranges::any_of(deal.asks, [](const Ask* ask) { return ask->since_shown > kFreezeNear; });
   if (deal.bytes > available - (frame.small && !urgent ? kept_against_freezes() : 0))
     return Counter::kRefusedBudget;
   if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;

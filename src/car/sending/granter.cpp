@@ -20,7 +20,7 @@ size_t Granter::size_wanted(Instant capture) {
   for (const Watcher& watcher : audience_.watchers()) {
     losses.push_back(capture - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0);
     capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + kFrameDeadline / 5) == 0);
-    urgent = urgent || (losses.back() > 0 && capture - shown_[watcher.car] > kBlankNear);
+    urgent = urgent || (losses.back() > 0 && capture - shown_[watcher.car] > kFreezeNear);
     trouble = trouble || losses.back() > 0;
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
