@@ -33,6 +33,9 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
 void SenderPath::note_heard(CarId car, SiteId via, Instant arrived) {
   for (Peer& peer : peers_) {
     if (peer.news.car != car) continue;
+    // Otherwise a round trip is only timed when the next probe comes, which with one receiver is too late.
+    const Duration lateness = arrived - peer.heard_via(via) - kProbeGap;
+    if (via == relay_ && lateness > kAnswerWait / 2 && lateness < trip_wait()) retime_at_ = arrived;
     const auto outdated = [&](const auto& each) {
       return each.first == via || arrived - each.second > kSessionQuietMax;
     };
