@@ -61,7 +61,21 @@ Designs that we dropped on paper:
 | 11 of 1,000 | a stream born in a burst shrank its frames at once, earned 90 bytes a frame, and spent those on calls to receivers that had no credit to answer | frames shrink only once the path is funded; a call that the direct link could carry gives way to credit |
 | 4 of 500 | a relay slower than the 80 ms wait was declared dead, answered, and was taken again, for ever. Each turn cancelled the move away from it | the wait follows the last round trip |
 | 7 of 700 | the only good relay was still shunned for an earlier fault; or a relay fell silent again and again | when the relay in use fails, the one that failed longest ago is tried again; a second silence is the relay's fault |
-| 0 of 900 | | |
+| 1 of 16 on `faults`, in 2,066 ms | in a deep burst a receiver's many requests get through where the sender's one notice does not. The sender did not think it blind, and so did not introduce it | every call introduces |
+| 3 of 3,000 | with one receiver, a slow relay was only timed at the next probe; two were short of bytes | a late probe has the relay timed at once |
+| 6 of 2,500, from seed 40,001 | five failovers of 2.1 to 2.7 s, and one stream with no repairs after the faults | **not mended** |
+
+## How often to probe
+
+| probe every | worst failover on `faults` | seeds over 1 s | upkeep on `handoff` |
+| --- | --- | --- | --- |
+| 660 ms | 843 to 1,015 ms | 2 of 8 | 0.569% |
+| **600 ms**, with less in each probe and the sender's tries 40 ms apart | 660 to 1,135 ms | 2 of 32 | 0.571 to 0.577% |
+
+Reports on every third probe, not every second, would have saved 0.005 points. But 10 of 1,200 seeds then went without an acknowledgement
+for the search's last 4.5 s, so that was undone.
+
+With one convoy a site, a relay sent 224 kB to the others in a run of 6 s at 60 sites, and 169 kB at 600. That run took 65 CPU-seconds.
 
 ## Our own mistakes
 
@@ -75,9 +89,12 @@ Designs that we dropped on paper:
 ## What was missed
 
 **Upkeep of 0.3%.** A probe's four legs cost 148 bytes in IP headers, first bytes and stream names alone, and 360 with tags and counters.
-Three receivers proving their path within a second of any fault cannot cost less than about 0.35%.
+Three receivers proving their path within a second of any fault cannot cost less than about 0.35%, before any handoff.
+
+**A worst failover under 1 s on every seed.** The one that we traced was a receiver in a deep burst that had found another relay than its
+sender when all came back at once.
 
 **A worst failover of 600 ms.** A fault that the stream does not feel is only over, by the promise's measure, at the next probe.
 
-**900 lines.** The path has about 1,300 where it had 1,565, and 23 constants where it had 48, counting every `constexpr`. The relay lost its
+**900 lines.** The path and its allowance have about 1,380 where they had 1,565, and 22 named constants where they had about 48. The relay lost its
 directory, 280 lines, and most of its forwarding.
