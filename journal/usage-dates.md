@@ -42,6 +42,9 @@ It costs 13 bytes a handshake.
 to do the same. 5 of 300 seeds then billed one twice: with many wrong clocks two relays disagreed, and the car had dialled both. Now
 only the car counts those bytes.
 
+Seed 7502793 found its relative. A car stored a handshake without a date, learnt the date, reported it, and was killed before its next store.
+The next run dated the stored copy after midnight. Such bytes now wait 1.5 s before they are reported.
+
 ## Credentials
 
 They still expire by the machine's own clock, since a time that members vote on would let expired members vote themselves back in. A clock

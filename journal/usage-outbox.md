@@ -67,4 +67,7 @@ The bill is the larger of two running totals, so it is not complete by construct
 off from the others for seconds, and loses its disk. The car's count goes on, passes the saved one, and hides those earlier losses. The promise does not set them aside.
 We built that case on purpose (one convoy, cut for 4 s, six seeds each): it stayed under 0.17% at 0.5% and 2% cellular loss, and broke 0.5% in one seed at 5% loss and in two at 15%.
 
+The search finds it too: 2 of 9,000 seeds (7500675 and 7500835, 0.7% and 2.2% short). In both, the city's only relay lost power while its disk was full. Its runs
+then add up to less than the car's count, which hides downlinks that were lost later and duly saved.
+
 The mend would be for each acknowledgement to carry the relay's count, so that the car holds it too. That costs two or three bytes a report, and we did not build it.

@@ -46,6 +46,15 @@ TEST_F(Usage, ACarWithAWrongClockTakesItsRelaysDateBackToWhenItSent) {
   EXPECT_EQ(context.calendar.error(), WallTime{80s} - (kToday + 30s));
 }
 
+TEST_F(Usage, WhatWasSentWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
+  usage->count_sent(kStream, kSite, kPayload);
+  attach(kToday + 1h);
+  const auto reported_up = [&] { return usage->report(kStream, kSite, 0, 16).entries.at(0).up; };
+  EXPECT_LT(reported_up(), 100);
+  pass(2s);
+  EXPECT_GT(reported_up(), 100);
+}
+
 TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayMarked) {
   attach(kToday + 24h - 1s);
   pass(2s);

@@ -12,6 +12,10 @@ constexpr size_t kTotalsKept = 128;
 // What is counted without a date is placed in time to within this.
 constexpr Duration kUndatedSpan = 2s;
 
+// Nor is it reported until the driver has stored it with its date. A crash before then would bring it back
+// without one, and it could be billed under two days.
+constexpr Duration kStoredWithin = 1500ms;
+
 // Stands for the day in an entry that is stored without one. The next run files it under its own first day.
 constexpr Day kNoDay{std::chrono::days{0xffff}};
 
@@ -47,14 +51,15 @@ void UsageLog::follow_calendar() {
   context_.calendar.update(context_.wall, now_);
   const std::optional<WallTime> time = context_.calendar.time();
   if (!time) return;
-  today_ = day_of(*time);
-  for (auto& [from, entry] : undated_) {
-    const Duration age = std::max(now_ - from, 0us);
-    entry.key.stream =
-        on_day(entry.key.stream, day_of(*time - std::chrono::floor<std::chrono::seconds>(age)));
-    file(entry);
+  if (!std::exchange(today_, day_of(*time))) {
+    dated_at_ = now_;
+    for (auto& [from, entry] : undated_) {
+      const auto age = std::chrono::floor<std::chrono::seconds>(std::max(now_ - from, 0us));
+      entry.key.stream = on_day(entry.key.stream, day_of(*time - age));
+    }
   }
-  undated_.clear();
+  if (now_ - dated_at_ < kStoredWithin) return;
+  for (const Undated& each : std::exchange(undated_, {})) file(each.entry);
 }
 
 EntryKey UsageLog::key_of(StreamId stream, SiteId site, std::optional<Day> day) const {
@@ -189,14 +194,17 @@ void UsageLog::trim(const std::vector<StreamId>& live) {
 }
 
 std::vector<LedgerEntry> UsageLog::held() const {
-  std::vector<LedgerEntry> entries;
-  for (const auto& [key, totals] : totals_) {
-    if (sum_of(totals) > totals.saved) entries.push_back({key, totals.up, totals.down, totals.video});
-  }
-  std::map<EntryKey, LedgerEntry> undated;
+  std::map<EntryKey, LedgerEntry> sums;
   for (const auto& [from, entry] : undated_)
-    add_to(undated.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
-  for (const auto& [key, entry] : undated) entries.push_back(entry);
+    add_to(sums.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
+  for (const auto& [key, totals] : totals_) {
+    if (sum_of(totals) > totals.saved || sums.contains(key))
+      add_to(sums.try_emplace(key, LedgerEntry{key}).first->second,
+             {key, totals.up, totals.down, totals.video});
+  }
+  std::vector<LedgerEntry> entries;
+  entries.reserve(sums.size());
+  for (const auto& [key, entry] : sums) entries.push_back(entry);
   return entries;
 }
 

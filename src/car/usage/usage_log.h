@@ -66,6 +66,7 @@ class UsageLog {
   Context& context_;
   Instant now_;
   std::optional<Day> today_;
+  Instant dated_at_;
   SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
   std::vector<Undated> undated_;
