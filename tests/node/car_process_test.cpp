@@ -59,7 +59,7 @@ class Link {
   car::Config config_of(uint32_t id) {
     return {fleet_.issue(wire::Role::kCar, id, entropy_),
             std::make_shared<wire::City>(wire::City{.trust = fleet_.trust()}),
-            {.direct_resend = true}};
+            {.adaptive = false, .direct_resend = true}};
   }
 
   void step(car::Car& core, Instant core_now, CarProcess& process) {
