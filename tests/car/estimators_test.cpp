@@ -145,11 +145,11 @@ TEST_F(FrameClockTest, EachFrameIsOverdueOnceJustAfterItShouldBeOver) {
 TEST_F(FrameClockTest, AfterAFrameOfOnePacketTheNextIsOverdueThatMuchSoonerUntilTheBurstEnds) {
   frames(100, 40ms);
   const Duration usual = clock.next_overdue(capture) - capture;
-  clock.set_in_burst(true);
+  clock.set_burst_loss(0.01);
   clock.observe_size({.count = 1});
   frames(1, 40ms);
   EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual - 5ms), 0.01);
-  clock.set_in_burst(false);
+  clock.set_burst_loss(0);
   frames(1, 40ms);
   EXPECT_NEAR(to_ms(clock.next_overdue(capture) - capture), to_ms(usual), 0.01);
 }

@@ -11,6 +11,8 @@ constexpr Duration kIntervalMin = 2ms;
 // Cameras change their rate with the light, and the mean alone would take seconds to follow.
 constexpr int kRepeatsOfNewRate = 3;
 
+constexpr double kHaste = 0.9;  // how much of the usual wait for a frame an outage takes away
+
 }  // namespace
 
 bool FrameClock::observe_capture(FrameNumber number, wire::Stamp capture) {
@@ -62,7 +64,9 @@ FrameClock::Guess FrameClock::guess(uint32_t ahead) const {
 
 Instant FrameClock::next_overdue(Instant now) const {
   if (!lag_ || interval_weight_ == 0) return kNever;
-  const Duration doubt{std::lround(1.5 * lag_deviation_ + 3 * interval_deviation_ + 600)};
+  // In an outage the frame is all but sure to be lost, and its request has the long way to go.
+  const double patience = 1 - kHaste * std::pow(burst_loss_, 8);
+  const Duration doubt{std::lround(patience * (1.5 * lag_deviation_ + 3 * interval_deviation_ + 600))};
   return std::max(
       suspended_until_,
       wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));

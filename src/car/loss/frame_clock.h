@@ -24,9 +24,9 @@ class FrameClock {
 
   // In a burst frames may shrink and grow, so the next is expected to be as small as the smallest of them.
   void observe_size(const wire::PacketHeader& header) {
-    if (count_ == 0 || header.count < 2 * count_ || !in_burst_) count_ = header.count;
+    if (count_ == 0 || header.count < 2 * count_ || burst_loss_ == 0) count_ = header.count;
   }
-  void set_in_burst(bool in_burst) { in_burst_ = in_burst; }
+  void set_burst_loss(double share) { burst_loss_ = share; }
   int count() const { return count_; }
 
   // The camera has stalled, and guesses are useless until it is heard from again.
@@ -45,7 +45,7 @@ class FrameClock {
 
   Guess known_;
   int count_ = 0;
-  bool in_burst_ = false;
+  double burst_loss_ = 0;
   Duration spacing_{};
   uint32_t guessed_ = 0;  // frames past the known one that have been given
   Instant suspended_until_ = kLongAgo;

@@ -82,7 +82,7 @@ void LossDetector::retire(Instant now) {
     if (!frame.counted && !imagined && (whole || now >= over_at)) {
       frame.counted = true;
       model_.observe_frame(frame.arrived.empty() ? std::vector<bool>(frame_clock_.count()) : frame.arrived);
-      frame_clock_.set_in_burst(model_.loss_now() > 0);
+      frame_clock_.set_burst_loss(model_.loss_now());
     }
     return whole || imagined || (open == nullptr && now - quiet_since > LinkModel::kWaitMax);
   });

@@ -9,14 +9,15 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
 
-// The market sees only the demand of the moment. The income of this long is kept from it for the next burst,
-// and twice that if frames can shrink, which makes a burst's frames cheap.
+// The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
+// Small frames make a burst cheap, so then more is kept, the more receivers there are to meet one.
 constexpr Duration kKeptForBursts = 400ms;
 
-// Frames of fixed size that are wholly lost are bought at any price while there is plenty, since most outages
-// are short. A burst's others may each cost only this long's income, to leave some against a freeze.
-constexpr Duration kPlenty = kBudgetWindow / 5;
+// A burst's frames of fixed size may each cost only this long's income, to leave some against a freeze. But
+// most outages are short, so a frame that is wholly lost may cost more, until little is left.
 constexpr Duration kBurstPriceMax = kFreeze;
+constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;
+constexpr Duration kPlenty = 2 * kBurstPriceMax;
 
 // A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
 // frame of the usual size is worth more than that.
@@ -79,12 +80,12 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
   Market::Supply supply{};
   for (size_t i = 0; i < supply.size(); ++i)
     supply[i] = static_cast<double>(budget_.available_within(Market::kHorizons[i], upkeep_bytes_per_s, now)) -
-                income(kKeptForBursts) * (can_shrink_ ? 2 : 1);
+                income(kKeptForBursts) * (can_shrink_ ? static_cast<double>(1 + receivers_) / 2 : 1);
   const double market = market_.price(supply, now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
   const bool outage = asks.front()->wanted.size() == frame.packets.size();
-  if (outage && supply.front() > income(kPlenty)) return income(kBudgetWindow);
+  if (outage && supply.front() > income(kPlenty)) return income(kOutagePriceMax);
   return std::min(market, income(kBurstPriceMax));
 }
 

@@ -18,6 +18,8 @@ class Buyer {
   Buyer(Context& context, const Budget& budget, const SenderPath& path, bool can_shrink)
       : context_(context), budget_(budget), path_(path), can_shrink_(can_shrink) {}
 
+  void set_receivers(size_t count) { receivers_ = count; }
+
   // The others are refused, each with its reason.
   Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
 
@@ -49,6 +51,7 @@ class Buyer {
   const Budget& budget_;
   const SenderPath& path_;
   bool can_shrink_;
+  size_t receivers_ = 1;
   Market market_;
   double waste_left_ = 0;  // how many bytes may still be expected to come late
 };

@@ -34,7 +34,7 @@ size_t Granter::size_wanted(Instant capture) {
        .room_for_repairs = budget_.available_for_repairs(audience_.upkeep_bytes_per_s(), capture),
        .kept = urgent ? 0 : buyer_.kept_against_freezes(),
        .packet_leg_bytes = static_cast<int64_t>(wire::kDatagramBytesMax + context_.policy().overhead_bytes),
-       .repairs_capped = capped});
+       .repairs_capped = capped && !context_.policy().direct_resend});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;
 }
@@ -68,6 +68,11 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
                      .small = small,
                      .dependants = chain_ ? chain_->dependants(!frame.reference) : 0,
                      .unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen)});
+  if (small && !sizer_.radio_bytes_per_s()) {
+    const double usual_bytes = budget_.stream_bytes_per_s() * to_seconds(std::min(gap, kCaptureGapMax));
+    frames_.back().airtime_spare = usual_bytes - static_cast<double>(frame.bytes.size());
+  }
+  buyer_.set_receivers(audience_.watchers().size());
   resender_.earn(frame.bytes.size(), budget_.stream_bytes_per_s());
 }
 

@@ -53,8 +53,9 @@ bool Resender::try_first(SentFrame& frame, const Ask& ask, Instant now) {
   }
   const auto copies = frame.small ? std::lround(1 / std::max(1 - ask.burst_loss, 1 / kCopiesMax)) : 1;
   bytes *= static_cast<double>(copies);
-  if (bytes > bytes_left_) return false;
-  bytes_left_ -= bytes;
+  double& allowance = bytes <= frame.airtime_spare ? frame.airtime_spare : bytes_left_;
+  if (bytes > allowance) return false;
+  allowance -= bytes;
   for (SentPacket* packet : due) {
     packet->resent_at = now;
     Bytes datagram = wire::begin_direct(wire::Kind::kResend, stream_);

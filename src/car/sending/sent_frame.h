@@ -49,8 +49,9 @@ struct SentFrame {
   Instant deadline;
   Bytes sealed;  // the packets, end to end
   std::vector<SentPacket> packets;
-  bool small = false;     // it was asked to be, so that it could be repaired
-  double dependants = 0;  // later frames that are lost with it
+  bool small = false;        // it was asked to be, so that it could be repaired
+  double airtime_spare = 0;  // in bytes: what it left unused by being small, for its own resends
+  double dependants = 0;     // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;
   Instant unseen_until;  // if it left later than usual, a request for all of it made before this is premature
