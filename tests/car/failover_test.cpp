@@ -96,6 +96,8 @@ TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
     trip->run(phase);
     trip->stop_relay(SiteId{0});
     EXPECT_THAT(answered_within(1s), ElementsAre(kNear, kFar)) << "phase " << to_ms(phase);
+    for (const CarId car : {kSender, kNear, kFar})
+      EXPECT_EQ(trip->car(car).relay(), SiteId{1}) << "phase " << to_ms(phase);
   }
 }
 

@@ -129,6 +129,67 @@ TEST_F(Closing, DetailsGoOnceArchivedAndSettledAndThenARestoredEntryIsARepeat) {
   EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
 }
 
+// Every first home is retired in the end, and some lose the shard and gain it back with rows that are stale.
+TEST_F(Closing, StatementsAndAdjustmentsOutlastChangesOfSites) {
+  std::vector<SiteId> sites = first_sites(5);
+  std::vector<LedgerEntry> sent;
+  std::vector<BillLine> stated;
+  for (int on = 0; on < 14; ++on) {
+    sent.push_back(count(on, Side::kCar, 1000, 0));
+    if (on > 0) sent[on - 1].up += 10;
+    const Ticket ticket = city_.submit(sites.front(), sent);
+    ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
+
+    if (on < 5 || on > 11) {
+      sites.push_back(site(city_.nodes.size()));
+    } else {
+      const SiteId retired = Layout(sites).homes(kShard).front();
+      city_.stop(retired);
+      std::erase(sites, retired);
+    }
+    const Layout layout(sites);
+    for (const SiteId id : sites) {
+      ModelCity::Node& node = city_.nodes[id];
+      node.file = layout;
+      ASSERT_TRUE(node.replica ? node.replica->set_layout(layout) : city_.start(id));
+    }
+    city_.run_for(5s);
+    ASSERT_TRUE(city_.all_ready());
+
+    const auto read = [&](int last) {
+      return read_bill(layout, {day(0), day(last), kCar}, kBySite, city_.ask()).value();
+    };
+    EXPECT_EQ(read(on - 1), stated) << "day " << on;
+    EXPECT_EQ(sum_of(read(99)).billed.up, 1000 + 1010 * on) << "day " << on;
+    ASSERT_TRUE(close_days(layout, kShard, std::array{day(on)}, city_.entropy, city_.ask()).value());
+    ASSERT_TRUE(mark_archived(layout, kShard, std::array{day(on)}, city_.ask()));
+    stated = read(on);
+    city_.run_for(on % 2 * 12s);
+  }
+}
+
+TEST_F(Closing, AStatementAndAnAdjustmentOutlastARecoveryWithoutOneSite) {
+  save({count(0, Side::kCar, 10, 0)});
+  const MemoryDisk before_the_close = city_.nodes[site(1)].disk;
+  close(0, 0);
+  save({count(0, Side::kCar, 25, 0)});
+  const std::vector<BillLine> bill = lines(0, 1).value();
+
+  const std::array missing{site(0)};
+  for (const SiteId id : first_sites(5)) city_.stop(id);
+  city_.nodes[site(1)].disk = before_the_close;
+  for (size_t i = 1; i < 5; ++i) ASSERT_TRUE(city_.start(site(i)));
+  city_.run_for(5s);
+  EXPECT_FALSE(lines(0, 1));
+  for (size_t i = 1; i < 5; ++i) ASSERT_TRUE(city_.nodes[site(i)].replica->write_off(missing));
+  city_.run_for(5s);
+  EXPECT_EQ(lines(0, 1).value(), bill);
+  close(1, 1);
+  ASSERT_TRUE(city_.start(site(0)));
+  city_.run_for(25s);
+  EXPECT_EQ(total(0, 9).billed.up, 25);
+}
+
 TEST_F(Closing, ACarThatStaysParkedIsJudgedExactlyHoweverLong) {
   save({count(0, Side::kCar, 10, 0), count(0, Side::kRelay, 15, 0)});
   close(0, 200);

@@ -228,6 +228,9 @@ TEST_F(Member, ARevokedReceiverCannotReadOnOnceTheSenderKnows) {
 }
 
 TEST_F(Member, ARevokedRelayIsShunnedAndComesBackWithNewKeys) {
+  street.hand_off(kSender, SiteId{1});
+  street.run(1s);
+  ASSERT_EQ(street.car(kFar).relay(), SiteId{1});
   street.fleet.revoke(Role::kRelay, 1);
   street.publish();
   street.run(4s);
