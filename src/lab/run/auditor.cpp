@@ -13,24 +13,21 @@ constexpr Duration kSettledTimeout = 5s;
 constexpr size_t kSettledThreads = 4;
 constexpr Duration kCloseTimeMax = 10min;
 
-}  // namespace
-
-// Gives up as soon as the run is stopped. A relay serves only a few connections at once, so an auditor that
-// is one of many keeps none open between its questions.
-ledger::Ask Auditor::connect(const ledger::QueryClient& client, const std::stop_token& stop) const {
-  return [&client, kept = one_of_many_ ? nullptr : client.ask(), stop](
-             SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
+// Gives up as soon as the run is stopped.
+ledger::Ask connect(const ledger::QueryClient& client, const std::stop_token& stop) {
+  return [ask = client.ask(), stop](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
     if (stop.stop_requested()) return fail("the run was stopped");
-    return kept ? kept(site, question) : client.ask()(site, question);
+    return ask(site, question);
   };
 }
+
+}  // namespace
 
 Auditor::Auditor(node::EventLoop& loop, const Scenario& scenario, const Product& product,
                  std::vector<CarId> cars, const RunClock& clock, std::unique_ptr<record::Recorder> recorder,
                  Hooks hooks, const std::filesystem::path& folder)
     : loop_(loop),
       settled_(settled_at(scenario)),
-      one_of_many_(cars.size() < scenario.car_count()),
       sample_cars_(std::max<size_t>(kSampleCars * cars.size() / scenario.car_count(), 2)),
       clock_(clock),
       hasty_(*product.city(), product.identity(wire::Role::kOperator, 1), kSampleTimeout),

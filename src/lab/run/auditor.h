@@ -33,13 +33,11 @@ class Auditor {
 
  private:
   void work(const std::stop_token& stop);
-  ledger::Ask connect(const ledger::QueryClient& client, const std::stop_token& stop) const;
   Result<> ask_until_answered(const std::stop_token& stop);
   bool sleep_until(RunTime time, const std::stop_token& stop) const;  // false if it was stopped
 
   node::EventLoop& loop_;
   std::atomic<RunTime> settled_;
-  bool one_of_many_;
   size_t sample_cars_;
   RunClock clock_;
   ledger::QueryClient hasty_;
