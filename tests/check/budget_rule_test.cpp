@@ -137,6 +137,9 @@ TEST(BudgetRule, AReceiverThatIsLongOutOfTouchHasLeft) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
   drive.lose(151, 10);
   EXPECT_THAT(drive.broken(), nothing());
+  Drive asking = drive;
+  asking.ask(175);
+  EXPECT_THAT(asking.broken(), only(kOverWindow));
   drive.send(at(7s), kSender, Direction::kDown, CellularKind::kFeedback).receivers = {kReceiver};
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }

@@ -238,6 +238,15 @@ TEST(FailoverRule, TheCapWinsUntilTheNextDirectDatagramAndIsListed) {
   EXPECT_THAT(judgement.verdict, testing::HasSubstr("before its stream could pay"));
 }
 
+TEST(FailoverRule, AReceiverThatHasJoinedIsOwedAPathThoughItHasShownNothing) {
+  Drive drive = drive_with({at(50ms), kHome, SiteTrouble::kKilled, at(15s)});
+  for (FrameNumber frame = 0; frame < 100; ++frame) drive.lose(frame, 9);
+  drive.round_trip(at(4100ms));
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.ask(5);
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+}
+
 TEST(FailoverRule, TheCapDoesNotWinOnceTheVideoHeardCouldPay) {
   Drive later = drive_that_goes_deaf(4);
   later.round_trip(at(4100ms));

@@ -79,6 +79,58 @@ TEST_F(LostDownlink, IsNotHiddenByWhatTheCarHoldsAndTheLedgerHasAlready) {
   EXPECT_TRUE(incomplete());
 }
 
+TEST_F(LostDownlink, IsNotIfItsRelayRanForASecondBetweenPauses) {
+  for (const Duration begins : {1900ms, 2800ms, 3700ms})
+    drive.fault({at(begins), kHome, SiteTrouble::kPaused, at(begins + 10ms)});
+  kill(kNever);
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskWasSlowButHadTimeForTwoSyncs) {
+  cut_until(at(4s));
+  kill(kNever);
+  Drive slower = drive;
+  drive.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 950ms});
+  EXPECT_TRUE(incomplete());
+  slower.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 951ms});
+  EXPECT_THAT(slower.broken(), testing::Not(testing::Contains("ledger.incomplete")));
+}
+
+TEST_F(LostDownlink, IsNotIfItsRelayRestartedWithItAndThenHadASecondsReach) {
+  drive.fault({at(2100ms), kHome, SiteTrouble::kKilled, at(2200ms)});
+  kill(at(0s));
+  cut_until(at(2900ms));
+  EXPECT_TRUE(incomplete());
+  cut_until(at(2901ms));
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotInTheLastSecondOfACarThatWasFrozenOrNeverKilled) {
+  drive.add(CarFault{at(1500ms), kSender, CarTrouble::kPaused, kNever});
+  EXPECT_TRUE(incomplete());
+  drive.add(CarFault{at(3900ms), kSender, CarTrouble::kKilled, kNever});
+  EXPECT_FALSE(incomplete());
+  drive.all<CarFault>().front().at = at(900ms);
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotHiddenByWhatARestartedCarHolds) {
+  drive.add(CarFault{at(3500ms), kSender, CarTrouble::kKilled, at(3600ms)});
+  drive.send(at(2s), kSender, Direction::kDown, CellularKind::kOther, 5000);
+  drive.all<LedgerAnswer>().back().rows = {{kStream, kHome, 0, 4990}};
+  drive.add(HeldEntry{at(9s), kSender, {kStream, kHome, 0, 5000}});
+  EXPECT_TRUE(incomplete());
+}
+
+TEST(MissingUplink, IsNotInTheLastSecondOfARelayThatWasAlreadyFrozen) {
+  Drive drive;
+  drive.spend(at(1s), 1000);
+  drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {}});
+  drive.fault({at(900ms), kHome, SiteTrouble::kPaused, at(3900ms)});
+  drive.fault({at(3900ms), kHome, SiteTrouble::kKilled, at(4s)});
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.incomplete"));
+}
+
 TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong) {
   const Day day{std::chrono::year{2030} / 1 / 1};
   Drive drive;

@@ -104,8 +104,8 @@ void Convoy::find_streams(const Beginnings& beginnings) {
   find_viewings();
 }
 
-// Nothing was shown to it for so long, and nothing of its own came over cellular, that it has left in all but
-// name.
+// Nothing was shown to it for so long, and nothing of its own came on either link, that it has left in all
+// but name.
 bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
   const Instant from = at - kDroveAwayAfter;
   const auto shown = [&](const Frame& frame) { return frame.delivery(viewing.receiver).shown != kNever; };
@@ -114,7 +114,14 @@ bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
            datagram.arrival > from && datagram.arrival <= at &&
            std::ranges::count(datagram.receivers, viewing.receiver) > 0;
   };
+  const auto heard_directly = [&](const DirectMessage& message) {
+    return message.kind == DirectKind::kRequest && message.car == viewing.receiver &&
+           std::ranges::any_of(message.fates, [&](const DirectFate& fate) {
+             return fate.listener == viewing.stream->sender && fate.arrival > from && fate.arrival <= at;
+           });
+  };
   return std::ranges::none_of(viewing.stream->frames_in(from, at), shown) &&
+         std::ranges::none_of(all<DirectMessage>(), heard_directly) &&
          std::ranges::none_of(all<CellularDatagram>(), heard);
 }
 

@@ -170,7 +170,21 @@ class CarLedger {
       }
       add_row(held, gain);
     }
-    return amount(held, line);
+    return std::min(amount(held, line), unentered_that_car_saw(line));
+  }
+
+  // No entry of a car's can make up for a downlink that never reached it.
+  uint64_t unentered_that_car_saw(const Line& line) const {
+    uint64_t seen =
+        line.direction == Direction::kDown ? (restarts_by(kNever) + 1) * kAcknowledgementBytesMax : 0;
+    for (const CellularDatagram* datagram : datagrams_) {
+      if (line_of(*datagram) == line &&
+          (line.direction == Direction::kUp || datagram->fate == CellularFate::kDelivered))
+        seen += datagram->bytes;
+    }
+    Amounts entered;
+    for (const LedgerRow& row : settled_->rows) add_row(entered, row);
+    return seen - std::min(seen, amount(entered, line));
   }
 
   // Lists what the promise leaves aside of a line's missing bytes, and gives the rest.

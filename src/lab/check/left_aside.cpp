@@ -13,15 +13,21 @@ constexpr Duration kSyncExtraMax = 500ms;
 using Spans = std::vector<std::pair<Instant, Instant>>;
 
 // What is left of the time from `from` to `until` when those spans are taken out.
-std::vector<Duration> gaps_between(Spans spans, Instant from, Instant until) {
+Spans gaps_between(Spans spans, Instant from, Instant until) {
   std::ranges::sort(spans);
   spans.emplace_back(until, until);
-  std::vector<Duration> gaps;
+  Spans gaps;
   for (const auto& [begins, ends] : spans) {
-    if (std::min(begins, until) > from) gaps.push_back(std::min(begins, until) - from);
+    if (std::min(begins, until) > from) gaps.emplace_back(from, std::min(begins, until));
     from = std::max(from, ends);
   }
   return gaps;
+}
+
+Duration time_outside(const Spans& spans, Instant from, Instant until) {
+  Duration sum{};
+  for (const auto& [begins, ends] : gaps_between(spans, from, until)) sum += ends - begins;
+  return sum;
 }
 
 // One run of a process, from some moment on.
@@ -30,10 +36,11 @@ struct Life {
   Instant killed = kNever;
   Spans paused;
 
-  Duration running() const {
-    Duration sum{};
-    for (const Duration gap : gaps_between(paused, from, killed)) sum += gap;
-    return sum;
+  Duration running() const { return time_outside(paused, from, killed); }
+  bool ends_within_a_second() const { return killed != kNever && running() <= kSecond; }
+  bool frozen() const {
+    return std::ranges::any_of(paused,
+                               [&](const auto& span) { return span.first < from && from < span.second; });
   }
 };
 
@@ -59,17 +66,22 @@ Life life_of(const SiteFaults& faults, SiteId relay, Instant from) {
 }
 
 // When that relay cannot write to the disk at that site, or what it writes there is later lost.
-Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk) {
+Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk, Instant from, Instant kept_until) {
   Spans spans;
   for (const SiteFault& fault : faults.injected()) {
     using enum SiteTrouble;
     const bool is_cut = fault.trouble == kCut &&
                         ((fault.site == relay && std::ranges::count(fault.cut_from_sites, disk) > 0) ||
                          (fault.site == disk && std::ranges::count(fault.cut_from_sites, relay) > 0));
-    const bool is_down = fault.trouble == kKilled || fault.trouble == kPaused || fault.trouble == kFullDisk ||
-                         (fault.trouble == kSlowDisk && fault.sync_extra >= kSyncExtraMax);
-    if (is_cut || (is_down && fault.site == disk)) spans.emplace_back(fault.at, fault.until);
-    if (fault.trouble != kKilled || fault.site != disk) continue;
+    const bool is_paused = fault.trouble == kPaused && (fault.site == relay || fault.site == disk);
+    if (is_cut || (is_paused && relay != disk)) spans.emplace_back(fault.at, fault.until);
+    if (fault.site != disk) continue;
+    if (fault.trouble == kKilled || fault.trouble == kFullDisk) spans.emplace_back(fault.at, fault.until);
+    if (fault.trouble == kSlowDisk && fault.sync_extra >= kSyncExtraMax) {
+      const Instant synced = relay == disk ? std::max(fault.at, from) + 2 * fault.sync_extra : kNever;
+      spans.emplace_back(fault.at, std::min(fault.until, synced));
+    }
+    if (fault.trouble != kKilled || fault.at > kept_until) continue;
     if (const Instant lost_from = fault.until == kNever ? kLongAgo : fault.disk_lost_from;
         lost_from != kNever)
       spans.emplace_back(lost_from, fault.at);
@@ -77,26 +89,46 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk) {
   return spans;
 }
 
+// Whether that life had a second in which to write to that disk what it would keep until then. A pause breaks
+// off a talk with another relay, but only holds up a write to its own disk.
+bool reaches(const SiteFaults& faults, SiteId relay, const Life& life, SiteId disk, Instant kept_until) {
+  const Spans gaps =
+      gaps_between(out_of_reach(faults, relay, disk, life.from, kept_until), life.from, life.killed);
+  return std::ranges::any_of(
+      gaps, [&](const auto& gap) { return time_outside(life.paused, gap.first, gap.second) >= kSecond; });
+}
+
+Instant restart_after(const SiteFaults& faults, SiteId relay, Instant killed) {
+  Instant restart = killed;
+  for (const SiteFault& fault : faults.injected())
+    if (fault.site == relay && fault.trouble == SiteTrouble::kKilled && fault.at <= restart)
+      restart = std::max(restart, fault.until);
+  return restart;
+}
+
 }  // namespace
 
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const CellularDatagram& datagram) {
   const Life car = life_of(convoy, datagram.car, datagram.at);
-  const bool car_was_alive = car.killed > datagram.at || datagram.direction == Direction::kUp;
-  return (car_was_alive && car.running() <= kSecond) ||
-         life_of(faults, datagram.relay, datagram.at).running() <= kSecond;
+  const Life relay = life_of(faults, datagram.relay, datagram.at);
+  if (datagram.direction == Direction::kUp)
+    return car.ends_within_a_second() || (relay.ends_within_a_second() && !relay.frozen());
+  return relay.ends_within_a_second() ||
+         (car.ends_within_a_second() && !car.frozen() && car.killed > datagram.at);
 }
 
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const CellularDatagram& datagram) {
   if (datagram.direction != Direction::kDown) return false;
   if (datagram.fate == CellularFate::kDelivered &&
-      life_of(convoy, datagram.car, datagram.arrival).running() > 0us)
+      life_of(convoy, datagram.car, datagram.arrival).running() > kSecond)
     return false;
-  const Life relay = life_of(faults, datagram.relay, datagram.at);
-  for (size_t site = 0; site < faults.site_count(); ++site) {
-    Spans spans = out_of_reach(faults, datagram.relay, static_cast<SiteId>(site));
-    spans.insert(spans.end(), relay.paused.begin(), relay.paused.end());
-    const std::vector<Duration> gaps = gaps_between(std::move(spans), relay.from, relay.killed);
-    if (std::ranges::any_of(gaps, [](Duration gap) { return gap >= kSecond; })) return false;
+  // A count that is on the relay's own disk at a restart gets another chance.
+  for (Instant from = datagram.at; from != kNever;) {
+    const Life life = life_of(faults, datagram.relay, from);
+    for (size_t site = 0; site < faults.site_count(); ++site)
+      if (reaches(faults, datagram.relay, life, static_cast<SiteId>(site), kNever)) return false;
+    if (life.killed == kNever || !reaches(faults, datagram.relay, life, datagram.relay, life.killed)) break;
+    from = restart_after(faults, datagram.relay, life.killed);
   }
   return true;
 }

@@ -43,7 +43,8 @@ std::vector<Instant> find_heard(const Convoy& convoy, const Viewing& viewing) {
     for (const DirectFate& fate : message.fates)
       if (message.car == viewing.stream->sender && fate.listener == viewing.receiver)
         heard.push_back(fate.arrival);
-  std::erase_if(heard, [&](Instant at) { return at == kNever || at < viewing.stream->first_capture(); });
+  std::erase(heard, kNever);
+  for (Instant& at : heard) at = std::max(at, viewing.stream->first_capture());
   std::ranges::sort(heard);
   return heard;
 }
@@ -87,6 +88,22 @@ void RepairPath::find_round_trips() {
     progress.arrived = datagram->arrival;
     if (++progress.legs == 4) trips_.push_back({progress.begun, datagram->arrival});
   }
+}
+
+Instant RepairPath::joined() const {
+  const Stream& stream = *viewing_.stream;
+  Instant first = viewing_.first_shown;
+  for (const Frame& frame : viewing_.frames) {
+    if (frame.capture() >= first) break;
+    for (const auto& [packet, story] : frame.delivery(viewing_.receiver).stories)
+      first = std::min(first, story.asked);
+  }
+  for (const CellularDatagram* datagram : stream.cellular) {
+    if (datagram->car == viewing_.receiver && datagram->direction == Direction::kUp &&
+        datagram->at >= viewing_.from)
+      return std::min(first, datagram->at);
+  }
+  return first;
 }
 
 Instant RepairPath::first_round_trip(Instant from) const {

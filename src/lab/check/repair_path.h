@@ -27,6 +27,9 @@ class RepairPath {
   bool exists(Instant at) const;
   bool has_break(Span span) const;  // at some moment of it, no path existed
 
+  // When the receiver first showed a frame, asked for a packet or sent over cellular; kNever if it never did.
+  Instant joined() const;
+
   // The end of the first round trip that began at or after `from`, or kNever.
   Instant first_round_trip(Instant from) const;
 

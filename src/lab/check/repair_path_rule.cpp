@@ -80,7 +80,7 @@ Span check_fault(const Convoy& convoy, const RepairPath& path, const SiteFault& 
   Instant checked = kLongAgo;
   for (const Instant strike : strikes) {
     // A receiver has no one to reach before it has joined the stream.
-    const Instant from = std::max(strike, path.viewing().first_shown);
+    const Instant from = std::max(strike, path.joined());
     if (from < fault.until && from > std::exchange(checked, from))
       restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
   }
