@@ -88,6 +88,19 @@ TEST_F(Relays, ASecondReceiverIsServedFromTheCache) {
   EXPECT_EQ(trip->core(kFirst).relay().load(trip->now()).cache_bytes, 0);
 }
 
+TEST_F(Relays, AHandoffBetweenTwoRequestsForAPacketCostsNoFrame) {
+  for (Duration before{}; before < 33ms; before += 3ms) {
+    begin();
+    delay_far_requests();
+    lose_a_packet_of_every(1);
+    trip->run_to_next_frame();
+    trip->run(before);
+    trip->hand_off(kSender, kSecond);
+    EXPECT_EQ(trip->run_counting_missed(400ms), 0) << "phase " << to_ms(before);
+    EXPECT_EQ(count(kSecond, Counter::kCacheMisses), 0) << "phase " << to_ms(before);
+  }
+}
+
 TEST_F(Relays, TheOldRelayServesUntilEveryReceiverHasComeToTheNewOne) {
   begin();
   lose_a_packet_of_every(1);

@@ -116,6 +116,9 @@ void Granter::decide(Instant now) {
         asks.push_back(&ask);
       }
     }
+    // After a move, the stream's relay has nothing that was uploaded before.
+    for (SentPacket& packet : frame.packets)
+      if (packet.uploaded_to != path_.site()) packet.uploaded_to = kNoSite;
     const Asks chosen = buyer_.choose(frame, asks, audience_.upkeep_bytes_per_s(), now);
     if (!chosen.empty()) grant(frame, chosen, now);
   }
