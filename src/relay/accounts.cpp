@@ -30,8 +30,8 @@ Accounts::Account& Accounts::count(const Key& key, uint64_t up, uint64_t down, I
   const auto [found, is_new] = accounts_.try_emplace(key);
   Account& account = found->second;
   if (is_new) {
-    // A replay of a handshake, even to a later run of this relay, then yields the same entry with totals no
-    // larger, and so changes nothing in the ledger.
+    // However often a handshake is replayed, even to later runs of this relay, its answers on one day then
+    // share an entry.
     account.writer = WriterId{key.handshake != 0 ? key.handshake : context_.entropy.next()};
     rounds_.emplace_back(now, key);
   }
@@ -77,16 +77,18 @@ void Accounts::count_handshake(uint64_t name, CarId car, StreamId stream, Handsh
   const Day answered = day_of(answering_->time);
   answering_->key = {car, on_day(stream, answered), name};
   // A car without a date takes that of whichever relay answers first, so only it can file what it sent.
-  if (day != wire::DayMark::kUndated)
-    count({car, on_day(stream, wire::day_marked(day, answered)), name}, context_.billed(bytes.up), 0, now);
+  if (day != wire::DayMark::kUndated) {
+    answering_->attach_key = {car, on_day(stream, wire::day_marked(day, answered))};
+    answering_->attach_bytes = context_.billed(bytes.up);
+  }
   count(answering_->key, 0, context_.billed(bytes.down), now);
   unproved_.insert_or_assign(name, *answering_);
 }
 
-void Accounts::note_handshake_proved(uint64_t name) {
+void Accounts::note_handshake_proved(uint64_t name, Instant now) {
   const auto proved = unproved_.extract(name);
   if (!proved) return;
-  const auto& [ballot, time, key] = proved.mapped();
+  const auto& [ballot, time, key, attach_key, attach_bytes] = proved.mapped();
   vote_.cast(ballot);
   if (std::chrono::abs(ballot.own.read(ballot.cast) - time) > kClockWrongBeyond) {
     context_.counters.add(Counter::kCarClocksWrong);
@@ -96,6 +98,7 @@ void Accounts::note_handshake_proved(uint64_t name) {
   if (!clocks_agree(time, context_.wall)) today_ = day_of(agreed_time(ballot.cast));
   date_due_ = kLongAgo;
   join_to_stream(key);
+  if (attach_bytes > 0) count(attach_key, attach_bytes, 0, now);
 }
 
 // A proved handshake needs no entry of its own: its account becomes the stream's, or is added to it.

@@ -44,7 +44,7 @@ class Accounts {
   WallTime time() const { return answering_->time; }
   void count_handshake(uint64_t name, CarId car, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
                        Instant now);
-  void note_handshake_proved(uint64_t name);  // a fresh datagram has come under its keys
+  void note_handshake_proved(uint64_t name, Instant now);  // a fresh datagram has come under its keys
 
   // `writer` is the car's present run.
   void submit_report(CarId car, WriterId writer, const wire::UsageReport& report, const Receipt& receipt,
@@ -89,6 +89,10 @@ class Accounts {
     ClockVote::Ballot ballot;
     WallTime time;  // as given in its answer
     Key key;
+    // An attach may be a replay of one that was billed, so its own bytes wait for the proof. Without one, the
+    // car's count has them.
+    Key attach_key;
+    uint64_t attach_bytes = 0;
   };
   struct Ticket {
     Instant issued;

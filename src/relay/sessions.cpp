@@ -97,7 +97,7 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     return nullptr;
   }
   if (!std::exchange(session->proved, true)) {
-    accounts_.note_handshake_proved(session->handshake_name);
+    accounts_.note_handshake_proved(session->handshake_name, now);
     context_.counters.add(Counter::kAttaches);
   }
   if (parsed.counter == session->channel.newest()) session->address = from;

@@ -2,7 +2,7 @@
 // passes. It does not know what the datagrams mean.
 //
 // An attach can be replayed, so a session counts for nothing against the car's older one until a datagram
-// under its keys proves it. Its bytes are billed at once, since only the relay knows of a lost answer.
+// under its keys proves it. Its answer is billed at once, since only the relay knows of a lost answer.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

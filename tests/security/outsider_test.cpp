@@ -144,6 +144,34 @@ TEST_F(Outsider, ReplaysAfterRestartsAndAtOtherPartiesDoNothing) {
   expect_no_effect();
 }
 
+// On a second visit to a relay, a car's attach is billed in the account that its stream already has there.
+TEST_F(Outsider, AReplayedAttachOfASecondVisitIsNotBilledAgainAfterARestart) {
+  std::vector<Datagram> heard;
+  run_both(1s);
+  for (const SiteId site : {SiteId{1}, SiteId{0}}) {
+    for (Street* each : {&street, &control}) each->hand_off(kSender, site);
+    heard = record(street, 2s);
+    control.run(2s);
+  }
+  std::erase_if(heard, [](const Datagram& datagram) { return datagram.kind() != Kind::kAttach; });
+  ASSERT_FALSE(heard.empty());
+  for (Street* each : {&street, &control}) each->start_relay(SiteId{0});
+  run_both(2s);
+  size_t answers = 0;
+  for (const Datagram& old : heard) {
+    if (const size_t bytes = bytes_answering(old)) answers += bytes + car::Policy{}.overhead_bytes;
+  }
+  run_both(2s);
+  ASSERT_GT(answers, 0);
+  auto expected = control.outcome().ledger;
+  size_t extra_down = 0;
+  for (const auto& [row, bytes] : street.outcome().ledger) {
+    EXPECT_EQ(bytes.first, expected[row].first);
+    extra_down += bytes.second - expected[row].second;
+  }
+  EXPECT_LE(extra_down, answers) << "only the new answers, which the relay did send";
+}
+
 TEST_F(Outsider, AnOldRecordingShowsNoFrameToACarThatIsWaitingForThatSender) {
   const std::vector<Datagram> heard = record(control, 2s);
   ASSERT_GT(control.frames_shown(kNear), 30);
