@@ -8,7 +8,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kTimeLeftMin = 3ms;
-constexpr double kSavedSeconds = 3;
+constexpr double kSavedSeconds = 12;  // of airtime, for a burst
 
 // On a crowded channel resends cause more loss than they mend. A burst passes, so it counts for less.
 constexpr double kDamagedShareMax = 0.3;

@@ -10,7 +10,7 @@ class Resender {
  public:
   Resender(Context& context, StreamId stream) : context_(context), stream_(stream) {}
 
-  // Video earns the airtime, and a few seconds' worth can be saved up.
+  // Video earns the airtime, and some can be saved up.
   void earn(size_t frame_bytes, double stream_bytes_per_s);
 
   // The frame is over. How many receivers asked for part of it is a sign of how crowded the channel is.
