@@ -20,6 +20,7 @@ bool borders(const Offset& to, const std::vector<Placed>& others) {
   double high = std::max(1.0, kNearMetres / (to.length() + 1));
   double low = -high;
   for (const auto& [id, other] : others) {
+    if (&other == &to) continue;
     // The spot to / 2 + t x (to, turned left) is nearer to the origin while t x slope <= room.
     const double slope = 2 * (to.east * other.north - to.north * other.east);
     const double room = other.east * (other.east - to.east) + other.north * (other.north - to.north);
