@@ -10,6 +10,7 @@ NATIVE := $(shell dpkg --print-architecture 2> /dev/null)
 ARCH ?= $(NATIVE)
 PACKAGED := $(if $(filter-out $(NATIVE),$(ARCH)),$(ARCH),release)
 ARM64_TESTS := base_tests wire_tests car_tests relay_tests security_tests ledger_tests
+TOO_LONG_TO_EMULATE := LedgerModel.*:ClosingModel.*:LongOutage.*:*ForAnHour*
 EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 
 .PHONY: all demo test test-arm64 sanitize test-programs lint format package benchmarks bench-peers bench-relay clean help
@@ -54,7 +55,8 @@ test-arm64: all build/arm64/build.ninja  ## Run the cores' tests for ARM64 under
 	@packages/install test
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS)
 	for tests in $(ARM64_TESTS); do for shard in $$(seq 0 7); do \
-	  echo GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1; \
+	  echo GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1 \
+	    "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \
 	done; done | xargs -L 1 -P $(JOBS) env
 	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
 	  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
