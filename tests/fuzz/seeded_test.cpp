@@ -1,4 +1,4 @@
-// A quick, repeatable pass of the fuzz targets. docs/security.md says how to run them under libFuzzer.
+// A quick, repeatable pass of the fuzz targets. README.md beside this file says how to run libFuzzer.
 #include <gtest/gtest.h>
 
 #include "fuzz/targets.h"
