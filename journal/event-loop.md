@@ -30,4 +30,4 @@ and 1.78% to 1.91 and 1.64%, and the receiver from 1.89 and 1.59% to 1.83 and 1.
 **Not tried.** Sleeping a millisecond after each packet would cut a receiver's wake-ups by more than half, since the kernel
 keeps the arrival times. It would also take up to a millisecond from every repair, and missed frames matter more.
 
-The result is close to the limit, and over it in a bad minute: see [the benchmark](../docs/benchmarks.md#the-car).
+The result is close to the limit, and over it in a bad minute: see [the benchmark](../docs/benchmarks.md).
