@@ -1,0 +1,44 @@
+"""The city file, keys and configs of release 0.1.0, in the folder version-1, under this release."""
+
+import functools
+import re
+import shutil
+import tomllib
+from pathlib import Path
+
+from fleet import FleetTest, Member, free_port, until
+
+
+class Upgrade(FleetTest):
+    def setUp(self) -> None:
+        super().setUp()
+        shutil.copytree(Path(__file__).parent / "version-1", self.folder)
+        for key in self.folder.glob("*.key"):
+            key.chmod(0o600)
+        moved = functools.cache(lambda _: f"127.0.0.1:{free_port()}")
+        for file in self.folder.glob("*.toml"):
+            file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda old: moved(old[0]), file.read_text()))
+
+    def start(self, role: str, number: int) -> Member:
+        config = (self.folder / f"{role}-{number}.toml").read_text()
+        member = self.member(role, number)
+        member.config.write_text(config)
+        member.http = tomllib.loads(config)["http"]
+        return member.start()
+
+    def test_the_fleet_streams_and_bills_and_keeps_its_revocation(self) -> None:
+        # The credentials are renewed because they may have expired. That checks their old signatures.
+        self.assertIn("car 9 was revoked", self.sidelink("renew", ".", expect=2))
+        relays = [self.start("relay", site) for site in range(3)]
+        until("the relays are ready", lambda: all(relay.ready() for relay in relays))
+        cars = [self.start("car", number) for number in (1, 2, 3)]
+        until("both receivers join", lambda: (cars[0].api("GET", "status")["streaming"]["receivers"] == 2))
+        for number, car in enumerate(cars, 1):
+            until(f"car {number} has a relay", lambda: car.api("GET", "status")["relay"] is not None)
+            until(f"car {number} is billed", lambda: self.billed("--car", str(number)) > 0)
+
+    def test_rotations_that_were_begun_can_be_finished(self) -> None:
+        self.sidelink("rotate", "relay", "1", "--finish")
+        self.sidelink("rotate", "fleet", "--finish")
+        self.sidelink("renew", "car-2.key")
+        self.assertIn("now retired", self.sidelink("renew", "car-1.key", expect=2))
