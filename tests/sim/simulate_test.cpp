@@ -138,6 +138,19 @@ TEST_F(Simulate, TheLedgerHasWhatWasSentIntoACellOutageAndTheGapsOfHandoffs) {
   EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0);
 }
 
+// In a city this large the relay is no home of most of its cars, so only its outbox has their lost downlinks.
+TEST_F(Simulate, ARelayThatWasCutOffSubmitsWhatItKeptAfterARestart) {
+  const check::Judgement judgement = judge(parse(R"(
+    duration_s = 14
+    city.sites = 30
+    cellular.loss = 0.1
+    convoys = [{count = 3, sites = [0, 0]}]
+    events = [{at_s = 2, do = "cut", site = 0, from = "relays", for_s = 7},
+              {at_s = 8, do = "kill", site = 0, disk = "power_loss", for_s = 0.5}])"));
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0);
+}
+
 TEST_F(Simulate, RefusesAnUnknownSetting) {
   const Scenario scenario{.policy = {.settings = {"speed=9"}}};
   EXPECT_THAT(simulate(scenario, {out()}).error().message, HasSubstr("request_copy"));
