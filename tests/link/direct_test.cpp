@@ -162,9 +162,21 @@ class LosslessChannel : public testing::Test {
 
 TEST_F(LosslessChannel, DatagramsLeaveAtTheRadiosRateAndKeepTheirOrder) {
   spec().reorder_share = 0;
-  const auto receptions = send(1000, 0us);
+  const auto receptions = send(100, 0us);
   EXPECT_TRUE(std::ranges::is_sorted(receptions, {}, &DirectChannel::Reception::arrival));
-  EXPECT_NEAR(to_ms(receptions.back().arrival), 400 + 2.25, 0.75);
+  EXPECT_NEAR(to_ms(receptions.back().arrival), 40 + 2.25, 0.75);
+}
+
+TEST_F(LosslessChannel, WhatWouldWaitPastTheDeadlineIsDroppedAndHoldsUpNothing) {
+  spec().reorder_share = 0;
+  const auto receptions = send(10'000, 200us);
+  size_t carried = 0;
+  for (size_t i = 0; i < receptions.size(); ++i) {
+    if (receptions[i].arrival == kEndOfTime) continue;
+    ++carried;
+    EXPECT_LT(receptions[i].arrival - i * 200us, 60ms);
+  }
+  EXPECT_NEAR(carried, 5'000, 150);
 }
 
 TEST_F(LosslessChannel, DelaysReorderingAndCopiesAreAsStated) {

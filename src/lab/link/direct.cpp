@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "base/frame.h"
+
 namespace sidelink::lab {
 namespace {
+
+constexpr size_t kDriverBytes = 16'000;  // what a car has handed to its kernel, and so cannot drop
 
 uint32_t distance(uint32_t a, uint32_t b) { return std::max(a, b) - std::min(a, b); }
 
@@ -106,13 +110,14 @@ DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
 
 DirectChannel::Airing DirectChannel::transmit(uint32_t from, RunTime now, size_t bytes) {
   const RunTime start = std::max(now, radio_free_[from]);
+  if (start - now > kFrameDeadline + airtime_of(*spec_, kDriverBytes)) return {now, now, true};
   radio_free_[from] = start + airtime_of(*spec_, bytes);
   return {start, radio_free_[from]};
 }
 
 DirectChannel::Reception DirectChannel::receive(uint32_t from, uint32_t to, Airing airing,
                                                 double airtime_excess) {
-  if (conditions_.lost(from, to, airing.start)) return {};
+  if (airing.dropped || conditions_.lost(from, to, airing.start)) return {};
   const uint32_t pair = from * (2 * range_ + 1) + (to + range_ - from);
   const Dice dice = dice_[pair][airing.start.count()];
   if (airtime_excess > 0 && dice[kCrowding].chance(spec_->crowding * airtime_excess)) return {};

@@ -53,6 +53,7 @@ class DirectChannel {
   struct Airing {
     RunTime start{};
     RunTime end{};
+    bool dropped = false;  // it would have waited longer than a car lets it
   };
   struct Reception {
     RunTime arrival = kEndOfTime;    // kEndOfTime: lost
