@@ -31,7 +31,7 @@ last quick one is 700 ms old. Comparing with the present request's time was wron
 We kept the frames.
 
 **Outages on the measured traces.** Optimism lost: taking every journey for 3 ms quicker rescued a sixth fewer frames, because long
-shots used up the allowance for late bytes. Buying wholly lost frames at any price while there is plenty, and repeating a request while an outage is
+shots used up the allowance for late bytes. Paying more for wholly lost frames while the link is dead, and repeating a request while an outage is
 young, won back the 0.1 that the simpler market had lost there. The same greed for every frame of a burst
 (0041088) froze `street-single` for 0.14 longer.
 

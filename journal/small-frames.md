@@ -32,7 +32,7 @@ The sender shrinks while any level is above zero. The first loop is 613c550.
 
 A twentieth of a point of missed frames halves the frozen time. With 0.2 s and a gap of 150 ms (7092f34), `street` missed 5.01 on fresh
 seeds at full length, over its target of 4.9. We kept 0.13 s and 250 ms, with 0.8 s held back from the market, which gained 0.06. Some
-twenty other settings were each within 0.03 of that, or worse.
+twenty other settings were each within 0.03 of that, or worse. Two further sets of three fresh seeds gave 5.06 and 4.92: the target is missed.
 
 **Wrong guesses.**
 - That a large cushion would pay once bursts were cheap. Each point that it gains in bursts loses nearly two in fades.
@@ -53,7 +53,16 @@ That gained 0.06 on `street-single` over going on shrinking.
 faster. On a 3 Mbps radio that misses 11.5% of frames, and fixed frames miss 99.9%. Frames still fill most of each interval, which
 leaves repairs little time.
 
-**The direct resend.** Sending a small frame up to four times took `street` from 0.75 to 0.60.
+**The direct resend.** Sending a small frame up to four times took `street` from 0.75 to 0.60. At a `crowding` of 0.1,
+letting those resends use the airtime that the frame left free, with no full frames at the limit of half, took 0.83 to 0.62. With fixed
+frames, saving 20 s of airtime and not 3 gains 0.25 on an empty channel, and loses 0.8 at a `crowding` of 0.5. We save 12 s.
+
+**Outages.** On the measured traces, asking a millisecond sooner while nearly everything is being lost gained 0.11. Staying small for
+300 ms after an outage gained nothing, and buying its first, full frames lost 0.07.
+
+**Staying small with the real encoder.** Each change of size costs a key frame, so we tried resuming small frames only once 0.3 s of income
+had been saved. Over 20 seeds of the highway clip that lost: 6.06% missed against 5.97%, and 25.6 dB at the worst 1% against 28.7. The full
+frames between small ones are what pays for them.
 
 ## Scattered loss
 
