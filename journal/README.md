@@ -75,5 +75,6 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [An independent reading: what the code assumes, and which tests were loosened](independent-reading.md)
 - [A second reading, of the later changes](second-reading.md)
 - [The check from outside](outside-check.md)
+- [The upgrade to 0.2.0, and a pilot's first day](upgrade.md)
 - [The baseline, and what has changed since](baseline.md)
 - [An independent design review](design-review.md)
