@@ -74,6 +74,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 
 - [An independent reading: what the code assumes, and which tests were loosened](independent-reading.md)
 - [A second reading, of the later changes](second-reading.md)
+- [An independent audit: the set-asides, the changed tests, closing and attaching](independent-audit.md)
 - [The check from outside](outside-check.md)
 - [The upgrade to 0.2.0, and a pilot's first day](upgrade.md)
 - [The baseline, and what has changed since](baseline.md)

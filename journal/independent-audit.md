@@ -1,0 +1,79 @@
+# An independent audit: the set-asides, the changed tests, closing and attaching
+
+A model that had written none of the code read the checker's exemptions against the promises, the tests that had changed since 6ff8630, and the
+two newest mechanisms. Each suspicion became a test, which was seen to fail before anything was mended.
+
+## What the checker sets aside
+
+All four clauses (`still_held`, `last_second`, `reached_no_disk`, `cap_wins`) are counted in the verdict, in `summary.json` and in a search's totals.
+
+`cap_wins` follows the promise: nominal rate, 2,600 bytes a receiver, and the clock from the next datagram. It also demands 200 ms of silence, which only narrows it.
+But an older, unlisted exemption stood in front of it, and the ledger's three were all too wide. 2d51d6d narrows them, each with a test just outside the line.
+
+| it excused | now |
+| --- | --- |
+| any receiver that had not yet *shown* a frame, from promise 5, and listed nothing | its clock starts when it first asks for a packet or sends over cellular |
+| everything sent to a frozen party that was killed later, however long the freeze | the party must have been running then |
+| the "last second" of a party that was paused for good and never killed | it must be killed |
+| a relay that ran for seconds beside a sound disk, if a 10 ms pause fell in each | pauses only delay a write to its own disk |
+| any length of time on a disk that was slowed by 500 ms | two syncs, and then the second |
+| counts on a relay's disk at a restart, if that disk was lost later | the next run has its second too |
+| downlinks that never arrived, under a restarted car's held entry | a held entry explains only bytes that its car saw |
+| the end of a stream whose receiver was still asking on the direct link | such a receiver has not left |
+
+Left as they were:
+- A disk whose relay never returns has not survived. Nothing could read it.
+- Reach to another relay's disk must be an unbroken second.
+- A receiver has left after 14 s with no frame and no word. The promise does not define leaving.
+- What a car holds is its own word. The meter now bounds it.
+
+### Planted bugs
+
+| bug | checker before | after |
+| --- | --- | --- |
+| a receiver sends no probe until it has delivered a frame; `sim --search 1000 --seed 9100000` | 3 seeds fail, as without the bug | 20 fail |
+| a relay forgets its outbox at a restart; the same search | missed | missed |
+| the same, in 30 sites, cut off and then restarted | 0.99% short: fails | the same |
+| the same, and its disk is lost 5 s later | 0.000%, all set aside | 0.45% short, which is under the limit |
+
+The search misses the second, probably because its cities have at most nine sites, where a relay is a home of most shards. The third row is now
+`Simulate.ARelayThatWasCutOffSubmitsWhatItKeptAfterARestart`.
+
+The narrower rules failed no seed of the unplanted product that the old ones passed. Of 1,500 seeds from 9100000 and 4,000 from 9200000, seven fail under both, all on promise 5:
+`no_repair_path` in 9100272, 9100391, 9100405, 9200806, 9201865 and 9203952 (2.1 to 4.0 s), and `rescues_stopped` in 9101159 (1 Mbps; no frame rescued for 17 s).
+That was the product of 6091286, and they were not traced.
+
+## The changed tests
+
+| change | verdict |
+| --- | --- |
+| outages, the directory, knocks and their tests deleted; lost downlinks billed | right: the mechanism or the promise changed |
+| a release no longer follows its sender's handoff | **a regression.** The sender paid for a release that the new relay could not serve, and the frame was missed. It now uploads again (a3aa013); `AHandoffBetweenTwoRequestsForAPacketCostsNoFrame` |
+| `ARevokedRelayIsShunned…`, not listed | **it could no longer fail,** since no car used that relay. The stream now moves there first |
+| `ADeadRelayIsLeftWithinASecond…` | an answer already on its way could satisfy it. It now demands the new relay |
+| `ASessionThatIsProvedAfterItsSuccessor…` made by a restart | as strict: it fails with the old routing planted |
+| 1.7 s for a blind convoy to follow its sender; 6 s to return to a woken relay | slower than before, by design. The first is within the promise, and the second misses no frame |
+| the model believes no majority that names a later life | right: it is the query's own rule, and real queries are held to it too |
+| late `answered` times, damage tests, capture clock, late joiner, the demo's burst | as strict, or following the new behaviour |
+| ledger lines summed over days; frames due low by a burst's; streams that end unwatched | right under the new promises. `wrong_day` is not judged in `run` |
+| a new link's reordering, tested at 0.5 ms and not 3 ms; not listed | harmless: on `reorder` for 15 s, 4.1% of repair bytes are spurious, and 4.6% in the release |
+| the encoder's floor in an outage, and learning a burst's length, deleted; not listed | they went with their mechanisms |
+| the emulated radio drops what would wait 50 ms | true to the car, but kinder than the release's emulator on an overloaded radio |
+| the outside check stops the clock for a lagging relay while the cell is too slow for any repair | sensible, and only for new kinds of fault, but the promise does not say it. Judged from that rule's code alone |
+
+No scenario was made easier. The search draws more kinds, and no fewer faults. Every planted patch still applied.
+
+## Closing days
+
+No wrong answer was found, in reading or in two new tests. One adds seven sites and retires seven, with a close, late bytes and a repeat of every entry between each two.
+The other writes off a site after a close, with another disk rolled back to before it. Both run on the model's stores, not SQLite. Restores were only read, beside their existing tests.
+
+One limit is against the letter of promise 4. An entry that comes for a settled day, nine days late or more, is acknowledged and then dropped as a repeat, and nothing counts it.
+
+## Attaching
+
+- **Nonces.** A session's keys take in 64 random bits of the relay's. The car forgets an attach once it is answered, so a repeated answer resets no counter.
+- **A repair twice.** A grant is sealed in one session, whose window takes it once, and no session outlives its relay.
+- **Replay: a wrong answer.** On a car's second visit to a relay, its attach joins the stream's account. A replay after a restart was then billed again, in an entry of its own.
+  The relay now counts an attach only once it is proved (6091286); the car's own count has the others. The answer to a replay is really sent, and is still billed.
+  Refusing old attaches by their date would end that too, but would shut out a car whose clock is wrong.
