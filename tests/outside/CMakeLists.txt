@@ -5,3 +5,6 @@ add_test(NAME outside.promises COMMAND Python3::Interpreter -B -m unittest -v ou
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests)
 set_tests_properties(outside.promises PROPERTIES LABELS realtime RUN_SERIAL ON TIMEOUT 600
   ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
+
+# The check compiles this itself, so that it needs no build tree. The target holds it to our warnings and linter.
+add_library(outside_wrong_date OBJECT wrong_date.cpp)

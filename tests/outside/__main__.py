@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from . import cars, judge, record, relays, roles
-from .machine import BrokenRecord, Clock
+from .machine import BrokenRecord, Clock, pick_cpu
 
 
 def _numbers(text: str) -> list[int]:
@@ -26,7 +26,8 @@ def _arguments() -> argparse.Namespace:
             command.add_argument("--sidelink", default="sidelink", help="the program; by default, from PATH")
         if name in ("run", "prepare"):
             command.add_argument("--seed", type=int, default=1)
-            command.add_argument("--long", action="store_true", help="five rounds of faults, eight convoys")
+            command.add_argument("--long", action="store_true", help="three rounds of faults, ten convoys")
+            command.add_argument("--rounds", type=int, help="this many rounds of 88 s instead")
         if name in ("relays", "cars"):
             command.add_argument("--only", type=_numbers, required=True, help="sites or convoys, such as 0,1")
             command.add_argument("--start", type=float, required=True, help="Unix time, the same for all")
@@ -48,9 +49,11 @@ def _act(options: argparse.Namespace) -> None:
             raise RuntimeError(f"--start must be at least {roles.LEAD_TIME} s ahead")
         clock.sleep_until(-roles.LEAD_TIME)
         role = relays.run if options.command == "relays" else cars.run
-        role(program, options.folder, options.only, clock, options.out)
+        cpus = {number: pick_cpu(place) for place, number in enumerate(options.only)}
+        role(program, options.folder, cpus, clock, options.out)
         return
-    size = roles.LONG if options.long else roles.SHORT
+    size = dict(roles.LONG if options.long else roles.SHORT)
+    size["rounds"] = options.rounds or size["rounds"]
     if options.command == "run":
         roles.run_here(program, options.folder, options.seed, size)
     else:

@@ -6,17 +6,16 @@ from itertools import accumulate
 from math import inf
 
 from . import wire
-from .plan import FLOOR_PERCENT, VIDEO_BYTES_PER_S
+from .plan import ENCODED, FPS, VIDEO_BYTES_PER_S
 from .record import Datagram, Drive, Frame, Record
 from .verdict import Verdict, sessions
 
 CAP, WINDOW = 0.08, 10.0
 _INSTANT = 1e-7
-# The rule for windows needs the source to keep its floor, to within 200 ms of video.
-_FLOOR_BYTES = VIDEO_BYTES_PER_S * FLOOR_PERCENT / 100 * (WINDOW - 0.2)
+_FLOOR_SLACK = 0.2
 
 
-class _Tally:
+class Tally:
     def __init__(self, events: list[tuple[float, int]]) -> None:
         events = sorted(events)
         self.times = [at for at, _ in events]
@@ -26,12 +25,12 @@ class _Tally:
         return self._sums[bisect_right(self.times, stop)] - self._sums[bisect_right(self.times, start)]
 
 
-class _Bill:
+class Bill:
     """A datagram whose time is in doubt counts in every span in which it may have left."""
 
     def __init__(self, datagrams: list[Datagram]) -> None:
-        self._maybe = _Tally([(sent.earliest, sent.size) for sent in datagrams])
-        self._surely = _Tally([(sent.at, sent.size) for sent in datagrams])
+        self._maybe = Tally([(sent.earliest, sent.size) for sent in datagrams])
+        self._surely = Tally([(sent.at, sent.size) for sent in datagrams])
         self.times = {*self._maybe.times, *self._surely.times}
 
     def between(self, start: float, stop: float) -> int:
@@ -42,7 +41,7 @@ def _bills(drive: Drive, verdict: Verdict) -> dict[int, list[Datagram]]:
     """Each datagram goes to the camera's latest stream among those that bore the name that it gives."""
     starts: dict[int, dict[int, float]] = defaultdict(dict)
     for (name, _), frame in drive.on_air.items():
-        starts[name].setdefault(frame.session, frame.captured)
+        starts[name][frame.session] = min(frame.captured, starts[name].get(frame.session, inf))
     bills = defaultdict(list)
     for sent in drive.up + drive.down:
         named = starts.get(sent.message.stream)
@@ -54,14 +53,36 @@ def _bills(drive: Drive, verdict: Verdict) -> dict[int, list[Datagram]]:
     return bills
 
 
-def _check_stream(car: int, frames: list[Frame], bill: _Bill, verdict: Verdict) -> None:
-    video = _Tally([(frame.captured, frame.size) for frame in frames])
+def _shortfall(drive: Drive, video: Tally, start: float) -> float:
+    """The most video that a sender could count on for that window, at its floor, and did not get.
+
+    Our pictures always let an encoder keep its rate, so its small frames are by choice and excuse nothing.
+    """
+    if drive.convoy.kind == ENCODED:
+        return 0
+    stop, floor = start + WINDOW, VIDEO_BYTES_PER_S * drive.convoy.floor_percent / 100
+    moments = [start, *video.times[bisect_right(video.times, start):bisect_right(video.times, stop)]]
+    return max(0, *(floor * (stop - at - _FLOOR_SLACK) - video.between(at, stop) for at in moments))
+
+
+def _window_share(drive: Drive, bill: Bill, video: Tally, start: float, verdict: Verdict) -> float:
+    spent, sent = bill.between(start, start + WINDOW), video.between(start, start + WINDOW)
+    if spent < CAP * sent:
+        return spent / sent
+    share = spent / max(sent + _shortfall(drive, video, start), 1)
+    if share < CAP:
+        verdict.keep_worst("budget.excess_bytes_of_a_fallen_source_max", spent - CAP * sent)
+    return share
+
+
+def _check_stream(drive: Drive, frames: list[Frame], bill: Bill, verdict: Verdict) -> None:
+    car, video = drive.convoy.cars[0], Tally([(frame.captured, frame.size) for frame in frames])
     first, last = frames[0].captured, frames[-1].captured
     # A window's sums change only as one of its ends passes an event, so these are all the windows there are.
     edges = {at - back + side for at in (*bill.times, *video.times) for back in (0, WINDOW)
              for side in (-_INSTANT, _INSTANT)}
     shares = {
-        "window": [(bill.between(s, s + WINDOW) / max(video.between(s, s + WINDOW), _FLOOR_BYTES), s)
+        "window": [(_window_share(drive, bill, video, s, verdict), s)
                    for s in edges if first - 2 * _INSTANT <= s <= last - WINDOW + 2 * _INSTANT],
         "from_start": [(bill.between(-inf, at) / max(video.between(-inf, at), 1), at)
                        for at in bill.times if at <= first + WINDOW],
@@ -77,14 +98,13 @@ def _check_stream(car: int, frames: list[Frame], bill: _Bill, verdict: Verdict) 
     verdict.figures["budget.stream_bytes"] += video.between(-inf, inf)
 
 
-def _check_below_floor(drive: Drive, frames: list[Frame], bill: list[Datagram], verdict: Verdict) -> None:
-    """A second is the shortest time over which docs/promises.md measures a source's rate."""
-    known, car = frames[0].captured + 1, drive.convoy.cars[0]
-    for sent in bill:
-        if sent.message.kind in (wire.UPLOAD, wire.RELEASE) and sent.at >= known:
+def _check_below_floor(drive: Drive, start: float, stop: float, verdict: Verdict) -> None:
+    car = drive.convoy.cars[0]
+    for sent in drive.up:
+        if sent.message.kind in (wire.UPLOAD, wire.RELEASE) and start <= sent.at < stop:
             verdict.fail("budget.repair_below_floor", sent.at, f"car {car}")
     for at, flagged in drive.flags:
-        if known <= at <= frames[-1].captured:
+        if start <= at < stop:
             verdict.figures["budget.streams_below_floor"] += 1
             if not flagged:
                 verdict.fail("budget.below_floor_not_flagged", at, f"car {car}")
@@ -94,6 +114,10 @@ def check(record: Record, verdict: Verdict) -> None:
     for drive in record.drives:
         bills = _bills(drive, verdict)
         for frames in sessions(drive):
-            _check_stream(drive.convoy.cars[0], frames, _Bill(bills[frames[0].session]), verdict)
-            if drive.convoy.is_thin(frames[0].captured):
-                _check_below_floor(drive, frames, bills[frames[0].session], verdict)
+            if aired := [frame for frame in frames if frame.count]:
+                _check_stream(drive, aired, Bill(bills[frames[0].session]), verdict)
+            if drive.convoy.kind == ENCODED:
+                verdict.figures["budget.frames_shrunk"] += sum(frame.size < VIDEO_BYTES_PER_S / FPS / 2
+                                                               for frame in aired)
+        for start, stop in drive.convoy.below_floor():
+            _check_below_floor(drive, start, stop, verdict)

@@ -1,23 +1,21 @@
-"""The cars' role: convoys in namespaces of their own, their packet captures, and the ledger's queries."""
+"""The cars' role: convoys in namespaces of their own, and their packet captures."""
 
 import http.client
 import json
 import os
 import signal
 import socket
-import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from . import machine
+from . import dates, machine, queries
 from .capture import Capture
 from .machine import Clock, Log
-from .plan import CAPTURE_DELAY, FLOOR_PERCENT, Absence, Convoy, Plan
+from .plan import CAPTURE_DELAY, ENCODED, Absence, Convoy, Plan
 from .road import MODEM_ADDRESS, Ports, Road
-from .video import CAMERA_PORT, DISPLAY_PORT
+from .video import CAMERA_PORT, DISPLAY_PORT, PICTURE_SIZE
 
 _RTCP_PORT = 5007
 
@@ -30,19 +28,22 @@ def _config(convoy: Convoy, car: int, fleet: Path, at: float) -> str:
     shared = (f'city = "{fleet}/city.toml"\nidentity = "{fleet}/car-{car}.key"\ndata = "data-{car}"\n'
               f'site = {convoy.site(car, at)}\n[direct]\ninterface = "radio0"\n'
               'group = "239.83.68.1:7401"\n[cellular]\ninterface = "modem0"\n')
+    encoded = convoy.kind == ENCODED
     if car == convoy.cars[0]:
         return shared + (f'[video]\nrtp = "127.0.0.1:{CAMERA_PORT}"\nrtcp = "127.0.0.1:{_RTCP_PORT}"\n'
                          f'capture_delay_ms = {round(CAPTURE_DELAY * 1000)}\n'
-                         f'floor_percent = {FLOOR_PERCENT}\nautostart = true\n')
-    return shared + f'[[outputs]]\nname = "ahead"\nrtp = "127.0.0.1:{DISPLAY_PORT}"\n'
+                         f'floor_percent = {convoy.floor_percent}\nautostart = true\n'
+                         + ("reencode = true\nwidth = %d\nheight = %d\n" % PICTURE_SIZE if encoded else ""))
+    return shared + (f'[[outputs]]\nname = "ahead"\nrtp = "127.0.0.1:{DISPLAY_PORT}"\n'
+                     f'codec = "{"vp8" if encoded else "h264"}"\n')
 
 
 class Car:
     """One car's namespace, with a capture on each of its two links."""
 
-    def __init__(self, convoy: Convoy, number: int, program: str, cpu: int, folder: Path) -> None:
+    def __init__(self, convoy: Convoy, number: int, program: list[str], cpu: int, folder: Path) -> None:
         self.number, self._convoy, self._folder = number, convoy, folder
-        self._command, self._cpu = [program, "car", str(folder / f"car-{number}.toml")], cpu
+        self._command, self._cpu = [*program, "car", str(folder / f"car-{number}.toml")], cpu
         self.namespace = machine.Namespace()
         with self.namespace.entered():
             video_port = _RTCP_PORT if number == convoy.cars[0] else DISPLAY_PORT
@@ -77,6 +78,9 @@ class Car:
         self.ask("PUT", "/v1/site", {"site": site})
         log.add("moved", self.number, clock.now(), site)
 
+    def tell_service(self, available: bool) -> None:
+        self.ask("PUT", "/v1/service", {"available": available})
+
     def note_floor(self, clock: Clock, log: Log) -> None:
         streaming = json.loads(self.ask("GET", "/v1/status"))["streaming"]
         log.add("below floor", clock.now(), bool(streaming and streaming["below_floor"]))
@@ -109,10 +113,11 @@ class Car:
             capture.close()
 
 
-def _drive(program: str, fleet: Path, plan: Plan, number: int, clock: Clock, folder: Path) -> None:
-    convoy, cpu = plan.convoys[number], machine.pick_cpu(2 * number)
+def _drive(program: str, fleet: Path, plan: Plan, number: int, cpu: int, clock: Clock, folder: Path) -> None:
+    convoy = plan.convoys[number]
     folder.mkdir()
-    cars = {car: Car(convoy, car, program, cpu, folder) for car in convoy.cars}
+    cars = {car: Car(convoy, car, [*dates.prefix(plan.wrong_date("car", car), fleet, clock), program], cpu,
+                     folder) for car in convoy.cars}
     with cars[convoy.cars[0]].namespace.entered():
         camera = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 
@@ -131,7 +136,10 @@ def _drive(program: str, fleet: Path, plan: Plan, number: int, clock: Clock, fol
         car.start(fleet, 0)
     events = [(at, partial(cars[n].move, site, clock, log)) for n in cars for at, site in convoy.moves[n][1:]]
     events += [(one.at, partial(cars[one.car].fail, one, fleet, clock, log)) for one in convoy.absences]
-    events += [(start + 2, partial(cars[convoy.cars[0]].note_floor, clock, log)) for start, _ in convoy.thin]
+    events += [(start + 1, partial(cars[convoy.cars[0]].note_floor, clock, log))
+               for start, _ in convoy.below_floor()]
+    events += [(at, partial(cars[one.who].tell_service, available)) for one in convoy.cell
+               if one.kind == "no service" for at, available in ((one.at, False), (one.until, True))]
     for at, act in sorted(events, key=lambda event: event[0]):
         clock.sleep_until(at)
         act()
@@ -147,33 +155,15 @@ def _drive(program: str, fleet: Path, plan: Plan, number: int, clock: Clock, fol
     log.close()
 
 
-def _query_throughout(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None:
-    """A query starts every second, whether or not the last has come back."""
-    log = Log(path)
-
-    def query() -> None:
-        asked = clock.now()
-        result = subprocess.run([program, "ledger", "--by", "car,stream,site", "--format", "csv"], cwd=fleet,
-                                capture_output=True, text=True, timeout=60)
-        log.add("answer", asked, clock.now(), result.returncode, result.stdout, result.stderr)
-
-    with ThreadPoolExecutor(16) as pool:
-        queries = []
-        for second in range(int(plan.end) - 1):
-            clock.sleep_until(second + 0.25)
-            queries.append(pool.submit(query))
-        for finished in queries:
-            finished.result()
-    log.close()
-
-
-def run(program: str, prepared: Path, convoys: list[int], clock: Clock, out: Path) -> None:
+def run(program: str, prepared: Path, cpus: dict[int, int], clock: Clock, out: Path) -> None:
+    """`cpus` names the convoys to run, and a processor for each."""
     plan, fleet = Plan.load(prepared), prepared / "fleet"
-    folder = out / f"cars-{convoys[0]}"
+    folder = out / f"cars-{min(cpus)}"
     folder.mkdir(parents=True)
     if not machine.prioritise(machine.HARNESS_PRIORITY):
         print("Real-time priority was refused, so expect stalls on a busy machine.")
-    parts = [machine.fork(partial(_drive, program, fleet, plan, n, clock, folder / f"convoy-{n}"))
-             for n in convoys]
-    _query_throughout(program, fleet, plan, clock, folder / "ledger.jsonl")
+    parts = [machine.fork(partial(_drive, program, fleet, plan, n, cpu, clock, folder / f"convoy-{n}"))
+             for n, cpu in cpus.items()]
+    machine.prioritise(machine.STARTING_PRIORITY)
+    queries.run(program, fleet, plan, clock, folder / "ledger.jsonl")
     machine.join(parts)

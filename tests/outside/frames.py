@@ -12,11 +12,13 @@ _BLANK_AFTER = 0.200
 def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[int, float]],
                     verdict: Verdict) -> None:
     outputs, fresh, newest = drive.outputs[car], shown(drive, car), -1
-    for position, output in enumerate(outputs):
+    decoded: set[int] = set()
+    for output in outputs:
         # A picture that went out as we killed its car may lack its end, and is excused nothing else.
         cut_short = any(one.killed and one.car == car and abs(one.at - output.finished) <= TIMER_TOLERANCE
                         for one in drive.absences)
         if output.number == VIEW_LOST or output.number is None and cut_short:
+            decoded.clear()
             continue
         if output.number is None or output.number >= len(drive.frames):
             verdict.fail("frames.never_captured", output.at, f"car {car} put out a picture that is not ours")
@@ -30,13 +32,20 @@ def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[
         newest = max(newest, frame.number)
         if missing(frame, packets[car, frame.number], output.at):
             verdict.fail("frames.not_whole", output.at, f"{case}: a packet had not reached the car")
-        if not frame.key and (position == 0 or outputs[position - 1].number != frame.number - 1):
+        if frame.reference is not None and frame.reference not in decoded:
             verdict.fail("frames.reference_missing", output.at, case)
+        if frame.reference is None:
+            decoded.clear()
+        decoded.add(frame.number)
+        if output.hidden:
+            continue
         if output.at <= frame.deadline:
             verdict.keep_worst("frames.age_ms_max", age)
         else:
             verdict.fail("frames.stale", output.at, f"{case}, {age:.2f} ms old"
+                         + (f", of which {frame.lag * 1000:.0f} in the camera" if frame.lag else "")
                          + stall_note(drive.stalls, frame.captured, output.finished))
+    verdict.figures["frames.lagging_withheld"] += sum(one.lag > 0 and not one.count for one in drive.frames)
     verdict.figures["frames.due"] += len(drive.frames)
     verdict.figures["frames.shown"] += len(fresh)
 

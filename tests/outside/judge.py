@@ -1,23 +1,26 @@
 """Applies every rule to a record, and words the result."""
 
-from . import budget, failover, frames, ledger, relay_side, repairs
+from . import answers, budget, failover, frames, ledger, relay_side, repairs, rescues
+from .plan import ENCODED
 from .record import Record
 from .verdict import Verdict
 
 # A run in which one of these is 0 has not tested the promise, and so does not pass.
 _EVIDENCE = ("frames.shown", "frames.blankings", "once.packets_granted", "once.packets_sent",
              "budget.worst_window_share", "budget.streams_below_floor", "ledger.entries_acknowledged",
-             "failover.paths_judged")
+             "ledger.totals_compared", "ledger.closed_day_readings", "ledger.undelivered_bytes",
+             "frames.lagging_withheld", "late_sent.hopeless_frames_max", "failover.paths_judged")
 
 
 def judge(record: Record) -> Verdict:
     record, verdict = relay_side.joined(record), Verdict()
-    for promise in (frames, repairs, budget, ledger, failover):
+    for promise in (frames, repairs, budget, ledger, answers, failover, rescues):
         promise.check(record, verdict)
     for who, code in record.exits:
         if code != 0:
             verdict.fail("process.bad_exit", 0, f"{who} exited with {code}")
-    for figure in _EVIDENCE:
+    encoded = any(drive.convoy.kind == ENCODED for drive in record.drives)
+    for figure in _EVIDENCE + (("budget.frames_shrunk",) if encoded else ()):
         if not verdict.figures[figure]:
             verdict.fail("run.nothing_to_judge", 0, f"{figure} is 0")
     stalls = [stop - start for drive in record.drives for start, stop in drive.stalls]

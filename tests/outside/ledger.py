@@ -5,7 +5,7 @@ from dataclasses import replace
 from math import inf
 
 from . import wire
-from .record import Answer, Drive, LedgerKey, Record
+from .record import Answer, Datagram, Drive, LedgerKey, Record
 from .verdict import Verdict
 
 _GAP_WITH_FAULTS = 0.005
@@ -34,19 +34,19 @@ def acknowledgements(drive: Drive) -> list[tuple[float, int, wire.Entry]]:
 
 
 def _saved(acknowledged: list[tuple[float, int, wire.Entry]], by: float) -> Counter[Line]:
-    """Entries are running totals, one for each run of a car.
+    """Entries are running totals, one for each day and each run of a car.
 
     A run's writer is named only after it has ended, so the two kinds of name are summed apart.
     """
-    newest: Counter[tuple[Line, int]] = Counter()
+    newest: Counter[tuple[Line, int, int]] = Counter()
     for at, car, entry in acknowledged:
         if at < by and entry.writer is not None:
             for direction, size in (("up", entry.up), ("down", entry.down)):
-                key = (((car, entry.stream, entry.site), direction), entry.writer)
+                key = (((car, entry.stream, entry.site), direction), entry.day, entry.writer)
                 newest[key] = max(newest[key], size)
     named: Counter[Line] = Counter()
     unnamed: Counter[Line] = Counter()
-    for (line, writer), size in newest.items():
+    for (line, _, writer), size in newest.items():
         (unnamed if writer < 0 else named)[line] += size
     return named | unnamed
 
@@ -62,10 +62,10 @@ def _metered(drive: Drive, by: float) -> Counter[Line]:
 
 def _billed(drive: Drive, answer: Answer) -> Counter[Line]:
     totals: Counter[Line] = Counter()
-    for key, up, down in answer.rows:
-        if key[0] in drive.convoy.cars:
-            totals[key, "up"] += up
-            totals[key, "down"] += down
+    for row in answer.rows:
+        if row.car in drive.convoy.cars:
+            totals[row[:3], "up"] += row.up
+            totals[row[:3], "down"] += row.down
     return totals
 
 
@@ -76,12 +76,7 @@ def _name(line: Line) -> str:
 def _check_answers(drive: Drive, verdict: Verdict) -> None:
     acknowledged = acknowledgements(drive)
     verdict.figures["ledger.entries_acknowledged"] += len(acknowledged)
-    for answer in drive.answers:
-        if answer.code != 0:
-            if answer.code != 1 or answer.rows or not answer.complaint:
-                verdict.fail("ledger.unsure_without_saying_so", answer.asked,
-                             f"exit code {answer.code}: {answer.complaint}")
-            continue
+    for answer in (answer for answer in drive.answers if answer.code == 0):
         billed, metered = _billed(drive, answer), _metered(drive, answer.answered)
         for line, size in _saved(acknowledged, answer.asked).items():
             if billed[line] < size:
@@ -91,19 +86,20 @@ def _check_answers(drive: Drive, verdict: Verdict) -> None:
             if size > metered[line] + _COUNTED_AHEAD[line[1]] * (1 + drive.restarts(line[0][0], inf)):
                 verdict.fail("ledger.double_counted", answer.asked,
                              f"{_name(line)}: {size} billed, {metered[line]} sent")
-    verdict.keep_worst("ledger.answers_sure", sum(answer.code == 0 for answer in drive.answers))
-    verdict.keep_worst("ledger.answers_unsure", sum(answer.code != 0 for answer in drive.answers))
 
 
-def _last_seconds(record: Record) -> int:
-    return sum(sent.size for fault in record.plan.faults if fault.kind == "kill"
-               for drive in record.drives for sent in drive.down
-               if sent.site == fault.site and fault.at - 1 < sent.at < fault.until)
+def _last_seconds(record: Record, downlinks: list[Datagram]) -> int:
+    """Of those bytes, the ones that a relay sent in the second before we killed it."""
+    kills = [(fault.site, fault.at if fault.kind == "kill" else fault.until) for fault in record.plan.faults
+             if fault.kind in ("kill", "replaced", "twin")]
+    return sum(sent.size for sent in downlinks for site, at in kills
+               if sent.site == site and at - 1 < sent.at < at + 0.1)
 
 
 def _check_complete(record: Record, start: float, stop: float, verdict: Verdict) -> None:
     """Differences are summed line by line, so they cannot cancel. Nothing is set aside."""
-    gap = total = 0
+    gap = total = short = 0
+    undelivered: list[Datagram] = []
     for drive in record.drives:
         sure = [answer for answer in drive.answers if answer.code == 0 and start <= answer.asked < stop]
         if not sure:
@@ -112,10 +108,17 @@ def _check_complete(record: Record, start: float, stop: float, verdict: Verdict)
         billed, metered = _billed(drive, sure[-1]), _metered(drive, stop)
         gap += (billed - metered).total() + (metered - billed).total()
         total += metered.total()
+        arrived = {seen.mark for seen in drive.delivered}
+        undelivered += [sent for sent in drive.down if sent.mark not in arrived]
+        short += sum(size for (_, direction), size in (metered - billed).items() if direction == "down")
+    lost, last_seconds = sum(sent.size for sent in undelivered), _last_seconds(record, undelivered)
+    verdict.keep_worst("ledger.undelivered_bytes", lost)
+    verdict.keep_worst("ledger.downlink_bytes_short", short)
+    if short - last_seconds > (lost - last_seconds) / 2:
+        verdict.fail("ledger.undelivered_not_billed", start, f"{short} bytes short, and {lost} undelivered")
     verdict.keep_worst("ledger.gap_share", gap / max(total, 1))
     if gap > _GAP_WITH_FAULTS * total:
-        verdict.fail("ledger.incomplete", start, f"{gap} bytes away from the capture's {total}; killed "
-                     f"relays sent {_last_seconds(record)} in their last seconds, which are not set aside")
+        verdict.fail("ledger.incomplete", start, f"{gap} bytes away from the capture's {total}")
 
 
 def check(record: Record, verdict: Verdict) -> None:

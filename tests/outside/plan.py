@@ -11,20 +11,41 @@ from pathlib import Path
 
 FPS = 30
 VIDEO_BYTES_PER_S = 500_000
-FLOOR_PERCENT = 90
 CAPTURE_DELAY = 0.003
 LEG_DELAY = (0.0015, 0.020)
 DIRECT_DELAY = (0.0015, 0.003)
 FAULT_SPACING = 5.5
 FAULT_LENGTH = 4.0
+RELAY_LAG = 0.060
 CUTS = ("cut", "deaf", "mute", "backhaul")
+ON_THE_WAY = ("lag", "lossy")
+PARKED, CHAINED, SHORT_SESSIONS, FAILING_CARS, ENCODED = _KINDS = range(5)
+
+_SHUFFLED = [*CUTS, *ON_THE_WAY, "stop", "old", "empty", "pair", "stutter", "replaced", "twin", "grey pair"]
+_ROUND = (2 + len(_SHUFFLED)) * FAULT_SPACING
+# Kind, the car's place in its convoy, length and delay.
+_CELL_TROUBLES = (("slow", 1, 4, 0.060), ("no service", 1, 1.5, 0), ("slow", 0, 4, 0.120),
+                  ("dead", 0, 1.5, 0), ("slow", 1, 4, 0.025), ("dead", 1, 1.5, 0), ("slow", 0, 4, 0.060))
+# Kind, length and delay.
+_CAMERA_TROUBLES = (("lag", 3, 0.020), ("dark", 4, 0), ("lag", 3, 0.040), ("stall", 0.1, 0),
+                    ("backlog", 0.6, 0), ("lag", 3, 0.100), ("stall", 1, 0), ("lag", 3, 0.250),
+                    ("stall", 3.5, 0), ("backlog", 0.15, 0), ("lag", 3, 0.600))
 
 Address = tuple[str, int]
 
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is kill, stop (SIGTERM), pause, cut, deaf (hears nothing), mute, or backhaul (cars only)."""
+    """What befalls a relay.
+
+    kill, stop, pause   SIGKILL with a loss of power, SIGTERM, SIGSTOP
+    cut, deaf, mute     nothing passes, nothing reaches it, nothing leaves it
+    backhaul            it reaches only cars
+    stutter             it runs for a few milliseconds at a time
+    lag, lossy          what passes between it and cars is delayed, or is lost if it is large
+    replaced, woken     it is paused while an empty one has its address; then that one dies, and it wakes
+    twin                an empty one runs beside it, and the address goes to each in turn
+    """
 
     kind: str
     site: int
@@ -44,25 +65,59 @@ class Absence:
 
 
 @dataclass(frozen=True)
+class Trouble:
+    """What befalls a car's cell, camera or wall clock.
+
+    slow                each cellular leg takes `amount` seconds more
+    no service, dead    nothing passes; the car is told so, or is not
+    lag, backlog        pictures come `amount` seconds late, or wait until the end; their timestamps are true
+    dark, stall         frames have a twentieth of their size, or there are none
+    car, relay          that member's wall clock is `amount` seconds ahead
+    """
+
+    kind: str
+    who: int
+    at: float
+    until: float
+    amount: float = 0
+
+    def covers(self, at: float) -> bool:
+        return self.at <= at < self.until
+
+
+@dataclass(frozen=True)
 class Convoy:
-    """The first car streams and the others watch. Without `chained`, every frame is a key frame.
+    """The first car streams and the others watch. Unless it is CHAINED, the camera makes only key frames.
 
     In the `thin` spans of `filming` the camera gives half its rate, which is below its floor.
     """
 
+    kind: int
     cars: list[int]
-    chained: bool
     filming: list[tuple[float, float]]
     thin: list[tuple[float, float]]
     moves: dict[int, list[tuple[float, int]]]
     bursts: list[tuple[float, float, float]]
     absences: list[Absence]
+    cell: list[Trouble]
+    camera: list[Trouble]
+
+    @property
+    def floor_percent(self) -> int:
+        return 25 if self.kind == ENCODED else 90
 
     def site(self, car: int, at: float) -> int:
         return [site for when, site in self.moves[car] if when <= max(at, 0)][-1]
 
-    def is_thin(self, at: float) -> bool:
-        return any(start - 0.1 < at < stop + 0.1 for start, stop in self.thin)
+    def rate_share(self, at: float) -> float:
+        if any(one.kind == "dark" and one.covers(at) for one in self.camera):
+            return 0.05
+        return 0.5 if any(start - 0.1 < at < stop + 0.1 for start, stop in self.thin) else 1
+
+    def below_floor(self) -> list[tuple[float, float]]:
+        """Spans in which the source has been under its floor for the last 1, 2 and 10 s."""
+        return ([(start + 1, stop) for start, stop in self.thin]
+                + [(one.at + 2, one.until) for one in self.camera if one.kind == "dark"])
 
     def burst_loss(self, at: float) -> float:
         return max((level for start, stop, level in self.bursts if start <= at < stop), default=0)
@@ -75,7 +130,8 @@ class Plan:
         self.seed = seed
         self.addresses: list[Address] = [(a.split(":")[0], int(a.split(":")[1])) for a in addresses]
         self.sites = range(len(addresses))
-        self.cameras_stop = 3 + rounds * 10 * FAULT_SPACING
+        self.cameras_stop = 3 + rounds * _ROUND
+        self.closing = 0.85 * self.cameras_stop
         self.cars_stop = self.cameras_stop + 2
         self.settled = self.cars_stop + 4
         self.blackout = self.settled + 2
@@ -83,48 +139,70 @@ class Plan:
         draw = random.Random(seed)
         self.convoys: list[Convoy] = []
         for number in range(convoys):
-            self.convoys.append(self._convoy(draw, number))
+            self.convoys.append(self._convoy(draw, _KINDS[number % len(_KINDS)]))
         self.faults: list[Fault] = []
         for number in range(rounds):
-            self._add_round(draw, 3 + number * 10 * FAULT_SPACING)
+            self._add_round(draw, 3 + number * _ROUND)
         disks = {self.faults[0].site: "old"}
         disks[draw.choice([site for site in self.sites if site not in disks])] = "empty"
         self.faults += [Fault("kill", site, self.blackout, self.blackout + 0.5, disks.get(site, "kept"))
                         for site in self.sites]
+        self.wrong_dates = self._wrong_dates()
 
     @staticmethod
     def load(folder: Path) -> "Plan":
         return Plan(**json.loads((folder / "plan.json").read_text()))
 
+    def wrong_date(self, kind: str, who: int) -> Trouble | None:
+        return next((one for one in self.wrong_dates if (one.kind, one.who) == (kind, who)), None)
+
+    def _wrong_dates(self) -> list[Trouble]:
+        """One clock at a time, and never so far ahead that credentials expire. The first starts wrong."""
+        parked = self.convoys[PARKED].site(1, 0)
+        turns = [("car", self.convoys[CHAINED].cars[1], 40), ("relay", parked, -3),
+                 ("car", self.convoys[SHORT_SESSIONS].cars[0], -400), ("relay", int(parked == 0), 2)]
+        length = self.cameras_stop / len(turns)
+        return [Trouble(kind, who, turn * length if turn else -60, (turn + 1) * length - 4, days * 86400)
+                for turn, (kind, who, days) in enumerate(turns)]
+
     def _busy_site(self, draw: random.Random) -> int:
         return draw.choices(self.sites, [1 / (1 + site) for site in self.sites])[0]
 
-    def _convoy(self, draw: random.Random, number: int) -> Convoy:
-        """Four kinds in turn: parked, with chained frames, in short sessions, and with cars that fail."""
+    def _convoy(self, draw: random.Random, kind: int) -> Convoy:
         first = 1 + sum(len(convoy.cars) for convoy in self.convoys)
-        cars = list(range(first, first + (4, 3, 2, 2)[number % 4]))
+        cars = list(range(first, first + (4, 3, 2, 2, 3)[kind]))
         site = self._busy_site(draw)
         moves = {car: [(0.0, site)] for car in cars}
         at = 0.0
-        while number % 4 != 0 and (at := at + draw.uniform(2, 5)) < self.cameras_stop:
+        while kind != PARKED and (at := at + draw.uniform(2, 5)) < self.cameras_stop:
             site = self._busy_site(draw)
             for car in cars:
                 moves[car].append((at + draw.uniform(0, 1), site))
         filming = [(0.0, self.cameras_stop)]
-        if number % 4 == 2:
+        if kind == SHORT_SESSIONS:
             filming, at = [], 0.0
             while at < self.cameras_stop:
                 filming.append((at, min(at + draw.choice((0.3, 1, 3, 6, 12)), self.cameras_stop)))
                 at = filming[-1][1] + draw.uniform(0.3, 0.8)
         bursts, at = [], draw.uniform(-10, 0)
-        while (at := at + draw.uniform(15, 35)) < self.cameras_stop:
-            bursts.append((at, at + draw.uniform(1, 4), draw.choice((0.1, 0.2, 0.5, 1.0))))
-        absences = self._absences(cars) if number % 4 == 3 else []
+        gap, levels = ((6, 16), (0.2, 0.4, 0.6, 0.9)) if kind == ENCODED else ((15, 35), (0.1, 0.2, 0.5, 1.0))
+        while (at := at + draw.uniform(*gap)) < self.cameras_stop:
+            bursts.append((at, at + draw.uniform(1, 4), draw.choice(levels)))
+        absences = self._absences(cars) if kind == FAILING_CARS else []
         for absence in absences:
             if absence.killed and absence.car == first:
                 filming[-1:] = [(filming[-1][0], absence.at), (absence.until + 1, self.cameras_stop)]
-        thin = [(start, stop) for start, stop in filming if stop - start > 2.5 and number % 4 == 2][1::4]
-        return Convoy(cars, number % 4 == 1, filming, thin, moves, bursts, absences)
+        thin = [(start, stop) for start, stop in filming if stop - start > 2.5 and kind == SHORT_SESSIONS]
+        cell = [Trouble(what, cars[place], at, at + length, delay) for at, (what, place, length, delay)
+                in zip(self._every(draw, 13), itertools.cycle(_CELL_TROUBLES))
+                if kind in (PARKED, CHAINED, ENCODED)]
+        camera = [Trouble(what, first, at, at + length, delay) for at, (what, length, delay)
+                  in zip(self._every(draw, 11 if kind == CHAINED else 22), itertools.cycle(_CAMERA_TROUBLES))
+                  if kind == CHAINED or kind == ENCODED and what != "dark"]
+        return Convoy(kind, cars, filming, thin[1::4], moves, bursts, absences, cell, camera)
+
+    def _every(self, draw: random.Random, period: int) -> list[float]:
+        return [at + draw.uniform(0, 5) for at in range(6, int(self.cameras_stop) - 10, period)]
 
     def _absences(self, cars: list[int]) -> list[Absence]:
         draw = random.Random(f"{self.seed} absences {cars}")
@@ -133,20 +211,20 @@ class Plan:
         return [Absence(car, killed, at, at + 0.12) for at, (car, killed) in zip(times, turns)]
 
     def _add_round(self, draw: random.Random, start: float) -> None:
-        """Faults aim at relays with cars. The very first leaves the copy that comes back as an old disk."""
-        later = ["cut", "deaf", "mute", "backhaul", "stop", "old", "empty", "pair"]
-        draw.shuffle(later)
-        for slot, kind in enumerate(["kill", "pause"] + later):
+        """Faults aim at senders' relays. The very first leaves the copy that comes back as an old disk.
+
+        A lossy relay lasts through the next fault too, as only its want of rescues can give it away.
+        """
+        for slot, kind in enumerate(["kill", "pause", *draw.sample(_SHUFFLED, len(_SHUFFLED))]):
             at = start + slot * FAULT_SPACING + draw.uniform(0, 0.5)
-            convoy = draw.choice(self.convoys)
-            site = convoy.site(draw.choice(convoy.cars), at)
-            if kind == "old":
-                self.faults.append(Fault("kill", self.faults[0].site, at, at + FAULT_LENGTH, "old"))
-            elif kind == "empty":
-                self.faults.append(Fault("kill", site, at, at + FAULT_LENGTH, "empty"))
-            elif kind == "pair":
-                other = draw.choice([other for other in self.sites if abs(other - site) == 1])
-                self.faults.append(Fault("kill", site, at, at + FAULT_LENGTH))
-                self.faults.append(Fault("pause", other, at, at + FAULT_LENGTH))
-            else:
-                self.faults.append(Fault(kind, site, at, at + FAULT_LENGTH))
+            until, convoy = at + FAULT_LENGTH, draw.choice(self.convoys)
+            site = convoy.site(convoy.cars[0], at)
+            other = draw.choice([other for other in self.sites if abs(other - site) == 1])
+            self.faults += {
+                "old": [Fault("kill", self.faults[0].site if self.faults else site, at, until, "old")],
+                "empty": [Fault("kill", site, at, until, "empty")],
+                "pair": [Fault("kill", site, at, until), Fault("pause", other, at, until)],
+                "grey pair": [Fault("stutter", site, at, until), Fault("lag", other, at, until)],
+                "lossy": [Fault("lossy", site, at, min(until + FAULT_SPACING, self.cameras_stop))],
+                "replaced": [Fault("replaced", site, at, at + 3), Fault("woken", site, at + 3, at + 5)],
+            }.get(kind, [Fault(kind, site, at, until)])

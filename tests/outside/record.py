@@ -2,17 +2,19 @@
 
 import csv
 import json
+from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import capture, wire
 from .capture import Packet
 from .cars import radio_address
 from .machine import BrokenRecord
-from .plan import CAPTURE_DELAY, Absence, Convoy, Fault, Plan
+from .plan import CAPTURE_DELAY, ENCODED, Absence, Convoy, Fault, Plan
+from .queries import IN_FULL
 from .road import MODEM_ADDRESS
 
 LIFE = 0.050
@@ -24,26 +26,34 @@ LedgerKey = tuple[int, int, int]
 
 @dataclass
 class Frame:
-    """`deadline` is later than capture + 50 ms only if our camera was too late for the car to know it."""
+    """`deadline` is later than capture + 50 ms only if our camera was too late for the car to know it.
+
+    `lag` is the plan's, and earns no such grace. `count` is its packets on the air, and 0 if it had none.
+    """
 
     number: int
     captured: float
     deadline: float
-    key: bool
+    lag: float
+    reference: int | None
     size: int
     digest: str
-    session: int
+    session: int = 0
     count: int = 0
 
 
 @dataclass
 class Output:
-    """`number` is VIEW_LOST for the blank picture, and None for a picture that is neither that nor ours."""
+    """`number` is VIEW_LOST for the blank picture, and None for a picture that is neither that nor ours.
+
+    A `hidden` one is only for the player to decode.
+    """
 
     at: float
     finished: float
     number: int | None
     digest: str
+    hidden: bool = False
 
 
 @dataclass
@@ -59,18 +69,34 @@ class Datagram:
     size: int
     message: wire.Message
     doubt: float = 0.0
+    mark: str = ""
 
     @property
     def earliest(self) -> float:
         return self.at - self.doubt
 
 
+class Row(NamedTuple):
+    """A line of a bill. A column that was not asked for is -1 or empty."""
+
+    car: int
+    stream: int
+    site: int
+    day: str
+    up: int
+    down: int
+    adjustment: int
+
+
 @dataclass
 class Answer:
+    """`question` is the columns asked for, or queries.CLOSE."""
+
+    question: str
     asked: float
     answered: float
     code: int
-    rows: list[tuple[LedgerKey, int, int]]
+    rows: list[Row]
     complaint: str
 
 
@@ -125,7 +151,11 @@ class Site:
 
 @dataclass
 class Record:
+    """`start` is a Unix time. `answers` are by the machine that asked."""
+
     plan: Plan
+    start: float = 0.0
+    answers: dict[str, list[Answer]] = field(default_factory=dict)
     drives: list[Drive] = field(default_factory=list)
     sites: list[Site] = field(default_factory=list)
     power_losses: int = 0
@@ -144,31 +174,83 @@ def _rows(path: Path) -> dict[str, list[Any]]:
 
 def _frames(rows: list[Any]) -> list[Frame]:
     frames: list[Frame] = []
-    session, lag = 0, 0.0
-    for number, captured, handed, key, size, digest in rows:
+    grace = 0.0
+    for number, captured, lag, handed, key, size, digest in rows:
         gap = captured - frames[-1].captured if frames else 1.0
-        own_lag = max(0.0, handed - captured - CAPTURE_DELAY)
-        session += gap > 0.2
-        lag = own_lag if gap > 0.2 else min(own_lag, lag + _CAMERA_DRIFT * gap)
-        frames.append(Frame(number, captured, captured + LIFE + lag, key, size, digest, session))
+        unplanned = max(0.0, handed - captured - lag - CAPTURE_DELAY)
+        grace = unplanned if gap > 0.2 else min(unplanned, grace + _CAMERA_DRIFT * gap)
+        frames.append(Frame(number, captured, captured + LIFE + grace, lag, None if key else number - 1, size,
+                            digest))
     return frames
 
 
-def _match_frames(drive: Drive) -> None:
+def _part_streams(frames: list[Frame]) -> None:
+    """A stream ends at a gap in capture, and a picture that lagged and was withheld fills no gap."""
+    session, before = 0, -inf
+    for frame in frames:
+        if frame.count or not frame.lag:
+            session += frame.captured - before > 0.2
+            frame.session, before = session, frame.captured
+
+
+def _last_packets(drive: Drive) -> list[tuple[Datagram, int]]:
+    """Each frame on the air, as its last packet and its size."""
+    return [(sent, (one.count - 1) * wire.PACKET_VIDEO_BYTES + one.video_bytes - wire.RECEIVER_TAG_BYTES)
+            for sent in drive.aired
+            if (one := sent.message).kind == wire.VIDEO and one.packets[0][1] == one.count - 1]
+
+
+def _put_on_air(drive: Drive, frame: Frame, message: wire.Message) -> None:
+    frame.count = message.count
+    drive.on_air[message.stream, message.packets[0][0]] = frame
+
+
+def _match_by_size(drive: Drive) -> None:
     """A frame on the air is the camera's newest of exactly that size. The product's stamps are not used."""
     by_size = defaultdict(list)
     for frame in drive.frames:
         by_size[frame.size].append(frame)
-    for sent in drive.aired:
-        message = sent.message
-        if message.kind == wire.VIDEO and message.packets[0][1] == message.count - 1:
-            size = (message.count - 1) * wire.PACKET_VIDEO_BYTES + message.video_bytes
-            size -= wire.RECEIVER_TAG_BYTES
-            earlier = [frame for frame in by_size[size] if frame.captured < sent.at]
-            if not earlier:
-                raise BrokenRecord(f"at {sent.at:.3f} s car {sent.car} aired a frame of no known size")
-            earlier[-1].count = message.count
-            drive.on_air[message.stream, message.packets[0][0]] = earlier[-1]
+    for sent, size in _last_packets(drive):
+        earlier = [frame for frame in by_size[size] if frame.captured + frame.lag < sent.at]
+        if not earlier:
+            raise BrokenRecord(f"at {sent.at:.3f} s car {sent.car} aired a frame of no known size")
+        _put_on_air(drive, earlier[-1], sent.message)
+
+
+def _match_by_time(drive: Drive) -> None:
+    """A frame of the car's own encoder is taken for the newest picture that it can have been made from."""
+    handed = [frame.captured + frame.lag + CAPTURE_DELAY for frame in drive.frames]
+    aired, number = _last_packets(drive), len(handed)
+    for sent, size in reversed(aired):
+        number = min(number, bisect_left(handed, sent.at)) - 1
+        if number < 0:
+            raise BrokenRecord(f"car {sent.car} aired more frames than it had pictures")
+        drive.frames[number].size, drive.frames[number].digest = size, ""
+        _put_on_air(drive, drive.frames[number], sent.message)
+    for message in (sent.message for sent, _ in aired if sent.message.reference_distance):
+        name = message.packets[0][0]
+        reference = drive.on_air[message.stream, name - message.reference_distance]
+        drive.on_air[message.stream, name].reference = reference.number
+
+
+def _add_vp8_outputs(drive: Drive, car: int, rows: list[Any]) -> None:
+    """A picture is the newest frame of its size that had reached the car. The first sets the digest."""
+    packets: dict[int, dict[int, float]] = defaultdict(dict)
+    for seen in drive.heard + drive.delivered:
+        if seen.car == car and seen.message.kind in (wire.VIDEO, wire.REPAIR):
+            (name, index), stream = seen.message.packets[0], seen.message.stream
+            packets[drive.on_air[stream, name].number].setdefault(index, seen.at)
+    whole = defaultdict(list)
+    for frame in drive.frames:
+        if len(packets[frame.number]) == frame.count > 0:
+            whole[frame.size].append((frame, max(packets[frame.number].values())))
+    following = len(drive.frames)
+    for _, at, finished, size, digest, hidden in reversed([row for row in rows if row[0] == car]):
+        known = [frame for frame, since in whole[size] if since < at and frame.number < following]
+        if known:
+            following, known[-1].digest = known[-1].number, known[-1].digest or digest
+        drive.outputs[car].append(Output(at, finished, following if known else None, digest, hidden))
+    drive.outputs[car].sort(key=lambda output: output.at)
 
 
 def _load_links(drive: Drive, folder: Path, plan: Plan, start: float) -> None:
@@ -179,11 +261,16 @@ def _load_links(drive: Drive, folder: Path, plan: Plan, start: float) -> None:
             side.append(Datagram(at, car, -1, size, wire.parse(payload, size - 28)))
         for at, source, destination, size, payload in capture.read(folder / f"modem-{car}.pcap", start):
             side, far = (drive.up, destination) if source[0] == MODEM_ADDRESS else (drive.delivered, source)
-            side.append(Datagram(at, car, sites.get(far, -1), size, wire.parse(payload, size - 28)))
+            side.append(Datagram(at, car, sites.get(far, -1), size, wire.parse(payload, size - 28),
+                                 mark=capture.mark(payload)))
 
 
-def _load_drive(record: Record, number: int, folder: Path, answers: list[Answer]) -> None:
-    drive = Drive(record.plan.convoys[number], str(folder.parent), answers)
+def _load_drive(record: Record, number: int, folder: Path) -> None:
+    machine = str(folder.parent)
+    if machine not in record.answers:
+        _load_answers(record, folder.parent)
+    drive = Drive(record.plan.convoys[number], machine,
+                  [answer for answer in record.answers[machine] if answer.question == IN_FULL])
     road, driver = _rows(folder / "road.jsonl"), _rows(folder / "driver.jsonl")
     drive.frames = _frames(road["captured"])
     drive.outputs = {car: [Output(*row[1:]) for row in road["output"] if row[0] == car]
@@ -191,7 +278,13 @@ def _load_drive(record: Record, number: int, folder: Path, answers: list[Answer]
     drive.departures = {mark: (at, car) for car, at, mark in reversed(road["up"])}
     drive.arrivals = {mark: at for at, mark in reversed(road["down"])}
     _load_links(drive, folder, record.plan, driver["start"][0][0])
-    _match_frames(drive)
+    if drive.convoy.kind == ENCODED:
+        _match_by_time(drive)
+        for car in drive.outputs:
+            _add_vp8_outputs(drive, car, road["vp8"])
+    else:
+        _match_by_size(drive)
+    _part_streams(drive.frames)
     drive.moves = [(car, at, site) for car, at, site in driver["moved"]]
     drive.flags = [(at, flagged) for at, flagged in driver["below floor"]]
     drive.absences = [Absence(*row) for row in driver["absent"]]
@@ -200,12 +293,19 @@ def _load_drive(record: Record, number: int, folder: Path, answers: list[Answer]
     record.drives.append(drive)
 
 
-def _answers(path: Path) -> list[Answer]:
-    return [Answer(asked, answered, code,
-                   [((int(row["car"]), int(row["stream"].removeprefix("s"), 16) % 2**48, int(row["site"])),
-                     int(row["up_bytes"]), int(row["down_bytes"]))
-                    for row in csv.DictReader(text.splitlines())], complaint)
-            for asked, answered, code, text, complaint in _rows(path)["answer"]]
+def _row(cells: dict[str, str]) -> Row:
+    stream = wire.split_day(int(cells["stream"].removeprefix("s"), 16))[1] if "stream" in cells else -1
+    return Row(int(cells.get("car", -1)), stream, int(cells.get("site", -1)), cells.get("day", ""),
+               int(cells["up_bytes"]), int(cells["down_bytes"]), int(cells["adjustment_bytes"]))
+
+
+def _load_answers(record: Record, folder: Path) -> None:
+    rows = _rows(folder / "ledger.jsonl")
+    record.start = rows["start"][0][0]
+    record.answers[str(folder)] = sorted(
+        (Answer(question, asked, answered, code, [_row(cells) for cells in csv.DictReader(text.splitlines())],
+                complaint) for question, asked, answered, code, text, complaint in rows["answer"]),
+        key=lambda answer: answer.asked)
 
 
 def _only(folder: Path, name: str) -> Path:
@@ -232,8 +332,7 @@ def load(folder: Path) -> Record:
     """`folder` holds plan.json, and the roles' output anywhere below it."""
     record = Record(Plan.load(folder))
     for number in range(len(record.plan.convoys)):
-        found = _only(folder, f"convoy-{number}")
-        _load_drive(record, number, found, _answers(found.parent / "ledger.jsonl"))
+        _load_drive(record, number, _only(folder, f"convoy-{number}"))
     for number in record.plan.sites:
         _load_site(record, number, _only(folder, f"site-{number}"))
     return record

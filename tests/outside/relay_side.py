@@ -6,7 +6,7 @@ from . import wire
 from .capture import mark
 from .clocks import FarClock
 from .machine import BrokenRecord
-from .plan import CUTS, Address, Fault
+from .plan import CUTS, ON_THE_WAY, Address, Fault
 from .record import Datagram, Drive, Record, Site, Span
 
 
@@ -45,6 +45,8 @@ def _check_whole(record: Record, owners: dict[Address, int]) -> None:
 
 def _onset(fault: Fault, sites: list[Site], clocks: list[FarClock]) -> Span:
     """A cut is made by every site, each on its own clock, and by the cars' machine at the planned time."""
+    if fault.kind in ON_THE_WAY:
+        return fault.at, fault.at
     makers = range(len(sites)) if fault.kind in CUTS else [fault.site]
     planned = [fault.at] if fault.kind in CUTS and fault.kind != "backhaul" else []
     return (min(planned + [clocks[n].earliest(sites[n].faults[fault.at][0]) for n in makers]),
@@ -60,7 +62,7 @@ def _joined_drive(record: Record, drive: Drive, clocks: list[FarClock], owners: 
             if (car := owners[one.destination]) in drive.convoy.cars:
                 at = clock.latest(one.at)
                 drive.down.append(Datagram(at, car, number, one.size, wire.parse(one.payload, one.size - 28),
-                                           at - clock.earliest(one.at)))
+                                           at - clock.earliest(one.at), mark(one.payload)))
                 drive.stranded += mark(one.payload) not in drive.arrivals
     return drive
 

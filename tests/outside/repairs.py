@@ -1,14 +1,16 @@
 """Promise 2: a packet crosses cellular once for each receiver, only if asked for, and only in time."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from math import inf
 
 from . import wire
+from .budget import Tally
 from .plan import LEG_DELAY
-from .record import Datagram, Drive, Frame, Record, Span
+from .record import LIFE, Datagram, Drive, Frame, Record, Span
 from .verdict import TIMER_TOLERANCE, Verdict
 
 _BATCH = 64
+_HOPELESS_FRAMES = 5
 
 Wanted = tuple[int, int, int]
 
@@ -84,7 +86,41 @@ def _check_drive(drive: Drive, lateness: _Lateness, verdict: Verdict) -> None:
                 verdict.fail("once.unasked", sent.at, f"{step} {case}")
 
 
+def _check_half(drive: Drive, grants: list[Datagram], verdict: Verdict) -> None:
+    """The sender's second may begin a little to either side of ours."""
+    aired = Tally([(sent.at, 1) for sent in drive.aired if sent.message.kind == wire.VIDEO])
+    for car in drive.convoy.cars[1:]:
+        granted = Tally([(sent.at, len(sent.message.packets)) for sent in grants if car in sent.message.cars])
+        for at in granted.times:
+            repaired = granted.between(at - 1 + TIMER_TOLERANCE, at)
+            packets = aired.between(at - 1 - TIMER_TOLERANCE, at)
+            verdict.keep_worst("once.share_of_a_seconds_packets_max", repaired / max(packets, 1))
+            if 2 * repaired > packets:
+                verdict.fail("once.over_half_of_packets", at, f"car {car}: {repaired} of {packets}")
+
+
+def _check_hopeless(drive: Drive, grants: list[Datagram], verdict: Verdict) -> None:
+    """A path is hopeless while a cell or a relay on it adds more delay than a frame has life."""
+    frames: dict[object, set[int]] = defaultdict(set)
+    for sent in grants:
+        for car in sent.message.cars:
+            spells = [(one.at, one.until) for one in drive.convoy.cell
+                      if one.who in (sent.car, car) and one.amount >= LIFE]
+            spells += [(one.at, one.until) for one in drive.faults
+                       if one.kind == "lag" and one.site == sent.site]
+            for start in (start for start, stop in spells if start <= sent.at < stop - LIFE):
+                late = frames[start, car, sent.message.stream]
+                late.add(sent.message.packets[0][0])
+                verdict.keep_worst("late_sent.hopeless_frames_max", len(late))
+                if len(late) > _HOPELESS_FRAMES and sent.at > start + 1:
+                    verdict.fail("late_sent.hopeless", sent.at, f"for car {car} through relay {sent.site}, "
+                                 f"frame {len(late)} since {start:.3f} s")
+
+
 def check(record: Record, verdict: Verdict) -> None:
     lateness = _Lateness(verdict)
     for drive in record.drives:
         _check_drive(drive, lateness, verdict)
+        grants = [sent for sent in drive.up if sent.message.kind in (wire.UPLOAD, wire.RELEASE)]
+        _check_half(drive, grants, verdict)
+        _check_hopeless(drive, grants, verdict)

@@ -19,11 +19,12 @@ from functools import partial
 
 from .capture import mark
 from .machine import Clock, Log, read_stamped, stamped_socket
-from .plan import DIRECT_DELAY, LEG_DELAY, Address, Plan
-from .video import Camera, Display
+from .plan import DIRECT_DELAY, ENCODED, LEG_DELAY, RELAY_LAG, Address, Plan
+from .video import Camera, H264Display, Vp8Display
 
 MODEM_ADDRESS = "10.201.0.2"
 _RADIO_BYTES_PER_S = 3_000_000
+_LARGEST_THAT_PASSES_A_LOSSY_RELAY = 600
 
 
 @dataclass
@@ -100,15 +101,16 @@ class Road:
         self._sockets = ExitStack()
         self._car_port: dict[int, int] = {}
         self._camera = Camera(self._convoy, random.Random(f"{seed} camera"), camera_socket, clock, log)
-        for at in self._camera.times():
-            self._at(at, partial(self._film, at))
+        for at, lag in self._camera.times():
+            self._at(at, partial(self._film, at, lag))
+        display = Vp8Display if self._convoy.kind == ENCODED else H264Display
         for car, ends in ports.items():
             self._readers[ends.radio] = partial(self._broadcast, car)
             self._readers[ends.modem] = partial(self._uplink, car)
             if car == self._convoy.cars[0]:
                 self._readers[ends.video.fileno()] = partial(self._key_request, ends.video)
             else:
-                self._readers[ends.video.fileno()] = Display(car, ends.video, clock, log).read
+                self._readers[ends.video.fileno()] = display(car, ends.video, clock, log).read
             self._new_address(car)
             for at, _ in self._convoy.moves[car][1::2]:
                 self._at(at, partial(self._new_address, car))
@@ -126,9 +128,9 @@ class Road:
     def _at(self, at: float, action: Callable[[], object]) -> None:
         heapq.heappush(self._timers, (at, next(self._order), action))
 
-    def _film(self, due: float) -> None:
+    def _film(self, due: float, lag: float) -> None:
         if self._clock.now() - due < 0.030:
-            self._camera.film()
+            self._camera.film(lag)
 
     def _key_request(self, source: socket.socket) -> None:
         for _ in read_stamped(source, self._clock):
@@ -153,22 +155,33 @@ class Road:
         public = self._public[car] = self._sockets.enter_context(stamped_socket(("0.0.0.0", 0)))
         self._readers[public.fileno()] = partial(self._downlink, car, public)
 
-    def _copies(self, site: int, at: float, cuts: tuple[str, str]) -> int:
-        if any(f.site == site and f.kind in cuts and f.at <= at < f.until for f in self._plan.faults):
+    def _failing(self, site: int, at: float) -> set[str]:
+        return {f.kind for f in self._plan.faults if f.site == site and f.at <= at < f.until}
+
+    def _copies(self, car: int, site: int, at: float, payload: bytes, cuts: set[str]) -> int:
+        if len(payload) > _LARGEST_THAT_PASSES_A_LOSSY_RELAY:
+            cuts = cuts | {"lossy"}
+        if cuts & self._failing(site, at) or any(one.who == car and one.kind != "slow" and one.covers(at)
+                                                 for one in self._convoy.cell):
             return 0
         return self._draw.choices((0, 1, 2), (0.001, 0.989, 0.01))[0]
+
+    def _slowness(self, car: int, site: int, at: float) -> float:
+        return (sum(one.amount for one in self._convoy.cell if one.who == car and one.covers(at))
+                + RELAY_LAG * ("lag" in self._failing(site, at)))
 
     def _uplink(self, car: int) -> None:
         for packet in _packets(self._ports[car].modem):
             self._car_port[car], port = struct.unpack_from(">HH", packet, 20)
             relay = (socket.inet_ntoa(packet[16:20]), port)
             if relay in self._plan.addresses:
-                now = self._clock.now()
-                self._at(now + self._up[car].delay(now),
+                now, site = self._clock.now(), self._plan.addresses.index(relay)
+                self._at(now + self._up[car].delay(now) + self._slowness(car, site, now),
                          partial(self._reach_relay, car, self._public[car], relay, packet[28:]))
 
     def _reach_relay(self, car: int, public: socket.socket, relay: Address, payload: bytes) -> None:
-        for _ in range(self._copies(self._plan.addresses.index(relay), self._clock.now(), ("cut", "deaf"))):
+        site = self._plan.addresses.index(relay)
+        for _ in range(self._copies(car, site, self._clock.now(), payload, {"cut", "deaf"})):
             self._log.add("up", car, self._clock.now(), mark(payload))
             public.sendto(payload, relay)
 
@@ -179,5 +192,7 @@ class Road:
             site = self._plan.addresses.index(relay)
             self._log.add("down", at, mark(payload))
             packet = _udp_packet(relay, self._car_port[car], payload)
-            for _ in range(self._copies(site, at, ("cut", "mute")) if public is self._public[car] else 0):
-                self._at(at + self._down[car].delay(at), partial(os.write, self._ports[car].modem, packet))
+            copies = self._copies(car, site, at, payload, {"cut", "mute"})
+            for _ in range(copies if public is self._public[car] else 0):
+                self._at(at + self._down[car].delay(at) + self._slowness(car, site, at),
+                         partial(os.write, self._ports[car].modem, packet))

@@ -8,11 +8,11 @@ import time
 from functools import partial
 from pathlib import Path
 
-from . import cars, machine, relays
+from . import cars, dates, machine, relays
 from .plan import Plan
 
 LEAD_TIME = 4
-SHORT, LONG = {"rounds": 1, "convoys": 4}, {"rounds": 5, "convoys": 8}
+SHORT, LONG = {"rounds": 1, "convoys": 4}, {"rounds": 3, "convoys": 10}
 _SITES = 6
 
 
@@ -38,17 +38,20 @@ def prepare(program: str, folder: Path, seed: int, size: dict[str, int], address
     subprocess.run([program, "init", str(folder / "fleet"), "--addresses", ",".join(addresses), "--radio",
                     "radio0", "--cars", str(plan.convoys[-1].cars[-1])],
                    check=True, stdout=subprocess.DEVNULL)
+    dates.compile_into(folder / "fleet")
     return plan
 
 
 def run_here(program: str, folder: Path, seed: int, size: dict[str, int]) -> None:
     """The city gets a namespace too, so nothing can leave the machine or meet another run's ports."""
     plan = prepare(program, folder, seed, size, [f"10.202.0.{1 + n}:7400" for n in range(_SITES)])
-    convoys = list(range(len(plan.convoys)))
+    sites = {site: machine.pick_cpu(2 * site + 1) for site in plan.sites}
+    convoys = {number: machine.pick_cpu(2 * number) for number in range(len(plan.convoys))}
     with machine.Namespace().entered():
         # A batch of datagrams must be taken apart before it is captured, as it is for a wire.
         machine.ip("link set lo gso_max_segs 1",
                    *(f"address add {host}/32 dev lo" for host, _ in plan.addresses))
         clock = machine.Clock(int(time.time()) + 1 + LEAD_TIME)
-        machine.join([machine.fork(partial(relays.run, program, folder, list(plan.sites), clock, folder)),
-                      machine.fork(partial(cars.run, program, folder, convoys, clock, folder))])
+        machine.join([
+            machine.fork(partial(relays.run, program, folder, sites, clock, folder)),
+            machine.fork(partial(cars.run, program, folder, convoys, clock, folder))])

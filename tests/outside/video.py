@@ -1,6 +1,7 @@
-"""The two ends of the video: a camera that sends H.264 over RTP, and a display that takes it back.
+"""The two ends of the video: a camera that sends H.264 over RTP, and displays that take RTP back.
 
-Each frame is one grey macroblock, behind an SEI unit of noise that starts with the frame's number.
+A frame to be passed through is one grey macroblock, behind an SEI unit of noise that starts with the frame's
+number. A frame for the car's own encoder is a small picture of noise, in uncompressed macroblocks.
 """
 
 import hashlib
@@ -8,12 +9,14 @@ import random
 import re
 import socket
 import struct
+from abc import ABC, abstractmethod
 
 from .machine import Clock, Log, read_stamped
-from .plan import CAPTURE_DELAY, FPS, VIDEO_BYTES_PER_S, Convoy
+from .plan import CAPTURE_DELAY, CHAINED, ENCODED, FPS, VIDEO_BYTES_PER_S, Convoy
 
 CAMERA_PORT, DISPLAY_PORT = 5004, 6004
 VIEW_LOST = -1
+PICTURE_SIZE = (224, 128)
 _PARAMETER_SETS = [bytes.fromhex("6742c01fda79"), bytes.fromhex("68ce3c80")]
 _FRAGMENT, _AGGREGATE, _FRAGMENT_BYTES = 28, 24, 1400
 # The declared delay must be no less than the true one, and the send call takes a moment.
@@ -24,14 +27,37 @@ def _digest(units: list[bytes]) -> str:
     return hashlib.sha256(b"\0\0\0\1".join(units)).hexdigest()[:24]
 
 
-def _slice(key: bool, number: int, since_key: int) -> bytes:
-    if key:  # an I slice, with an id that alternates, and a macroblock that is predicted flat
-        bits = f"01100101 1 0001000 1 0000 {('1', '010')[number % 2]} 00 1 010 00100111 1"
-    else:  # a P slice that skips its macroblock
-        bits = f"01000001 1 00110 1 {since_key % 16:04b} 000 1 010 010 1"
+def _bytes(bits: str) -> bytes:
     bits = bits.replace(" ", "")
     bits += "0" * (-len(bits) % 8)
     return int(bits, 2).to_bytes(len(bits) // 8, "big")
+
+
+def _key_slice_header(number: int) -> str:
+    """Its id alternates, as those of consecutive key frames must differ."""
+    return f"01100101 1 0001000 1 0000 {('1', '010')[number % 2]} 00 1 010"
+
+
+def _slice(key: bool, number: int, since_key: int) -> bytes:
+    """A macroblock that is predicted flat, or else is skipped."""
+    return _bytes(f"{_key_slice_header(number)} 00100111 1" if key
+                  else f"01000001 1 00110 1 {since_key % 16:04b} 000 1 010 010 1")
+
+
+def _picture(number: int, samples: bytes) -> list[bytes]:
+    across, down = (side // 16 for side in PICTURE_SIZE)
+    uncompressed = "000011010"
+    blocks = _bytes(uncompressed).join(samples[384 * n:384 * (n + 1)] for n in range(across * down))
+    return [bytes.fromhex("6742c01f") + _bytes(f"1 1 011 010 0 {across:07b} {down:07b} 1 1 0 0 1"),
+            _PARAMETER_SETS[1], _bytes(_key_slice_header(number) + uncompressed) + blocks + b"\x80"]
+
+
+def _payloads(unit: bytes) -> list[bytes]:
+    if len(unit) <= _FRAGMENT_BYTES:
+        return [unit]
+    return [bytes([unit[0] & 0xE0 | _FRAGMENT,
+                   (start == 1) << 7 | (start + _FRAGMENT_BYTES >= len(unit)) << 6 | unit[0] & 0x1F])
+            + unit[start:start + _FRAGMENT_BYTES] for start in range(1, len(unit), _FRAGMENT_BYTES)]
 
 
 def _sei(user_data: bytes) -> bytes:
@@ -40,35 +66,46 @@ def _sei(user_data: bytes) -> bytes:
 
 
 class Camera:
-    """Logs each frame: number, capture time, when it had been handed over, key or not, bytes and digest."""
+    """Logs each frame: number, capture time, planned lag, when it was handed over, key, bytes, digest."""
 
     def __init__(self, convoy: Convoy, draw: random.Random, out: socket.socket, clock: Clock,
                  log: Log) -> None:
         self._convoy, self._draw, self._out, self._clock, self._log = convoy, draw, out, clock, log
-        self._noise = draw.randbytes(200_000).replace(b"\0", b"\1")
+        self._noise = draw.randbytes(200_000).translate(bytes(96 + n % 64 for n in range(256)))
         self._number = self._sequence = self._since_key = 0
         self.key_wanted = True
 
-    def times(self) -> list[float]:
-        return [start + n / FPS for start, stop in self._convoy.filming
-                for n in range(int((stop - start) * FPS))]
+    def times(self) -> list[tuple[float, float]]:
+        """When each picture is handed over, and its lag. Those behind a late one wait for it."""
+        found, due = [], -1.0
+        for at in (start + n / FPS for start, stop in self._convoy.filming
+                   for n in range(int((stop - start) * FPS))):
+            trouble = next((one for one in self._convoy.camera if one.covers(at)), None)
+            if trouble is None:
+                due = max(due, at)
+            elif trouble.kind == "stall":
+                continue
+            else:
+                due = max(due, trouble.until if trouble.kind == "backlog" else at + trouble.amount)
+            found.append((due, due - at))
+        return found
 
-    def film(self) -> None:
-        key = self.key_wanted or not self._convoy.chained or self._since_key == FPS - 1
-        self.key_wanted, self._since_key = False, 0 if key else self._since_key + 1
-        weight = (2 if key else 0.97) if self._convoy.chained else 1
-        weight *= 0.5 if self._convoy.is_thin(self._clock.now()) else 1
-        size = int(VIDEO_BYTES_PER_S / FPS * weight * self._draw.uniform(0.9, 1.1))
+    def _units(self, key: bool) -> list[bytes]:
         offset = self._draw.randrange(100_000)
-        unit = _sei(b"<frame %d>" % self._number + self._noise[offset:offset + size])
-        units = (_PARAMETER_SETS if key else []) + [unit, _slice(key, self._number, self._since_key)]
-        payloads = units[:-2]
-        for start in range(1, len(unit), _FRAGMENT_BYTES):
-            edges = (start == 1) << 7 | (start + _FRAGMENT_BYTES >= len(unit)) << 6
-            payloads.append(bytes([unit[0] & 0xE0 | _FRAGMENT, edges | unit[0] & 0x1F])
-                            + unit[start:start + _FRAGMENT_BYTES])
-        payloads.append(units[-1])
-        captured = self._clock.now() - CAPTURE_DELAY + _SEND_ALLOWANCE
+        if self._convoy.kind == ENCODED:
+            return _picture(self._number, self._noise[offset:])
+        weight = (2 if key else 0.97) if self._convoy.kind == CHAINED else 1
+        weight *= self._convoy.rate_share(self._clock.now())
+        size = int(VIDEO_BYTES_PER_S / FPS * weight * self._draw.uniform(0.9, 1.1))
+        label = _sei(b"<frame %d>" % self._number + self._noise[offset:offset + size])
+        return (_PARAMETER_SETS if key else []) + [label, _slice(key, self._number, self._since_key)]
+
+    def film(self, lag: float) -> None:
+        key = self.key_wanted or self._convoy.kind != CHAINED or self._since_key == FPS - 1
+        self.key_wanted, self._since_key = False, 0 if key else self._since_key + 1
+        units = self._units(key)
+        payloads = [payload for unit in units for payload in _payloads(unit)]
+        captured = self._clock.now() - lag - CAPTURE_DELAY + _SEND_ALLOWANCE
         handed = []
         for index, payload in enumerate(payloads):
             self._sequence = (self._sequence + 1) % 65536
@@ -77,13 +114,13 @@ class Camera:
             self._out.sendto(struct.pack(">BBHII", 0x80, marker | 96, self._sequence, stamp, 7) + payload,
                              ("127.0.0.1", CAMERA_PORT))
             handed.append(self._clock.now())
-        self._log.add("captured", self._number, captured, handed[0], key, sum(4 + len(u) for u in units),
-                      _digest(units))
+        self._log.add("captured", self._number, captured, lag, handed[0], key,
+                      sum(4 + len(unit) for unit in units), _digest(units))
         self._number += 1
 
 
-class Display:
-    """Logs each picture: when its first and last packets left the car, its number if any, and its digest."""
+class _Display(ABC):
+    """Logs each picture, with the times at which its first and last packets left the car."""
 
     def __init__(self, car: int, source: socket.socket, clock: Clock, log: Log) -> None:
         self._car, self._source, self._clock, self._log = car, source, clock, log
@@ -103,6 +140,16 @@ class Display:
             if packet[1] & 0x80:
                 self._finish(at)
 
+    @abstractmethod
+    def _unpack(self, payload: bytes) -> None:
+        """Adds an RTP payload to the picture."""
+
+    @abstractmethod
+    def _finish(self, at: float) -> None:
+        """Logs the picture, and empties it."""
+
+
+class H264Display(_Display):
     def _unpack(self, payload: bytes) -> None:
         kind = payload[0] & 0x1F
         if kind == _FRAGMENT:
@@ -124,3 +171,23 @@ class Display:
         own_key_frame = [unit[0] & 0x1F for unit in units[:3]] == [7, 8, 5] and units[0] != _PARAMETER_SETS[0]
         number = int(label[1]) if label else VIEW_LOST if own_key_frame else None
         self._log.add("output", self._car, self._began, at, number, _digest(units))
+
+
+class Vp8Display(_Display):
+    """A frame of the car's own encoder has no number of ours, so its size is logged in that place."""
+
+    def _unpack(self, payload: bytes) -> None:
+        """Skips the payload descriptor of RFC 7741."""
+        extras = payload[1] if payload[0] & 0x80 else None
+        size = 1 if extras is None else 2 + bool(extras & 0x40) + bool(extras & 0x30)
+        if extras is not None and extras & 0x80:
+            size += 1 + (payload[2] >> 7)
+        self._units.append(bytearray(payload[size:]))
+
+    def _finish(self, at: float) -> None:
+        frame, self._units = b"".join(self._units), []
+        if not frame[0] & 1 and frame[6:10] == struct.pack("<HH", 256, 144):
+            self._log.add("output", self._car, self._began, at, VIEW_LOST, "")
+        else:
+            self._log.add("vp8", self._car, self._began, at, len(frame), _digest([frame[1:]]),
+                          not frame[0] & 0x10)

@@ -10,13 +10,12 @@ PACKET_VIDEO_BYTES = 1156
 RECEIVER_TAG_BYTES = 36
 _VERSION = 2
 _VIDEO_OVERHEAD = 1 + 8 + 14 + 12
-_DAY = 1 << 48
 
 
 @dataclass(frozen=True)
 class Entry:
     stream: int
-    day: int | None
+    day: int
     site: int
     writer: int | None
     up: int
@@ -32,8 +31,10 @@ class Message:
 
     kind: int
     stream: int
+    day: int = 0
     packets: list[tuple[int, int]] = field(default_factory=list)
     count: int = 0
+    reference_distance: int = 0
     video_bytes: int = 0
     cars: list[int] = field(default_factory=list)
     number: int | None = None
@@ -43,7 +44,7 @@ class Message:
 
 def split_day(stream: int) -> tuple[int, int]:
     """A stream's UTC day, and the rest of its name."""
-    return divmod(stream, _DAY)
+    return divmod(stream, 1 << 48)
 
 
 class _Reader:
@@ -73,6 +74,7 @@ class _Reader:
 def _packet(reader: _Reader, message: Message) -> None:
     message.packets = [(reader.number(4), reader.number(2))]
     message.count = reader.number(2)
+    message.reference_distance = reader.number(6) % 65536
 
 
 def _feedback(reader: _Reader, message: Message) -> None:
@@ -90,8 +92,8 @@ def _feedback(reader: _Reader, message: Message) -> None:
 
 def _entry(reader: _Reader, message: Message) -> Entry:
     flags = reader.number(1)
-    stream = reader.number(8) % _DAY if flags & 1 else message.stream
-    day = reader.number(2) if flags & 4 else None
+    day, stream = split_day(reader.number(8)) if flags & 1 else (message.day, message.stream)
+    day = reader.number(2) if flags & 4 else day
     site, writer = reader.number(2), reader.number(8) if flags & 2 else None
     entry = Entry(stream, day, site, writer, reader.var(), reader.var())
     for _ in range((3 if flags & 8 else 0) + (1 if flags & 16 else 0)):
@@ -140,7 +142,8 @@ def parse(data: bytes, size: int) -> Message:
     version, kind = divmod(reader.number(1), 32)
     if version != _VERSION:
         raise ValueError(f"a datagram is not of version {_VERSION}: {data.hex()}")
-    message = Message(kind, reader.number(8) % _DAY)
+    day, stream = split_day(reader.number(8))
+    message = Message(kind, stream, day)
     if HEARTBEAT <= kind <= NOTICE_UP:
         reader.take(8)
     elif REPLY <= kind <= NOTICE_DOWN:

@@ -1,0 +1,79 @@
+"""Promise 4, by the ledger's answers alone: totals never fall, days are true, and a closed day is fixed."""
+
+from collections import Counter
+from collections.abc import Iterable
+from math import inf
+
+from .queries import CLOSE, IN_FULL, day_of
+from .record import Answer, Record, Row
+from .verdict import Verdict
+
+_GROUPINGS = (tuple(IN_FULL.split(",")), ("car",), ("site",), ("day",), ())
+
+Total = tuple[tuple[tuple[str, object], ...], str]
+
+
+def _totals(rows: Iterable[Row], columns: str) -> Counter[Total]:
+    """Each total that rows with those columns imply, so that answers to different questions compare."""
+    totals: Counter[Total] = Counter()
+    groupings = [one for one in _GROUPINGS if set(one) <= set(columns.split(","))]
+    for row in rows:
+        for grouping in groupings:
+            name = tuple((column, getattr(row, column)) for column in grouping)
+            totals[name, "up"] += row.up
+            totals[name, "down"] += row.down
+    return totals
+
+
+def _check_never_falls(sure: list[Answer], verdict: Verdict) -> None:
+    totals = [_totals(answer.rows, answer.question) for answer in sure]
+    finished = sorted(range(len(sure)), key=lambda n: -sure[n].answered)
+    highest: Counter[Total] = Counter()
+    for number in sorted(range(len(sure)), key=lambda n: sure[n].asked):
+        answer = sure[number]
+        while finished and sure[finished[-1]].answered <= answer.asked:
+            highest |= totals[finished.pop()]
+        for total, size in highest.items():
+            if all(column in answer.question for column, _ in total[0]):
+                verdict.figures["ledger.totals_compared"] += 1
+                if totals[number][total] < size:
+                    verdict.fail("ledger.total_fell", answer.asked,
+                                 f"by {answer.question}, {total}: {totals[number][total]} after {size}")
+
+
+def _check_closed_day(day: str, closes: list[Answer], sure: list[Answer], verdict: Verdict) -> None:
+    statements = [answer for answer in closes if answer.code == 0]
+    if not statements:
+        verdict.fail("ledger.not_closed", 0, "; ".join(answer.complaint for answer in closes[-1:]))
+    closed = min((answer.answered for answer in statements), default=inf)
+    later = [(answer.asked, _totals((row for row in answer.rows if row.day == day), answer.question))
+             for answer in sure if answer.asked >= closed and "day" in answer.question]
+    fixed: dict[Total, int] = {}
+    for at, totals in [(one.answered, _totals(one.rows, "car")) for one in statements] + later:
+        verdict.figures["ledger.closed_day_readings"] += 1
+        for total, size in totals.items():
+            if fixed.setdefault(total, size) != size:
+                verdict.fail("ledger.closed_day_changed", at, f"{total}: {size}, and {fixed[total]} before")
+
+
+def _check_days(days: set[str], sure: list[Answer], verdict: Verdict) -> None:
+    """An adjustment belongs to a later day than its bytes."""
+    wrong = {row[:4]: (answer.asked, row) for answer in reversed(sure) if answer.question == IN_FULL
+             for row in answer.rows if row.day not in days and row.up + row.down > row.adjustment}
+    for at, row in sorted(wrong.values()):
+        verdict.fail("ledger.wrong_day", at, str(row))
+
+
+def check(record: Record, verdict: Verdict) -> None:
+    """Each machine's answers are ordered by its own clock."""
+    for answers in record.answers.values():
+        sure = [answer for answer in answers if answer.code == 0 and answer.question != CLOSE]
+        _check_never_falls(sure, verdict)
+        _check_closed_day(day_of(record.start), [one for one in answers if one.question == CLOSE], sure,
+                          verdict)
+        _check_days({day_of(record.start), day_of(record.start + record.plan.end)}, sure, verdict)
+        for answer in answers:
+            verdict.figures["ledger.answers_unsure" if answer.code else "ledger.answers_sure"] += 1
+            if answer.code != 0 and (answer.code != 1 or answer.rows or not answer.complaint):
+                verdict.fail("ledger.unsure_without_saying_so", answer.asked,
+                             f"exit code {answer.code}: {answer.complaint}")

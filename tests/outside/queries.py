@@ -1,0 +1,52 @@
+"""The operator's role: asks the ledger all through the run, and closes the day under load."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .machine import Clock, Log
+from .plan import Plan
+
+IN_FULL = "car,stream,site,day"
+CLOSE = "close"
+_SUMMARIES = ("car", "site", "day", "month")
+
+
+def day_of(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%d", time.gmtime(unix_time))
+
+
+def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None:
+    """A query starts every second, whether or not the last has come back, and a summary every third."""
+    log = Log(path)
+    log.add("start", clock.start)
+
+    def ask(question: str, *arguments: str) -> bool:
+        asked = clock.now()
+        result = subprocess.run([program, "ledger", *arguments, "--format", "csv"], cwd=fleet,
+                                capture_output=True, text=True, timeout=60)
+        log.add("answer", question, asked, clock.now(), result.returncode, result.stdout, result.stderr)
+        return result.returncode == 0
+
+    def close() -> bool:
+        while not ask(CLOSE, "close", day_of(clock.start), "--early"):
+            if clock.now() > plan.settled:
+                return False
+            time.sleep(1)
+        return True
+
+    with ThreadPoolExecutor(24) as pool:
+        work = []
+        for second in range(int(plan.end) - 1):
+            clock.sleep_until(second + 0.25)
+            work.append(pool.submit(ask, IN_FULL, "--by", IN_FULL))
+            if second == int(plan.closing):
+                work += [pool.submit(close), pool.submit(close)]
+            if second % 3 == 0:
+                clock.sleep_until(second + 0.75)
+                by = _SUMMARIES[second // 3 % len(_SUMMARIES)]
+                work.append(pool.submit(ask, by, "--by", by))
+        for finished in work:
+            finished.result()
+    log.close()
