@@ -99,6 +99,7 @@ def _check_stream(drive: Drive, frames: list[Frame], bill: Bill, verdict: Verdic
 
 
 def _check_below_floor(drive: Drive, start: float, stop: float, verdict: Verdict) -> None:
+    """A second of a stream is the shortest time over which docs/promises.md measures its rate."""
     car = drive.convoy.cars[0]
     for sent in drive.up:
         if sent.message.kind in (wire.UPLOAD, wire.RELEASE) and start <= sent.at < stop:
@@ -116,8 +117,9 @@ def check(record: Record, verdict: Verdict) -> None:
         for frames in sessions(drive):
             if aired := [frame for frame in frames if frame.count]:
                 _check_stream(drive, aired, Bill(bills[frames[0].session]), verdict)
+                for start, stop in drive.convoy.below_floor():
+                    _check_below_floor(drive, max(start, aired[0].captured + 1),
+                                       min(stop, aired[-1].deadline), verdict)
             if drive.convoy.kind == ENCODED:
                 verdict.figures["budget.frames_shrunk"] += sum(frame.size < VIDEO_BYTES_PER_S / FPS / 2
                                                                for frame in aired)
-        for start, stop in drive.convoy.below_floor():
-            _check_below_floor(drive, start, stop, verdict)

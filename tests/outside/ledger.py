@@ -1,6 +1,6 @@
 """Promise 4: a sure answer has all that was acknowledged, no more than was sent, and in the end all of it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 from math import inf
 
@@ -36,19 +36,20 @@ def acknowledgements(drive: Drive) -> list[tuple[float, int, wire.Entry]]:
 def _saved(acknowledged: list[tuple[float, int, wire.Entry]], by: float) -> Counter[Line]:
     """Entries are running totals, one for each day and each run of a car.
 
-    A run's writer is named only after it has ended, so the two kinds of name are summed apart.
+    A run's writer is named only after it has ended, so the two kinds of name are summed apart, and
+    so are the relays' counts.
     """
-    newest: Counter[tuple[Line, int, int]] = Counter()
+    newest: Counter[tuple[str, Line, int, int]] = Counter()
     for at, car, entry in acknowledged:
         if at < by and entry.writer is not None:
+            counter = "relay" if entry.by_relay else "present run" if entry.writer < 0 else "ended run"
             for direction, size in (("up", entry.up), ("down", entry.down)):
-                key = (((car, entry.stream, entry.site), direction), entry.day, entry.writer)
+                key = (counter, ((car, entry.stream, entry.site), direction), entry.day, entry.writer)
                 newest[key] = max(newest[key], size)
-    named: Counter[Line] = Counter()
-    unnamed: Counter[Line] = Counter()
-    for (line, _, writer), size in newest.items():
-        (unnamed if writer < 0 else named)[line] += size
-    return named | unnamed
+    sums: dict[str, Counter[Line]] = defaultdict(Counter)
+    for (counter, line, _, _), size in newest.items():
+        sums[counter][line] += size
+    return sums["relay"] | sums["present run"] | sums["ended run"]
 
 
 def _metered(drive: Drive, by: float) -> Counter[Line]:

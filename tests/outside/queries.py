@@ -18,7 +18,7 @@ def day_of(unix_time: float) -> str:
 
 
 def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None:
-    """A query starts every second, whether or not the last has come back, and a summary every third."""
+    """A query starts every second, whether or not the last has come back. Every third is a summary."""
     log = Log(path)
     log.add("start", clock.start)
 
@@ -40,13 +40,11 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
         work = []
         for second in range(int(plan.end) - 1):
             clock.sleep_until(second + 0.25)
-            work.append(pool.submit(ask, IN_FULL, "--by", IN_FULL))
+            summary = second % 3 == 0 and second < plan.cars_stop
+            by = _SUMMARIES[second // 3 % len(_SUMMARIES)] if summary else IN_FULL
+            work.append(pool.submit(ask, by, "--by", by))
             if second == int(plan.closing):
                 work += [pool.submit(close), pool.submit(close)]
-            if second % 3 == 0:
-                clock.sleep_until(second + 0.75)
-                by = _SUMMARIES[second // 3 % len(_SUMMARIES)]
-                work.append(pool.submit(ask, by, "--by", by))
         for finished in work:
             finished.result()
     log.close()

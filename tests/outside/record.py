@@ -1,10 +1,12 @@
 """Joins what the roles wrote into one record. A record with a hole in it is refused, never judged."""
 
 import csv
+import gc
 import json
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cache
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -255,13 +257,14 @@ def _add_vp8_outputs(drive: Drive, car: int, rows: list[Any]) -> None:
 
 def _load_links(drive: Drive, folder: Path, plan: Plan, start: float) -> None:
     sites = {address: site for site, address in enumerate(plan.addresses)}
+    parse = cache(wire.parse)
     for car in drive.convoy.cars:
         for at, (host, _), _, size, payload in capture.read(folder / f"radio-{car}.pcap", start):
             side = drive.aired if host == radio_address(drive.convoy, car) else drive.heard
-            side.append(Datagram(at, car, -1, size, wire.parse(payload, size - 28)))
+            side.append(Datagram(at, car, -1, size, parse(payload, size - 28)))
         for at, source, destination, size, payload in capture.read(folder / f"modem-{car}.pcap", start):
             side, far = (drive.up, destination) if source[0] == MODEM_ADDRESS else (drive.delivered, source)
-            side.append(Datagram(at, car, sites.get(far, -1), size, wire.parse(payload, size - 28),
+            side.append(Datagram(at, car, sites.get(far, -1), size, parse(payload, size - 28),
                                  mark=capture.mark(payload)))
 
 
@@ -330,6 +333,7 @@ def _load_site(record: Record, number: int, folder: Path) -> None:
 
 def load(folder: Path) -> Record:
     """`folder` holds plan.json, and the roles' output anywhere below it."""
+    gc.disable()  # Millions of lasting objects and no cycles: collecting would double the time.
     record = Record(Plan.load(folder))
     for number in range(len(record.plan.convoys)):
         _load_drive(record, number, _only(folder, f"convoy-{number}"))

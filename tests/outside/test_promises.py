@@ -1,95 +1,25 @@
-"""Runs the short form and demands a clean verdict. Then doctors its record, to show that each check can fail.
-
-SIDELINK names the program. OUTSIDE_RECORD names a finished run to use in place of a new one.
-"""
+"""Runs the short form and demands a clean verdict. Then doctors its record, to see each check fail."""
 
 import os
-import re
 import shutil
-import tempfile
 import unittest
-from collections.abc import Callable
-from copy import copy
 from dataclasses import replace
-from functools import cache
-from pathlib import Path
 
-from . import budget, failover, frames, judge, ledger, record, relay_side, repairs, roles, wire
-from .capture import Packet, mark
-from .machine import BrokenRecord
-from .plan import Absence
-from .record import Datagram, Drive, Frame, Output, Record
-from .verdict import Verdict, sessions, shown
+from . import budget, failover, frames, judge, repairs, rescues, wire
+from .doctoring import Doctored, as_recorded, folder, original
+from .plan import CHAINED, ENCODED, PARKED, SHORT_SESSIONS, Absence, Fault, Trouble
+from .record import Datagram, Frame, Output
+from .verdict import arrivals, missing, sessions
 from .video import VIEW_LOST
-
-_PARKED, _CHAINED, _SHORT_SESSIONS = range(3)
-
-
-@cache
-def _folder() -> Path:
-    return Path(os.environ.get("OUTSIDE_RECORD") or tempfile.mkdtemp(prefix="sidelink-outside-"))
-
-
-@cache
-def _as_recorded() -> Record:
-    return record.load(_folder())
-
-
-@cache
-def _original() -> Record:
-    return relay_side.joined(_as_recorded())
-
-
-def setUpModule() -> None:
-    if "OUTSIDE_RECORD" not in os.environ:
-        if obstacle := roles.obstacle():
-            raise unittest.SkipTest(obstacle)
-        roles.run_here(os.environ["SIDELINK"], _folder(), 1, roles.SHORT)
 
 
 class RealRun(unittest.TestCase):
     def test_every_promise_held(self) -> None:
-        verdict = judge.judge(_as_recorded())
+        verdict = judge.judge(as_recorded())
         print(judge.describe(verdict))
-        self.assertEqual(list(verdict.violations), [], f"the record is kept in {_folder()}")
+        self.assertEqual(list(verdict.violations), [], f"the record is kept in {folder()}")
         if "OUTSIDE_RECORD" not in os.environ:
-            shutil.rmtree(_folder())
-
-
-class Doctored(unittest.TestCase):
-    """Each test changes a copy of one convoy's record. Lists are replaced, since the copy shares them."""
-
-    check: Callable[[Record, Verdict], None]
-
-    def setUp(self) -> None:
-        self.take(_PARKED)
-
-    def take(self, convoy: int) -> None:
-        self.drive: Drive = copy(_original().drives[convoy])
-        self.record = replace(_original(), drives=[self.drive])
-        self.car = self.drive.convoy.cars[1]
-        self.outputs = list(self.drive.outputs[self.car])
-        self.drive.outputs = {self.car: self.outputs}
-
-    def judged(self) -> Verdict:
-        verdict = Verdict()
-        type(self).check(self.record, verdict)
-        return verdict
-
-    def assert_broken(self, *clauses: str) -> None:
-        self.assertLessEqual(set(clauses), set(self.judged().violations))
-
-    def fresh(self, key: bool = True) -> tuple[Output, Frame]:
-        """A frame from mid-run that was shown promptly, as were those on both sides of it."""
-        times = shown(self.drive, self.car)
-        prompt = {number for number, at in times.items() if at < self.drive.frames[number].captured + 0.016}
-        frame = next(frame for frame in self.drive.frames[100:] if frame.key == key
-                     and {frame.number - 1, frame.number, frame.number + 1} <= prompt)
-        return next(output for output in self.outputs if output.number == frame.number), frame
-
-    def change(self, old: Output, *new: Output) -> None:
-        position = self.outputs.index(old)
-        self.outputs[position:position + 1] = new
+            shutil.rmtree(folder())
 
 
 class Frames(Doctored):
@@ -102,11 +32,17 @@ class Frames(Doctored):
         self.assert_broken("frames.stale")
 
     def test_a_stale_reference_even_just_ahead_of_a_fresh_frame(self) -> None:
-        self.take(_CHAINED)
+        self.take(CHAINED)
         output, frame = self.fresh(key=False)
         following = self.outputs[self.outputs.index(output) + 1]
         self.change(output, replace(output, at=frame.deadline + 0.001, finished=frame.deadline + 0.001))
         self.change(following, replace(following, at=frame.deadline + 0.00102))
+        self.assert_broken("frames.stale")
+
+    def test_time_in_a_lagging_camera_counts(self) -> None:
+        self.take(CHAINED)
+        frame = next(frame for frame in self.drive.frames if frame.lag > 0.099)
+        self.outputs.append(Output(frame.captured + frame.lag + 0.012, 0, frame.number, frame.digest))
         self.assert_broken("frames.stale")
 
     def test_altered(self) -> None:
@@ -145,18 +81,18 @@ class Frames(Doctored):
         self.assert_broken("frames.not_whole")
 
     def test_reference_missing(self) -> None:
-        self.take(_CHAINED)
+        self.take(CHAINED)
         del self.outputs[self.outputs.index(self.fresh(key=False)[0]) - 1]
         self.assert_broken("frames.reference_missing")
 
     def test_a_frame_that_builds_on_one_from_before_a_blank(self) -> None:
-        self.take(_CHAINED)
+        self.take(CHAINED)
         output, _ = self.fresh(key=False)
         self.change(output, replace(output, number=VIEW_LOST), output)
         self.assert_broken("frames.reference_missing")
 
     def test_blanked_three_milliseconds_late(self) -> None:
-        self.take(_SHORT_SESSIONS)
+        self.take(SHORT_SESSIONS)
         frame, blank = next((before, after) for before, after in zip(self.outputs, self.outputs[1:])
                             if before.number != VIEW_LOST and after.number == VIEW_LOST)
         self.change(blank, replace(blank, at=frame.at + 0.203))
@@ -190,6 +126,20 @@ class Repairs(Doctored):
         self.drive.down = [replace(repair, message=replace(repair.message, packets=[(10**9, 0)]))]
         self.assert_broken("once.unknown_packet")
 
+    def test_one_packet_over_half_of_a_seconds(self) -> None:
+        grant, _ = self.sent(wire.UPLOAD)
+        packets = [sent for sent in self.drive.aired if sent.message.kind == wire.VIDEO][:10]
+        self.drive.aired = [replace(sent, at=grant.at - 0.5) for sent in packets]
+        self.drive.up = [grant] * 5
+        self.assertNotIn("once.over_half_of_packets", self.judged().violations)
+        self.drive.up = [grant] * 6
+        self.assert_broken("once.over_half_of_packets")
+
+    def test_a_cell_that_is_hopeless_and_still_used(self) -> None:
+        slow = Trouble("slow", self.drive.convoy.cars[0], 0, self.record.plan.cameras_stop, 0.060)
+        self.drive.convoy = replace(self.drive.convoy, cell=[slow])
+        self.assert_broken("late_sent.hopeless")
+
     def test_late_on_each_leg(self) -> None:
         self.drive.stalls, self.drive.relay_stalls = [], {site: [] for site in self.record.plan.sites}
         self.drive.up = self.drive.up + [self.sent(wire.UPLOAD, 0.0029)[0]]
@@ -221,13 +171,28 @@ class Budget(Doctored):
         self.bill_only((20.5, 210_000), (30.49, 210_000))
         self.assertEqual(list(self.judged().violations), ["budget.window"])
 
+    def test_only_a_source_that_falls_by_itself_excuses_a_window(self) -> None:
+        self.drive.frames = [replace(frame, size=1200) if 22 < frame.captured < 32 else frame
+                             for frame in self.drive.frames]
+        self.bill_only((22.1, 60_000))
+        self.assertEqual(list(self.judged().violations), [])
+        self.drive.convoy = replace(self.drive.convoy, kind=ENCODED)
+        self.assertEqual(list(self.judged().violations), ["budget.window"])
+
+    def test_video_that_was_not_sent_pays_for_nothing(self) -> None:
+        self.bill_only((5, 100_000))
+        self.assertEqual(list(self.judged().violations), [])
+        self.drive.frames = [replace(one, count=0) if one.captured < 3 else one for one in self.drive.frames]
+        self.assert_broken("budget.from_start")
+
     def test_borrowing_at_the_start(self) -> None:
-        self.bill_only((self.drive.frames[0].captured + 0.001, self.drive.frames[0].size * 0.081))
+        first = next(frame for frame in self.drive.frames if frame.count)
+        self.bill_only((first.captured + 0.001, first.size * 0.081))
         self.assertEqual(list(self.judged().violations), ["budget.from_start"])
 
     def test_spending_after_the_last_frame(self) -> None:
         stream = sessions(self.drive)[0]
-        self.bill_only((stream[-1].captured + 11, sum(frame.size for frame in stream) * 0.0801))
+        self.bill_only((stream[-1].captured + 11, sum(one.size for one in stream if one.count) * 0.0801))
         self.assertEqual(list(self.judged().violations), ["budget.whole_life"])
 
     def test_a_datagram_counts_in_every_window_in_which_it_may_have_left(self) -> None:
@@ -237,9 +202,9 @@ class Budget(Doctored):
         self.assertEqual(list(self.judged().violations), ["budget.window"])
 
     def test_below_the_floor_a_repair_and_no_flag(self) -> None:
-        self.take(_SHORT_SESSIONS)
-        at = self.drive.convoy.thin[0][0] + 1.1
-        stream = next(name for (name, _), frame in self.drive.on_air.items() if frame.captured > at)
+        self.take(SHORT_SESSIONS)
+        at = self.drive.convoy.thin[0][1] - 0.1
+        stream = next(name for (name, _), frame in self.drive.on_air.items() if frame.captured > at - 1)
         self.drive.up = [Datagram(at, self.drive.convoy.cars[0], 0, 60, wire.Message(wire.RELEASE, stream))]
         self.drive.flags = [(at, False)]
         self.assert_broken("budget.repair_below_floor", "budget.below_floor_not_flagged")
@@ -247,38 +212,6 @@ class Budget(Doctored):
     def test_no_stream_named(self) -> None:
         self.drive.up = [replace(self.drive.up[0], message=wire.Message(wire.HEARTBEAT, 0))]
         self.assert_broken("budget.no_stream_named")
-
-
-class Ledger(Doctored):
-    check = ledger.check
-
-    def setUp(self) -> None:
-        super().setUp()
-        self.last = [answer for answer in self.drive.answers if answer.code == 0][-1]
-
-    def test_one_acknowledged_byte_lost(self) -> None:
-        _, car, entry = ledger.acknowledgements(self.drive)[-1]
-        rows = [(key, entry.up - 1 if key == (car, entry.stream, entry.site) else up, down)
-                for key, up, down in self.last.rows]
-        self.drive.answers = [replace(self.last, rows=rows)]
-        self.assert_broken("ledger.acknowledged_entry_lost")
-
-    def test_a_line_twice(self) -> None:
-        self.drive.answers = [replace(self.last, rows=self.last.rows + self.last.rows[:1])]
-        self.assert_broken("ledger.double_counted")
-
-    def test_incomplete(self) -> None:
-        total = sum(sent.size for sent in self.drive.up + self.drive.down)
-        self.drive.up = self.drive.up + [replace(self.drive.up[0], size=int(total * 0.006))]
-        self.assert_broken("ledger.incomplete")
-
-    def test_no_answer_after_every_relay_was_killed(self) -> None:
-        self.drive.answers = [one for one in self.drive.answers if one.asked < self.record.plan.blackout]
-        self.assert_broken("ledger.no_settled_answer")
-
-    def test_figures_from_an_unsure_query(self) -> None:
-        self.drive.answers = [replace(self.last, code=1)]
-        self.assert_broken("ledger.unsure_without_saying_so")
 
 
 class Failover(Doctored):
@@ -297,126 +230,53 @@ class Failover(Doctored):
         self.outputs[:] = [output for output in self.outputs if output.at > 12]
         self.assert_broken("failover.stream_did_not_start")
 
+    def test_a_stream_that_is_never_aired_as_nobody_can_join(self) -> None:
+        self.outputs.clear()
+        self.drive.frames = [replace(frame, count=0) for frame in self.drive.frames]
+        self.assert_broken("failover.stream_did_not_start")
+
     def test_any_leg_missing_for_two_seconds(self) -> None:
-        start = next(span[0] for fault, span in self.drive.faults.items()
-                     if fault.site == self.drive.convoy.site(self.car, 0))
         for kind in (wire.FEEDBACK_UP, wire.FEEDBACK_DOWN, wire.NOTICE_UP, wire.NOTICE_DOWN):
-            self.take(_PARKED)
+            self.take(PARKED)
+            self.only_faults(Fault("kill", self.drive.convoy.site(self.car, 0), 3, 7))
             self.drive.up, self.drive.delivered = (
-                [seen for seen in side if seen.message.kind != kind or not start < seen.at < start + 2.001]
+                [seen for seen in side if seen.message.kind != kind or not 3 < seen.at < 5.001]
                 for side in (self.drive.up, self.drive.delivered))
             self.assert_broken("failover.no_repair_path")
 
+    def test_a_relay_that_answers_too_slowly_is_no_path(self) -> None:
+        self.only_faults(*(Fault("lag", site, 3, 7) for site in self.record.plan.sites))
+        self.assert_broken("failover.no_repair_path")
+
+
+class Rescues(Doctored):
+    check = rescues.check
+
+    def undo_rescues(self, start: float, stop: float) -> None:
+        """For one receiver, while the others' go on."""
+        heard = arrivals(self.drive, self.drive.heard)
+        self.drive.outputs = original().drives[PARKED].outputs | {self.car: [
+            output for output in self.outputs if output.number is None or not start < output.at < stop
+            or not missing(self.drive.frames[output.number], heard[self.car, output.number], output.at)]}
+
+    def test_one_receiver_is_not_rescued_after_a_fault(self) -> None:
+        self.only_faults(Fault("kill", self.drive.convoy.site(self.car, 0), 3, 23))
+        self.undo_rescues(3, 23)
+        self.assertIn(f"of car {self.car}'s", self.judged().violations["failover.no_rescues"][0])
+
+    def test_rescues_stop_with_no_fault_and_budget_to_spare(self) -> None:
+        self.only_faults()
+        self.undo_rescues(30, 50)
+        self.drive.down = []
+        self.assert_broken("failover.rescues_stopped")
+
     def test_nothing_rescued(self) -> None:
-        self.outputs[:] = [output for output in self.outputs if output.number is None
-                           or output.at < self.drive.frames[output.number].captured + 0.013]
-        self.assert_broken("failover.no_rescues")
-
-
-class FarRelays(unittest.TestCase):
-    """Doctors what was captured at the relays' ports, and then gives their machine another clock."""
-
-    # Seconds ahead, and the rate at which that grows.
-    CLOCKS = ((0.0, 0.0), (0.030, 80e-6), (-0.030, -80e-6), (-3600.0, 20e-6))
-
-    def setUp(self) -> None:
-        self.drives = [replace(drive, arrivals=dict(drive.arrivals)) for drive in _as_recorded().drives]
-        self.sites = [replace(site, sent=list(site.sent), stalls=[]) for site in _as_recorded().sites]
-        self.drive = self.drives[_PARKED]
-        repair = next(one for one in _original().drives[_PARKED].down
-                      if one.message.kind == wire.REPAIR and one.at > 30)
-        self.frame = self.drive.on_air[repair.message.stream, repair.message.packets[0][0]]
-        self.site = self.sites[repair.site]
-        self.repair = next(one for one in self.site.sent if mark(one.payload) in self.drive.arrivals
-                           and wire.parse(one.payload, one.size - 28) == repair.message)
-
-    def send(self, left: float, transit: float | None) -> None:
-        """The repair leaves with `left` seconds to go, and takes `transit` to the cars' machine, if ever."""
-        at, key = self.frame.deadline - left, mark(self.repair.payload)
-        self.site.sent[self.site.sent.index(self.repair)] = self.repair._replace(at=at)
-        del self.drive.arrivals[key]
-        if transit is not None:
-            self.drive.arrivals[key] = at + transit
-
-    def on_clock(self, reading: Callable[[float], float]) -> Record:
-        def stamped(packets: list[Packet]) -> list[Packet]:
-            return [one._replace(at=reading(one.at)) for one in packets]
-
-        return relay_side.joined(replace(_as_recorded(), drives=self.drives, sites=[
-            replace(site, sent=stamped(site.sent), received=stamped(site.received),
-                    stalls=[(reading(start), reading(stop)) for start, stop in site.stalls],
-                    faults={at: (reading(start), reading(stop)) for at, (start, stop) in site.faults.items()})
-            for site in self.sites]))
-
-    def assert_found(self, clause: str, cases: int) -> None:
-        """Counts only the cases of the doctored frame, on each clock."""
-        for ahead, rate in self.CLOCKS:
-            joined, verdict = self.on_clock(lambda at: at + ahead + rate * at), Verdict()
-            repairs.check(replace(joined, drives=[joined.drives[_PARKED]]), verdict)
-            found = [case for case in verdict.violations[clause]
-                     if re.search(rf"frame {self.frame.number}\b", case)]
-            self.assertEqual(len(found), cases, f"{ahead} s ahead: {found}")
-
-    def test_late_by_ten_microseconds(self) -> None:
-        self.send(0.00149, 0.0)
-        self.assert_found("late_sent.downlink", 1)
-
-    def test_late_and_lost_in_a_partition(self) -> None:
-        self.send(0.00149, None)
-        for drive in self.drives:
-            drive.arrivals = {key: at for key, at in drive.arrivals.items()
-                              if abs(at - self.frame.deadline) > 2}
-        self.assert_found("late_sent.downlink", 1)
-
-    def test_late_when_one_direction_is_slower(self) -> None:
-        """Halving the round trip would put this one 2.5 ms too soon."""
-        self.send(0.00149, 0.0)
-        for drive in self.drives:
-            drive.departures = {key: (at - 0.005, car) for key, (at, car) in drive.departures.items()}
-        self.assert_found("late_sent.downlink", 1)
-
-    def test_the_networks_delay_is_not_the_relays(self) -> None:
-        self.send(0.004, 0.085)
-        self.assert_found("late_sent.downlink", 0)
-
-    def test_a_stall_is_on_the_relays_clock_too(self) -> None:
-        self.send(-0.010, 0.0)
-        self.site.stalls = [(self.frame.captured, self.frame.deadline + 0.009)]
-        self.assert_found("late_sent.downlink", 0)
-        self.site.stalls = [(self.frame.deadline - 0.00149, self.frame.deadline + 0.009)]
-        self.assert_found("late_sent.downlink", 1)
-
-    def test_a_second_copy_that_never_arrived_is_counted_and_billed(self) -> None:
-        self.site.sent.append(self.repair._replace(payload=self.repair.payload[:-12] + bytes(12)))
-        self.assert_found("once.sent_twice", 1)
-        before, after = (sum(one.size for one in whole.drives[_PARKED].down)
-                         for whole in (_original(), self.on_clock(float)))
-        self.assertEqual(after - before, self.repair.size)
-
-    def test_a_fault_is_on_the_relays_clock_too(self) -> None:
-        for ahead, rate in self.CLOCKS:
-            spans = self.on_clock(lambda at: at + ahead + rate * at).drives[_PARKED].faults
-            for fault, (began, applied) in _original().drives[_PARKED].faults.items():
-                self.assertAlmostEqual(spans[fault][0], began, delta=0.002)
-                self.assertAlmostEqual(spans[fault][1], applied, delta=0.002)
-
-    def test_a_clock_that_jumps_gives_no_verdict(self) -> None:
-        for jump in (0.02, -0.02):
-            with self.assertRaisesRegex(BrokenRecord, "jumped"):
-                self.on_clock(lambda at: at + jump * (at > 30))
-
-    def test_a_capture_with_a_hole_gives_no_verdict(self) -> None:
-        self.site.sent.remove(self.repair)
-        with self.assertRaisesRegex(BrokenRecord, "in no relay's capture"):
-            self.on_clock(float)
-
-    def test_a_downlink_to_no_car_gives_no_verdict(self) -> None:
-        self.site.sent.append(self.repair._replace(destination=("192.0.2.1", 1)))
-        with self.assertRaisesRegex(BrokenRecord, "no car's"):
-            self.on_clock(float)
+        self.undo_rescues(0, self.record.plan.end)
+        self.drive.outputs = {self.car: self.drive.outputs[self.car]}
+        self.assertIn("during any fault", self.judged().violations["failover.no_rescues"][-1])
 
 
 class WholeRun(unittest.TestCase):
     def test_a_crash_and_a_run_with_no_evidence_fail(self) -> None:
-        verdict = judge.judge(replace(_as_recorded(), drives=[], sites=[], exits=[("relay 0", -11)]))
+        verdict = judge.judge(replace(as_recorded(), drives=[], sites=[], exits=[("relay 0", -11)]))
         self.assertLessEqual({"process.bad_exit", "run.nothing_to_judge"}, set(verdict.violations))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from . import wire
 from .plan import Fault
-from .record import Datagram, Drive, Frame, Record, Span
+from .record import LIFE, Datagram, Drive, Frame, Record, Span
 from .verdict import arrivals, missing, sessions, shown
 from .video import VIEW_LOST
 
@@ -57,11 +57,17 @@ class Viewer:
         return self._onsets[fault]
 
     def waits(self, frames: list[Frame], fault: Fault) -> Iterator[Wait]:
-        """There is no path while either car has no cell. A stream that ends within the limit is left out."""
+        """A stream that ends within the limit is left out.
+
+        There is no path while either car has no cell. While a cell is too slow for any repair, a slow relay
+        is no worse than any other.
+        """
+        gaps = [one for one in self.cell
+                if one.kind != "slow" or fault.kind in _USELESS and one.amount >= LIFE]
         for began, applied in self.onsets(fault):
             start = max(began, self.joined(frames))
-            for one in self.cell:
-                if one.kind != "slow" and one.at < start + LIMIT and start < one.until:
+            for one in gaps:
+                if one.at < start + LIMIT and start < one.until:
                     start = one.until
             if start < fault.until and frames[-1].captured >= start + LIMIT:
                 earliest = max(applied, frames[0].captured)

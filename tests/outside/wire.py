@@ -14,12 +14,15 @@ _VIDEO_OVERHEAD = 1 + 8 + 14 + 12
 
 @dataclass(frozen=True)
 class Entry:
+    """A car's own running total, or a relay's count of downlinks that the car passes on."""
+
     stream: int
     day: int
     site: int
     writer: int | None
     up: int
     down: int
+    by_relay: bool
 
 
 @dataclass
@@ -95,7 +98,7 @@ def _entry(reader: _Reader, message: Message) -> Entry:
     day, stream = split_day(reader.number(8)) if flags & 1 else (message.day, message.stream)
     day = reader.number(2) if flags & 4 else day
     site, writer = reader.number(2), reader.number(8) if flags & 2 else None
-    entry = Entry(stream, day, site, writer, reader.var(), reader.var())
+    entry = Entry(stream, day, site, writer, reader.var(), reader.var(), bool(flags & 32))
     for _ in range((3 if flags & 8 else 0) + (1 if flags & 16 else 0)):
         reader.var()
     return entry
@@ -114,6 +117,8 @@ def _reply(reader: _Reader, message: Message) -> None:
     flags = reader.number(1)
     reader.take(9)
     message.report = reader.number(2) if flags & 8 else None
+    if flags & 32:
+        reader.var()
     reader.take(reader.number(1) if flags & 16 else 0)
 
 

@@ -1,0 +1,88 @@
+"""Doctors the ledger's answers, to show that each check of them can fail."""
+
+from dataclasses import replace
+
+from . import answers, ledger
+from .doctoring import Doctored
+from .queries import CLOSE, IN_FULL
+from .record import Answer, Row
+
+
+class Ledger(Doctored):
+    check = ledger.check
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.last = [answer for answer in self.drive.answers if answer.code == 0][-1]
+
+    def test_one_acknowledged_byte_lost(self) -> None:
+        _, car, entry = ledger.acknowledgements(self.drive)[-1]
+        rows = [row for row in self.last.rows if row[:3] != (car, entry.stream, entry.site)]
+        rows.append(Row(car, entry.stream, entry.site, "", entry.up - 1, entry.down, 0))
+        self.drive.answers = [replace(self.last, rows=rows)]
+        self.assert_broken("ledger.acknowledged_entry_lost")
+
+    def test_a_line_twice(self) -> None:
+        self.drive.answers = [replace(self.last, rows=self.last.rows + self.last.rows[:1])]
+        self.assert_broken("ledger.double_counted")
+
+    def test_incomplete(self) -> None:
+        total = sum(sent.size for sent in self.drive.up + self.drive.down)
+        self.drive.up = self.drive.up + [replace(self.drive.up[0], size=int(total * 0.006))]
+        self.assert_broken("ledger.incomplete")
+
+    def test_no_answer_after_every_relay_was_killed(self) -> None:
+        self.drive.answers = [one for one in self.drive.answers if one.asked < self.record.plan.blackout]
+        self.assert_broken("ledger.no_settled_answer")
+
+    def test_undelivered_downlinks_left_off_the_bill(self) -> None:
+        arrived = {seen.mark for seen in self.drive.delivered}
+        self.drive.down = self.drive.down + [sent for sent in self.drive.down if sent.mark not in arrived] * 2
+        self.assert_broken("ledger.undelivered_not_billed")
+
+
+class Answers(Doctored):
+    """Each test asks once more, after the run."""
+
+    check = answers.check
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.record.answers = {name: list(found) for name, found in self.record.answers.items()}
+        self.answers = self.record.answers[self.drive.machine]
+
+    def again(self, question: str) -> Answer:
+        last = [one for one in self.answers if one.code == 0 and one.question == question][-1]
+        self.answers.append(replace(last, asked=1000, answered=1001, rows=list(last.rows)))
+        return self.answers[-1]
+
+    def test_one_byte_moves_between_two_lines(self) -> None:
+        rows = self.again(IN_FULL).rows
+        rows[0], rows[-1] = rows[0]._replace(up=rows[0].up - 1), rows[-1]._replace(up=rows[-1].up + 1)
+        self.assert_broken("ledger.total_fell")
+
+    def test_a_summary_is_below_a_full_answer(self) -> None:
+        summary = self.again(IN_FULL)
+        up, down = sum(row.up for row in summary.rows), sum(row.down for row in summary.rows)
+        summary.question, summary.rows = "month", [Row(-1, -1, -1, "", up, down, 0)]
+        self.assertEqual(list(self.judged().violations), [])
+        summary.rows = [Row(-1, -1, -1, "", up, down - 1, 0)]
+        self.assert_broken("ledger.total_fell")
+
+    def test_a_closed_day_grows(self) -> None:
+        rows = self.again(IN_FULL).rows
+        rows[0] = rows[0]._replace(up=rows[0].up + 1)
+        self.assertEqual(list(self.judged().violations), ["ledger.closed_day_changed"])
+
+    def test_a_day_that_never_closed(self) -> None:
+        self.answers[:] = [one for one in self.answers if one.question != CLOSE]
+        self.assert_broken("ledger.not_closed")
+
+    def test_bytes_under_a_wrong_clocks_day(self) -> None:
+        rows = self.again(IN_FULL).rows
+        rows.append(rows[0]._replace(day="2001-01-01", adjustment=0))
+        self.assertEqual(list(self.judged().violations), ["ledger.wrong_day"])
+
+    def test_figures_from_an_unsure_query(self) -> None:
+        self.again(IN_FULL).code = 1
+        self.assert_broken("ledger.unsure_without_saying_so")
