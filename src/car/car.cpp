@@ -180,6 +180,10 @@ void Car::note_decode_time(CarId sender, Duration spent) {
 
 void Car::note_not_shown(CarId sender) { parts_->frames.note_not_shown(sender); }
 
+void Car::ask_for_key_frame(CarId sender) {
+  if (Receiver* receiver = parts_->find_receiver(sender)) receiver->ask_for_key_frame();
+}
+
 void Car::note_decode_failed(CarId sender) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->note_decode_failed();
 }

@@ -49,7 +49,8 @@ class Car {
   void unwatch(CarId sender, Instant now);
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time
   void note_not_shown(CarId sender);      // a frame that was handed over in time was withheld after all
-  void note_decode_failed(CarId sender);  // asks for a key frame
+  void note_decode_failed(CarId sender);  // frames are withheld until a key frame, which is asked for
+  void ask_for_key_frame(CarId sender);   // and go on meanwhile
 
   // `arrived` is when the datagram reached the machine, which may be well before `now`.
   void on_direct(ByteView datagram, Instant arrived, Instant now);

@@ -17,9 +17,8 @@ constexpr Duration kSpan = 500ms;
 constexpr Duration kOnTime = 6ms;
 constexpr Duration kSteady = 8ms;
 
-constexpr Duration kPauseMin = 400ms;  // no live encoder stays a dozen pictures behind
 constexpr Duration kSlowSpellMin = 150ms;
-constexpr Duration kBacklogMax = 2s;
+constexpr Duration kBacklogMax = 2s;  // nothing live stays sixty pictures behind
 constexpr int kSlowRun = 5;
 constexpr int kPacedRun = 2;
 constexpr int kEqualRun = 30;
@@ -73,7 +72,7 @@ Duration CaptureClock::judge_span(Duration lag, Instant arrived) {
   const bool outgrown = least > kBacklogMax && growth > drift_max && equal_steps_ >= kEqualRun;
   timing_.counted = timing_.counted || (outgrown && evenly_spaced(step_));
   Duration unreal{};
-  if (steady && least > (slowed_ ? kSlowSpellMin : kPauseMin))
+  if (steady && least > (slowed_ ? kSlowSpellMin : kBacklogMax))
     unreal = least;
   else if (least > kOnTime && lag_least_before_ > kOnTime && std::chrono::abs(growth) <= drift_max)
     unreal = growth;

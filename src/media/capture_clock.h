@@ -8,7 +8,7 @@
 //   a span's least lag                                   is taken for
 //   has moved by no more than a clock drifts             drift, by that much
 //   is shrinking                                         a backlog
-//   is steady, and over 400 ms                           a pause
+//   is steady, and over 2 s                              a pause
 //   is steady, over 150 ms, and came of slow frames      a spell at a lower frame rate
 //   is over 2 s and growing, and all steps are equal     a lower frame rate that lasts
 //   anything else                                        real

@@ -9,8 +9,6 @@ namespace {
 
 // Repeated, because a player may hold a few frames in its decoder.
 constexpr Duration kLostViewEvery = 50ms;
-// Our encoder makes no key frames unasked, and a player that is started later cannot ask.
-constexpr Duration kVp8KeyEvery = 2s;
 constexpr uint8_t kVp8First = 0x10;
 constexpr uint8_t kVp8ShowFrame = 0x10;  // in a frame's first byte (RFC 6386, 9.1)
 
@@ -40,12 +38,6 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
   if (frame.codec != codec_)
     return fail("car {} sends {} frames, but this output's SDP says {}", raw(frame.sender),
                 name_of(frame.codec), name_of(codec_));
-  if (!frame.reference) {
-    key_at_ = now;
-  } else if (codec_ == Codec::kVp8 && now - key_at_ > kVp8KeyEvery) {
-    key_due_ = true;
-    key_at_ = now;
-  }
   if (!chain_.admit(frame)) return false;
   if (display_.offer(frame, now) != Showing::kShown) {
     pass_late(frame, now);
@@ -74,11 +66,6 @@ void RtpOutput::tick(Instant now) {
   send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_), now + kFrameDeadline / 2);
   lost_view_at_ = now + kLostViewEvery;
   chain_.note_view_lost();
-}
-
-bool RtpOutput::take_key_wanted() {
-  const bool due = std::exchange(key_due_, false);
-  return chain_.take_key_wanted() || due;
 }
 
 void RtpOutput::send(ByteView frame, Instant stamp) {

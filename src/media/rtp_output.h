@@ -34,7 +34,7 @@ class RtpOutput {
   std::vector<Bytes> take_datagrams() { return std::exchange(datagrams_, {}); }
 
   // True once whenever the sender should be asked for a key frame (Car::note_decode_failed).
-  bool take_key_wanted();
+  bool take_key_wanted() { return chain_.take_key_wanted(); }
 
  private:
   void pass_late(const ReceivedFrame& frame, Instant now);
@@ -48,8 +48,6 @@ class RtpOutput {
   uint32_t ssrc_;
   Display display_;
   PlayerChain chain_;
-  bool key_due_ = false;
-  Instant key_at_ = kLongAgo;
   Instant lost_view_at_ = kNever;
   bool lost_view_odd_ = false;
 

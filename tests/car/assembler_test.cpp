@@ -67,6 +67,18 @@ class AssemblerTest : public testing::Test {
   Instant look_again_at;
 };
 
+TEST_F(AssemblerTest, FramesGoOnWhileAKeyFrameThatWasOnlyAskedForIsAwaited) {
+  add(packet(0, 0, 1));
+  EXPECT_THAT(deliver(capture(0)), ElementsAre(0));
+  assembler.ask_for_key_frame();
+  add(packet(1, 0, 1, 1));
+  EXPECT_THAT(deliver(capture(1)), ElementsAre(1));
+  EXPECT_TRUE(assembler.key_wanted());
+  add(packet(2, 0, 1));
+  EXPECT_THAT(deliver(capture(2)), ElementsAre(2));
+  EXPECT_FALSE(assembler.key_wanted());
+}
+
 TEST_F(AssemblerTest, CopiesAndPacketsOfFramesHandedOverAreUnwanted) {
   EXPECT_EQ(add(packet(0, 1, 2)), Outcome::kNew);
   EXPECT_EQ(add(packet(0, 1, 2)), Outcome::kUnwanted);

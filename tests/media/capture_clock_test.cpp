@@ -60,7 +60,7 @@ TEST(CaptureClock, ABacklogIsStaleButAPauseIsForgiven) {
     EXPECT_NEAR(age, backlog(n) - nominal(n), 5) << n;
     ++n;
   }
-  for (const double pause : {500, 3000, 60'000}) {
+  for (const double pause : {2500, 60'000}) {
     const auto paused = ages(200, [&](int n) { return nominal(n) + (n < 10 ? 0 : pause); });
     EXPECT_GT(paused[24], pause - 5);
     EXPECT_LT(most_from(paused, 55), 1);
@@ -68,7 +68,7 @@ TEST(CaptureClock, ABacklogIsStaleButAPauseIsForgiven) {
 }
 
 TEST(CaptureClock, AnEncoderThatStaysBehindStaysStale) {
-  for (const double lag : {20, 80, 140, 350})
+  for (const double lag : {20, 80, 140, 350, 600, 1500})
     for (const double drift : {-1e-3, 0.0, 1e-3})
       for (const int frames_to_fall : {1, 4, 40}) {
         if (lag > 150 && frames_to_fall > 4) continue;  // which is a spell at a lower rate

@@ -143,6 +143,7 @@ void Assembler::hand_over(size_t position, Instant now) {
   decoded_.push_back(frame.number);
   ++delivered_count_;
   key_wanted_ = false;
+  key_asked_for_ = key_asked_for_ && reference.has_value();
   next_ = frame.number + 1;
   frames_.erase(frames_.begin(), frames_.begin() + static_cast<ptrdiff_t>(position) + 1);
 }

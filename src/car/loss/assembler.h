@@ -55,7 +55,8 @@ class Assembler {
   bool could_be_shown(const OpenFrame& frame, Instant now) const;  // were its missing packets to come
 
   void note_decode_failed();
-  bool key_wanted() const { return key_wanted_; }
+  void ask_for_key_frame() { key_asked_for_ = true; }  // while others can still be decoded
+  bool key_wanted() const { return key_wanted_ || key_asked_for_; }
   std::optional<wire::Feedback::Decoded> decoded() const;
   std::optional<wire::Stamp> last_shown_capture() const { return last_shown_capture_; }
   FrameNumber next() const { return next_; }
@@ -78,6 +79,7 @@ class Assembler {
   std::vector<OpenFrame> frames_;  // in order
   std::deque<FrameNumber> decoded_;
   bool key_wanted_ = true;
+  bool key_asked_for_ = false;
   std::optional<wire::Stamp> last_shown_capture_;
   uint64_t delivered_count_ = 0;
 };

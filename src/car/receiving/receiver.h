@@ -25,6 +25,7 @@ class Receiver {
   void on_cellular(const RelayLink::Delivery& delivery, Instant now);
   void note_decode_time(Duration spent);
   void note_decode_failed();
+  void ask_for_key_frame() { assembler_.ask_for_key_frame(); }
 
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(wakeup_, ended() ? kNever : path_.next_wakeup()); }

@@ -32,6 +32,7 @@ Modem modem_at(const CellularLeg& leg, RunTime time) {
   return leg.modem_up(time) ? Modem::kUp : Modem::kDown;
 }
 
+constexpr Duration kTellingTime = 1ms;
 constexpr Duration kCopyLag = 500us;  // of a copy that the cellular network makes
 
 }  // namespace
@@ -147,6 +148,7 @@ void Convoy::apply_changes(uint32_t position, RunTime time) {
   const Modem modem = modem_at(legs_[position], time);
   const SiteId site = seat.site != kNoSite && car.in_handoff_outage(time) ? seat.site : car.site_at(time);
   if (site != seat.site || modem != seat.modem) seat.car->set_coverage(site, modem);
+  if (modem != seat.modem) seat.modem_told = network_.now();
   seat.site = site;
   seat.modem = modem;
 
@@ -203,7 +205,10 @@ void Convoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, By
   const uint32_t turn = next_turn(sent, seat.entered_last_up, seat.turn_up);
   const bool modem_up = leg.modem_up(sent);
   if (!modem_up || leg.lost(Way::kUp, sent, turn)) {
-    const auto fate = modem_up ? record::CellularFate::kLost : record::CellularFate::kUnbilled;
+    // In real time a car hears a little late that its modem is down, and what the modem took until then is
+    // lost.
+    const bool taken = modem_up || seat.modem == Modem::kUp || sent < seat.modem_told + kTellingTime;
+    const auto fate = taken ? record::CellularFate::kLost : record::CellularFate::kUnbilled;
     recorder_.cellular(
         {recorded(sent), car.id, relay, record::Direction::kUp, fate, kNever, leg.in_spike(sent)}, datagram);
     return;

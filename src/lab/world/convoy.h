@@ -63,6 +63,7 @@ class Convoy {
     bool paused = false;
     SiteId site = kNoSite;  // as last told
     Modem modem = Modem::kUp;
+    RunTime modem_told{};
     uint32_t turn_up = 0;
     uint32_t turn_down = 0;
     RunTime entered_last_up{-1};

@@ -28,6 +28,9 @@ class RtpScreen final : public Screen {
   }
 
   bool shows(Codec codec) const override { return codec == codec_; }
+  bool wants_regular_keys() const override {
+    return codec_ == Codec::kVp8;
+  }  // our encoder makes none unasked
   bool wants_pictures() const override { return false; }
   bool show(const ReceivedFrame& frame, const media::Picture*) override { return pass(frame); }
   void skip(const ReceivedFrame& frame) override { pass(frame); }

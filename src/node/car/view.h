@@ -30,6 +30,9 @@ class Screen {
   virtual void skip(const ReceivedFrame& /*late*/) {}
   virtual void blank() = 0;
   virtual bool take_key_wanted() { return false; }  // a decoder beyond the screen has nothing to build on
+  virtual bool wants_regular_keys() const {
+    return false;
+  }  // such a decoder may start at any time, and cannot ask
   virtual void refuse(const std::string& /*reason*/) {}
 };
 

@@ -7,6 +7,7 @@
 namespace sidelink::node {
 namespace {
 
+constexpr Duration kRegularKeyGap = 2s;
 constexpr Duration kReviewEvery = 200ms;
 
 std::string what_it_needs(Codec codec) {
@@ -61,6 +62,9 @@ void Watches::deliver(ReceivedFrame frame) {
   for (int left = watch.view->take_withheld(); left > 0; --left) car_.change().note_not_shown(frame.sender);
   if (watch.unfit && system_now() <= frame.deadline) car_.change().note_not_shown(frame.sender);
   if (watch.unfit) return;
+  if (!frame.reference) watch.key_at = frame.deadline;
+  if (watch.screen->wants_regular_keys() && frame.deadline - watch.key_at > kRegularKeyGap)
+    car_.change().ask_for_key_frame(frame.sender);
   // Told a frame late, which saves this thread a wake-up for each.
   if (const Duration spent = watch.view->decode_time(); spent > 0us)
     car_.note_decode_time(frame.sender, spent);

@@ -35,6 +35,7 @@ class Watches {
     std::shared_ptr<Screen> screen;
     std::unique_ptr<View> view;
     std::optional<Codec> unfit;  // the sender's codec, if the screen does not show it
+    Instant key_at = kLongAgo;
     std::string refusal;
     std::string reason;
     RepeatFilter logged;
