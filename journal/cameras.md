@@ -63,6 +63,9 @@ followed only while frames are on time, or as a small change in a steady lag. `c
 - An encoder that stays over 400 ms behind, or over 150 ms after falling back slowly, is forgiven, and its frames are stale.
 - A counting camera that drops a few frames, or pauses for less than 400 ms, is withheld from then on. The log names `counted_timestamps`.
 
+The outside check then held a camera 600 ms behind, and had 208 stale frames shown. A stale picture is worse than a withheld one whose log line names
+the setting, so a jump is now forgiven only past 2 s. A slow fall of over 150 ms still is: it is the same on the wire as a spell at a lower rate.
+
 Taking the quickest frame as the standard failed on GStreamer's RTSP server, which sends its very first packet 51 ms ahead of its pace: nothing was ever shown. The standard is now
 set once two frames have come at their own pace. Decoded pictures are withheld until then, which also hides the burst of old frames that some servers send to a new client.
 

@@ -220,9 +220,12 @@ TEST_F(Member, ARevokedReceiverCannotReadOnOnceTheSenderKnows) {
   };
   for (int waited_ms = 0; waited_ms < 2000 && !sender_knows(); ++waited_ms) street.run(1ms);
   ASSERT_TRUE(sender_knows());
+  street.on_showing = [known = street.now()](const Showing& showing) {
+    EXPECT_FALSE(showing.car == kFar && showing.capture > known);
+  };
   street.run(10ms);  // for what is already on the air
   packets_read = 0;
-  EXPECT_EQ(shown_in_two_seconds(kFar), 0);
+  street.run(2s);
   EXPECT_GT(shown_in_two_seconds(kNear), 45);
   EXPECT_EQ(packets_read, 0);
 }
