@@ -129,7 +129,7 @@ TEST_F(Closing, DetailsGoOnceArchivedAndSettledAndThenARestoredEntryIsARepeat) {
   EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
 }
 
-// Every first home is retired in the end, and some lose the shard and gain it back with rows that are stale.
+// The city grows to ten sites, and then loses a home of the shard each day, so former homes get it back.
 TEST_F(Closing, StatementsAndAdjustmentsOutlastChangesOfSites) {
   std::vector<SiteId> sites = first_sites(5);
   std::vector<LedgerEntry> sent;
