@@ -59,6 +59,7 @@ That was the product of 6091286, and they were not traced.
 | a new link's reordering, tested at 0.5 ms and not 3 ms; not listed | harmless: on `reorder` for 15 s, 4.1% of repair bytes are spurious, and 4.6% in the release |
 | the encoder's floor in an outage, and learning a burst's length, deleted; not listed | they went with their mechanisms |
 | the emulated radio drops what would wait 50 ms | true to the car, but kinder than the release's emulator on an overloaded radio |
+| the emulator bills an uplink sent into an outage until 1 ms after the car is told | fair: no car could know sooner, and the bytes count toward the cap. A car that sends later is still caught |
 | the outside check stops the clock for a lagging relay while the cell is too slow for any repair | sensible, and only for new kinds of fault, but the promise does not say it. Judged from that rule's code alone |
 
 No scenario was made easier. The search draws more kinds, and no fewer faults. Every planted patch still applied.
