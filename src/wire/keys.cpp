@@ -3,6 +3,8 @@
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/kdf.h>
 
 #include <memory>
 
@@ -11,14 +13,19 @@
 namespace sidelink::wire {
 namespace {
 
-struct Release {
+struct Free {
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
   void operator()(EVP_PKEY_CTX* context) const { EVP_PKEY_CTX_free(context); }
   void operator()(EVP_MD_CTX* context) const { EVP_MD_CTX_free(context); }
+  void operator()(EVP_KDF_CTX* context) const { EVP_KDF_CTX_free(context); }
 };
 
 template <typename T>
-using Owned = std::unique_ptr<T, Release>;
+using Owned = std::unique_ptr<T, Free>;
+
+OSSL_PARAM parameter(const char* name, ByteView bytes) {
+  return OSSL_PARAM_construct_octet_string(name, const_cast<uint8_t*>(bytes.data()), bytes.size());
+}
 
 // Makes OpenSSL's keys of one algorithm. Finding an algorithm takes locks, so each thread keeps its own.
 class Importer {
@@ -32,12 +39,8 @@ class Importer {
   Owned<EVP_PKEY> key(const SecretKey* secret, const PublicKey* public_key) {
     std::array<OSSL_PARAM, 3> parts{};
     size_t count = 0;
-    const auto add = [&](const char* name, const std::array<uint8_t, 32>& bytes) {
-      parts[count++] =
-          OSSL_PARAM_construct_octet_string(name, const_cast<uint8_t*>(bytes.data()), bytes.size());
-    };
-    if (secret != nullptr) add(OSSL_PKEY_PARAM_PRIV_KEY, *secret);
-    if (public_key != nullptr) add(OSSL_PKEY_PARAM_PUB_KEY, *public_key);
+    if (secret != nullptr) parts[count++] = parameter(OSSL_PKEY_PARAM_PRIV_KEY, *secret);
+    if (public_key != nullptr) parts[count++] = parameter(OSSL_PKEY_PARAM_PUB_KEY, *public_key);
     EVP_PKEY* made = nullptr;
     const int selection = secret != nullptr ? EVP_PKEY_KEYPAIR : EVP_PKEY_PUBLIC_KEY;
     SIDELINK_ASSERT(EVP_PKEY_fromdata(context_.get(), &made, selection, parts.data()) == 1);
@@ -84,23 +87,26 @@ Digest sha256(ByteView first, ByteView second) {
   return digest;
 }
 
-// OpenSSL's HMAC() looks its algorithms up again on every call.
 Digest hmac(const Digest& key, ByteView data) {
-  const auto padded = [&](uint8_t pad) {
-    std::array<uint8_t, 64> block{};
-    std::ranges::copy(key, block.begin());
-    for (uint8_t& byte : block) byte ^= pad;
-    return block;
-  };
-  return sha256(padded(0x5c), sha256(padded(0x36), data));
+  Digest tag{};
+  SIDELINK_ASSERT(HMAC(EVP_sha256(), key.data(), sizeof key, data.data(), data.size(), tag.data(), nullptr) !=
+                  nullptr);
+  return tag;
 }
 
 std::pair<Digest, Digest> hkdf(const Digest& chaining_key, ByteView material) {
-  const Digest key = hmac(chaining_key, material);
-  const Digest first = hmac(key, std::array<uint8_t, 1>{1});
-  Bytes next(first.begin(), first.end());
-  next.push_back(2);
-  return {first, hmac(key, next)};
+  static EVP_KDF* const kAlgorithm = EVP_KDF_fetch(nullptr, "HKDF", nullptr);
+  const Owned<EVP_KDF_CTX> context(EVP_KDF_CTX_new(kAlgorithm));
+  std::string digest = "SHA256";
+  // OpenSSL takes a null pointer for a missing key, and Noise needs an empty one.
+  const ByteView key = material.empty() ? ByteView(chaining_key).first(0) : material;
+  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
+                              parameter(OSSL_KDF_PARAM_SALT, chaining_key),
+                              parameter(OSSL_KDF_PARAM_KEY, key), OSSL_PARAM_construct_end()};
+  std::array<uint8_t, 2 * sizeof(Digest)> both{};
+  SIDELINK_ASSERT(context && EVP_KDF_derive(context.get(), both.data(), both.size(), parameters.data()) == 1);
+  ByteReader in(both);
+  return {in.get_array<sizeof(Digest)>(), in.get_array<sizeof(Digest)>()};
 }
 
 ExchangeKeys ExchangeKeys::from_secret(const SecretKey& secret) {
