@@ -10,7 +10,7 @@ namespace sidelink::bench {
 
 struct History {
   std::vector<CarId> cars;
-  ledger::Day today;      // it has the beginning of one stream
+  Day today;              // it has the beginning of one stream
   int closed_days = 0;    // before the open ones
   uint64_t streams = 12;  // of one car in one day
 };
@@ -18,6 +18,6 @@ struct History {
 inline constexpr int kOpenDays = 2;  // before today, as the shipped timer leaves them
 
 // Gives each day's billed bytes.
-std::map<ledger::Day, uint64_t> seed_history(const History& history, const std::filesystem::path& file);
+std::map<Day, uint64_t> seed_history(const History& history, const std::filesystem::path& file);
 
 }  // namespace sidelink::bench

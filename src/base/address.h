@@ -11,6 +11,10 @@
 
 namespace sidelink {
 
+// What the IP and UDP headers add to a datagram.
+inline constexpr size_t kIpv4HeaderBytes = 28;
+inline constexpr size_t kIpv6HeaderBytes = 48;
+
 struct Address {
   std::array<uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it (::ffff:a.b.c.d)
   uint16_t port = 0;

@@ -31,7 +31,8 @@ bool passes(const Filter& filter, const Row& row) {
   if (row.key.section() != Section::kEntries)
     return filter.closed.empty() || std::ranges::binary_search(filter.closed, key.stream);
   return filter.admits(key.stream, key.site) &&
-         !std::ranges::binary_search(filter.closed, row.key.day(), {}, day_of);
+         !std::ranges::binary_search(filter.closed, row.key.day(), {},
+                                     [](StreamId each) { return day_of(each); });
 }
 
 }  // namespace

@@ -6,11 +6,11 @@
 
 #include <map>
 
+#include "base/calendar.h"
 #include "ledger/row.h"
 
 namespace sidelink::ledger {
 
-using Day = std::chrono::sys_days;
 inline constexpr std::chrono::days kOneDay{1};
 
 std::string to_string(Day day);

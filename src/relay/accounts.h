@@ -72,7 +72,8 @@ class Accounts {
   };
 
   struct Account {
-    // Its own, so that an account can be forgotten and begun again from zero without hiding the first.
+    // Each account has a writer of its own, so that it can be forgotten and begun again from zero without
+    // hiding the first.
     WriterId writer{};
     uint64_t up = 0;
     uint64_t down = 0;

@@ -17,7 +17,7 @@ struct Config {
   SiteId site{};
   wire::Identity identity;
   std::shared_ptr<const wire::City> city;
-  size_t overhead_bytes = 28;  // billed with each cellular datagram: IP and UDP headers
+  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram
   size_t cars_max = 50'000;
   size_t cache_bytes_max = 64 << 20;
   bool overload_control = true;  // off only to measure what it is worth

@@ -74,8 +74,8 @@ bool Relay::Parts::would_shed(const wire::CellularDatagram& datagram) const {
   return frame && context.backlog.sheds(datagram.stream, *frame);
 }
 
-// It comes before the tag is checked, so as with a datagram that the cell lost, only its car counts the
-// bytes.
+// A grant is shed before its tag is checked, so the relay cannot bill it. As with a datagram that the cell
+// lost, only its car counts the bytes.
 bool Relay::Parts::shed(const wire::CellularDatagram& datagram) {
   if (!would_shed(datagram)) return false;
   context.counters.add(Counter::kGrantsShed);
@@ -101,7 +101,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (heartbeat.sending) session.bind({stream, session.car});
   if (heartbeat.introduction) known_cars.introduce(*heartbeat.introduction);
   if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;
-  // The leg that a message did not take pays for saying so.
+  // The car paid for the message's way down. If it cannot take that way, those bytes pay for a reply.
   const bool peer_missing =
       message->carried && !forwarder.carry(session, datagram, *message->carried, moment);
   if (!heartbeat.reply_wanted && !peer_missing) return true;

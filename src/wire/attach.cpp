@@ -8,7 +8,6 @@ namespace sidelink::wire {
 namespace {
 
 ByteView without_tag(ByteView datagram) { return datagram.first(datagram.size() - kTagBytes); }
-Key shortened(const Digest& key) { return ByteReader(key).get_array<sizeof(Key)>(); }
 
 }  // namespace
 

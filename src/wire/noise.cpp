@@ -3,12 +3,6 @@
 #include "base/result.h"
 
 namespace sidelink::wire {
-namespace {
-
-Key shortened(const SecretKey& key) { return ByteReader(key).get_array<sizeof(Key)>(); }
-
-}  // namespace
-
 Initiator::Initiator(const Identity& identity, const PublicKey& responder, Entropy& entropy)
     : credential_(identity.credential),
       state_(NoiseState::initiator(identity.exchange_keys(), ExchangeKeys::generate(entropy), responder)) {}

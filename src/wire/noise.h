@@ -18,6 +18,9 @@ namespace sidelink::wire {
 inline constexpr size_t kFirstOverheadBytes = 32 + 16 + kCredentialBytes + 16;
 inline constexpr size_t kSecondOverheadBytes = 32 + 16;
 
+// AES-128 takes half of what HKDF gives.
+inline Key shortened(const Digest& key) { return ByteReader(key).get_array<sizeof(Key)>(); }
+
 struct SessionKeys {
   Key send{};
   Key receive{};

@@ -30,7 +30,7 @@ struct CarClocks {
   std::optional<WallTime> witness;  // what another car's clock read at the same moment
   DayMark day = DayMark::kUndated;  // of the datagram that carries this
 };
-inline constexpr size_t kCarClocksBytes = 9;
+
 CarClocks get_car_clocks(ByteReader& in);
 void put_car_clocks(ByteWriter& out, const CarClocks& clocks);
 

@@ -35,7 +35,10 @@ TEST_F(BuyerTest, AFrameIsWorthMoreTheMoreFramesNeedIt) {
   EXPECT_GT(value(29, false), 29 * value(0, false));
 }
 
-TEST_F(BuyerTest, InABurstOnlyTheNextTwoFramesCount) { EXPECT_EQ(value(29, true), value(2, false)); }
+TEST_F(BuyerTest, InABurstTheFramesThatNeedItCountForLittle) {
+  EXPECT_GT(value(29, true), value(0, true));
+  EXPECT_LT(value(29, true), value(29, false) / 2);
+}
 
 }  // namespace
 }  // namespace sidelink::car

@@ -170,11 +170,13 @@ TEST(Backhaul, CutsStopExactlyTheDirectionsThatTheyName) {
                         .from_sites = {SiteId{1}},
                         .one_way = one_way}};
     const Backhaul backhaul(scenario);
-    EXPECT_TRUE(backhaul.connects(SiteId{1}, SiteId{2}, 1s) && backhaul.connects(SiteId{0}, SiteId{1}, 2s));
+    const auto connects = [&](SiteId source, SiteId to, RunTime time) {
+      return backhaul.carry(source, to, time, 0).has_value();
+    };
+    EXPECT_TRUE(connects(SiteId{1}, SiteId{2}, 1s) && connects(SiteId{0}, SiteId{1}, 2s));
     return fmt::format("{:d}{:d}{:d}{:d}{:d}", backhaul.hears_cars(SiteId{0}, 1s),
-                       backhaul.reaches_cars(SiteId{0}, 1s), backhaul.connects(SiteId{1}, SiteId{0}, 1s),
-                       backhaul.connects(SiteId{0}, SiteId{1}, 1s),
-                       backhaul.connects(SiteId{0}, SiteId{2}, 1s));
+                       backhaul.reaches_cars(SiteId{0}, 1s), connects(SiteId{1}, SiteId{0}, 1s),
+                       connects(SiteId{0}, SiteId{1}, 1s), connects(SiteId{0}, SiteId{2}, 1s));
   };
   EXPECT_EQ(ways(CutFrom::kAll, false), "00000");
   EXPECT_EQ(ways(CutFrom::kAll, true), "10100");

@@ -8,15 +8,17 @@
 
 namespace sidelink::car {
 
-// What it takes to search for a relay for some seconds, and then to be heard through it. Only that may be
-// paid for out of the last of these bytes.
+// Enough to search for a relay for some seconds, and then to be heard through it. Optional messages are sent
+// only while an allowance holds this much.
 inline constexpr int64_t kSearchBytes = 1800;
 
-// Requests leave this much of a receiver's credit alone.
+// Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
+// cellular messages. Requests for repairs leave this much of it, so that the receiver can still find a relay.
 inline constexpr int64_t kCreditKept = 2600;
 static_assert(kCreditKept > kSearchBytes);
 
-// A receiver that has been off the direct link this long is blind. It is lent, and keeps, twice as much.
+// A receiver that has been off the direct link this long is called blind. Its credit is then hard to renew,
+// so it is lent twice kCreditKept, and its requests leave that much.
 inline constexpr Duration kBlindAfter = 250ms;
 
 // A receiver stops spending this long after the sender last confirmed its credit, so the sender knows when
@@ -31,7 +33,7 @@ class Allowance {
   virtual void spend(int64_t bytes) = 0;
   virtual bool renewable(Instant /*now*/) const { return true; }  // more can come without a relay
 
-  bool ample(Instant now) const { return available(now) >= kSearchBytes; }
+  bool covers_a_search(Instant now) const { return available(now) >= kSearchBytes; }
 
   // Spends nothing unless `kept` would be left.
   bool try_spend(size_t bytes, Instant now, int64_t kept = 0) {

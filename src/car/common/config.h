@@ -18,7 +18,7 @@ struct Policy {
   bool direct_resend = false;         // a requested packet is first sent again on the direct link
   double resend_airtime_share = 0.1;  // the cap on those resends, as a share of video bytes
   double budget_share = 0.08;
-  size_t overhead_bytes = 28;  // billed with each cellular datagram: IP and UDP headers
+  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram
 };
 
 struct Config {
@@ -43,7 +43,7 @@ enum class WatchState : uint8_t {
   kWaiting,  // the car offers no video now
   kJoining,
   kWatching,
-  kRefusedFull,  // it already has three receivers; we go on asking
+  kRefusedFull,  // it already has three receivers, and is asked again until one leaves
 };
 
 struct RoundTripSample {

@@ -23,7 +23,8 @@ struct Journey {
 
 double chance_in_time(const Journey& journey, Duration left);
 
-// In frames, if it is shown. One that would end or prevent a freeze is worth several.
+// What showing a frame is worth, this long after the last that was shown. An ordinary frame is worth 1, and
+// one that would end or prevent a freeze several.
 double worth(Duration since_shown);
 
 // In a stream where each frame needs the one before it, how many later frames one loss spoils.

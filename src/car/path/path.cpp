@@ -134,7 +134,7 @@ Instant Path::try_next(Instant now) {
   if (state_ == kWaiting) std::erase(sites, relay_);
   std::ranges::stable_partition(sites, [&](SiteId site) { return (site == relay_) != shunned(relay_, now); });
   const auto count = static_cast<int>(sites.size());
-  if (count == 0 || (state_ == kWaiting && !allowance_.ample(now))) return try_at_ = now + kCallGap;
+  if (count == 0 || (state_ == kWaiting && !allowance_.covers_a_search(now))) return try_at_ = now + kCallGap;
   tried_ = sites[tries_ % count];
   if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
   return try_at_ = now + try_gap(++tries_, count, now);
@@ -170,8 +170,9 @@ Instant Path::move(Instant now) {
   return std::min(move_->try_at, ends());
 }
 
-// Most of an attach is the credential. It is left out where the relay should have it, and by a receiver whose
-// credit must last: its sender then gives that to each relay that it calls through.
+// Uses a recent session with that relay, or else attaches. Most of an attach's bytes are the credential, so
+// it is left out if the relay should have it. A receiver that is short of credit leaves it out too, because
+// its sender hands that credential to each relay through which it calls.
 bool Path::reach(SiteId site, bool insistent, Instant now) {
   const RelaySession* session = link_.sessions().find(site);
   if (state_ != kSearching && session != nullptr && now - session->last_heard < kSessionQuietMax) {

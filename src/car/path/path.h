@@ -1,7 +1,8 @@
 // One end of a stream's repair path: the state machine that keeps it on a relay through which messages make
 // the whole trip in time. A stream has one relay. Its sender chooses that, and its receivers follow.
 //
-// It writes no feedback or notice. It says through which relays its owner should now send one: the visits.
+// It writes no feedback or notice. It gives its owner, the Sender or a Receiver, a list of visits: the relays
+// through which to send one now.
 //
 //   state      the relay in use is asked      other relays are tried
 //   ---------  -----------------------------  -------------------------------------------------------
@@ -23,7 +24,7 @@ class Path {
  public:
   struct Visit {
     SiteId site{};
-    bool insistent = false;  // the peers have had time to come by themselves
+    bool insistent = false;  // the stream's other cars should have come to that relay by now
   };
 
   Path(const Path&) = delete;
@@ -54,13 +55,13 @@ class Path {
   virtual int rank(SiteId site) const = 0;  // higher is tried first
   virtual SiteId preferred(Instant now) const = 0;
   virtual Duration call_gap_max() const = 0;  // at the relay in use, while waiting
-  // Until the next of that many relays is tried, while searching or waiting. `tries` have been made.
+  // The wait before trying another relay, while searching or waiting, after `tries` tries among `relays`.
   virtual Duration try_gap(int tries, int relays, Instant now) const = 0;
 
   // False if it could not be paid for with `kept` to spare.
   bool post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now);
   void visit(SiteId site, bool insistent = false);
-  void try_first(SiteId site, Instant now);  // while searching: there is word that it works
+  void try_first(SiteId site, Instant now);  // while searching, if the sender is known to use it
   void switch_to(SiteId site, Counter reason);
   std::vector<SiteId> candidates() const;  // the relays in reach, best first
   bool in_reach(SiteId cell, SiteId relay) const;

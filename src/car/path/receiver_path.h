@@ -11,14 +11,15 @@ class ReceiverPath final : public Path {
   ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender, Allowance& credit,
                Instant now);
 
-  // From the sender's notices.
+  // The sender's notices name the relay to use. One that came over cellular answers a probe, or calls for
+  // one.
   void note_named(SiteId site, Instant now);
   void note_answer(SiteId via, Instant now);
   void note_call(SiteId via, Instant now);
 
   SiteId home() const { return link_.home(); }
   bool awaits_answer() const { return unanswered_since_ != kNever; }
-  bool searching(Instant now) const;  // the sender should know, and help
+  bool searching(Instant now) const;  // its probes have gone unanswered, which feedback tells the sender
 
   // Each is false if it could not be paid for.
   bool probe(SiteId via, ByteView feedback, Instant now);

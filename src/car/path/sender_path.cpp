@@ -146,7 +146,7 @@ SiteId SenderPath::preferred(Instant now) const {
   if (!must_leave && rank(relay_) == 2 * static_cast<int>(peers_.size()) + 1) return kNoSite;
   for (const SiteId site : candidates()) {
     if (site == relay_ || shunned(site, now)) continue;
-    return must_leave || (rank(site) > rank(relay_) && allowance_.ample(now)) ? site : kNoSite;
+    return must_leave || (rank(site) > rank(relay_) && allowance_.covers_a_search(now)) ? site : kNoSite;
   }
   // When every relay has failed, one may have mended since. The one that failed longest ago is tried again.
   SiteId oldest = kNoSite;

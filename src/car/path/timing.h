@@ -19,9 +19,9 @@ inline constexpr Duration kCallGap = 3 * kAnswerWait;
 // again.
 inline constexpr Duration kMoveWait = 2 * kCallGap;
 
-// However long a search lasts, a sender tries every relay in reach this often. For a receiver that the direct
-// link does not reach, and which must then find the relay by itself, it takes half as long, and that receiver
-// half as long again.
+// However long a search lasts, a sender tries every relay in reach once in this time. A receiver that the
+// direct link does not reach must find the sender's relay by itself. The sender's round then takes half this
+// time, and the receiver's one and a half times it, so that they are sure to meet.
 inline constexpr Duration kSearchRound = 880ms;
 
 // What could not be paid for is tried again after this long, since every frame brings more to spend.

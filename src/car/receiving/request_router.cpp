@@ -22,6 +22,7 @@ constexpr int kDeadPackets = 30;
 constexpr int kCopiesDead = kCopiesMax / 5;
 static_assert(kCopiesMin < kCopiesDead && kCopiesMax <= 64, "the pauses double, so six batches at most");
 
+// A link reorders heavily if more than this share of its packets is overtaken.
 constexpr double kOvertakenOften = 0.08;
 
 }  // namespace

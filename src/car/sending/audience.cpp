@@ -16,6 +16,7 @@ constexpr Duration kSilenceYields = 6s;
 constexpr Duration kLeaseSlack = 2s;
 constexpr Duration kLeavingLease = 3s;
 
+// Bytes of credit, which is what the sender lends a receiver for its cellular messages.
 constexpr int64_t kCreditWelcome = 1400;                                 // a few attaches and a probe
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
 constexpr int64_t kCreditUsual = kCreditKept + 1200;
@@ -216,7 +217,7 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
   const int64_t held = watcher.held();
   const int64_t target = watcher.proved ? std::clamp(earned_share, kCreditKept, usual)
                                         : std::min(kCreditKept, held + left_for_unproved());
-  if (held > target - 300) return;
+  if (held > target - kCreditTopUpMin) return;
   // What goes beyond upkeep buys requests, and those are no use without the means to repair.
   const int64_t for_upkeep = std::min(kept, fair_share(watcher, target, now)) - held;
   const int64_t for_requests = budget_.available_for_repairs(upkeep_bytes_per_s(), now);

@@ -15,6 +15,10 @@
 
 namespace sidelink::car {
 
+// A receiver whose credit is within this of its target is lent no more.
+inline constexpr int64_t kCreditTopUpMin = 300;
+
+// One receiver, as its sender knows it.
 struct Watcher {
   CarId car{};
   wire::Channel channel;
@@ -39,7 +43,7 @@ struct Watcher {
   bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
   bool unheard(Instant now) const { return now - last_heard > kProbeGap + kCallGap; }
   int64_t held() const { return credit - spent; }
-  bool lacks_first_credit() const { return credit < kCreditKept - 300; }
+  bool lacks_first_credit() const { return credit < kCreditKept - kCreditTopUpMin; }
 };
 
 class Audience {
@@ -69,7 +73,7 @@ class Audience {
   const std::vector<Watcher>& watchers() const { return watchers_; }
   // Cars that were welcomed and still have room, but have not been heard since, each by its newest join.
   std::vector<Watcher*> unproved(Instant now);
-  std::vector<Watcher*> welcomed(Instant now);  // those and the watchers
+  std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
   bool has_room_for(CarId car, Instant now) const;
   double upkeep_bytes_per_s() const;
 

@@ -31,7 +31,8 @@ class Budget final : public Allowance {
   // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
   int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
 
-  // The same, but for the windows alone. A small frame takes from that, and not from what has been earned.
+  // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
+  // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
   int64_t available_for_shrinking(double upkeep_bytes_per_s, Instant now) const;
 
   // A forecast, not a promise: what repairs could take between now and then, if the video keeps its rate.

@@ -9,8 +9,9 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
 
-// The market sees only the demand of the moment. The income of this long is kept from it for the next burst.
-// Small frames make a burst cheap, so then more is kept, the more receivers there are to meet one.
+// A stream's income is the budget that its video earns. The market sees only the demand of the moment, so the
+// income of this long is hidden from it, and saved for the next burst. Small frames make a burst cheap, so
+// then more is kept, the more receivers there are to meet one.
 constexpr Duration kKeptForBursts = 400ms;
 
 // A burst's frames of fixed size may each cost only this long's income, to leave some against a freeze. But
@@ -19,8 +20,8 @@ constexpr Duration kBurstPriceMax = kFreeze;
 constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;
 constexpr Duration kPlenty = 2 * kBurstPriceMax;
 
-// A small frame costs two legs, and about as much again as one in the income that it gives up. In a burst no
-// frame of the usual size is worth more than that.
+// Repairing a one-packet frame costs a datagram up and one down, and shrinking it forgoes about one more in
+// income. A source that can shrink never pays more than that for a full-size frame in a burst.
 constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
 
 // The income of this long is kept for the small frames that would prevent a freeze.

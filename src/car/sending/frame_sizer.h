@@ -21,7 +21,7 @@ class FrameSizer {
     size_t radio_queue_bytes = 0;
     int64_t room = 0;  // what the budget would have left in every window, were the frame to earn nothing
     int64_t room_for_repairs = 0;
-    int64_t kept = 0;              // of both, for a later moment of the burst
+    int64_t kept = 0;              // of both, saved for when a display is about to go blank
     int64_t packet_leg_bytes = 0;  // what one leg of a full packet's repair is billed
     bool repairs_capped = false;   // a receiver in a burst has had all the repairs that it may this second
   };

@@ -25,7 +25,7 @@ size_t Granter::size_wanted(Instant capture) {
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
-  if (!trouble || (context_.policy().repair && !(funded && budget_.ample(capture)))) return 0;
+  if (!trouble || (context_.policy().repair && !(funded && budget_.covers_a_search(capture)))) return 0;
   const size_t bytes = sizer_.choose(
       capture,
       {.burst_losses = losses,
@@ -143,8 +143,9 @@ bool Granter::holding(Instant now) const {
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
-  // Ours is early by a real round trip, and the relay's by a real way down, which its clock bound cannot
-  // see past. So nothing goes out on either leg that could not arrive in time.
+  // Neither leg sends what could not arrive in time. Our limit for sending is the deadline less the quickest
+  // round trip. The relay's is the deadline on its own clock, which our bound on that clock makes early by
+  // the quickest way down.
   const Instant send_by = frame.deadline - path_.round_trip().least();
   const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
   wire::Grant grant{path_.to_relay_clock(now), path_.to_relay_clock(frame.deadline - decode_time)};

@@ -18,7 +18,7 @@ constexpr double kWeightMin = 0.5 / kSamplesMax;
 constexpr double kGuessWeight = 0.15;
 constexpr double kGuessSamples = 8;
 
-// A sample is this many times surer of a journey like its own than the guess is.
+// The spread around each measured journey is the guess's deviation divided by this.
 constexpr int kSharper = 6;
 
 // Repairs stop after this many samples in a row were too slow, unless that could still be a spike. The first

@@ -11,10 +11,10 @@ class FrameCounter {
   FrameCounter(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
   void note_handed_over(const ReceivedFrame& frame, Instant now);
-  void note_newest(CarId sender, StreamId stream,
-                   FrameNumber number);  // that the sender is known to have sent
-  void note_not_shown(CarId sender);     // one that was handed over in time
-  void note_silent(CarId sender);        // nothing more will be shown for now
+  // The newest frame that the sender is known to have sent.
+  void note_newest(CarId sender, StreamId stream, FrameNumber number);
+  void note_not_shown(CarId sender);  // one that was handed over in time
+  void note_silent(CarId sender);     // nothing more will be shown for now
   void forget(CarId sender);
 
  private:

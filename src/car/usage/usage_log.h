@@ -25,7 +25,7 @@ class UsageLog {
   // It is filed under the site to which that stream last reported.
   void count_video(StreamId stream, const Video& video);
 
-  // A handshake carries the first, and its answer the relay's time.
+  // An attach carries the car's clocks, and its answer the relay's time.
   wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness(), day_mark()}; }
   void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WallTime relay_time);
 

@@ -1,4 +1,4 @@
-// The checker's front door: judges a run's records against the promises.
+// The checker's entry point. It judges a run's records against the promises.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// Applies every rule and measure to records, and gives a findings.
+// Applies every rule and measure to records, and gives the findings.
 #pragma once
 
 #include <filesystem>

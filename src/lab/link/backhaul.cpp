@@ -61,10 +61,6 @@ RunTime Backhaul::released(SiteId from, SiteId to, RunTime time) const {
   return release;
 }
 
-bool Backhaul::connects(SiteId from, SiteId to, RunTime time) const {
-  return released(from, to, time) == time;
-}
-
 std::optional<RunTime> Backhaul::carry(SiteId from, SiteId to, RunTime now, uint32_t turn) const {
   const RunTime release = released(from, to, now);
   if (release == kEndOfTime || dice_[raw(from)][raw(to)][now.count()][turn].chance(city_->backhaul_loss))

@@ -19,8 +19,7 @@ class Backhaul {
   bool hears_cars(SiteId relay, RunTime time) const;
   bool reaches_cars(SiteId relay, RunTime time) const;
   bool drops_repairs(SiteId relay, RunTime time) const;
-  Duration lag(SiteId relay, RunTime time) const;             // before it reads what a car sent
-  bool connects(SiteId from, SiteId to, RunTime time) const;  // no cut lies that way
+  Duration lag(SiteId relay, RunTime time) const;  // before it reads what a car sent
 
   // When a datagram between relays arrives, or nothing if it is cut or lost. `turn` tells apart the datagrams
   // of one microsecond.

@@ -41,8 +41,8 @@ Result<ledger::Answer> Closer::ask_in_turn(SiteId site, const ledger::Question& 
 }
 
 void Closer::work() {
-  std::vector<ledger::Day> days;
-  for (ledger::Day day = plan_.first; day <= plan_.last; day += ledger::kOneDay) days.push_back(day);
+  std::vector<Day> days;
+  for (Day day = plan_.first; day <= plan_.last; day += ledger::kOneDay) days.push_back(day);
   const ledger::Ask ask = std::bind_front(&Closer::ask_in_turn, this);
   for (turn_.acquire(); !stopping_; end_turn()) {
     for (size_t shard = 0; shard < ledger::kShards; ++shard) {

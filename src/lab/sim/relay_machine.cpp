@@ -40,7 +40,7 @@ void RelayMachine::kill(const Event& event) {
     host->store.reset();
     if (event.disk == DiskFate::kEmpty || event.disk == DiskFate::kOld) host->disk = {};
   }
-  backlog_.take();
+  unread_.clear();
   if (event.disk == DiskFate::kOld) first_.disk = std::move(disks_old_[&event]);
 }
 
@@ -53,7 +53,7 @@ void RelayMachine::take_turns(RunTime now) {
   if (event != faults_.end() && !second_) second_ = std::make_unique<Host>();
   host_ = event != faults_.end() && (*event)->is_second_turn(now) ? second_.get() : &first_;
   if (host_ != before) {
-    backlog_.take();
+    unread_.clear();
     wall_set_ = now - 1s;  // a process that wakes reads its wall clock at once
   }
   if (event == faults_.end()) second_.reset();
@@ -83,8 +83,8 @@ void RelayMachine::review(RunTime now) {
   host_->store->set_full(suffers(Fault::kFullDisk, now));
   paused_ = suffers(Fault::kPause, now);
   if (paused_) return;
-  for (const auto& waiting : backlog_.take())
-    host_->core->on_datagram(waiting.origin, waiting.bytes, read_clock(waiting.arrival), read_clock(now));
+  for (const Unread& unread : std::exchange(unread_, {}))
+    host_->core->on_datagram(unread.from, unread.bytes, read_clock(unread.arrival), read_clock(now));
 }
 
 void RelayMachine::revive(RunTime now) {
@@ -94,7 +94,11 @@ void RelayMachine::revive(RunTime now) {
 
 void RelayMachine::receive(RunTime now, const Address& from, ByteView datagram) {
   if (!host_->core) return;
-  if (paused_) return backlog_.add(now, from, datagram);
+  if (paused_) {
+    if (unread_.size() < kSocketDatagramsMax)
+      unread_.push_back({now, from, {datagram.begin(), datagram.end()}});
+    return;
+  }
   host_->core->on_datagram(from, datagram, read_clock(now), read_clock(now));
   wake_ = now;
 }

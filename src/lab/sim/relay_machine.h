@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "lab/world/agenda.h"
-#include "lab/world/backlog.h"
+#include "lab/world/interfaces.h"
 #include "lab/world/product.h"
 #include "ledger/memory_store.h"
 #include "ledger/relay/relay_with_ledger.h"
@@ -35,6 +35,12 @@ class RelayMachine {
     const Event* event = nullptr;
   };
 
+  struct Unread {
+    RunTime arrival;
+    Address from;
+    Bytes bytes;
+  };
+
   // A process and its disk.
   struct Host {
     ledger::MemoryDisk disk;
@@ -61,7 +67,7 @@ class RelayMachine {
   std::unique_ptr<Host> second_;  // a replacement or a twin
   Host* host_ = &first_;          // the one that has the site's address; the other is frozen
   bool paused_ = false;
-  Backlog<Address> backlog_;
+  std::vector<Unread> unread_;  // while it is paused
   RunTime wake_ = kEndOfTime;
   RunTime wall_set_{};
   std::vector<relay::Send> sends_;

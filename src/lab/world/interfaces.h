@@ -12,6 +12,9 @@
 
 namespace sidelink::lab {
 
+// How many wait for a paused process. As in a socket, the newest are dropped.
+inline constexpr size_t kSocketDatagramsMax = 2048;
+
 // What a modem tells its car.
 enum class Modem : uint8_t { kUp, kDown };
 

@@ -100,8 +100,8 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     record::LedgerAnswer answer{asked, car, answered, settled, {}, rehearsing_};
     // In the billed figure, a relay's count can hide the loss of a car's acknowledged entry.
     record::LedgerAnswer by_cars = answer;
-    std::map<ledger::Day, record::ClosedDay> closed;
-    for (const ledger::Day day : closed_[ledger::shard_of(car)])
+    std::map<Day, record::ClosedDay> closed;
+    for (const Day day : closed_[ledger::shard_of(car)])
       closed[day] = {asked, car, static_cast<uint16_t>(day.time_since_epoch().count())};
     record::LedgerVideo video{asked, car};
     for (; line != lines->end() && line->car == car; ++line) {

@@ -41,7 +41,7 @@ class LedgerAudit {
 
   ledger::Filter days_;
   bool closing_;
-  std::map<ledger::Shard, std::set<ledger::Day>> closed_;  // ever called so
+  std::map<ledger::Shard, std::set<Day>> closed_;  // ever called so
   bool whole_fleet_;
   std::vector<CarId> cars_;
   ledger::Layout layout_;

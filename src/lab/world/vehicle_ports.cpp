@@ -1,7 +1,6 @@
 #include "lab/world/vehicle_ports.h"
 
 #include "lab/link/direct.h"
-#include "lab/world/backlog.h"
 
 namespace sidelink::lab {
 

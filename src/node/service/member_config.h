@@ -26,8 +26,6 @@ struct Membership {
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);
 std::optional<Address> optional_address(const TomlTable& table, std::string_view key);
-inline constexpr size_t kIpv4HeaderBytes = 28;  // with UDP's
-inline constexpr size_t kIpv6HeaderBytes = 48;
 size_t read_overhead_bytes(const TomlTable& table);  // zero if it is not given
 
 // For a value that reads well, and fails only as the process starts: puts its file, line and key before the

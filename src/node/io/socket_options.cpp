@@ -1,0 +1,57 @@
+#include "node/io/socket_options.h"
+
+#include <netinet/udp.h>
+
+#include "node/io/socket_address.h"
+
+namespace sidelink::node {
+
+bool bind_to_interface(const Descriptor& socket, const std::string& name) {
+  return name.empty() || setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size()) == 0;
+}
+
+bool join_group(const Descriptor& socket, const Address& group, unsigned interface) {
+  SocketAddress name{};
+  to_socket_address(group, AF_INET, name);
+  if (is_ipv4(group)) {
+    const ip_mreqn request{.imr_multiaddr = name.v4.sin_addr, .imr_ifindex = static_cast<int>(interface)};
+    return set_option(socket, IPPROTO_IP, IP_ADD_MEMBERSHIP, request) &&
+           set_option(socket, IPPROTO_IP, IP_MULTICAST_IF, request) &&
+           set_option(socket, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
+  }
+  return set_option(socket, IPPROTO_IPV6, IPV6_JOIN_GROUP, ipv6_mreq{name.v6.sin6_addr, interface}) &&
+         set_option(socket, IPPROTO_IPV6, IPV6_MULTICAST_IF, interface) &&
+         set_option(socket, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
+}
+
+void leave_group(const Descriptor& socket, const Address& group, unsigned interface) {
+  SocketAddress name{};
+  to_socket_address(group, AF_INET, name);
+  if (is_ipv4(group)) {
+    const ip_mreqn request{.imr_multiaddr = name.v4.sin_addr, .imr_ifindex = static_cast<int>(interface)};
+    set_option(socket, IPPROTO_IP, IP_DROP_MEMBERSHIP, request);
+  } else {
+    set_option(socket, IPPROTO_IPV6, IPV6_LEAVE_GROUP, ipv6_mreq{name.v6.sin6_addr, interface});
+  }
+}
+
+void tune(const Descriptor& socket, const UdpOptions& options) {
+  if (!set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, options.buffer_bytes))
+    set_option(socket, SOL_SOCKET, SO_RCVBUF, options.buffer_bytes);
+  if (!set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, options.buffer_bytes))
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, options.buffer_bytes);
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  // IPv4 spends time on numbering any datagram that it might have to cut up. See
+  // UdpSocket::allow_fragments().
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_DO});
+  if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
+}
+
+Descriptor open_socket(int family) {
+  Descriptor socket(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket && family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  return socket;
+}
+
+}  // namespace sidelink::node

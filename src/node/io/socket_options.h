@@ -1,0 +1,27 @@
+// Opens UDP sockets and sets their options. Where a function gives false, errno says why.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "node/io/udp_socket.h"
+
+namespace sidelink::node {
+
+template <typename T>
+bool set_option(const Descriptor& socket, int level, int name, const T& value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+Descriptor open_socket(int family);
+bool bind_to_interface(const Descriptor& socket, const std::string& name);  // an empty name binds to none
+
+// One hop only, and not looped back: a car does not listen to itself.
+bool join_group(const Descriptor& socket, const Address& group, unsigned interface);
+
+// A socket keeps its membership on an interface that has gone, and Linux allows it only 20.
+void leave_group(const Descriptor& socket, const Address& group, unsigned interface);
+
+// Buffers, timestamps and offload. They only help, so a kernel that refuses one is no error.
+void tune(const Descriptor& socket, const UdpOptions& options);
+
+}  // namespace sidelink::node
