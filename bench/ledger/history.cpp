@@ -63,7 +63,7 @@ std::map<Day, uint64_t> seed_history(const History& history, const std::filesyst
         ledger.merge(entries);
         continue;
       }
-      ledger.merge(std::array{ballot_row(shard_of(car), day, kBallot, Stage::kArchived, {kBallot, {}})});
+      ledger.merge(std::array{ballot_row(shard_of(car), day, kBallot, CloseStage::kArchived, {kBallot, {}})});
       ledger.merge(pack_statement(car, id, lines));
       if (detailed) ledger.merge(pack_details(car, id, entries));
     }

@@ -93,7 +93,7 @@ Instant Home::cycle(ledger::Replica& replica) {
   for (; !submitted_.empty() && now - submitted_.begin()->second > 2s; submitted_.erase(submitted_.begin()))
     samples_.acknowledgement_ms.push_back(2000);
   if (!ready_) ready_ = replica.status().ready();
-  return std::min(replica.next_wake(), std::max(next_update_, now + 1ms));
+  return std::min(replica.next_wakeup(), std::max(next_update_, now + 1ms));
 }
 
 }  // namespace sidelink::bench

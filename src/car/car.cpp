@@ -258,7 +258,7 @@ void Car::note_unsent(const CellularSend& send) {
   parts_->usage.take_back(wire::parse_cellular(send.bytes)->stream, send.site, send.bytes.size());
 }
 
-std::vector<Offer> Car::offers(Instant now) const { return parts_->offers.list(now); }
+std::vector<HeardOffer> Car::offers(Instant now) const { return parts_->offers.list(now); }
 
 std::optional<WatchState> Car::watch_state(CarId sender) const {
   const Watch* watch = parts_->find_watch(sender);

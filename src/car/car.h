@@ -67,7 +67,7 @@ class Car {
   // Takes back the ledger's count of a datagram from output() that the driver did not send.
   void note_unsent(const CellularSend& send);
 
-  std::vector<Offer> offers(Instant now) const;
+  std::vector<HeardOffer> offers(Instant now) const;
   std::optional<WatchState> watch_state(CarId sender) const;
   std::optional<StreamId> own_stream() const;  // on offer, or being sent
   size_t receiver_count() const;

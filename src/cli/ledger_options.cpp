@@ -29,7 +29,7 @@ Result<Filter> filter_of(const LedgerOptions& options) {
 }
 
 Result<QueryClient> client_of(const LedgerOptions& options) {
-  return load_operator(options.city, options.identity).map([](const node::Membership& member) {
+  return load_operator(options.city, options.identity).map([](const node::MemberFiles& member) {
     return QueryClient(*member.city, member.identity);
   });
 }

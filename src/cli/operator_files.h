@@ -7,13 +7,13 @@
 namespace sidelink::cli {
 
 // Says here what is wrong with a key, since a relay would only close the connection.
-inline Result<node::Membership> load_operator(const std::filesystem::path& city,
-                                              const std::filesystem::path& identity) {
+inline Result<node::MemberFiles> load_operator(const std::filesystem::path& city,
+                                               const std::filesystem::path& identity) {
   if (std::error_code error; !std::filesystem::exists(city, error) && !error)
     return fail("there is no {}; run this in the fleet's folder, or give --city and --identity",
                 city.string());
-  return node::load_membership({.city = city, .identity = identity}, wire::Role::kOperator,
-                               node::Clock().wall());
+  return node::load_member_files({.city = city, .identity = identity}, wire::Role::kOperator,
+                                 node::Clock().wall());
 }
 
 }  // namespace sidelink::cli

@@ -34,7 +34,7 @@ Result<> check_missing(const std::vector<RelayReport>& reports, SiteId site) {
 }
 
 Result<int> run(const Options& options) {
-  const Result<node::Membership> member = load_operator(options.city, options.identity);
+  const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
   if (!member) return fail(member.error());
   const ledger::QueryClient client(*member->city, member->identity, kAnswerTimeout);
   std::vector<SiteId> sites(options.without.size());

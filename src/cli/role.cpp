@@ -27,7 +27,7 @@ Result<std::vector<Address>> parse_addresses(const char* option, const std::vect
   return addresses;
 }
 
-Result<lab::run::Part> read_part(const RoleArguments& arguments, const lab::Scenario& scenario) {
+Result<lab::run::MachinePart> read_part(const RoleArguments& arguments, const lab::Scenario& scenario) {
   const auto relays = parse_addresses("--relays", arguments.relays);
   if (!relays) return fail(relays.error());
   const auto streets = parse_addresses("--streets", arguments.streets);
@@ -39,7 +39,7 @@ Result<lab::run::Part> read_part(const RoleArguments& arguments, const lab::Scen
     return fail("--index: counts from 0, and --streets has {} addresses", streets->size());
   if (streets->size() > scenario.convoy_count())
     return fail("--streets: more machines than the scenario's {} convoys", scenario.convoy_count());
-  lab::run::Part part{*relays, arguments.start_unix_s, {}, arguments.disks, *streets, arguments.index};
+  lab::run::MachinePart part{*relays, arguments.start_unix_s, {}, arguments.disks, *streets, arguments.index};
   for (const uint32_t site : arguments.sites) {
     if (site >= sites) return fail("--sites: there is no site {}; the scenario has {}", site, sites);
     part.sites.push_back(static_cast<SiteId>(site));
@@ -50,7 +50,7 @@ Result<lab::run::Part> read_part(const RoleArguments& arguments, const lab::Scen
 Result<int> play_part(const RoleArguments& arguments) {
   const auto scenario = lab::load_scenario(arguments.run.scenario, arguments.run.overrides);
   if (!scenario) return fail(scenario.error());
-  const Result<lab::run::Part> part = read_part(arguments, *scenario);
+  const Result<lab::run::MachinePart> part = read_part(arguments, *scenario);
   if (!part) return fail(part.error());
   lab::run::Options options = arguments.run.options;
   options.part = *part;

@@ -17,21 +17,21 @@ struct Options {
 };
 
 // Each step gives what the operator must do next.
-using Advice = std::string_view;
+using NextStep = std::string_view;
 
-Result<Advice> rotate_fleet(FleetFolder& folder, bool finish) {
+Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
   if (finish) {
     if (folder.fleet().trust().keys().size() == 1) return fail("no rotation of the fleet key is under way");
     folder.fleet().retire_old_keys();
     return folder.save().map([] {
-      return Advice(
+      return NextStep(
           "Give the city file to every relay. Credentials that were not renewed then stop working.");
     });
   }
   SystemEntropy entropy;
   folder.fleet().rotate_key(entropy);
   return folder.save().map([] {
-    return Advice(
+    return NextStep(
         "Back up the new fleet.key, and give the city file to every relay. Then renew every credential,\n"
         "and once all are in use, run this again with --finish.");
   });
@@ -67,7 +67,7 @@ Result<wire::ExchangeKeys> keys_in_city(const wire::Identity& identity, const wi
   return identity.exchange_keys();
 }
 
-Result<Advice> begin_relays(FleetFolder& folder, const std::vector<Rotation>& relays, int days) {
+Result<NextStep> begin_relays(FleetFolder& folder, const std::vector<Rotation>& relays, int days) {
   std::vector<std::optional<wire::ExchangeKeys>> previous(relays.size());
   for (size_t i = 0; i < relays.size(); ++i) {
     const auto& [site, identity] = relays[i];
@@ -82,13 +82,13 @@ Result<Advice> begin_relays(FleetFolder& folder, const std::vector<Rotation>& re
       return fail(issued.error());
   }
   return folder.save().map([] {
-    return Advice(
+    return NextStep(
         "Give each of these relays its new key file first, and then the city file to every relay and car.\n"
         "Old keys that were not revoked still work; once cars have the file, run this again with --finish.");
   });
 }
 
-Result<Advice> finish_relays(FleetFolder& folder, std::vector<Rotation>& relays) {
+Result<NextStep> finish_relays(FleetFolder& folder, std::vector<Rotation>& relays) {
   std::map<uint32_t, std::vector<uint32_t>> by_serial;
   for (const auto& [site, identity] : relays) {
     if (!identity || !identity->previous_exchange || identity->credential.exchange_key != site->key)
@@ -106,7 +106,7 @@ Result<Advice> finish_relays(FleetFolder& folder, std::vector<Rotation>& relays)
   return "The old keys are void. Give each of these relays its key file, and the city file to every relay.";
 }
 
-Result<Advice> rotate(FleetFolder& folder, const Options& options) {
+Result<NextStep> rotate(FleetFolder& folder, const Options& options) {
   if (options.whose == "fleet") return rotate_fleet(folder, options.finish);
   Result<std::vector<Rotation>> relays =
       parse_ids(options.ids).and_then([&](const auto& ids) { return load_relays(folder, ids); });
@@ -119,7 +119,7 @@ Result<int> run(const Options& options) {
     return fail("give either `fleet`, or `relay` and the ids of sites");
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  return rotate(*folder, options).map([&](Advice advice) {
+  return rotate(*folder, options).map([&](NextStep advice) {
     fmt::print("Wrote {} (version {}).\n{}\n", folder->city_path().string(), folder->city().version, advice);
     return kExitOk;
   });

@@ -14,7 +14,7 @@ inline void add_scenario_options(CLI::App& options, lab::Overrides& overrides) {
         ->check(CLI::IsMember({"on", "off"}))
         ->default_str(value ? "on" : "off");
   };
-  lab::Policy& policy = overrides.policy;
+  lab::PolicyOptions& policy = overrides.policy;
   options.add_option("--seed", overrides.seed, "In place of the scenario's seed");
   options.add_option("--duration", overrides.duration_s, "In place of the scenario's duration, in seconds");
   on_or_off("--repair", policy.repair, "Repair losses over cellular");

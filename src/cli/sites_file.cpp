@@ -11,9 +11,9 @@ namespace {
 constexpr double kCityWidthMax = 500'000;  // metres
 
 // Reads one row's cells by their columns' names, and keeps the first error.
-class Cells {
+class RowReader {
  public:
-  Cells(const CsvFile& file, const CsvRow& row) : file_(file), row_(row) {}
+  RowReader(const CsvFile& file, const CsvRow& row) : file_(file), row_(row) {}
 
   bool has(std::string_view name) { return file_.column(name) && !text(name).empty(); }
 
@@ -59,7 +59,7 @@ class Cells {
   Result<> outcome_;
 };
 
-Result<> add_site(Cells row, std::vector<wire::Site>& sites) {
+Result<> add_site(RowReader row, std::vector<wire::Site>& sites) {
   const wire::Site site{.id = row.id("id"),
                         .address = row.address("address"),
                         .position = Position{row.degrees("latitude", 89), row.degrees("longitude", 180)},

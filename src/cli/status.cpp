@@ -91,7 +91,7 @@ void print_json(const std::vector<RelayReport>& reports) {
 }
 
 Result<int> run(const Options& options) {
-  const Result<node::Membership> member = load_operator(options.city, options.identity);
+  const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
   if (!member) return fail(member.error());
   const std::shared_ptr<const wire::City>& city = member->city;
 

@@ -5,10 +5,10 @@
 namespace sidelink::ledger {
 namespace {
 
-Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& question) {
-  std::vector<Range> ranges(question.car_days.size());
+Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& question) {
+  std::vector<KeyRange> ranges(question.car_days.size());
   std::ranges::transform(question.car_days, ranges.begin(),
-                         [](const Key& key) { return branch(key, Level::kCar); });
+                         [](const RowKey& key) { return branch(key, Level::kCar); });
   if (!ranges.empty()) return ranges;
 
   const Filter& filter = question.filter;
@@ -18,10 +18,10 @@ Result<std::vector<Range>> ranges_of(const RowSource& store, const Question& que
   const auto key = [&](std::chrono::sys_days day) {
     return car_day_key(question.shard, filter.section, day, filter.car.value_or(CarId{}));
   };
-  const Range period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
+  const KeyRange period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
   if (!filter.car) return std::vector{period};
-  return store.days(period).map([&](const std::vector<Key>& days) {
-    for (const Key& day : days) ranges.push_back(branch(key(day.day()), Level::kCar));
+  return store.days(period).map([&](const std::vector<RowKey>& days) {
+    for (const RowKey& day : days) ranges.push_back(branch(key(day.day()), Level::kCar));
     return ranges;
   });
 }
@@ -38,17 +38,17 @@ bool passes(const Filter& filter, const Row& row) {
 }  // namespace
 
 Result<Answer> answer_from(const RowSource& store, const Question& question) {
-  const Result<std::vector<Range>> ranges = ranges_of(store, question);
+  const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;
   Bill bill(question.grouping, question.filter.site);
-  Key car_day_last;
+  RowKey car_day_last;
   const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
     if (!passes(question.filter, row)) return;
     if (question.want == Question::Want::kRows) return answer.rows.push_back(row);
     if (answer.car_days.empty() || car_day_last < row.key) {
       if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
-      const Range car_day = branch(row.key, Level::kCar);
+      const KeyRange car_day = branch(row.key, Level::kCar);
       answer.car_days.push_back({{car_day.first, 0}, {}});
       car_day_last = car_day.last;
     }

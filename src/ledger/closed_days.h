@@ -18,7 +18,7 @@ std::string to_string(Day day);
 // A round, and below it 32 random bits. A statement is known by the ballot in which it was made.
 using Ballot = uint64_t;
 
-enum class Stage : uint8_t { kOpen, kPrepared, kAccepted, kDecided, kArchived };
+enum class CloseStage : uint8_t { kOpen, kPrepared, kAccepted, kDecided, kArchived };
 
 // The stream field in the keys of a statement's rows, and of its details'.
 constexpr StreamId statement_id(Day day, Ballot ballot) { return make_stream_id(day, ballot << 16); }
@@ -30,14 +30,14 @@ struct Proposal {
   Day complete_from{};
 };
 
-Range ballots_of(Shard shard);
-Row ballot_row(Shard shard, Day day, Ballot ballot, Stage stage, const Proposal& proposal);
+KeyRange ballots_of(Shard shard);
+Row ballot_row(Shard shard, Day day, Ballot ballot, CloseStage stage, const Proposal& proposal);
 Day day_of_ballot(const Row& row);
 
 class ClosedDays {
  public:
   struct State {
-    Stage stage = Stage::kOpen;  // the furthest that any ballot has come
+    CloseStage stage = CloseStage::kOpen;  // the furthest that any ballot has come
     Ballot highest = 0;
     Proposal proposal;  // the one decided; before that, the one accepted in the highest ballot
   };
@@ -46,16 +46,16 @@ class ClosedDays {
 
   State state(Day day) const;
   const std::map<Day, State>& begun() const { return days_; }
-  bool closed(Day day) const { return state(day).stage >= Stage::kDecided; }
+  bool closed(Day day) const { return state(day).stage >= CloseStage::kDecided; }
   StreamId statement(Day day) const { return statement_id(day, state(day).proposal.statement); }
   std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
 
   // The nearest days after and before which have not reached that stage; `day` itself if it has not.
-  Day next_short_of(Stage stage, Day day) const;
+  Day next_short_of(CloseStage stage, Day day) const;
   Day previous_open(Day day) const;
 
   // Whether homes may have dropped rows of this day's branch, so that copying them back would be in vain.
-  bool being_dropped(const Key& key) const;
+  bool being_dropped(const RowKey& key) const;
 
  private:
   std::map<Day, State> days_;

@@ -11,7 +11,7 @@ namespace {
 // One try at closing, under one ballot.
 class Attempt {
  public:
-  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask)
+  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask)
       : layout_(layout), shard_(shard), ask_(ask) {
     for (const Day day : days) proposals_[day] = {};
   }
@@ -22,9 +22,9 @@ class Attempt {
     for (const auto& [day, proposal] : proposals_) highest = std::max(highest, known_.state(day).highest);
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
-    for (const Stage stage : {Stage::kPrepared, Stage::kAccepted}) {
+    for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
       if (proposals_.empty()) return true;
-      const Result<> reached = (stage == Stage::kAccepted ? propose() : Result<>{})
+      const Result<> reached = (stage == CloseStage::kAccepted ? propose() : Result<>{})
                                    .and_then([&] { return write_ballots(stage); })
                                    .and_then([&] { return read_ballots(); });
       if (!reached) return fail(reached.error());
@@ -32,7 +32,7 @@ class Attempt {
                               [&](const auto& day) { return known_.state(day.first).highest > ballot_; }))
         return false;
     }
-    return write_ballots(Stage::kDecided).map([] { return true; });
+    return write_ballots(CloseStage::kDecided).map([] { return true; });
   }
 
  private:
@@ -43,7 +43,7 @@ class Attempt {
     });
   }
 
-  Result<> write_ballots(Stage stage) const {
+  Result<> write_ballots(CloseStage stage) const {
     std::vector<Row> rows;
     rows.reserve(proposals_.size());
     for (const auto& [day, proposal] : proposals_)
@@ -59,13 +59,13 @@ class Attempt {
       proposal = known_.state(day).proposal;
       if (proposal.statement != 0) continue;
       proposal = {ballot_, known_.previous_open(day - kOneDay) + kOneDay};
-      const auto cars = std::ranges::equal_range(*car_days, day, {}, &Key::day);
+      const auto cars = std::ranges::equal_range(*car_days, day, {}, &RowKey::day);
       if (Result<> written = write_statement(day, cars); !written) return written;
     }
     return {};
   }
 
-  Result<> write_statement(Day day, std::span<const Key> car_days) const {
+  Result<> write_statement(Day day, std::span<const RowKey> car_days) const {
     Result<std::map<CarId, LateEntries>> late;
     if (known_.closed(day - kOneDay)) late = read_late_entries(layout_, shard_, known_, day, {}, ask_);
     if (!late) return fail(late.error());
@@ -86,7 +86,7 @@ class Attempt {
     };
     const auto take = [&](std::span<const Row> rows) {
       while (!rows.empty()) {
-        const Key last = branch(rows.front().key, Level::kCar).last;
+        const RowKey last = branch(rows.front().key, Level::kCar).last;
         const size_t count = std::ranges::upper_bound(rows, last, std::less{}, &Row::key) - rows.begin();
         pack(to_entry_key(last).car, rows.first(count));
         rows = rows.subspan(count);
@@ -103,7 +103,7 @@ class Attempt {
 
   const Layout& layout_;
   const Shard shard_;
-  const Ask& ask_;
+  const AskSite& ask_;
   ClosedDays known_;
   Ballot ballot_ = 0;
   std::map<Day, Proposal> proposals_;  // for the days that are not closed yet
@@ -112,18 +112,20 @@ class Attempt {
 }  // namespace
 
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const Ask& ask) {
+                        const AskSite& ask) {
   return Attempt(layout, shard, days, ask).run(entropy);
 }
 
-Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask) {
+Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {
   return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) -> Result<> {
     std::vector<Row> rows;
     for (const Day day : days) {
       const ClosedDays::State state = known.state(day);
-      if (state.stage < Stage::kDecided) return fail("{} is not closed in shard {}", to_string(day), shard);
-      if (state.stage == Stage::kDecided)
-        rows.push_back(ballot_row(shard, day, state.proposal.statement, Stage::kArchived, state.proposal));
+      if (state.stage < CloseStage::kDecided)
+        return fail("{} is not closed in shard {}", to_string(day), shard);
+      if (state.stage == CloseStage::kDecided)
+        rows.push_back(
+            ballot_row(shard, day, state.proposal.statement, CloseStage::kArchived, state.proposal));
     }
     return write_rows(layout, shard, rows, ask);
   });

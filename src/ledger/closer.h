@@ -20,9 +20,9 @@ namespace sidelink::ledger {
 
 // `days` ascend. Gives false if another closer overtook this one: wait a little, and call it again.
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const Ask& ask);
+                        const AskSite& ask);
 
 // Lets the homes drop the details of these closed days, once they are settled.
-Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask);
+Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask);
 
 }  // namespace sidelink::ledger

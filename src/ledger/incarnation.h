@@ -19,16 +19,16 @@ constexpr Incarnation incarnation_after(Incarnation last, uint64_t random) {
 }
 
 // The newest incarnation that a replica knows of a site.
-struct Witness {
+struct SiteIncarnation {
   SiteId site{};
   Incarnation incarnation{};
 
-  friend bool operator==(const Witness&, const Witness&) = default;
+  friend bool operator==(const SiteIncarnation&, const SiteIncarnation&) = default;
 };
 
-inline bool names_a_later_life(std::span<const Witness> witnesses, const Witness& life) {
-  return std::ranges::any_of(witnesses, [&](const Witness& witness) {
-    return witness.site == life.site && witness.incarnation > life.incarnation;
+inline bool names_a_later_life(std::span<const SiteIncarnation> lives, const SiteIncarnation& life) {
+  return std::ranges::any_of(lives, [&](const SiteIncarnation& known) {
+    return known.site == life.site && known.incarnation > life.incarnation;
   });
 }
 

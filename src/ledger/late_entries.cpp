@@ -45,7 +45,7 @@ LateEntries judge(std::vector<Row> entries, std::span<const Row> history, const 
       return days.state(gone).proposal.complete_from <= day && day <= gone;
     };
     return std::ranges::any_of(details_gone, held_it) ||
-           is_settled(day, days, Stage::kDecided, [&](Day later) { return reported.contains(later); });
+           is_settled(day, days, CloseStage::kDecided, [&](Day later) { return reported.contains(later); });
   };
 
   LateEntries late;
@@ -71,7 +71,7 @@ LateEntries judge(std::vector<Row> entries, std::span<const Row> history, const 
 
 }  // namespace
 
-bool is_settled(Day day, const ClosedDays& days, Stage stage,
+bool is_settled(Day day, const ClosedDays& days, CloseStage stage,
                 const std::function<bool(Day)>& car_reported_on) {
   Day last = days.next_short_of(stage, day) - kOneDay;
   while (last > day && days.state(last).proposal.complete_from > day) last -= kOneDay;
@@ -105,7 +105,7 @@ bool exceeds(std::span<const Row> closed, Row& entry) {
 
 Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Shard shard,
                                                        const ClosedDays& days, Day open,
-                                                       std::optional<CarId> car, const Ask& ask) {
+                                                       std::optional<CarId> car, const AskSite& ask) {
   const Day last = open - kOneDay;
   const Day first = days.previous_open(last) + kOneDay;
   Question question{layout.fingerprint(), shard, {first, last, car}};
@@ -119,7 +119,7 @@ Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Sha
   std::map<CarId, LateEntries> late;
   for (auto next = found.begin(); next != found.end();) {
     const auto batch = next;
-    std::vector<Key> car_days;
+    std::vector<RowKey> car_days;
     for (; next != found.end() && car_days.size() < kCarDaysAtOnce; ++next) {
       for (Day day = next->second.front().key.day(); day <= last; day += kOneDay) {
         for (const Section section : {Section::kStatements, Section::kDetails})

@@ -18,7 +18,7 @@ inline constexpr int kLaterReports = 2;
 inline constexpr std::chrono::days kSettlingTime{7};
 
 // It counts only the days that have reached `stage`.
-bool is_settled(Day day, const ClosedDays& days, Stage stage,
+bool is_settled(Day day, const ClosedDays& days, CloseStage stage,
                 const std::function<bool(Day)>& car_reported_on);
 bool car_reported_in(const Row& statement);
 
@@ -35,6 +35,6 @@ struct LateEntries {
 // What is due as adjustments in `open`, the day after a closed one, for one car or for all of the shard's.
 Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Shard shard,
                                                        const ClosedDays& days, Day open,
-                                                       std::optional<CarId> car, const Ask& ask);
+                                                       std::optional<CarId> car, const AskSite& ask);
 
 }  // namespace sidelink::ledger

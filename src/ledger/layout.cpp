@@ -126,9 +126,9 @@ Bytes encode_details(const Membership& membership) {
     out.put(static_cast<uint16_t>(homes->size()));
     for (const SiteId site : *homes) out.put(site);
   }
-  for (const Witness& witness : membership.incarnations) {
-    out.put(witness.site);
-    out.put(witness.incarnation);
+  for (const SiteIncarnation& known : membership.incarnations) {
+    out.put(known.site);
+    out.put(known.incarnation);
   }
   return bytes;
 }

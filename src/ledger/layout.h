@@ -67,7 +67,7 @@ struct Membership {
   // Each shard's homes in turn, where failure domains moved any. Empty if the list of sites gives them.
   std::vector<SiteId> current_homes;
   std::vector<SiteId> previous_homes;
-  std::vector<Witness> incarnations;  // its own site's too, by site
+  std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
 
   std::optional<Layout> previous_layout() const;
   void finish_change();

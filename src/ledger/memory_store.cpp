@@ -4,7 +4,7 @@ namespace sidelink::ledger {
 namespace {
 
 template <typename Visitor>
-void visit_range(const MemoryDisk& disk, const Range& range, Visitor visit) {
+void visit_range(const MemoryDisk& disk, const KeyRange& range, Visitor visit) {
   for (auto it = disk.totals.lower_bound(range.first); it != disk.totals.end() && !(range.last < it->first);
        ++it) {
     if (!visit(it->second)) return;
@@ -22,7 +22,7 @@ void MemoryStore::submit(StoreJob job, Instant now) {
 }
 
 std::optional<StoreOutcome> MemoryStore::poll(Instant now) {
-  if (next_wake() > now) return std::nullopt;
+  if (next_wakeup() > now) return std::nullopt;
   StoreOutcome outcome = perform(queue_.front().job);
   queue_.pop_front();
   return outcome;
@@ -69,8 +69,8 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   return {true};
 }
 
-Result<> MemoryStore::scan(std::span<const Range> ranges, const RowVisitor& visit) const {
-  for (const Range& range : ranges) {
+Result<> MemoryStore::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const {
+  for (const KeyRange& range : ranges) {
     visit_range(disk_, range, [&](const Row& row) {
       visit(row);
       return true;
@@ -79,8 +79,8 @@ Result<> MemoryStore::scan(std::span<const Range> ranges, const RowVisitor& visi
   return {};
 }
 
-Result<std::vector<Key>> MemoryStore::days(const Range& range) const {
-  std::vector<Key> keys;
+Result<std::vector<RowKey>> MemoryStore::days(const KeyRange& range) const {
+  std::vector<RowKey> keys;
   for (auto it = disk_.totals.lower_bound(range.first); it != disk_.totals.end() && !(range.last < it->first);
        it = disk_.totals.upper_bound(branch(it->first, Level::kDay).last)) {
     keys.push_back(it->first);

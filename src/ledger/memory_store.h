@@ -14,9 +14,9 @@ namespace sidelink::ledger {
 
 // What has been synced. It outlives the stores that use it, and may be copied.
 struct MemoryDisk {
-  absl::btree_map<Key, Row> totals;
+  absl::btree_map<RowKey, Row> totals;
   Membership membership;
-  absl::btree_map<Key, Row> outbox;
+  absl::btree_map<RowKey, Row> outbox;
 };
 
 class MemoryStore final : public Store {
@@ -30,13 +30,13 @@ class MemoryStore final : public Store {
 
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;
-  Instant next_wake() const override { return queue_.empty() ? kNever : queue_.front().done; }
+  Instant next_wakeup() const override { return queue_.empty() ? kNever : queue_.front().done; }
   Result<> save(std::vector<Row> rows) override;  // at once; only one thread at a time
   Membership membership() const override { return disk_.membership; }
   std::vector<Row> take_outbox() override;
   uint64_t generation() const override { return 0; }
-  Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override;
-  Result<std::vector<Key>> days(const Range& range) const override;
+  Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override;
+  Result<std::vector<RowKey>> days(const KeyRange& range) const override;
 
  private:
   struct Queued {

@@ -22,20 +22,20 @@ struct Reply {
 // A process that was replaced and has woken may not know it. But its successor caught up from a majority of
 // the other homes, so any majority with the old process in it has a home that names the successor.
 void discard_superseded(std::vector<Reply>& replies) {
-  std::vector<Witness> lives;
+  std::vector<SiteIncarnation> lives;
   for (const Reply& reply : replies) {
     if (reply.answer) lives.insert(lives.end(), reply.answer->lives.begin(), reply.answer->lives.end());
   }
   for (Reply& reply : replies) {
     if (!reply.answer) continue;
-    const auto own = std::ranges::find(reply.answer->lives, reply.home, &Witness::site);
+    const auto own = std::ranges::find(reply.answer->lives, reply.home, &SiteIncarnation::site);
     if (own != reply.answer->lives.end() && names_a_later_life(lives, *own))
       reply.answer = fail("another process has run in its place, and it has not caught up since");
   }
 }
 
 // The first answer is to the question as given. If that wants lines, the others may be only digests.
-Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const Ask& ask,
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask,
                                          std::launch launch = std::launch::deferred) {
   const std::span<const SiteId> homes = layout.homes(question.shard);
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
@@ -92,8 +92,8 @@ struct Agreement {
   size_t homes = 0;  // that gave that digest
 };
 
-absl::btree_map<Key, Agreement> compare(const std::vector<Answer>& answers) {
-  absl::btree_map<Key, Agreement> agreements;
+absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {
+  absl::btree_map<RowKey, Agreement> agreements;
   for (const Answer& answer : answers) {
     for (const auto& [summary, lines] : answer.car_days) {
       Agreement& agreement = agreements.try_emplace(summary.key, Agreement{summary.digest, 0}).first->second;
@@ -105,11 +105,11 @@ absl::btree_map<Key, Agreement> compare(const std::vector<Answer>& answers) {
 
 }  // namespace
 
-Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
-                    const RowSink& take, std::vector<Row>* unheld) {
+Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
+                    const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {
   question.want = Question::Want::kRows;
   while (!car_days.empty()) {
-    const std::span<const Key> batch = car_days.first(std::min(car_days.size(), kCarDaysAtOnce));
+    const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), kCarDaysAtOnce));
     car_days = car_days.subspan(batch.size());
     question.car_days.assign(batch.begin(), batch.end());
     const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
@@ -132,17 +132,17 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Key
   return {};
 }
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask,
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask,
                                          std::launch launch) {
   const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask, launch);
   if (!answers) return fail(answers.error());
-  const absl::btree_map<Key, Agreement> agreements = compare(*answers);
+  const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
   Bill bill(question.grouping, question.filter.site);
   for (const auto& [summary, lines] : answers->front().car_days) {
     if (agreements.at(summary.key).homes < answers->size()) continue;
     for (const BillLine& line : lines) bill.add(line);
   }
-  std::vector<Key> differing;
+  std::vector<RowKey> differing;
   for (const auto& [key, agreement] : agreements) {
     if (agreement.homes < answers->size()) differing.push_back(key);
   }
@@ -153,7 +153,7 @@ Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& q
   return merge_rows(layout, question, differing, ask, take).map([&] { return bill.take(); });
 }
 
-Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask) {
+Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask) {
   while (!rows.empty()) {
     const std::span<const Row> batch = rows.first(rows_fitting(rows, kWriteBytesMax));
     rows = rows.subspan(batch.size());
@@ -187,23 +187,24 @@ Result<> for_each_shard(const Filter& filter, size_t threads, const std::functio
   return outcome;
 }
 
-Result<std::vector<Key>> list_car_days(const Layout& layout, Question question, const Ask& ask) {
+Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {
   question.want = Question::Want::kDigests;
   return ask_majority(layout, question, ask).map([](const std::vector<Answer>& answers) {
-    std::vector<Key> car_days;
+    std::vector<RowKey> car_days;
     for (const auto& [key, agreement] : compare(answers)) car_days.push_back(key);
     return car_days;
   });
 }
 
-Result<> read_rows(const Layout& layout, const Question& question, const Ask& ask, const RowSink& take,
+Result<> read_rows(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
                    std::vector<Row>* unheld) {
-  return list_car_days(layout, question, ask).and_then([&](const std::vector<Key>& car_days) {
+  return list_car_days(layout, question, ask).and_then([&](const std::vector<RowKey>& car_days) {
     return merge_rows(layout, question, car_days, ask, take, unheld);
   });
 }
 
-Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const Ask& ask) {
+Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter,
+                                              const AskSite& ask) {
   std::vector<LedgerEntry> entries;
   const auto take = [&](const std::vector<Row>& rows) {
     for (const Row& row : rows) entries.push_back(to_entry(row));

@@ -75,8 +75,8 @@ struct Question {
   Filter filter;
   Grouping grouping;
   enum class Want : uint8_t { kDigests, kLines, kRows, kWrite } want = Want::kLines;
-  std::vector<Key> car_days;  // if any, only these branches, ascending
-  std::vector<Row> rows;      // for kWrite: the home merges and syncs them before it answers
+  std::vector<RowKey> car_days;  // if any, only these branches, ascending
+  std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
 };
 
 struct Answer {
@@ -86,44 +86,45 @@ struct Answer {
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
   std::vector<Row> rows;         // for kRows
-  std::vector<Witness> lives;    // of the shard's homes, this one too, as it knew them once it had the answer
+  std::vector<SiteIncarnation>
+      lives;  // of the shard's homes, this one too, as it knew them once it had the answer
 };
 
 // Reads a store. The caller vouches that it has caught up.
 Result<Answer> answer_from(const RowSource& store, const Question& question);
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
-using Ask = std::function<Result<Answer>(SiteId, const Question&)>;
+using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
 
 // Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). A majority
 // holds all of it by the time that it returns, so no later answer is lower. An error means that the total
 // cannot be sure, and says why. With more than one thread, `ask` is called from all of them.
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
-                                        const Ask& ask, size_t threads = 1);
+                                        const AskSite& ask, size_t threads = 1);
 
 // The writers' own entries, as far as closing has not taken them away.
-Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const Ask& ask);
+Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter& filter, const AskSite& ask);
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const Ask& ask,
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask,
                                          std::launch launch = std::launch::deferred);
 
 using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 
 // Gives `take` whole cars' days, in key order, and stops at its first error. Rows that too few homes hold are
 // written back first; but if there is an `unheld`, they are only added to that.
-Result<> read_rows(const Layout& layout, const Question& question, const Ask& ask, const RowSink& take,
+Result<> read_rows(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
                    std::vector<Row>* unheld = nullptr);
 // Its two halves.
-Result<std::vector<Key>> list_car_days(const Layout& layout, Question question, const Ask& ask);
-Result<> merge_rows(const Layout& layout, Question question, std::span<const Key> car_days, const Ask& ask,
-                    const RowSink& take, std::vector<Row>* unheld = nullptr);
+Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask);
+Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
+                    const AskSite& ask, const RowSink& take, std::vector<Row>* unheld = nullptr);
 
 // Does the work for the filter's car's shard, or for every shard, and stops at the first error.
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work);
 
 // Once it has succeeded, these rows of one shard are as safe as an acknowledged entry.
-Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const Ask& ask);
+Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask);
 
 }  // namespace sidelink::ledger

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kTriesMax = 3;
 
-Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const Ask& ask) {
+Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const AskSite& ask) {
   std::vector<Row> ballots;
   const auto take = [&](const std::vector<Row>& rows) {
     ballots = rows;
@@ -24,7 +24,7 @@ Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const A
 // One shard's bill, for as long as the same days stay closed.
 class ShardReader {
  public:
-  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const Ask& ask,
+  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const AskSite& ask,
               std::launch launch)
       : layout_(layout),
         question_(std::move(question)),
@@ -114,22 +114,22 @@ class ShardReader {
   const Layout& layout_;
   Question question_;
   const ClosedDays& days_;
-  const Ask& ask_;
+  const AskSite& ask_;
   const std::launch launch_;
   Bill bill_;
 };
 
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
-Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question, const Ask& ask,
-                                              std::launch launch) {
+Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
+                                              const AskSite& ask, std::launch launch) {
   const Filter& filter = question.filter;
   Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
   std::optional<std::vector<StreamId>> closed_when_read;
   Result<std::vector<BillLine>> lines;
   for (int tries = 0; days; ++tries) {
     for (const auto& [day, state] : days->begun()) {
-      if (state.stage < Stage::kDecided && filter.day_first <= day && day <= filter.day_last)
+      if (state.stage < CloseStage::kDecided && filter.day_first <= day && day <= filter.day_last)
         return fail(
             "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
             "`sidelink ledger close {0}`",
@@ -148,12 +148,12 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
 
 }  // namespace
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask& ask) {
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask) {
   return read_ballots(layout, shard, ask).map([](const std::vector<Row>& rows) { return ClosedDays(rows); });
 }
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
-                                        const Ask& ask, size_t threads) {
+                                        const AskSite& ask, size_t threads) {
   // With threads to spare, as for one car, a shard's homes are asked at the same time.
   const std::launch launch = filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
   std::mutex mutex;
@@ -169,7 +169,7 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
 }
 
 // In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
-Result<> read_sections(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take,
+Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
                        size_t threads) {
   std::mutex mutex;
   const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
@@ -186,7 +186,7 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const Ask& as
     for (auto section = raw(filter.section); section <= raw(Section::kDetails); ++section) {
       Question question{layout.fingerprint(), shard, filter};
       question.filter.section = Section{section};
-      Result<> read = Section{section} == Section::kClosings
+      Result<> read = Section{section} == Section::kBallots
                           ? read_ballots(layout, shard, ask).and_then(take_period)
                           : read_rows(layout, question, ask, take_in_turn);
       if (!read) return read;
@@ -206,11 +206,11 @@ Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSe
             .and_then([&] { return store.days(branch(shard_range(shard).first, Level::kSection)); });
     if (!days) return fail(days.error());
     const ClosedDays closed(ballots);
-    for (const Key& key : *days) {
+    for (const RowKey& key : *days) {
       if (!closed.closed(key.day())) note(key.day());
     }
     for (const auto& [day, state] : closed.begun()) {
-      if (state.stage < Stage::kArchived) note(day);
+      if (state.stage < CloseStage::kArchived) note(day);
     }
   }
   return oldest;

@@ -7,10 +7,10 @@
 
 namespace sidelink::ledger {
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask& ask);
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
 
 // Every row of the filter's days, from that section on, in batches. `take` is called by one thread at a time.
-Result<> read_sections(const Layout& layout, const Filter& filter, const Ask& ask, const RowSink& take,
+Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
                        size_t threads = 1);
 
 // The first day, in any of these shards of one store, that has entries and is not closed and archived.

@@ -14,7 +14,7 @@ namespace {
 // A key without its section is three words. Format 1 had no sections, and its digests still hold.
 using Words = std::array<uint64_t, 3>;
 
-Words words_of(const Key& key) {
+Words words_of(const RowKey& key) {
   Words words{};
   std::memcpy(words.data(), &key.bytes[1], sizeof words);
   for (uint64_t& word : words) word = be64toh(word);
@@ -24,7 +24,7 @@ Words words_of(const Key& key) {
 
 bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
 
-size_t shared_bytes(const Key& a, const Key& b) {
+size_t shared_bytes(const RowKey& a, const RowKey& b) {
   return std::ranges::mismatch(a.bytes, b.bytes).in1 - a.bytes.begin();
 }
 
@@ -48,41 +48,41 @@ Level below(Level level) {
   return level == Level::kCar ? Level::kStream : Level::kEntry;
 }
 
-Range branch(const Key& key, Level level) {
-  Range range{key, key};
+KeyRange branch(const RowKey& key, Level level) {
+  KeyRange range{key, key};
   std::fill(range.first.bytes.begin() + raw(level), range.first.bytes.end(), 0);
   std::fill(range.last.bytes.begin() + raw(level), range.last.bytes.end(), 0xff);
   return range;
 }
 
-Range shard_range(Shard shard) { return branch(Key{{shard}}, Level::kShard); }
+KeyRange shard_range(Shard shard) { return branch(RowKey{{shard}}, Level::kShard); }
 
-std::optional<Key> key_after(const Key& key, Level level) {
-  Key next = branch(key, level).first;
+std::optional<RowKey> key_after(const RowKey& key, Level level) {
+  RowKey next = branch(key, level).first;
   for (size_t i = raw(level); i-- > 0;) {
     if (++next.bytes[i] != 0) return next;
   }
   return std::nullopt;
 }
 
-Key to_key(const EntryKey& key, Section section) {
+RowKey to_key(const EntryKey& key, Section section) {
   const uint64_t day = raw(key.stream) >> 48;
   const uint64_t rest = raw(key.stream) & kStreamRest;
   const Words words{
       htobe64(uint64_t{raw(section)} << 56 | day << 40 | uint64_t{raw(key.car)} << 8 | rest >> 40),
       htobe64(rest << 24 | uint64_t{raw(key.site)} << 8 | raw(key.side)), htobe64(raw(key.writer))};
-  Key packed{{shard_of(key.car)}};
+  RowKey packed{{shard_of(key.car)}};
   std::memcpy(&packed.bytes[1], words.data(), sizeof words);
   return packed;
 }
 
-Key car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car) {
-  Key key = to_key({.car = car, .stream = make_stream_id(day, 0)}, section);
+RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car) {
+  RowKey key = to_key({.car = car, .stream = make_stream_id(day, 0)}, section);
   key.bytes[0] = shard;
   return key;
 }
 
-EntryKey to_entry_key(const Key& key) {
+EntryKey to_entry_key(const RowKey& key) {
   const auto [high, middle, low] = words_of(key);
   return {.car = static_cast<CarId>(static_cast<uint32_t>(high >> 8)),
           .stream = StreamId{(high >> 40) << 48 | (high & 0xff) << 40 | middle >> 24},
@@ -137,19 +137,19 @@ void normalize(std::vector<Row>& rows) {
   rows.resize(kept);
 }
 
-void put_key(ByteWriter& out, const Key& key, const Key& before, Level level) {
+void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level) {
   const size_t shared = std::min<size_t>(shared_bytes(key, before), raw(level));
   out.put(static_cast<uint8_t>(shared));
   out.put_bytes(ByteView(key.bytes).subspan(shared, raw(level) - shared));
 }
 
-Key get_key(ByteReader& in, const Key& before, Level level) {
+RowKey get_key(ByteReader& in, const RowKey& before, Level level) {
   const auto shared = in.get<uint8_t>();
   if (shared > raw(level)) {
     in.reject();
     return {};
   }
-  Key key = branch(before, level).first;
+  RowKey key = branch(before, level).first;
   std::ranges::copy(in.get_bytes(raw(level) - shared), key.bytes.begin() + shared);
   return key;
 }
@@ -177,7 +177,7 @@ void get_extra(ByteReader& in, Row& row) {
 }
 
 void put_rows(ByteWriter& out, std::span<const Row> rows) {
-  Key before;
+  RowKey before;
   for (const Row& row : rows) {
     put_key(out, row.key, before, Level::kEntry);
     out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
@@ -189,14 +189,14 @@ void put_rows(ByteWriter& out, std::span<const Row> rows) {
 
 std::vector<Row> get_rows(ByteReader& in) {
   std::vector<Row> rows;
-  for (Key before; in.remaining() > 0; before = rows.back().key) {
+  for (RowKey before; in.remaining() > 0; before = rows.back().key) {
     Row& row = rows.emplace_back(Row{get_key(in, before, Level::kEntry)});
     const uint64_t up_and_extra = in.get_varint();
     row.up = up_and_extra / 2;
     row.down = in.get_varint();
     if (up_and_extra % 2 == 1) get_extra(in, row);
     const EntryKey key = to_entry_key(row.key);
-    const bool at_home = row.key.section() == Section::kClosings || shard_of(key.car) == row.key.shard();
+    const bool at_home = row.key.section() == Section::kBallots || shard_of(key.car) == row.key.shard();
     if (!at_home || row.key.section() > Section::kDetails || key.side > Side::kUnbilled ||
         std::max(row.up, row.down) > kTotalMax)
       in.reject();
@@ -206,7 +206,7 @@ std::vector<Row> get_rows(ByteReader& in) {
 
 size_t rows_fitting(std::span<const Row> rows, size_t bytes) {
   size_t count = 0;
-  Key before;
+  RowKey before;
   for (const Row& row : rows) {
     const size_t size = 1 + kKeyBytes - shared_bytes(row.key, before) + varint_bytes(2 * row.up) +
                         varint_bytes(row.down) + extra_bytes(row);

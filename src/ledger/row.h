@@ -27,12 +27,12 @@ inline constexpr size_t kRowPayloadBytesMax = 530;
 
 enum class Section : uint8_t {
   kEntries,
-  kClosings,    // the ballots by which a day is closed
+  kBallots,     // the ballots by which a day is closed
   kStatements,  // the lines of closed days, packed
   kDetails,     // the entries from which those were made, packed
 };
 
-struct Key {
+struct RowKey {
   std::array<uint8_t, kKeyBytes> bytes{};
 
   Shard shard() const { return bytes[0]; }
@@ -40,8 +40,8 @@ struct Key {
   std::chrono::sys_days day() const {
     return std::chrono::sys_days{std::chrono::days{bytes[2] << 8 | bytes[3]}};
   }
-  friend bool operator==(const Key&, const Key&) = default;
-  friend bool operator<(const Key& a, const Key& b) {
+  friend bool operator==(const RowKey&, const RowKey&) = default;
+  friend bool operator<(const RowKey& a, const RowKey& b) {
     return std::memcmp(a.bytes.data(), b.bytes.data(), kKeyBytes) < 0;
   }
 };
@@ -52,21 +52,21 @@ enum class Level : uint8_t { kShard = 1, kSection = 2, kDay = 4, kCar = 8, kStre
 Level below(Level level);
 
 // Both ends are included.
-struct Range {
-  Key first;
-  Key last;
+struct KeyRange {
+  RowKey first;
+  RowKey last;
 };
 
 // The branch at that level which holds the key. Its first key also serves as its name.
-Range branch(const Key& key, Level level);
-Range shard_range(Shard shard);
+KeyRange branch(const RowKey& key, Level level);
+KeyRange shard_range(Shard shard);
 // The first key past the branch, or none at the end of all keys.
-std::optional<Key> key_after(const Key& key, Level level);
+std::optional<RowKey> key_after(const RowKey& key, Level level);
 
 inline constexpr std::array kVideoCounts{&Video::due, &Video::shown, &Video::rescued, &Video::stream_bytes};
 
 struct Row {
-  Key key;
+  RowKey key;
   uint64_t up = 0;
   uint64_t down = 0;
   Video video{};    // only in entries
@@ -77,16 +77,16 @@ struct Row {
 
 // A branch and the exclusive-or of its rows' digests.
 struct Summary {
-  Key key;
+  RowKey key;
   uint64_t digest = 0;
 
   friend bool operator==(const Summary&, const Summary&) = default;
 };
 
-Key to_key(const EntryKey& key, Section section = Section::kEntries);
+RowKey to_key(const EntryKey& key, Section section = Section::kEntries);
 // The first key of a car's day. The shard is given, so that the car may be any.
-Key car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {});
-EntryKey to_entry_key(const Key& key);
+RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {});
+EntryKey to_entry_key(const RowKey& key);
 Row to_row(const LedgerEntry& entry);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
@@ -97,8 +97,8 @@ bool merge(Row& into, const Row& copy);
 void normalize(std::vector<Row>& rows);
 
 // Rows as bytes: each key leaves out what it shares with the one before it.
-void put_key(ByteWriter& out, const Key& key, const Key& before, Level level);
-Key get_key(ByteReader& in, const Key& before, Level level);
+void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level);
+RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 std::vector<Row> get_rows(ByteReader& in);  // to the end of the input; an impossible row rejects it
 // A row's video or payload, which takes no bytes if it has neither.

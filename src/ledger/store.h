@@ -15,7 +15,7 @@ namespace sidelink::ledger {
 
 // Asks for the first `limit` branches of one level in a range; at Level::kEntry, for the rows themselves.
 struct Listing {
-  Range range;
+  KeyRange range;
   Level level = Level::kDay;
   size_t limit = 0;
 };
@@ -57,9 +57,9 @@ class RowSource {
 
   // Visits, in key order, at least all that was synced in these ascending ranges. It blocks, and it is for
   // queries: any thread may call it.
-  virtual Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const = 0;
+  virtual Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const = 0;
   // Likewise, a key in each day of one shard's range that has any entry.
-  virtual Result<std::vector<Key>> days(const Range& range) const = 0;
+  virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
 };
 
 enum class FileState : uint8_t {
@@ -74,7 +74,7 @@ class Store : public RowSource {
   virtual void submit(StoreJob job, Instant now) = 0;
   virtual std::optional<StoreOutcome> poll(Instant now) = 0;
   // When poll() will next have something, as far as the store knows.
-  virtual Instant next_wake() const = 0;
+  virtual Instant next_wakeup() const = 0;
 
   // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
   // may call it.

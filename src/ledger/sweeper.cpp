@@ -4,7 +4,7 @@
 
 namespace sidelink::ledger {
 
-void Sweeper::note_written(const Key& key) {
+void Sweeper::note_written(const RowKey& key) {
   const Shard shard = key.shard();
   if (key.section() != Section::kEntries) {
     details_due_.set(shard);
@@ -21,7 +21,7 @@ std::vector<Row> Sweeper::step() {
     }
     return {};
   }
-  const Key car_day = car_days_.back();
+  const RowKey car_day = car_days_.back();
   car_days_.pop_back();
   return car_day.section() == Section::kEntries ? needless_entries(car_day) : needless_packed_rows(car_day);
 }
@@ -34,7 +34,7 @@ void Sweeper::begin(Shard shard) {
     if (!due[shard]) continue;
     due.reset(shard);
     if (!closed_[shard]) continue;
-    const Range range = branch(car_day_key(shard, section, {}), Level::kSection);
+    const KeyRange range = branch(car_day_key(shard, section, {}), Level::kSection);
     for (const Summary& day : list_({range, Level::kDay, SIZE_MAX}).summaries) {
       if (!closed_[shard]->closed(day.key.day())) continue;
       for (const Summary& car : list_({branch(day.key, Level::kDay), Level::kCar, SIZE_MAX}).summaries)
@@ -43,24 +43,24 @@ void Sweeper::begin(Shard shard) {
   }
 }
 
-std::vector<Row> Sweeper::rows_in(const Range& range) const {
+std::vector<Row> Sweeper::rows_in(const KeyRange& range) const {
   return list_({range, Level::kEntry, SIZE_MAX}).rows;
 }
 
-Range Sweeper::decided_rows(Section section, Day day, CarId car) const {
+KeyRange Sweeper::decided_rows(Section section, Day day, CarId car) const {
   return branch(to_key({.car = car, .stream = closed_[shard_]->statement(day)}, section), Level::kStream);
 }
 
 // It counts only archived days. Their decisions are on a majority, so every query finds the day settled too.
-bool Sweeper::settled(const Key& car_day) const {
+bool Sweeper::settled(const RowKey& car_day) const {
   const CarId car = to_entry_key(car_day).car;
   const auto reported = [&](Day later) {
     return std::ranges::any_of(rows_in(decided_rows(Section::kStatements, later, car)), car_reported_in);
   };
-  return is_settled(car_day.day(), *closed_[shard_], Stage::kArchived, reported);
+  return is_settled(car_day.day(), *closed_[shard_], CloseStage::kArchived, reported);
 }
 
-std::vector<Row> Sweeper::needless_entries(const Key& car_day) const {
+std::vector<Row> Sweeper::needless_entries(const RowKey& car_day) const {
   std::vector<Row> entries = rows_in(branch(car_day, Level::kCar));
   if (settled(car_day)) return entries;
   std::vector<Row> details;
@@ -73,20 +73,20 @@ std::vector<Row> Sweeper::needless_entries(const Key& car_day) const {
   return entries;
 }
 
-std::vector<Row> Sweeper::needless_packed_rows(const Key& car_day) const {
+std::vector<Row> Sweeper::needless_packed_rows(const RowKey& car_day) const {
   const CarId car = to_entry_key(car_day).car;
   std::vector<Row> rows;
   for (const Section section : {Section::kStatements, Section::kDetails}) {
-    const Range decided = decided_rows(section, car_day.day(), car);
-    const Range all = branch(decided.first, Level::kCar);
-    std::vector<Range> needless{all};
+    const KeyRange decided = decided_rows(section, car_day.day(), car);
+    const KeyRange all = branch(decided.first, Level::kCar);
+    std::vector<KeyRange> needless{all};
     if (section == Section::kStatements || !settled(car_day)) {
       // No row has the last key of a branch.
       const StreamId lower{raw(closed_[shard_]->statement(car_day.day())) - 1};
       needless = {{all.first, branch(to_key({.car = car, .stream = lower}, section), Level::kStream).last},
                   {decided.last, all.last}};
     }
-    for (const Range& range : needless) std::ranges::move(rows_in(range), std::back_inserter(rows));
+    for (const KeyRange& range : needless) std::ranges::move(rows_in(range), std::back_inserter(rows));
   }
   return rows;
 }

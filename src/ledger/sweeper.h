@@ -20,7 +20,7 @@ class Sweeper {
 
   explicit Sweeper(List list) : list_(std::move(list)) {}
 
-  void note_written(const Key& key);
+  void note_written(const RowKey& key);
   bool has_work() const { return !car_days_.empty() || entries_due_.any() || details_due_.any(); }
   // Looks at one car's day, or begins on a shard. Gives the rows to drop, in key order.
   std::vector<Row> step();
@@ -30,18 +30,18 @@ class Sweeper {
 
  private:
   void begin(Shard shard);
-  std::vector<Row> rows_in(const Range& range) const;
-  bool settled(const Key& car_day) const;
-  Range decided_rows(Section section, Day day, CarId car) const;
-  std::vector<Row> needless_entries(const Key& car_day) const;
-  std::vector<Row> needless_packed_rows(const Key& car_day) const;
+  std::vector<Row> rows_in(const KeyRange& range) const;
+  bool settled(const RowKey& car_day) const;
+  KeyRange decided_rows(Section section, Day day, CarId car) const;
+  std::vector<Row> needless_entries(const RowKey& car_day) const;
+  std::vector<Row> needless_packed_rows(const RowKey& car_day) const;
 
   List list_;
   ShardSet entries_due_ = ~ShardSet();
   ShardSet details_due_ = ~ShardSet();
   std::array<std::shared_ptr<const ClosedDays>, kShards> closed_;
   Shard shard_ = 0;
-  std::vector<Key> car_days_;  // of that shard, still to look at
+  std::vector<RowKey> car_days_;  // of that shard, still to look at
 };
 
 }  // namespace sidelink::ledger

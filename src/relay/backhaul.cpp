@@ -108,7 +108,7 @@ void Backhaul::on_link(Peer& peer, const Address& from, const wire::BackhaulData
   const auto known = std::ranges::find(peer.answers, name, &Answer::name);
   if (known != peer.answers.end()) {
     // A twin at another address never hears the answer, so its repeated handshake is all that shows of it.
-    twin_watch_.note(parsed.from, known->link.incarnation, from, now);
+    twin_detector_.note(parsed.from, known->link.incarnation, from, now);
     return transmit(peer, known->datagram);
   }
 
@@ -167,7 +167,7 @@ bool Backhaul::open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView d
 }
 
 void Backhaul::on_sealed(Peer& peer, const Address& from, Instant now) {
-  twin_watch_.note(peer.site.id, peer.in->incarnation, from, now);
+  twin_detector_.note(peer.site.id, peer.in->incarnation, from, now);
   ByteReader in(plain_);
   const wire::LinkStatus status = wire::get_link_status(in);
   const ByteView message = in.get_rest();

@@ -12,7 +12,7 @@
 #include <map>
 
 #include "relay/context.h"
-#include "relay/twin_watch.h"
+#include "relay/twin_detector.h"
 #include "wire/backhaul.h"
 #include "wire/channel.h"
 
@@ -29,7 +29,7 @@ class Backhaul {
   void on_datagram(const Address& from, ByteView datagram, Instant now);
   void send(SiteId to, ByteView message, Instant now);
 
-  std::vector<Twins> twins(Instant now) const { return twin_watch_.twins(now); }
+  std::vector<Twins> twins(Instant now) const { return twin_detector_.twins(now); }
   bool reaches(SiteId peer, Instant now) const;
 
  private:
@@ -77,7 +77,7 @@ class Backhaul {
   Context& context_;
   std::map<SiteId, Peer> peers_;  // those that have been talked to, or heard from
   Bytes plain_;
-  TwinWatch twin_watch_;
+  TwinDetector twin_detector_;
 };
 
 }  // namespace sidelink::relay

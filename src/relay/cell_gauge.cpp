@@ -60,8 +60,8 @@ void CellGauge::conclude(Instant now) {
   cut_at_ = now;
 }
 
-wire::Room CellGauge::room(Instant now) const {
-  return static_cast<wire::Room>(
+wire::CellRoom CellGauge::room(Instant now) const {
+  return static_cast<wire::CellRoom>(
       std::min<double>(wire::kRoomFull, room_ + kRecoveryPerSecond * to_seconds(now - cut_at_)));
 }
 

@@ -16,7 +16,7 @@ class CellGauge {
   // `delay` is from the sender's stamp to the relay's handling, so a relay short of CPU counts as a queue.
   void observe(StreamId stream, Duration delay, size_t bytes, Instant now);
 
-  wire::Room room(Instant now) const;
+  wire::CellRoom room(Instant now) const;
 
  private:
   void conclude(Instant now);

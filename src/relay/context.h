@@ -28,10 +28,10 @@ struct Context {
 
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + config.overhead_bytes; }
 
-  wire::Room room(Instant now) const {
+  wire::CellRoom room(Instant now) const {
     if (!config.overload_control) return wire::kRoomFull;
     // A relay that is dropping grants has no use for the large repairs of bursts.
-    return std::min<wire::Room>(cell.room(now), wire::kRoomFull / (backlog.standing() ? 2 : 1));
+    return std::min<wire::CellRoom>(cell.room(now), wire::kRoomFull / (backlog.standing() ? 2 : 1));
   }
 
   void send(Send send) {

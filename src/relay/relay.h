@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "relay/config.h"
 #include "relay/counter.h"
-#include "relay/twin_watch.h"
+#include "relay/twin_detector.h"
 
 namespace sidelink::relay {
 

@@ -111,9 +111,9 @@ void put_message(ByteWriter& out, StreamId stream, const UpMessage& message) {
   put_carried(out, message.carried);
 }
 
-double burst_share(Room room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }
+double burst_share(CellRoom room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }
 
-double uploads_max(Room room) {
+double uploads_max(CellRoom room) {
   return room < kRoomHalf ? 6 * std::exp2((room - kRoomHalf) / 20.0) : kPacketsMax;
 }
 
@@ -125,7 +125,7 @@ Reply get_reply(ByteReader& in) {
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   reply.sent = in.get<Stamp>();
-  reply.room = in.get<Room>();
+  reply.room = in.get<CellRoom>();
   if (has_saved) reply.saved_report = in.get<ReportNumber>();
   if (has_revocations) reply.revocations = in.get_bytes(in.get<uint8_t>());
   return reply;

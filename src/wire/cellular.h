@@ -45,11 +45,11 @@ struct Heartbeat {
 
 // How much more the relay's cell can take. Its upper half thins out the repairs of collision bursts, which
 // are large and come from many cars at once. Only its lower half limits everyday ones, largest first.
-using Room = uint8_t;
-inline constexpr Room kRoomFull = 255;
-inline constexpr Room kRoomHalf = 128;
-double burst_share(Room room);
-double uploads_max(Room room);  // packets for one frame, for each receiver helped
+using CellRoom = uint8_t;
+inline constexpr CellRoom kRoomFull = 255;
+inline constexpr CellRoom kRoomHalf = 128;
+double burst_share(CellRoom room);
+double uploads_max(CellRoom room);  // packets for one frame, for each receiver helped
 
 // What a relay tells a car. It travels alone, or in front of feedback or a notice.
 struct Reply {
@@ -59,7 +59,7 @@ struct Reply {
   uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
   Duration held{};                // since that arrived, rounded down, and at most kHeldMax
   Stamp sent{};
-  Room room = kRoomFull;
+  CellRoom room = kRoomFull;
   std::optional<ReportNumber> saved_report;  // that report of this session is in the ledger
   ByteView revocations;
 };

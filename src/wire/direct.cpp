@@ -156,7 +156,7 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   bool has_timing = false;
   bool second = false;
   bool third = false;
-  get_flags(in, notice.answer, notice.ended, notice.holding, has_timing, notice.rejoin, second, third);
+  get_flags(in, notice.answer, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
   notice.receivers = third ? 3 : second ? 2 : 1;
   notice.echo = in.get<uint16_t>();
   notice.credit = in.get_varint();
@@ -169,7 +169,7 @@ std::optional<Notice> parse_notice(ByteView sealed) {
 
 void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.counter);
-  put_flags(out, notice.answer, notice.ended, notice.holding, notice.timing.has_value(), notice.rejoin,
+  put_flags(out, notice.answer, notice.ended, notice.large_refused, notice.timing.has_value(), notice.rejoin,
             notice.receivers > 1, notice.receivers > 2);
   out.put(notice.echo);
   out.put_varint(notice.credit);

@@ -106,13 +106,13 @@ struct Notice {
   };
 
   uint32_t counter = 0;
-  uint16_t echo = 0;      // the low bits of the counter of the feedback that it answers
-  uint64_t credit = 0;    // what the receiver may spend in all
-  bool answer = false;    // `echo` means something
-  bool ended = false;     // the stream is over
-  bool rejoin = false;    // the stream has a new key
-  bool holding = false;   // no large request would be granted now, so none is worth paying for
-  SiteId site = kNoSite;  // the relay that the receiver should be at; none while the sender searches
+  uint16_t echo = 0;           // the low bits of the counter of the feedback that it answers
+  uint64_t credit = 0;         // what the receiver may spend in all
+  bool answer = false;         // `echo` means something
+  bool ended = false;          // the stream is over
+  bool rejoin = false;         // the stream has a new key
+  bool large_refused = false;  // no large request would be granted now, so none is worth paying for
+  SiteId site = kNoSite;       // the relay that the receiver should be at; none while the sender searches
   uint8_t receivers = 0;
   std::optional<Timing> timing;
   SenderTrouble trouble{};  // only on the direct link

@@ -49,7 +49,7 @@ class Road : public testing::TestWithParam<uint64_t> {
     std::vector<int> shown;
     CarAhead ahead;
     for (Duration time = -1s; time < span; time += 100ms) {
-      std::vector<Offer> offers;
+      std::vector<HeardOffer> offers;
       for (size_t car = 0; car < drivers.size(); ++car) {
         const Driver& driver = drivers[car];
         const bool heard = time < driver.unheard.first || time >= driver.unheard.second;

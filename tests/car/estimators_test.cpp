@@ -201,7 +201,7 @@ TEST(Pricing, AFrameIsWorthMoreIfItPreventsAFreeze) {
 }
 
 TEST(Pricing, AChainedFrameIsWorthTheFramesUntilTheNextKeyOnceKeysKeepARhythm) {
-  Chain chain;
+  ReferenceChain chain;
   EXPECT_EQ(chain.dependants(true), 2);
   for (int frame = 1; frame < 120; ++frame) chain.dependants(frame % 30 == 0);
   for (int frame = 0; frame < 30; ++frame) EXPECT_EQ(chain.dependants(frame == 0), 29 - frame);

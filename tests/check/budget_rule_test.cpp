@@ -12,7 +12,7 @@ TEST(BudgetRule, WindowsSlide) {
   drive.spend(at(15003ms), 100'000);
   drive.spend(at(25003ms), 100'000);
   EXPECT_THAT(drive.broken(), nothing());
-  drive.all<CellularDatagram>().back().at -= 1us;
+  drive.all<MeteredDatagram>().back().at -= 1us;
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
@@ -29,8 +29,7 @@ TEST(BudgetRule, TheShareMustStayUnderTheCap) {
 TEST(BudgetRule, ReceiversAndLostDatagramsCountButOutagesDoNot) {
   Drive drive(40s);
   drive.spend(at(15s), 150'000);
-  CellularDatagram& other =
-      drive.send(at(16s), kReceiver, Direction::kDown, CellularKind::kHeartbeat, 50'000);
+  MeteredDatagram& other = drive.send(at(16s), kReceiver, Direction::kDown, CellularKind::kHeartbeat, 50'000);
   other.fate = CellularFate::kLost;
   EXPECT_THAT(drive.broken(), only(kOverWindow));
   other.fate = CellularFate::kUnbilled;
@@ -41,7 +40,7 @@ TEST(BudgetRule, NothingIsBorrowedFromVideoNotYetSent) {
   Drive drive(40s);
   drive.spend(capture_of(1), 1500);
   EXPECT_THAT(drive.broken(), nothing());
-  drive.all<CellularDatagram>().back().at -= 1us;
+  drive.all<MeteredDatagram>().back().at -= 1us;
   EXPECT_THAT(drive.broken(), only(kOverFromStart));
 }
 
@@ -209,7 +208,7 @@ double worst_share_by_trying_all(Drive& drive) {
   const int64_t last = drive.run.duration / 1ms;
   std::vector<uint64_t> video(last + 1), spend(last + 1);
   for (const Captured& frame : drive.all<Captured>()) video[frame.at.time_since_epoch() / 1ms] += frame.bytes;
-  for (const auto& datagram : drive.all<CellularDatagram>())
+  for (const auto& datagram : drive.all<MeteredDatagram>())
     spend[datagram.at.time_since_epoch() / 1ms] += datagram.bytes;
   std::partial_sum(video.begin(), video.end(), video.begin());
   std::partial_sum(spend.begin(), spend.end(), spend.begin());

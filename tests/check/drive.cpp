@@ -62,16 +62,16 @@ DirectMessage& Drive::ask(FrameNumber frame) {
       sent, kReceiver, DirectKind::kRequest, kStream, {{frame, 0, 0}}, {{kSender, sent + 2ms}}});
 }
 
-CellularDatagram& Drive::upload(FrameNumber frame, Duration age) {
-  CellularDatagram& datagram =
+MeteredDatagram& Drive::upload(FrameNumber frame, Duration age) {
+  MeteredDatagram& datagram =
       send(capture_of(frame) + age, kSender, Direction::kUp, CellularKind::kUpload, 1000);
   datagram.packets = {{frame, 0, 0}};
   datagram.receivers = {kReceiver};
   return datagram;
 }
 
-CellularDatagram& Drive::repair(FrameNumber frame, Duration age) {
-  CellularDatagram& datagram =
+MeteredDatagram& Drive::repair(FrameNumber frame, Duration age) {
+  MeteredDatagram& datagram =
       send(capture_of(frame) + age, kReceiver, Direction::kDown, CellularKind::kRepair, 1000);
   datagram.packets = {{frame, 0, 0}};
   return datagram;
@@ -89,18 +89,18 @@ void Drive::rescue(FrameNumber frame) {
   show(frame);
 }
 
-CellularDatagram& Drive::send(Instant when, CarId car, Direction direction, CellularKind kind,
-                              uint32_t bytes) {
-  return add(CellularDatagram{when, car, kHome, direction, CellularFate::kDelivered, when + kLeg, false,
-                              bytes, kind, kStream});
+MeteredDatagram& Drive::send(Instant when, CarId car, Direction direction, CellularKind kind,
+                             uint32_t bytes) {
+  return add(MeteredDatagram{when, car, kHome, direction, CellularFate::kDelivered, when + kLeg, false, bytes,
+                             kind, kStream});
 }
 
 void Drive::round_trip(Instant begun) {
   for (int leg = 0; leg < 4; ++leg) {
     const bool at_sender = leg == 1 || leg == 2;
-    CellularDatagram& datagram = send(begun + leg * kLeg, at_sender ? kSender : kReceiver,
-                                      leg % 2 == 0 ? Direction::kUp : Direction::kDown,
-                                      leg < 2 ? CellularKind::kFeedback : CellularKind::kNotice);
+    MeteredDatagram& datagram = send(begun + leg * kLeg, at_sender ? kSender : kReceiver,
+                                     leg % 2 == 0 ? Direction::kUp : Direction::kDown,
+                                     leg < 2 ? CellularKind::kFeedback : CellularKind::kNotice);
     datagram.relay = kNeighbour;
     datagram.exchange = exchange_next_;
     if (at_sender) datagram.receivers = {kReceiver};
@@ -120,7 +120,7 @@ void Drive::answer_truthfully(CarId car) {
   const auto settles = [&](const LedgerAnswer& answer) { return answer.car == car && answer.settled; };
   if (std::ranges::any_of(all<LedgerAnswer>(), settles)) return;
   LedgerAnswer answer{at(1h), car, at(1h), true};
-  for (const CellularDatagram& datagram : all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : all<MeteredDatagram>()) {
     if (datagram.car != car || !billed(datagram)) continue;
     const bool up = datagram.direction == Direction::kUp;
     answer.rows.push_back({datagram.stream.value_or(StreamId{}), datagram.relay, up ? datagram.bytes : 0,

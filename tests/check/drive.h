@@ -61,13 +61,13 @@ class Drive {
 
   // The steps of packet 0's repair, by default at 14, 16 and 22 ms after capture.
   DirectMessage& ask(FrameNumber frame);
-  CellularDatagram& upload(FrameNumber frame, Duration age = 16ms);
-  CellularDatagram& repair(FrameNumber frame, Duration age = 22ms);
+  MeteredDatagram& upload(FrameNumber frame, Duration age = 16ms);
+  MeteredDatagram& repair(FrameNumber frame, Duration age = 22ms);
   void show(FrameNumber frame, Duration age = 30ms);
   void rescue(FrameNumber frame);  // all of it, from the loss on
 
-  CellularDatagram& send(Instant when, CarId car, Direction direction, CellularKind kind,
-                         uint32_t bytes = 100);
+  MeteredDatagram& send(Instant when, CarId car, Direction direction, CellularKind kind,
+                        uint32_t bytes = 100);
   void spend(Instant when, uint32_t bytes) {
     send(when, kSender, Direction::kUp, CellularKind::kOther, bytes);
   }

@@ -62,7 +62,7 @@ TEST(FailoverRule, EveryLegMustBeDelivered) {
   for (int leg = 0; leg < 4; ++leg) {
     Drive drive = drive_with(kKill);
     drive.round_trip(at(2500ms));
-    drive.all<CellularDatagram>()[leg].fate = CellularFate::kLost;
+    drive.all<MeteredDatagram>()[leg].fate = CellularFate::kLost;
     EXPECT_THAT(drive.broken(), only(kNoRepairPath)) << "leg " << leg;
   }
 }
@@ -70,10 +70,10 @@ TEST(FailoverRule, EveryLegMustBeDelivered) {
 TEST(FailoverRule, TheAnswerMustBeToThatMessage) {
   Drive drive = drive_with(kKill);
   drive.round_trip(at(2500ms));
-  drive.all<CellularDatagram>()[1].arrival += 1ms;
+  drive.all<MeteredDatagram>()[1].arrival += 1ms;
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
-  drive.all<CellularDatagram>()[1].arrival -= 1ms;
-  drive.all<CellularDatagram>()[2].exchange = drive.all<CellularDatagram>()[3].exchange = 9;
+  drive.all<MeteredDatagram>()[1].arrival -= 1ms;
+  drive.all<MeteredDatagram>()[2].exchange = drive.all<MeteredDatagram>()[3].exchange = 9;
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
 }
 
@@ -215,7 +215,7 @@ TEST(FailoverRule, ARelayThatAnswersTooLateForAnyRepairHasFailed) {
   Drive drive = drive_with({at(2s), kHome, SiteTrouble::kLagging, at(15s)});
   drive.round_trip(at(2500ms));
   EXPECT_THAT(drive.broken(), nothing());
-  for (CellularDatagram& datagram : drive.all<CellularDatagram>()) datagram.relay = kHome;
+  for (MeteredDatagram& datagram : drive.all<MeteredDatagram>()) datagram.relay = kHome;
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
 }
 

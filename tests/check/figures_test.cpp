@@ -75,7 +75,7 @@ TEST(Figures, RepairBytesAreUsefulLateOrSpurious) {
 }
 
 TEST(Figures, EachMissIsBlamedOnTheFirstStepThatFailed) {
-  const auto lose = [](CellularDatagram& datagram) {
+  const auto lose = [](MeteredDatagram& datagram) {
     datagram.fate = CellularFate::kLost;
     datagram.arrival = kNever;
   };

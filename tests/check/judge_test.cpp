@@ -34,7 +34,7 @@ class TwoMachines : public testing::Test {
                 begin_records(parts_, drive.run));
     RecordWriter writer = RecordWriter::create(all_ / "two", "drive", drive.run).value();
     writer.add(fault);
-    writer.add(CellularDatagram{.at = at(1s), .car = CarId{20}, .bytes = 50});
+    writer.add(MeteredDatagram{.at = at(1s), .car = CarId{20}, .bytes = 50});
     writer.add(RelayFigures{kNeighbour, 900, 2s, 300us, 5'000'000});
     writer.add(RelayFigures{kHome, 800, 3s, 400us, 6'000'000});
     writer.add(HarnessLag{1500us, 4ms});

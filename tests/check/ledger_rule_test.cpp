@@ -8,14 +8,14 @@ namespace {
 Drive drive_with_report() {
   Drive drive;
   drive.spend(at(2900ms), 49'900);
-  CellularDatagram& report = drive.send(at(3s), kSender, Direction::kUp, CellularKind::kHeartbeat);
+  MeteredDatagram& report = drive.send(at(3s), kSender, Direction::kUp, CellularKind::kHeartbeat);
   report.exchange = 4;
   report.entries = {{{}, {kStream, kHome, 50'000, 0}}};
   return drive;
 }
 
-CellularDatagram& acknowledge(Drive& drive, Instant when, uint16_t report) {
-  CellularDatagram& reply = drive.send(when, kSender, Direction::kDown, CellularKind::kHeartbeat, 10);
+MeteredDatagram& acknowledge(Drive& drive, Instant when, uint16_t report) {
+  MeteredDatagram& reply = drive.send(when, kSender, Direction::kDown, CellularKind::kHeartbeat, 10);
   reply.exchange = report;
   return reply;
 }
@@ -47,7 +47,7 @@ TEST(LedgerRule, ARestartedCarsEntriesAddUpButNoneIsAddedToItself) {
   Drive drive = drive_with_report();
   acknowledge(drive, at(3100ms), 4);
   drive.add(CarFault{at(3200ms), kSender, CarTrouble::kKilled, at(3300ms)});
-  CellularDatagram& report = drive.send(at(3400ms), kSender, Direction::kUp, CellularKind::kHeartbeat);
+  MeteredDatagram& report = drive.send(at(3400ms), kSender, Direction::kUp, CellularKind::kHeartbeat);
   report.exchange = 0;
   report.entries = {{WriterId{9}, {kStream, kHome, 50'000, 0}}, {{}, {kStream, kHome, 100, 0}}};
   acknowledge(drive, at(3500ms), 0);

@@ -7,7 +7,7 @@ namespace {
 TEST(OnceRule, ASecondCopyEvenIfTheFirstWasLost) {
   Drive drive;
   drive.rescue(50);
-  CellularDatagram& lost = drive.repair(50, 21ms);
+  MeteredDatagram& lost = drive.repair(50, 21ms);
   lost.fate = CellularFate::kLost;
   lost.arrival = kNever;
   lost.relay = kNeighbour;
@@ -79,7 +79,7 @@ Drive drive_with_request() {
 
 TEST(LateSentRule, AnUploadNeedsTimeForTwoLegs) {
   Drive drive = drive_with_request();
-  CellularDatagram& upload = drive.upload(50, 46ms);
+  MeteredDatagram& upload = drive.upload(50, 46ms);
   EXPECT_THAT(drive.broken(), nothing());
   upload.at += 1us;
   EXPECT_THAT(drive.broken(), only(kLateUplink));
@@ -87,7 +87,7 @@ TEST(LateSentRule, AnUploadNeedsTimeForTwoLegs) {
 
 TEST(LateSentRule, ARelayNeedsTimeForOne) {
   Drive drive = drive_with_request();
-  CellularDatagram& repair = drive.repair(50, 48ms);
+  MeteredDatagram& repair = drive.repair(50, 48ms);
   EXPECT_THAT(drive.broken(), nothing());
   repair.at += 1us;
   EXPECT_THAT(drive.broken(), only(kLateDownlink));

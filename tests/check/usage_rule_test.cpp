@@ -59,7 +59,7 @@ TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskSurvivedUnlessThatWasFull) {
 TEST_F(LostDownlink, IsNotIfItArrived) {
   cut_until(at(4s));
   kill(at(0s));
-  CellularDatagram& downlink = drive.all<CellularDatagram>().back();
+  MeteredDatagram& downlink = drive.all<MeteredDatagram>().back();
   downlink.fate = CellularFate::kDelivered;
   downlink.arrival = at(1005ms);
   EXPECT_TRUE(incomplete());

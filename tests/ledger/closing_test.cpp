@@ -200,7 +200,7 @@ TEST_F(Closing, ACarThatStaysParkedIsJudgedExactlyHoweverLong) {
 TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
   save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 5, 0)});
   int writes = 0;
-  const Ask stopping = [&](SiteId home, const Question& question) -> Result<Answer> {
+  const AskSite stopping = [&](SiteId home, const Question& question) -> Result<Answer> {
     if (question.want == Question::Want::kWrite && ++writes > 3) return fail("stopped");
     return city_.ask()(home, question);
   };
@@ -212,7 +212,7 @@ TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
 }
 
 TEST_F(Closing, AnEntryThatMissedAHalfClosedDayIsNotTakenForARepeatWhenThatIsFinishedLate) {
-  const Ask never_deciding = [&](SiteId home, const Question& question) -> Result<Answer> {
+  const AskSite never_deciding = [&](SiteId home, const Question& question) -> Result<Answer> {
     if (!question.rows.empty() && ClosedDays(question.rows).closed(day(0))) return fail("stopped");
     return city_.ask()(home, question);
   };
@@ -323,7 +323,7 @@ class ClosingStorm {
     if (kind > 6) read(cars_[draw(3)], first, last + 1);
   }
 
-  Ask ask() {
+  AskSite ask() {
     const int stop = draw(3) == 0 ? draw(80) : INT32_MAX;
     return [this, stop, asked = 0](SiteId home, const Question& question) mutable -> Result<Answer> {
       if (calm_) return city_.ask()(home, question);
@@ -413,10 +413,10 @@ class ClosingStorm {
 // A closer on a thread of its own, which asks one question each time that it is let.
 class SteppedCloser {
  public:
-  SteppedCloser(const Layout& layout, const Ask& ask, uint64_t seed)
+  SteppedCloser(const Layout& layout, const AskSite& ask, uint64_t seed)
       : thread_([this, &layout, ask, seed] {
           SeededEntropy entropy(seed);
-          const Ask stepping = [&](SiteId home, const Question& question) {
+          const AskSite stepping = [&](SiteId home, const Question& question) {
             paused_.release();
             let_.acquire();
             return ask(home, question);
@@ -447,7 +447,7 @@ TEST(ClosingModel, ClosersThatTakeTurnsAtRandomGiveOneStatement) {
     SeededEntropy entropy(seed);
     std::array<MemoryDisk, 3> disks;
     std::deque<MemoryStore> stores(disks.begin(), disks.end());
-    const Ask ask = [&](SiteId home, const Question& question) {
+    const AskSite ask = [&](SiteId home, const Question& question) {
       MemoryStore& store = stores[raw(home)];
       if (question.want != Question::Want::kWrite) return answer_from(store, question);
       return store.save(question.rows).map([] { return Answer{}; });

@@ -42,7 +42,7 @@ class BusyRelay {
   }
 
   uint64_t relay_bytes_in_ledger() const {
-    const Ask ask = [&](SiteId home, const Question& question) {
+    const AskSite ask = [&](SiteId home, const Question& question) {
       return replicas_[raw(home)]->answer(question);
     };
     const std::vector<LedgerEntry> entries = read_entries(layout_, {}, ask).value();
@@ -80,7 +80,7 @@ class BusyRelay {
     outbox_->tick(now_);
     for (size_t i = 0; i < kSites; ++i) {
       do replicas_[i]->tick(now_);
-      while (replicas_[i]->next_wake() <= now_);
+      while (replicas_[i]->next_wakeup() <= now_);
       for (const auto& [to, bytes] : replicas_[i]->take_messages()) {
         const bool passes = is_cut(site(i)) == is_cut(to);
         if (i == 0 || (to == site(0) && passes)) bytes_ += bytes.size() + kHeaderBytes;

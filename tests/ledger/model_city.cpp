@@ -6,7 +6,7 @@
 namespace sidelink::ledger {
 namespace {
 
-void note(std::map<Key, Row>& rows, const LedgerEntry& entry) {
+void note(std::map<RowKey, Row>& rows, const LedgerEntry& entry) {
   const Row row = to_row(entry);
   merge(rows.try_emplace(row.key, row).first->second, row);
 }
@@ -56,7 +56,7 @@ void ModelCity::query(CarId car, const Layout& layout, const std::function<bool(
     return in_reach(id) ? ask()(id, question) : fail("out of reach");
   });
   if (!entries) return;
-  std::map<Key, Row> given;
+  std::map<RowKey, Row> given;
   for (const LedgerEntry& entry : *entries) note(given, entry);
   for (const auto& [key, row] : acknowledged) {
     if (to_entry_key(key).car == car && merge(given[key], row))
@@ -110,8 +110,8 @@ void ModelCity::run_for(Duration span) {
     for (auto& [id, node] : nodes) {
       if (!node.replica) continue;
       if (woken.contains(id)) tick(id);
-      while (node.replica->next_wake() <= now) tick(id);
-      next = std::min(next, node.replica->next_wake());
+      while (node.replica->next_wakeup() <= now) tick(id);
+      next = std::min(next, node.replica->next_wakeup());
     }
     now = std::max(now + kGrain, flying_.empty() ? next : std::min(next, flying_.top().due));
   }
@@ -128,7 +128,7 @@ bool ModelCity::all_ready() const {
       nodes, [](const auto& node) { return !node.second.replica || node.second.replica->status().ready(); });
 }
 
-Ask ModelCity::ask() const {
+AskSite ModelCity::ask() const {
   return [this](SiteId id, const Question& question) -> Result<Answer> {
     const auto node = nodes.find(id);
     if (node == nodes.end() || !node->second.replica) return fail("down");
@@ -140,12 +140,12 @@ void ModelCity::check(Shard shard) {
   std::map<uint64_t, const Layout*> layouts;  // a client may hold any of them
   for (const auto& [id, node] : nodes) layouts[node.file->fingerprint()] = &*node.file;
   for (const auto& [fingerprint, layout] : layouts) {
-    std::vector<std::pair<Witness, Answer>> answers;
+    std::vector<std::pair<SiteIncarnation, Answer>> answers;
     for (const SiteId home : layout->homes(shard)) {
       const Result<Answer> answer =
           ask()(home, {.layout = fingerprint, .shard = shard, .want = Question::Want::kRows});
       if (!answer) continue;
-      answers.emplace_back(*std::ranges::find(answer->lives, home, &Witness::site), *answer);
+      answers.emplace_back(*std::ranges::find(answer->lives, home, &SiteIncarnation::site), *answer);
       for (const Row& row : answer->rows) {
         if (!submitted.contains(row.key)) continue;  // a test put it on the disk itself
         if (Row most = submitted.at(row.key); merge(most, row))
@@ -157,7 +157,7 @@ void ModelCity::check(Shard shard) {
 }
 
 void ModelCity::check_majorities(Shard shard, size_t majority,
-                                 const std::vector<std::pair<Witness, Answer>>& answers) {
+                                 const std::vector<std::pair<SiteIncarnation, Answer>>& answers) {
   const auto believed = [&](unsigned homes) {
     for (size_t a = 0; a < answers.size(); ++a) {
       for (size_t b = 0; b < answers.size(); ++b) {
@@ -168,7 +168,7 @@ void ModelCity::check_majorities(Shard shard, size_t majority,
     }
     return static_cast<size_t>(std::popcount(homes)) == majority;
   };
-  const Range range = shard_range(shard);
+  const KeyRange range = shard_range(shard);
   for (auto it = acknowledged.lower_bound(range.first); it != acknowledged.end() && !(range.last < it->first);
        ++it) {
     unsigned lacking = 0;

@@ -46,7 +46,7 @@ class ModelCity {
 
   bool saved(Ticket ticket) const { return !unsaved_.contains(ticket); }
   bool all_ready() const;  // the nodes that are up
-  Ask ask() const;
+  AskSite ask() const;
   // Notes a violation if any majority that a query would believe lacks something acknowledged, or holds too
   // much.
   void check_everything();
@@ -58,8 +58,8 @@ class ModelCity {
   unsigned loss_percent = 0;
   unsigned duplicate_percent = 0;
   Duration jitter = 200us;
-  std::map<Key, Row> submitted;
-  std::map<Key, Row> acknowledged;
+  std::map<RowKey, Row> submitted;
+  std::map<RowKey, Row> acknowledged;
   std::vector<std::string> violations;
   size_t bytes_sent = 0;
 
@@ -77,7 +77,8 @@ class ModelCity {
 
   void tick(SiteId id);
   void check(Shard shard);
-  void check_majorities(Shard shard, size_t majority, const std::vector<std::pair<Witness, Answer>>& answers);
+  void check_majorities(Shard shard, size_t majority,
+                        const std::vector<std::pair<SiteIncarnation, Answer>>& answers);
 
   std::priority_queue<Flying> flying_;
   uint64_t order_ = 0;

@@ -237,7 +237,7 @@ class Storm {
   std::set<SiteId> lost_;  // disks that were lost, and have not caught up since
   std::set<SiteId> haunted_;
   std::map<SiteId, MemoryDisk> snapshots_;
-  std::map<Key, Row> totals_;
+  std::map<RowKey, Row> totals_;
   std::multimap<Instant, std::function<void()>> later_;
 };
 

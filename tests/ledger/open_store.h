@@ -12,9 +12,9 @@
 
 namespace sidelink::ledger {
 
-inline const std::array kEverything = {Range{Key{}, shard_range(kShards - 1).last}};
+inline const std::array kEverything = {KeyRange{RowKey{}, shard_range(kShards - 1).last}};
 
-inline std::vector<Row> rows_in(const RowSource& store, std::span<const Range> ranges = kEverything) {
+inline std::vector<Row> rows_in(const RowSource& store, std::span<const KeyRange> ranges = kEverything) {
   std::vector<Row> rows;
   const Result<> scanned = store.scan(ranges, [&](const Row& row) { rows.push_back(row); });
   EXPECT_TRUE(scanned.has_value()) << scanned.error().message;

@@ -86,7 +86,7 @@ TEST(Query, AnyMajorityOfDifferingHomesGivesTheBillOfTheirUnion) {
         wanted.push_back(entry);
     }
     const std::array down = {draw(7), draw(7)};
-    const Ask ask = [&](SiteId home, const Question& question) -> Result<Answer> {
+    const AskSite ask = [&](SiteId home, const Question& question) -> Result<Answer> {
       if (std::ranges::count(down, raw(home)) > 0) return fail("down");
       return decode_answer(encode(
           answer_from(MemoryStore(disks[raw(home)]), decode_question(encode(question)).value()).value()));

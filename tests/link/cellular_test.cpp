@@ -136,10 +136,10 @@ TEST(CellQueue, ServesAtItsRateAndDropsWhatWouldWaitTooLong) {
   EXPECT_EQ(queue.admit(2s, 1250, 10), 2001ms);
 }
 
-TEST(Backhaul, ReachesOnlyNeighboursAndLosesAsStated) {
+TEST(BackhaulModel, ReachesOnlyNeighboursAndLosesAsStated) {
   Scenario scenario;
   scenario.city = {.sites = 9, .backhaul_delay_ms = 2, .backhaul_loss = 0.1};
-  const Backhaul backhaul(scenario);
+  const BackhaulModel backhaul(scenario);
   EXPECT_EQ(backhaul.reach(SiteId{0}, SiteId{0}), 0ms);
   EXPECT_EQ(backhaul.reach(SiteId{0}, SiteId{4}), 2ms);
   EXPECT_EQ(backhaul.reach(SiteId{2}, SiteId{3}), std::nullopt);
@@ -149,16 +149,16 @@ TEST(Backhaul, ReachesOnlyNeighboursAndLosesAsStated) {
   EXPECT_NEAR(arrived / 20e3, 0.9, 0.01);
 }
 
-TEST(Backhaul, AHeldCutDelaysWhatAnotherWouldLose) {
+TEST(BackhaulModel, AHeldCutDelaysWhatAnotherWouldLose) {
   Scenario scenario;
   scenario.events = {{.fault = Fault::kCut, .at = 1s, .until = 3s, .sites = {SiteId{0}}, .held = true},
                      {.fault = Fault::kCut, .at = 1s, .until = 2s, .sites = {SiteId{2}}}};
-  const Backhaul backhaul(scenario);
+  const BackhaulModel backhaul(scenario);
   EXPECT_EQ(backhaul.carry(SiteId{0}, SiteId{1}, 1s, 0), 3001ms);
   EXPECT_EQ(backhaul.carry(SiteId{0}, SiteId{2}, 1s, 0), std::nullopt);
 }
 
-TEST(Backhaul, CutsStopExactlyTheDirectionsThatTheyName) {
+TEST(BackhaulModel, CutsStopExactlyTheDirectionsThatTheyName) {
   // Whether site 0 hears cars, reaches cars, hears site 1, reaches site 1, and reaches site 2.
   const auto ways = [](CutFrom from, bool one_way) {
     Scenario scenario;
@@ -169,7 +169,7 @@ TEST(Backhaul, CutsStopExactlyTheDirectionsThatTheyName) {
                         .from = from,
                         .from_sites = {SiteId{1}},
                         .one_way = one_way}};
-    const Backhaul backhaul(scenario);
+    const BackhaulModel backhaul(scenario);
     const auto connects = [&](SiteId source, SiteId to, RunTime time) {
       return backhaul.carry(source, to, time, 0).has_value();
     };

@@ -125,7 +125,7 @@ TEST_F(RecorderTest, RequestsAreReadOnBothLinks) {
   });
   const ConvoyRecords records = read().value();
   EXPECT_EQ(rows(records.all<DirectMessage>().at(0).packets), rows(kRequested));
-  const CellularDatagram& carried = records.all<CellularDatagram>().at(0);
+  const MeteredDatagram& carried = records.all<MeteredDatagram>().at(0);
   EXPECT_EQ(rows(carried.packets), rows(kRequested));
   EXPECT_EQ(carried.receivers, std::vector{kReceiver});
   EXPECT_EQ(carried.exchange, 5);
@@ -136,10 +136,10 @@ TEST_F(RecorderTest, GrantsAndRepairsNameTheirPackets) {
   carry(Kind::kUpload, [&](ByteWriter& out) { wire::put_upload(out, grant, packet(7, 3, 9)); });
   carry(Kind::kRelease, [&](ByteWriter& out) { wire::put_release(out, {grant, 7, {3}}); });
   carry(Kind::kRepair, [&](ByteWriter& out) { out.put_bytes(packet(7, 3, 9)); });
-  const auto datagrams = read().value().all<CellularDatagram>();
+  const auto datagrams = read().value().all<MeteredDatagram>();
   ASSERT_EQ(datagrams.size(), 3);
   const std::vector<PacketRange> expected{{7, 3, 3}};
-  for (const CellularDatagram& datagram : datagrams) {
+  for (const MeteredDatagram& datagram : datagrams) {
     EXPECT_EQ(datagram.stream, kStream);
     EXPECT_EQ(rows(datagram.packets), rows(expected));
     EXPECT_EQ(datagram.receivers.size(), datagram.kind == CellularKind::kRepair ? 0 : 1);
@@ -152,7 +152,7 @@ TEST_F(RecorderTest, AReportIsTiedToItsAcknowledgement) {
     wire::put_message(out, kStream, {{.report = {{6, {{kStream, SiteId{0}, {}, 500, 70}}}}}});
   });
   carry(Kind::kReply, [](ByteWriter& out) { wire::put_reply(out, {.saved_report = 6}); });
-  const auto datagrams = read().value().all<CellularDatagram>();
+  const auto datagrams = read().value().all<MeteredDatagram>();
   EXPECT_EQ(datagrams.at(0).entries.at(0).totals.up, 500);
   EXPECT_EQ(datagrams.at(0).report, 6);
   EXPECT_EQ(datagrams.at(1).report, 6);
@@ -160,7 +160,7 @@ TEST_F(RecorderTest, AReportIsTiedToItsAcknowledgement) {
 
 TEST_F(RecorderTest, AnUnreadableDatagramIsStillBilled) {
   recorder_->cellular({at(1s), kSender}, Bytes(5, 0xff));
-  const CellularDatagram datagram = read().value().all<CellularDatagram>().at(0);
+  const MeteredDatagram datagram = read().value().all<MeteredDatagram>().at(0);
   EXPECT_EQ(datagram.bytes, 53);
   EXPECT_FALSE(datagram.stream);
 }

@@ -9,8 +9,8 @@ namespace {
 
 struct CellGaugeTest : testing::Test {
   // An upload each millisecond, delayed by 6 to 20 ms and by the queue. Returns the least room meanwhile.
-  wire::Room carry(Duration span, uint64_t streams, Duration queue, Duration first_stream_extra = 0ms) {
-    wire::Room least = wire::kRoomFull;
+  wire::CellRoom carry(Duration span, uint64_t streams, Duration queue, Duration first_stream_extra = 0ms) {
+    wire::CellRoom least = wire::kRoomFull;
     for (const Instant end = now + span; now < end; now += 1ms) {
       const uint64_t stream = entropy.next() % streams;
       const Duration own = 6ms + Duration{entropy.next() % 14'000} + (stream == 0 ? first_stream_extra : 0ms);

@@ -17,7 +17,7 @@ media::Picture filled(uint8_t value) {
 
 TEST(PictureTap, AViewerGetsTheLastFewPicturesAndNoOthers) {
   const ScratchFolder folder;
-  const auto file = View{CarId{2}, CarId{1}}.file(folder.path());
+  const auto file = ViewId{CarId{2}, CarId{1}}.file(folder.path());
   EXPECT_FALSE(PictureTap::open(file));
   PictureTap car = PictureTap::create(file, kSize).value();
   EXPECT_FALSE(PictureTap::open(file));

@@ -35,8 +35,8 @@ TEST(RelayPorts, AreRefusedToASecondRun) {
 TEST(CellSockets, ANewAddressIsANewPortAndTheOldOneIsStillMetered) {
   const auto relay = open_socket();
   const auto stranger = open_socket();
-  const Stage stage{.relays = {relay->local_address()}, .cars = loopback_address(0)};
-  CellSockets sockets = CellSockets::open(stage).value();
+  const RunSetup run_setup{.relays = {relay->local_address()}, .cars = loopback_address(0)};
+  CellSockets sockets = CellSockets::open(run_setup).value();
   ASSERT_TRUE(sockets.add_car(CarId{7}));
   std::vector<Address> sources;
   for (const uint32_t address : {0, 1}) {

@@ -18,7 +18,7 @@ struct NoteTaker final : CarPort {
   void note(const std::string& what) { notes.push_back(fmt::format("{} {}", *now / 1ms, what)); }
   void receive_direct(RunTime, ByteView) override { note("direct"); }
   void receive_cellular(RunTime, SiteId, ByteView) override { note("cellular"); }
-  void set_coverage(SiteId site, Modem modem) override {
+  void set_coverage(SiteId site, ModemState modem) override {
     note(fmt::format("site {} {}", raw(site), std::array{"up", "down"}.at(raw(modem))));
   }
   void start() override { note("start"); }
@@ -53,7 +53,7 @@ class ConvoyTest : public testing::Test, public Network {
     const record::RunInfo info = run_info(scenario, "sim");
     ASSERT_TRUE(record::begin_records(folder.path(), info));
     recorder = record::Recorder::open(folder.path(), "test", info).value();
-    convoy = std::make_unique<Convoy>(scenario, 0, *this, shares, *recorder);
+    convoy = std::make_unique<EmulatedConvoy>(scenario, 0, *this, shares, *recorder);
     cars.resize(group().cars);
     for (uint32_t position = 0; position < cars.size(); ++position) {
       cars[position].now = &time;
@@ -62,7 +62,7 @@ class ConvoyTest : public testing::Test, public Network {
   }
 
   void run_until(RunTime end) {
-    while (convoy->next_wake() <= end) convoy->advance(time = convoy->next_wake());
+    while (convoy->next_wakeup() <= end) convoy->advance(time = convoy->next_wakeup());
     time = end;
   }
 
@@ -77,7 +77,7 @@ class ConvoyTest : public testing::Test, public Network {
     recorder->flush();
     const auto records = record::Archive::open(folder.path()).value().read_convoy(0).value();
     std::vector<CellularFate> found;
-    for (const auto& metered : records.all<record::CellularDatagram>()) {
+    for (const auto& metered : records.all<record::MeteredDatagram>()) {
       if (metered.direction == direction) found.push_back(metered.fate);
     }
     return found;
@@ -89,7 +89,7 @@ class ConvoyTest : public testing::Test, public Network {
   RunTime time{};
   Bytes datagram = Bytes(50);
   std::unique_ptr<record::Recorder> recorder;
-  std::unique_ptr<Convoy> convoy;
+  std::unique_ptr<EmulatedConvoy> convoy;
   std::vector<NoteTaker> cars;
 };
 

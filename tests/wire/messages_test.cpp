@@ -173,7 +173,7 @@ TEST(Layout, Notice) {
                     .echo = 9,
                     .credit = 300,
                     .answer = true,
-                    .holding = true,
+                    .large_refused = true,
                     .site = kSite,
                     .receivers = 3,
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};

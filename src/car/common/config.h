@@ -31,7 +31,7 @@ struct Config {
 using sidelink::Pose;
 
 // A car in range that offers video. Its signature has been checked.
-struct Offer {
+struct HeardOffer {
   CarId car{};
   StreamId stream{};
   Codec codec = Codec::kGenerated;

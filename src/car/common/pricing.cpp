@@ -32,7 +32,7 @@ double worth(Duration since_shown) {
   return 1 + freeze;
 }
 
-double Chain::dependants(bool key) {
+double ReferenceChain::dependants(bool key) {
   if (key) {
     // A source that makes key frames on request has no rhythm, and a loss costs only the wait for one.
     steady_count_ = std::abs(position_ - length_) <= 1 ? std::min(steady_count_ + 1, kSteadyKeys) : 0;

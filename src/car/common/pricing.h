@@ -28,7 +28,7 @@ double chance_in_time(const Journey& journey, Duration left);
 double worth(Duration since_shown);
 
 // In a stream where each frame needs the one before it, how many later frames one loss spoils.
-class Chain {
+class ReferenceChain {
  public:
   // Takes the next frame, and gives the number expected between it and the next key frame.
   double dependants(bool key);

@@ -18,7 +18,7 @@ struct RelaySession {
   wire::Channel channel;
   wire::ClockBound clock;
   Instant last_heard;
-  wire::Room room = wire::kRoomFull;
+  wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
   std::vector<std::pair<uint16_t, Instant>> heartbeats;  // the last few, by counter, with when each was sent
 };

@@ -4,7 +4,8 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kGrantsLostMax = 3;
-constexpr Duration kSpikeMax = 3 * kCallGap / 2;  // trouble that is over sooner is no reason to leave a relay
+constexpr Duration kSlowSpellMax =
+    3 * kCallGap / 2;  // trouble that is over sooner is no reason to leave a relay
 
 }  // namespace
 
@@ -79,12 +80,13 @@ bool SenderPath::trips_in_time(Instant now) const {
 void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
   if (site == relay_) {
     slow_since_ = took < kFrameDeadline ? kNever : std::min(slow_since_, now);
-    if (now - slow_since_ >= kSpikeMax) {
+    if (now - slow_since_ >= kSlowSpellMax) {
       move_for_speed_ = move_for_speed_ || !shunned(relay_, now);
       shun(relay_, now, kProbeGap + kCallGap);
     }
-    retime_at_ =
-        slow_since_ != kNever && now - slow_since_ < kSpikeMax ? slow_since_ + kSpikeMax - took : kNever;
+    retime_at_ = slow_since_ != kNever && now - slow_since_ < kSlowSpellMax
+                     ? slow_since_ + kSlowSpellMax - took
+                     : kNever;
   } else if (move_ && move_->to == site && move_->answered == kNever) {
     if (took < (move_for_speed_ ? last_round_trip_ - kFrameDeadline / 2 : answer_wait())) {
       move_->answered = now;
@@ -196,7 +198,7 @@ wire::Stamp SenderPath::to_relay_clock(Instant ours) const {
   return link_.sessions().find(relay_)->clock.to_peer(wire::stamp(ours));
 }
 
-wire::Room SenderPath::room() const {
+wire::CellRoom SenderPath::room() const {
   const RelaySession* session = link_.sessions().find(relay_);
   return session == nullptr ? wire::kRoomFull : session->room;
 }

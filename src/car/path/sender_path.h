@@ -40,7 +40,7 @@ class SenderPath final : public Path {
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
   wire::Stamp to_relay_clock(Instant ours) const;
 
-  wire::Room room() const;
+  wire::CellRoom room() const;
 
  private:
   struct Peer {

@@ -31,10 +31,10 @@ double CarAhead::Track::distance() const {
   return std::hypot(along, kAcrossWeight * std::max(0.0, across - along * (kHeadingError + bend / 4)));
 }
 
-void CarAhead::follow(const Pose& own, const std::vector<Offer>& offers, Instant now) {
+void CarAhead::follow(const Pose& own, const std::vector<HeardOffer>& offers, Instant now) {
   const double elapsed = to_seconds(std::min(now - std::exchange(updated_, now), kUnheardMax));
   const Position here = own.position_at(now);
-  for (const Offer& offer : offers) {
+  for (const HeardOffer& offer : offers) {
     auto track = tracks_.find(offer.car);
     if (track == tracks_.end() && offer.pose)
       track = tracks_.emplace(offer.car, Track{.offset = offset_between(here, offer.pose->position_at(now))})
@@ -86,7 +86,7 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge() const {
   return {car, Doubt::kNone};
 }
 
-void CarAhead::update(const std::optional<Pose>& own, const std::vector<Offer>& offers, Instant now) {
+void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now) {
   if (!own || own->expired(now)) {
     *this = {};
     return;

@@ -14,7 +14,7 @@ class CarAhead {
   enum class Doubt : uint8_t { kNone, kOwnPosition, kNobodyAhead, kPositionLost, kTooClose };
 
   // Call it about ten times a second.
-  void update(const std::optional<Pose>& own, const std::vector<Offer>& offers, Instant now);
+  void update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now);
 
   std::optional<CarId> choice() const { return choice_; }
   Doubt doubt() const { return doubt_; }  // why there is none
@@ -34,7 +34,7 @@ class CarAhead {
     double distance() const;
   };
 
-  void follow(const Pose& own, const std::vector<Offer>& offers, Instant now);
+  void follow(const Pose& own, const std::vector<HeardOffer>& offers, Instant now);
   std::pair<std::optional<CarId>, Doubt> judge() const;
 
   std::map<CarId, Track> tracks_;

@@ -75,8 +75,8 @@ const OfferBoard::Entry* OfferBoard::find(CarId car) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
-std::vector<Offer> OfferBoard::list(Instant now) const {
-  std::vector<Offer> offers;
+std::vector<HeardOffer> OfferBoard::list(Instant now) const {
+  std::vector<HeardOffer> offers;
   for (const auto& [car, entry] : entries_) {
     if (now - entry.last_heard > kListedFor) continue;
     std::optional<Pose> pose = entry.offer.pose;

@@ -26,7 +26,7 @@ class OfferBoard {
   void on_records(ByteView datagram) { send(exchange_.on_datagram(context_.trust, datagram)); }
 
   const Entry* find(CarId car) const;
-  std::vector<Offer> list(Instant now) const;
+  std::vector<HeardOffer> list(Instant now) const;
   void drop_invalid();
 
  private:

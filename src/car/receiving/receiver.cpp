@@ -70,7 +70,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (kind == wire::Kind::kRepair &&
       (outcome == Assembler::Outcome::kNew ||
        (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_))))
-    deliveries_.note_repair(*header, arrived);
+    cellular_arrivals_.note_repair(*header, arrived);
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
                              detector_.awaits(*header) && is_genuine(*header, packet, key_);
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
@@ -105,7 +105,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (direct) last_direct_ = last_direct_notice_ = arrived;
   if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
     watched->sender = {notice->trouble, arrived};
-  if (!direct) deliveries_.note_notice(notice->counter, arrived);
+  if (!direct) cellular_arrivals_.note_notice(notice->counter, arrived);
   if (notice->counter == channel_.newest()) path_.note_named(notice->site, now);
   if (via && notice->answer) path_.note_answer(*via, now);
   if (via && !notice->answer) path_.note_call(*via, now);
@@ -123,7 +123,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
     }
   }
   if (notice->counter != channel_.newest()) return;
-  holding_ = notice->holding;
+  large_refused_ = notice->large_refused;
   // Doubts are only worth telling where that is free.
   detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
 }
@@ -149,7 +149,7 @@ void Receiver::tick(Instant now) {
     wire::Feedback probe = compose(now);
     probe.notice_wanted = true;
     // While the direct link works, it carries this for nothing.
-    if (now - last_direct_notice_ > kBlindAfter) probe.delivered = deliveries_.newest();
+    if (now - last_direct_notice_ > kBlindAfter) probe.delivered = cellular_arrivals_.newest();
     path_.probe(visit.site, seal(std::move(probe)), now);
   }
 
@@ -181,7 +181,7 @@ void Receiver::ask(bool fresh, Instant now) {
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   if (feedback.requests.empty()) return;
   feedback.decode_time = decode_time_;
-  feedback.delivered = deliveries_.newest();
+  feedback.delivered = cellular_arrivals_.newest();
   const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
   feedback.since_shown =
       shown ? assembler_.find(feedback.requests.back().frame)->capture - *shown : now - joined_at_;
@@ -193,7 +193,7 @@ void Receiver::ask(bool fresh, Instant now) {
     for (int left = router_.copies_least(); left > 0; --left) send_direct(feedback, now);
     return;
   }
-  const RequestRouter::Heard sender{last_direct_, holding_};
+  const RequestRouter::Heard sender{last_direct_, large_refused_};
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
@@ -231,7 +231,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
                           : unanswered              ? kFeedbackGap / 3
                                                     : kFeedbackGap);
   }
-  feedback.delivered = deliveries_.newest();
+  feedback.delivered = cellular_arrivals_.newest();
   delivered_told_ = assembler_.delivered_count();
   context_.output.direct.push_back(
       seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "car/path/receiver_path.h"
-#include "car/receiving/deliveries.h"
+#include "car/receiving/cellular_arrivals.h"
 #include "car/receiving/request_router.h"
 #include "wire/joining.h"
 
@@ -60,10 +60,10 @@ class Receiver {
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};
   RequestRouter router_{context_, frame_clock_, detector_};
-  Deliveries deliveries_;
+  CellularArrivals cellular_arrivals_;
 
   Instant over_at_ = kNever;
-  bool holding_ = false;
+  bool large_refused_ = false;
   bool key_wanted_told_ = true;
   bool searching_told_ = false;
   uint8_t repair_count_ = 0;

@@ -51,7 +51,7 @@ int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, In
       std::max(1, newest.whole ? frame_clock_.count() : static_cast<int>(newest.packets.size()));
   const bool dead =
       (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
-  const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.holding;
+  const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;
   const int most = dead     ? std::max(1, kCopiesDead / packets)
                    : urgent ? kCopiesMax
                             : std::max(kCopiesMin, kCopiesMax / packets);
@@ -75,7 +75,7 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
 
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
   const bool last_resort = request.since_shown > kFreezeNear && frame_clock_.count() == 1;
-  if (sender.holding && request.requests.back().whole && !last_resort) return false;
+  if (sender.large_refused && request.requests.back().whole && !last_resort) return false;
   if (!context_.policy().request_copy) return true;
   const bool silent = now - sender.last_direct > frame_clock_.interval() * 3 / 4;
   const double loss = detector_.loss_now();

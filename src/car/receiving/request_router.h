@@ -11,7 +11,7 @@ class RequestRouter {
   // What was last heard of the sender.
   struct Heard {
     Instant last_direct;
-    bool holding = false;
+    bool large_refused = false;
   };
 
   RequestRouter(const Context& context, const FrameClock& frame_clock, const LossDetector& detector)

@@ -58,7 +58,7 @@ std::vector<Watcher*> Audience::welcomed(Instant now) {
   return all;
 }
 
-std::vector<CarId> Audience::viewers(Instant now) {
+std::vector<CarId> Audience::recipients(Instant now) {
   std::vector<CarId> cars;
   for (const Watcher& watcher : watchers_) cars.push_back(watcher.car);
   const std::vector<Watcher*> waiting = unproved(now);

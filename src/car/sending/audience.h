@@ -67,7 +67,7 @@ class Audience {
 
   bool anyone_welcomed() const { return !key_holders_.empty(); }
   bool empty() const { return watchers_.empty() && pending_.empty() && applicants_.empty(); }
-  std::vector<CarId> viewers(Instant now);  // those that the next frame is for
+  std::vector<CarId> recipients(Instant now);  // those that the next frame is for
   Watcher* find(CarId car);
   std::vector<Watcher>& watchers() { return watchers_; }
   const std::vector<Watcher>& watchers() const { return watchers_; }

@@ -98,7 +98,7 @@ std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal
   if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
   const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
-  const wire::Room room = path_.room();
+  const wire::CellRoom room = path_.room();
   const double uploads =
       static_cast<double>(frame.upload_count(deal.asks)) / static_cast<double>(deal.asks.size());
   const bool crowded =
@@ -131,7 +131,8 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
 
 int64_t Buyer::kept_against_freezes() const { return static_cast<int64_t>(income(kKeptAgainstFreezes)); }
 
-bool Buyer::holding(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const {
+bool Buyer::large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s,
+                          Instant now) const {
   const auto whole = static_cast<int64_t>(2 * frame.packets.size() * wire::kDatagramBytesMax);
   const int64_t bytes = !can_shrink_ ? whole : shrinking ? kept_against_freezes() : 0;
   return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(path_.room()) ||

@@ -27,7 +27,7 @@ class Buyer {
   void learn_from(const SentFrame& frame, Instant now);
 
   // Whether a request for a whole frame like this one would be refused, and so is not worth paying for.
-  bool holding(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const;
+  bool large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const;
 
   // Small frames, and their repairs, may use this last part of the budget only when a freeze is near.
   int64_t kept_against_freezes() const;

@@ -137,9 +137,10 @@ bool Granter::chain_broken() const {
   return chain_ && !frames_.empty() && std::ranges::any_of(frames_.back().asks, forsaken);
 }
 
-bool Granter::holding(Instant now) const {
+bool Granter::large_refused(Instant now) const {
   return frames_.empty() || !context_.policy().repair ||
-         buyer_.holding(frames_.back(), now - small_last_ < kFreeze, audience_.upkeep_bytes_per_s(), now);
+         buyer_.large_refused(frames_.back(), now - small_last_ < kFreeze, audience_.upkeep_bytes_per_s(),
+                              now);
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {

@@ -8,7 +8,7 @@
 #include "car/sending/audience.h"
 #include "car/sending/buyer.h"
 #include "car/sending/frame_sizer.h"
-#include "car/sending/journeys.h"
+#include "car/sending/journey_history.h"
 #include "car/sending/repair_quota.h"
 #include "car/sending/resender.h"
 
@@ -22,7 +22,7 @@ class Granter {
         budget_(budget),
         path_(path),
         audience_(audience),
-        chain_(source.chained ? std::optional(Chain{}) : std::nullopt),
+        chain_(source.chained ? std::optional(ReferenceChain{}) : std::nullopt),
         sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0),
         buyer_(context, budget, path, sizer_.can_shrink()),
         resender_(context, stream) {}
@@ -45,7 +45,7 @@ class Granter {
   bool chain_broken() const;
 
   // Whether a request for a whole frame would be refused, and so is not worth paying for.
-  bool holding(Instant now) const;
+  bool large_refused(Instant now) const;
 
  private:
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
@@ -56,10 +56,10 @@ class Granter {
   Budget& budget_;
   SenderPath& path_;
   const Audience& audience_;
-  std::optional<Chain> chain_;
+  std::optional<ReferenceChain> chain_;
   FrameSizer sizer_;
   RepairQuota quota_;
-  std::map<CarId, Journeys> journeys_;
+  std::map<CarId, JourneyHistory> journeys_;
   std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
   Buyer buyer_;
   Resender resender_;

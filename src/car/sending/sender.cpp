@@ -3,8 +3,8 @@
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kRejoinWait = 6s;      // longer than a collision burst
-constexpr Duration kHoldingLife = 250ms;  // it takes a pass over the whole window to judge
+constexpr Duration kRejoinWait = 6s;         // longer than a collision burst
+constexpr Duration kLargeJudgedFor = 250ms;  // it takes a pass over the whole window to judge
 constexpr Duration kAcknowledgerSilenceMax = 1s;
 
 // A wish for a key frame that was sent before the last one could have arrived is already met.
@@ -76,7 +76,7 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
   answer_joins(now);
 
-  Packetizer::Packets made = packetizer_.seal(frame, audience_.viewers(now));
+  Packetizer::Packets made = packetizer_.seal(frame, audience_.recipients(now));
   for (const SentPacket& packet : made.packets) {
     Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
     ByteWriter(datagram).put_bytes(packet.bytes);
@@ -167,11 +167,11 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
   notice.site = path_.named();
-  if (!direct || now - holding_judged_at_ >= kHoldingLife) {
-    holding_ = granter_.holding(now);
-    holding_judged_at_ = now;
+  if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
+    large_refused_ = granter_.large_refused(now);
+    large_judged_at_ = now;
   }
-  notice.holding = holding_;
+  notice.large_refused = large_refused_;
   if (direct || watcher.blind(now)) {
     notice.timing = {*watcher.clock.best(), newest_, wire::stamp(newest_capture_)};
   }

@@ -73,8 +73,8 @@ class Sender {
   std::optional<SourceFrame> held_;
   SiteId named_ = kNoSite;  // the relay that receivers were last told of
   bool stopped_ = false;
-  bool holding_ = false;
-  Instant holding_judged_at_ = kLongAgo;
+  bool large_refused_ = false;
+  Instant large_judged_at_ = kLongAgo;
   Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
 };
 

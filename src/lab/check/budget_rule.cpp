@@ -66,7 +66,7 @@ class StreamBudget {
         figures_(findings.groups[convoy.info().group].cellular) {
     for (const Frame& frame : stream.frames)
       if (frame.sent != nullptr) video_.emplace_back(frame.capture(), frame.captured->bytes);
-    for (const CellularDatagram* datagram : stream.cellular)
+    for (const MeteredDatagram* datagram : stream.cellular)
       if (billed(*datagram)) spend_.emplace_back(datagram->at, datagram->bytes);
   }
 
@@ -126,7 +126,7 @@ class StreamBudget {
       fell_below |= starved(at);
     if (!fell_below) return;
     ++figures_.streams_below_floor;
-    for (const CellularDatagram* datagram : stream_.cellular) {
+    for (const MeteredDatagram* datagram : stream_.cellular) {
       if (!is_grant(*datagram) || !starved(std::min(datagram->at, stream_.last_capture()))) continue;
       findings_.violate(
           kRepairBelowFloor, datagram->at,
@@ -224,7 +224,7 @@ void check_budget(const Convoy& convoy, Findings& findings) {
     budget.check_floor();
     check_generated_sizes(convoy, stream, findings);
   }
-  for (const CellularDatagram* datagram : convoy.unclaimed())
+  for (const MeteredDatagram* datagram : convoy.unclaimed())
     findings.violate(
         kNoStream, datagram->at,
         fmt::format("{} was billed {} bytes {} relay {} that name no stream of its own",

@@ -29,18 +29,18 @@ constexpr std::array kStepNames{"never_asked", "request_lost", "request_late",  
 // A request heard with less than this left is not held against the sender.
 constexpr Duration kGrantNeeds = 8ms;
 
-Step step_reached(const Frame& frame, const Delivery& delivery, uint16_t packet) {
+Step step_reached(const Frame& frame, const FrameAtReceiver& delivery, uint16_t packet) {
   const auto found = delivery.stories.find(packet);
   if (found == delivery.stories.end()) return Step::kAsking;
   const PacketStory& story = found->second;
   if (std::min(story.resend_arrival, story.repair_arrival()) <= frame.deadline()) return Step::kDone;
   if (!story.repairs.empty()) {
-    const CellularDatagram& repair = *story.repairs.front();
+    const MeteredDatagram& repair = *story.repairs.front();
     if (repair.arrival == kNever) return Step::kRepairLost;
     return repair.in_spike ? Step::kSpike : Step::kArrivedLate;
   }
   if (!story.grants.empty()) {
-    const CellularDatagram& grant = *story.grants.front();
+    const MeteredDatagram& grant = *story.grants.front();
     if (grant.arrival == kNever) return Step::kGrantLost;
     if (grant.in_spike) return Step::kSpike;
     return grant.kind == CellularKind::kRelease ? Step::kReleaseUnserved : Step::kRelay;
@@ -53,7 +53,7 @@ Step step_reached(const Frame& frame, const Delivery& delivery, uint16_t packet)
 }  // namespace
 
 const char* cause_of_miss(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
-  const Delivery& delivery = frame.delivery(viewing.receiver);
+  const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
   if (frame.deadline() > viewing.closed && delivery.whole > viewing.closed) return "stopped_watching";
   if (frame.capture() + kFrameDeadline / 2 < viewing.first_shown) return "not_joined";
   if (delivery.reception == nullptr) return "not_sent";

@@ -55,9 +55,9 @@ void add_purchases(const Frame& frame, const Losses& losses, double packet_bytes
 }
 
 // What is left to spend over the stream's life and, if asked, in each window and from the start.
-class Room {
+class Spendable {
  public:
-  Room(const Stream& stream, double share, bool windowed) : start_(stream.frames.front().capture()) {
+  Spendable(const Stream& stream, double share, bool windowed) : start_(stream.frames.front().capture()) {
     if (windowed) windows_.resize(step_of(stream.frames.back()) + 1);
     for (const Frame& frame : stream.frames) add(frame, share * frame.bytes_sent());
   }
@@ -87,7 +87,7 @@ class Room {
   std::vector<double> windows_;  // by the step in which each ends
 };
 
-uint64_t buy(const std::vector<Purchase>& purchases, Room room) {
+uint64_t buy(const std::vector<Purchase>& purchases, Spendable room) {
   uint64_t helped = 0;
   absl::flat_hash_map<const Frame*, size_t> bought;
   for (const Purchase& purchase : purchases) {
@@ -108,7 +108,7 @@ void measure_ceiling(const Convoy& convoy, Findings& findings) {
     uint64_t missed = 0;
     for (const Viewing& viewing : stream.viewings) {
       for (const Frame& frame : viewing.frames) {
-        const Delivery& delivery = frame.delivery(viewing.receiver);
+        const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
         if (delivery.reception == nullptr || delivery.whole_first_sent <= frame.deadline()) continue;
         ++missed;
         if (losses[&frame].size() < kReceiversMax)
@@ -122,9 +122,10 @@ void measure_ceiling(const Convoy& convoy, Findings& findings) {
                     purchases);
     std::ranges::stable_sort(purchases, {}, &Purchase::price);
     figures.missed_on_direct += missed;
-    figures.missed_with_foresight += missed - buy(purchases, Room(stream, convoy.run().budget_share, true));
+    figures.missed_with_foresight +=
+        missed - buy(purchases, Spendable(stream, convoy.run().budget_share, true));
     figures.missed_with_foresight_no_window +=
-        missed - buy(purchases, Room(stream, convoy.run().budget_share, false));
+        missed - buy(purchases, Spendable(stream, convoy.run().budget_share, false));
   }
 }
 

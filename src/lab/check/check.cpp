@@ -16,7 +16,7 @@ using namespace record;
 constexpr const char* kPartExtension = ".tally";
 
 // What one machine hands on. Its scenario and seed keep parts of different runs from being joined.
-struct Part {
+struct MachineFindings {
   std::string scenario;
   uint64_t seed = 0;
   Findings findings;
@@ -31,7 +31,7 @@ Result<Findings> read_part(const fs::path& file, const RunInfo& run) {
   const auto payload = reader.read(file, places->front());
   if (!payload) return fail(payload.error());
   Decoder in(*payload);
-  Part part;
+  MachineFindings part;
   in.get(part);
   if (!in.ok() || !in.empty()) return fail("{}: another version of this program wrote it", file.string());
   if (part.scenario != run.scenario || part.seed != run.seed)
@@ -83,7 +83,7 @@ Result<> judge_part(const fs::path& folder, const fs::path& file, unsigned threa
   auto findings = survey(folder, *run, threads);
   if (!findings) return fail(findings.error());
   Encoder out;
-  out.put(Part{run->scenario, run->seed, std::move(*findings)});
+  out.put(MachineFindings{run->scenario, run->seed, std::move(*findings)});
   std::error_code absent;
   fs::remove(file, absent);
   const auto writer = BlockWriter::create(file);

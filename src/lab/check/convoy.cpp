@@ -13,13 +13,13 @@ constexpr Duration kDroveAwayAfter = 14s;
 
 void lower(Instant& instant, Instant to) { instant = std::min(instant, to); }
 
-Delivery& delivery_for(Frame& frame, CarId receiver) {
-  for (Delivery& delivery : frame.deliveries)
+FrameAtReceiver& delivery_for(Frame& frame, CarId receiver) {
+  for (FrameAtReceiver& delivery : frame.deliveries)
     if (delivery.receiver == receiver) return delivery;
-  return frame.deliveries.emplace_back(Delivery{receiver});
+  return frame.deliveries.emplace_back(FrameAtReceiver{receiver});
 }
 
-void work_out_arrivals(const Frame& frame, Delivery& delivery) {
+void work_out_arrivals(const Frame& frame, FrameAtReceiver& delivery) {
   if (delivery.reception == nullptr) return;
   delivery.whole_first_sent = delivery.whole_direct = delivery.whole = delivery.reception->prompt_by;
   // Prompt packets have no times of their own on record, so a repair that beat one may have ended the wait.
@@ -40,8 +40,8 @@ void work_out_arrivals(const Frame& frame, Delivery& delivery) {
   delivery.decodable_direct = delivery.whole_direct;
   delivery.decodable = delivery.whole;
   if (!frame.captured->reference) return;
-  const Delivery none;
-  const Delivery& reference =
+  const FrameAtReceiver none;
+  const FrameAtReceiver& reference =
       frame.reference != nullptr ? frame.reference->delivery(delivery.receiver) : none;
   delivery.decodable_direct = std::max(delivery.decodable_direct, reference.decodable_direct);
   delivery.decodable = std::max(delivery.decodable, reference.decodable);
@@ -51,18 +51,18 @@ void work_out_arrivals(const Frame& frame, Delivery& delivery) {
 
 Instant PacketStory::repair_arrival() const {
   Instant first = kNever;
-  for (const CellularDatagram* repair : repairs) lower(first, repair->arrival);
+  for (const MeteredDatagram* repair : repairs) lower(first, repair->arrival);
   return first;
 }
 
-Instant Delivery::original_arrival(uint16_t packet) const {
+Instant FrameAtReceiver::original_arrival(uint16_t packet) const {
   if (reception == nullptr) return kNever;
   for (const Stragglers& stragglers : reception->stragglers)
     if (stragglers.first <= packet && packet <= stragglers.last) return stragglers.arrival;
   return reception->prompt_by;
 }
 
-std::vector<uint16_t> Delivery::missing_at(Instant at) const {
+std::vector<uint16_t> FrameAtReceiver::missing_at(Instant at) const {
   std::vector<uint16_t> missing;
   if (reception == nullptr) return missing;
   for (const Stragglers& stragglers : reception->stragglers)
@@ -71,9 +71,9 @@ std::vector<uint16_t> Delivery::missing_at(Instant at) const {
   return missing;
 }
 
-const Delivery& Frame::delivery(CarId receiver) const {
-  static const Delivery none;
-  const auto found = std::ranges::find(deliveries, receiver, &Delivery::receiver);
+const FrameAtReceiver& Frame::delivery(CarId receiver) const {
+  static const FrameAtReceiver none;
+  const auto found = std::ranges::find(deliveries, receiver, &FrameAtReceiver::receiver);
   return found == deliveries.end() ? none : *found;
 }
 
@@ -90,7 +90,7 @@ Convoy::Convoy(const RunInfo& run, uint32_t number, ConvoyRecords records)
   place_cellular();
   for (Stream& stream : streams_)
     for (Frame& frame : stream.frames)
-      for (Delivery& delivery : frame.deliveries) work_out_arrivals(frame, delivery);
+      for (FrameAtReceiver& delivery : frame.deliveries) work_out_arrivals(frame, delivery);
 }
 
 void Convoy::find_streams(const Beginnings& beginnings) {
@@ -109,7 +109,7 @@ void Convoy::find_streams(const Beginnings& beginnings) {
 bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
   const Instant from = at - kDroveAwayAfter;
   const auto shown = [&](const Frame& frame) { return frame.delivery(viewing.receiver).shown != kNever; };
-  const auto heard = [&](const CellularDatagram& datagram) {
+  const auto heard = [&](const MeteredDatagram& datagram) {
     return datagram.kind == CellularKind::kFeedback && datagram.car == viewing.stream->sender &&
            datagram.arrival > from && datagram.arrival <= at &&
            std::ranges::count(datagram.receivers, viewing.receiver) > 0;
@@ -122,7 +122,7 @@ bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
   };
   return std::ranges::none_of(viewing.stream->frames_in(from, at), shown) &&
          std::ranges::none_of(all<DirectMessage>(), heard_directly) &&
-         std::ranges::none_of(all<CellularDatagram>(), heard);
+         std::ranges::none_of(all<MeteredDatagram>(), heard);
 }
 
 // Where the sender broke off or took a new name, and no receiver that it already had went on watching. Gives
@@ -276,7 +276,7 @@ void Convoy::place_direct_messages() {
 }
 
 void Convoy::place_cellular() {
-  for (const CellularDatagram& datagram : all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : all<MeteredDatagram>()) {
     Stream* stream = datagram.stream ? stream_named(*datagram.stream, datagram.at) : nullptr;
     if (stream == nullptr || !belongs_to(*stream, datagram.car, datagram.at)) {
       if (billed(datagram)) unclaimed_.push_back(&datagram);
@@ -335,7 +335,7 @@ const Frame* Convoy::find_frame(CarId sender, FrameNumber number, Instant at) co
   return frame_at(sender, number, at);
 }
 
-std::vector<PacketName> Convoy::packets_of(const CellularDatagram& datagram) const {
+std::vector<PacketName> Convoy::packets_of(const MeteredDatagram& datagram) const {
   std::vector<PacketName> names;
   if (!datagram.stream) return names;
   for_each_packet(*datagram.stream, datagram.packets, datagram.at, [&](const Frame& frame, uint16_t packet) {

@@ -15,24 +15,24 @@
 
 namespace sidelink::lab::check {
 
-using record::CellularDatagram;
 using record::CellularKind;
 using record::Direction;
+using record::MeteredDatagram;
 
 inline constexpr Duration kBlankAfter = 200ms;
 inline constexpr Duration kBudgetWindow = 10s;
 
-inline bool billed(const CellularDatagram& datagram) {
+inline bool billed(const MeteredDatagram& datagram) {
   return datagram.fate != record::CellularFate::kUnbilled;
 }
 inline bool halts(const record::CarFault& fault) {
   using enum record::CarTrouble;
   return fault.trouble == kKilled || fault.trouble == kPaused || fault.trouble == kStalled;
 }
-inline bool is_grant(const CellularDatagram& datagram) {
+inline bool is_grant(const MeteredDatagram& datagram) {
   return datagram.kind == CellularKind::kUpload || datagram.kind == CellularKind::kRelease;
 }
-inline bool is_repair(const CellularDatagram& datagram) {
+inline bool is_repair(const MeteredDatagram& datagram) {
   return is_grant(datagram) || datagram.kind == CellularKind::kRepair;
 }
 
@@ -41,14 +41,14 @@ struct PacketStory {
   Instant asked = kNever;  // on either link
   Instant heard = kNever;  // when a request first reached the sender
   Instant resend_arrival = kNever;
-  absl::InlinedVector<const CellularDatagram*, 1> grants;
-  absl::InlinedVector<const CellularDatagram*, 1> repairs;
+  absl::InlinedVector<const MeteredDatagram*, 1> grants;
+  absl::InlinedVector<const MeteredDatagram*, 1> repairs;
 
   Instant repair_arrival() const;
 };
 
 // One frame at one receiver. An instant is kNever for what did not happen.
-struct Delivery {
+struct FrameAtReceiver {
   CarId receiver{};
   const record::DirectReception* reception = nullptr;  // null: nothing of the frame was on the air
   std::map<uint16_t, PacketStory> stories;
@@ -73,13 +73,13 @@ struct Frame {
   const Frame* reference = nullptr;
   const record::DirectFrame* sent = nullptr;
   const record::SizeAsked* asked = nullptr;  // null: the usual size
-  absl::InlinedVector<Delivery, kReceiversMax> deliveries;
+  absl::InlinedVector<FrameAtReceiver, kReceiversMax> deliveries;
 
   Instant capture() const { return captured->at; }
   Instant deadline() const { return captured->at + kFrameDeadline; }
   bool shrunk() const { return asked != nullptr && asked->smaller; }  // by the sender's choice
   uint32_t bytes_sent() const { return sent != nullptr ? captured->bytes : 0; }
-  const Delivery& delivery(CarId receiver) const;  // an empty one, if there is none
+  const FrameAtReceiver& delivery(CarId receiver) const;  // an empty one, if there is none
 };
 
 // A time for which one receiver wanted one stream.
@@ -99,7 +99,7 @@ struct Stream {
   bool chained = false;
   // Never empty. With those that were captured and not sent, as while nobody watched.
   std::vector<Frame> frames;
-  std::vector<const CellularDatagram*> cellular;  // that it pays for, in the order sent
+  std::vector<const MeteredDatagram*> cellular;  // that it pays for, in the order sent
   std::vector<Viewing> viewings;
   const Frame* first_sent = nullptr;
   const Frame* last_sent = nullptr;
@@ -135,13 +135,13 @@ class Convoy {
   const std::deque<Stream>& streams() const { return streams_; }
 
   // Billed datagrams that name no stream of their car's.
-  const std::vector<const CellularDatagram*>& unclaimed() const { return unclaimed_; }
+  const std::vector<const MeteredDatagram*>& unclaimed() const { return unclaimed_; }
 
   // The sender's last frame with that number, of those captured by then. Null if there is none.
   const Frame* find_frame(CarId sender, FrameNumber number, Instant at) const;
 
   // Empty if the datagram names anything but packets that were sent.
-  std::vector<PacketName> packets_of(const CellularDatagram& datagram) const;
+  std::vector<PacketName> packets_of(const MeteredDatagram& datagram) const;
 
   // The first fault of the car's that overlaps the span and stops it running, or null.
   const record::CarFault* halt_of(CarId car, Instant from, Instant until) const;
@@ -181,7 +181,7 @@ class Convoy {
   // The sender does not decide where streams end, so a name on the wire may cover several, or share one.
   absl::flat_hash_map<StreamId, std::vector<Stream*>> streams_by_name_;
   absl::flat_hash_map<std::pair<CarId, CarId>, Instant> first_watched_;  // by receiver and sender
-  std::vector<const CellularDatagram*> unclaimed_;
+  std::vector<const MeteredDatagram*> unclaimed_;
 };
 
 }  // namespace sidelink::lab::check

@@ -32,7 +32,7 @@ bool showable(const Frame& frame, CarId receiver, Duration margin) {
 
 // With no video on the air, the sender's last offer shows the state of the link.
 bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {
-  const Delivery& delivery = frame.delivery(receiver);
+  const FrameAtReceiver& delivery = frame.delivery(receiver);
   if (delivery.reception != nullptr)
     return !delivery.in_burst() && delivery.whole_first_sent <= frame.deadline();
   const auto& messages = convoy.all<DirectMessage>();

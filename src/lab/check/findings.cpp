@@ -46,19 +46,19 @@ struct Merger {
 
 }  // namespace
 
-void Histogram::add(Duration span) {
+void ExactHistogram::add(Duration span) {
   const Duration step = span > 100ms ? 1000us : 100us;
   ++counts[(span + step - 1us) / step * step];
   max_ms.raise(to_ms(span));
 }
 
-uint64_t Histogram::total() const {
+uint64_t ExactHistogram::total() const {
   uint64_t sum = 0;
   for (const auto& [span, count] : counts) sum += count;
   return sum;
 }
 
-double Histogram::quantile_ms(double share) const {
+double ExactHistogram::quantile_ms(double share) const {
   const double wanted = std::ceil(share * static_cast<double>(total()));
   uint64_t seen = 0;
   for (const auto& [span, count] : counts) {

@@ -25,7 +25,7 @@ inline uint32_t second_of(Instant at) {
 }
 
 // Spans, kept to 0.1 ms, and to 1 ms beyond 100 ms; always rounded up.
-struct Histogram {
+struct ExactHistogram {
   std::map<Duration, uint64_t> counts;
   Peak max_ms;
 
@@ -55,9 +55,9 @@ struct FrameSums {
   Peak softened_s;                      // small frames for another receiver's sake: the longest stretch
   Peak softened_share;                  // and the most of any minute
   std::map<uint32_t, uint64_t> picture_scores;  // frames due, by PSNR in hundredths of a dB
-  Histogram ages;
-  Histogram first;
-  Histogram first_outside_bursts;
+  ExactHistogram ages;
+  ExactHistogram first;
+  ExactHistogram first_outside_bursts;
   Counts causes_in_burst;
   Counts causes_outside_bursts;
   Counts missed_by_packets_lost;
@@ -130,7 +130,7 @@ struct RescueCount {
 };
 
 struct FailoverSums {
-  Histogram times;
+  ExactHistogram times;
   uint64_t moves_with_fault = 0;  // a car took up a relay other than its site's
   uint64_t moves_without_fault = 0;
   uint64_t first_attaches = 0;                 // of those without a fault: the car had no relay to leave
@@ -147,7 +147,7 @@ struct RelaySums {
   SIDELINK_FIELDS(datagrams, cpu_us, backhaul_bytes, hold_ms_p99, rss_mb)
 };
 
-struct Timeline {
+struct SumsBySecond {
   BySecond due;
   BySecond missed;
   BySecond rescued;
@@ -191,7 +191,7 @@ struct Findings {
   Counts late_sent_by_freeze;
   std::map<SiteId, RelaySums> relays;
   Peak harness_lag_ms_p99;
-  Timeline timeline;
+  SumsBySecond timeline;
   std::vector<FaultSpan> faults;
   SIDELINK_FIELDS(convoys, violations, exemptions, groups, direct, ledger, failover, late_sent_by_freeze,
                   relays, harness_lag_ms_p99, timeline, faults)

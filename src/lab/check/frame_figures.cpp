@@ -8,13 +8,14 @@ namespace {
 
 constexpr Duration kFrozenAfter = 500ms;
 
-const char* size_of_loss(const Frame& frame, const Delivery& delivery) {
+const char* size_of_loss(const Frame& frame, const FrameAtReceiver& delivery) {
   const size_t lost = delivery.missing_at(frame.deadline()).size();
   if (frame.sent == nullptr || lost == frame.sent->packets) return "all";
   return lost == 0 ? "0" : lost == 1 ? "1" : lost == 2 ? "2" : lost <= 5 ? "3_to_5" : "6_or_more";
 }
 
-void count_shown(const Frame& frame, const Delivery& delivery, FrameSums& figures, Timeline& timeline) {
+void count_shown(const Frame& frame, const FrameAtReceiver& delivery, FrameSums& figures,
+                 SumsBySecond& timeline) {
   ++figures.shown;
   figures.ages.add(delivery.shown - frame.capture());
   // An encoder that follows acknowledgements would have chosen another reference, so only a chained source's
@@ -36,7 +37,7 @@ void measure_waits(const Viewing& viewing, FrameSums& figures) {
   };
   bool burst_before_first = false;
   for (const Frame& frame : viewing.frames) {
-    const Delivery& delivery = frame.delivery(viewing.receiver);
+    const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
     if (delivery.shown != kNever) end_gap(std::min(delivery.shown, viewing.until));
     burst_before_first |= frame.capture() < viewing.first_shown && delivery.in_burst();
   }
@@ -84,7 +85,7 @@ void measure_frames(const Convoy& convoy, Findings& findings) {
       receiver.due += viewing.frames.size();
       figures.due += viewing.frames.size();
       for (const Frame& frame : viewing.frames) {
-        const Delivery& delivery = frame.delivery(viewing.receiver);
+        const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
         ++findings.timeline.due[second_of(frame.capture())];
         figures.due_in_burst += delivery.in_burst() ? 1 : 0;
         if (delivery.shown != kNever) {

@@ -44,7 +44,7 @@ void check_each_frame(const Convoy& convoy, const Display& display, Findings& fi
       violate(kNeverCaptured, ", which had not been captured");
       continue;
     }
-    const Delivery& delivery = frame->delivery(shown->car);
+    const FrameAtReceiver& delivery = frame->delivery(shown->car);
     if (shown->hash != frame->captured->hash) violate(kAltered, ", and it differs from what was sent");
     if (shown->at > frame->deadline())
       violate(kStale, fmt::format(" {:.3f} ms after its capture", to_ms(shown->at - frame->capture())));

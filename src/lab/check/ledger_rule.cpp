@@ -43,7 +43,7 @@ uint64_t amount(const Amounts& amounts, const Line& line) {
   return found == amounts.end() ? 0 : found->second;
 }
 
-Line line_of(const CellularDatagram& datagram) {
+Line line_of(const MeteredDatagram& datagram) {
   return {on_day(datagram.stream.value_or(StreamId{}), {}), datagram.relay, datagram.direction};
 }
 
@@ -74,7 +74,7 @@ class CarLedger {
  public:
   CarLedger(const Convoy& convoy, CarId car, Findings& findings)
       : convoy_(convoy), car_(car), findings_(findings) {
-    for (const CellularDatagram& datagram : convoy.all<CellularDatagram>())
+    for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>())
       if (datagram.car == car) datagrams_.push_back(&datagram);
   }
 
@@ -107,7 +107,7 @@ class CarLedger {
 
   void measure_gap(const SiteFaults& faults) {
     Amounts metered;
-    for (const CellularDatagram* datagram : datagrams_) {
+    for (const MeteredDatagram* datagram : datagrams_) {
       if (billed(*datagram)) metered[line_of(*datagram)] += datagram->bytes;
     }
     LedgerSums& figures = findings_.ledger;
@@ -128,7 +128,7 @@ class CarLedger {
 
  private:
   // The promise binds from the moment that the relay sends its reply, whether or not the car hears it.
-  void note_acknowledgement(const CellularDatagram& datagram) {
+  void note_acknowledgement(const MeteredDatagram& datagram) {
     if (!datagram.report_number()) return;
     const std::pair name{datagram.relay, *datagram.report_number()};
     if (datagram.direction == Direction::kUp) {
@@ -177,7 +177,7 @@ class CarLedger {
   uint64_t unentered_that_car_saw(const Line& line) const {
     uint64_t seen =
         line.direction == Direction::kDown ? (restarts_by(kNever) + 1) * kAcknowledgementBytesMax : 0;
-    for (const CellularDatagram* datagram : datagrams_) {
+    for (const MeteredDatagram* datagram : datagrams_) {
       if (line_of(*datagram) == line &&
           (line.direction == Direction::kUp || datagram->fate == CellularFate::kDelivered))
         seen += datagram->bytes;
@@ -202,8 +202,8 @@ class CarLedger {
     for (const bool last_second : {true, false}) {
       uint64_t bytes = 0;
       Instant first = kNever;
-      for (const CellularDatagram* datagram :
-           missing > 0 ? std::span(datagrams_) : std::span<const CellularDatagram*>()) {
+      for (const MeteredDatagram* datagram :
+           missing > 0 ? std::span(datagrams_) : std::span<const MeteredDatagram*>()) {
         if (!billed(*datagram) || line_of(*datagram) != line ||
             in_last_second(convoy_, faults, *datagram) != last_second ||
             (!last_second && !never_reached_a_disk(convoy_, faults, *datagram)))
@@ -230,10 +230,10 @@ class CarLedger {
   const Convoy& convoy_;
   const CarId car_;
   Findings& findings_;
-  std::vector<const CellularDatagram*> datagrams_;
+  std::vector<const MeteredDatagram*> datagrams_;
   size_t acknowledged_next_ = 0;
   size_t carried_next_ = 0;
-  std::map<std::pair<SiteId, uint16_t>, const CellularDatagram*> reports_;
+  std::map<std::pair<SiteId, uint16_t>, const MeteredDatagram*> reports_;
   std::map<Line, std::map<std::chrono::sys_days, Acknowledged>> acknowledged_;
   Amounts carried_;
 

@@ -108,7 +108,7 @@ Instant restart_after(const SiteFaults& faults, SiteId relay, Instant killed) {
 
 }  // namespace
 
-bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const CellularDatagram& datagram) {
+bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   const Life car = life_of(convoy, datagram.car, datagram.at);
   const Life relay = life_of(faults, datagram.relay, datagram.at);
   if (datagram.direction == Direction::kUp)
@@ -117,7 +117,7 @@ bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const Cellul
          (car.ends_within_a_second() && !car.frozen() && car.killed > datagram.at);
 }
 
-bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const CellularDatagram& datagram) {
+bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   if (datagram.direction != Direction::kDown) return false;
   if (datagram.fate == CellularFate::kDelivered &&
       life_of(convoy, datagram.car, datagram.arrival).running() > kSecond)

@@ -17,9 +17,9 @@ constexpr Duration kSilenceMin = 200ms;       // a shorter one is a fade, or the
 
 // The delay that the car last met in that direction, as the meter saw it.
 Duration last_delay(const Stream& stream, CarId car, Direction direction, Instant at) {
-  auto next = std::ranges::upper_bound(stream.cellular, at, {}, &CellularDatagram::at);
+  auto next = std::ranges::upper_bound(stream.cellular, at, {}, &MeteredDatagram::at);
   while (next != stream.cellular.begin()) {
-    const CellularDatagram& datagram = **--next;
+    const MeteredDatagram& datagram = **--next;
     if (datagram.car == car && datagram.direction == direction && datagram.arrival != kNever)
       return datagram.arrival - datagram.at;
   }
@@ -72,7 +72,7 @@ void RepairPath::find_round_trips() {
     int legs = 0;
   };
   absl::flat_hash_map<uint32_t, Progress> exchanges;
-  for (const CellularDatagram* datagram : stream.cellular) {
+  for (const MeteredDatagram* datagram : stream.cellular) {
     const bool feedback = datagram->kind == CellularKind::kFeedback;
     if ((!feedback && datagram->kind != CellularKind::kNotice) || !datagram->exchange ||
         datagram->fate != CellularFate::kDelivered || faults_.too_slow(datagram->relay, datagram->at))
@@ -98,7 +98,7 @@ Instant RepairPath::joined() const {
     for (const auto& [packet, story] : frame.delivery(viewing_.receiver).stories)
       first = std::min(first, story.asked);
   }
-  for (const CellularDatagram* datagram : stream.cellular) {
+  for (const MeteredDatagram* datagram : stream.cellular) {
     if (datagram->car == viewing_.receiver && datagram->direction == Direction::kUp &&
         datagram->at >= viewing_.from)
       return std::min(first, datagram->at);
@@ -108,7 +108,7 @@ Instant RepairPath::joined() const {
 
 Instant RepairPath::first_round_trip(Instant from) const {
   Instant first = kNever;
-  for (const Span& trip : trips_)
+  for (const Interval& trip : trips_)
     if (trip.from >= from) first = std::min(first, trip.until);
   return first;
 }
@@ -125,7 +125,7 @@ bool RepairPath::exists(Instant at) const {
                              site_of(convoy_, viewing_.stream->sender, at), at);
 }
 
-bool RepairPath::has_break(Span span) const {
+bool RepairPath::has_break(Interval span) const {
   return !std::all_of(changes_.lower_bound(span.from), changes_.lower_bound(span.until),
                       [this](Instant at) { return exists(at); });
 }
@@ -136,14 +136,14 @@ bool RepairPath::in_handoff(Instant at) const {
   });
 }
 
-Duration RepairPath::longest_existence(Span span, std::span<const Span> breaks) const {
+Duration RepairPath::longest_existence(Interval span, std::span<const Interval> breaks) const {
   std::set<Instant> changes = changes_;
-  for (const Span& each : breaks) changes.insert({each.from, each.until});
+  for (const Interval& each : breaks) changes.insert({each.from, each.until});
   Duration existed{};
   Duration longest{};
   for (Instant at = span.from; at < span.until;) {
     const Instant next = std::min(span.until, *changes.upper_bound(at));
-    if (!exists(at) || std::ranges::any_of(breaks, [&](const Span& each) { return each.covers(at); })) {
+    if (!exists(at) || std::ranges::any_of(breaks, [&](const Interval& each) { return each.covers(at); })) {
       existed = {};
     } else if (!in_handoff(at)) {
       existed += next - at;
@@ -154,10 +154,10 @@ Duration RepairPath::longest_existence(Span span, std::span<const Span> breaks) 
   return longest;
 }
 
-std::vector<Span> RepairPath::find_unaffordable() const {
+std::vector<Interval> RepairPath::find_unaffordable() const {
   const Stream& stream = *viewing_.stream;
   const GroupInfo& group = convoy_.group();
-  std::vector<Span> spans;
+  std::vector<Interval> spans;
   if (group.video_bytes_per_s == 0) return spans;
   std::vector<Instant> heard = find_heard(convoy_, viewing_);
   heard.push_back(kNever);
@@ -175,13 +175,13 @@ std::vector<Span> RepairPath::find_unaffordable() const {
 }
 
 bool RepairPath::rescued(const Frame& frame) const {
-  const Delivery& delivery = frame.delivery(viewing_.receiver);
+  const FrameAtReceiver& delivery = frame.delivery(viewing_.receiver);
   return delivery.whole_direct > frame.deadline() && delivery.shown != kNever;
 }
 
 bool RepairPath::easy_chance(const Frame& frame) const {
   const Stream& stream = *viewing_.stream;
-  const Delivery& delivery = frame.delivery(viewing_.receiver);
+  const FrameAtReceiver& delivery = frame.delivery(viewing_.receiver);
   if (delivery.reception == nullptr || delivery.whole_direct <= frame.deadline() || delivery.in_burst())
     return false;
   const size_t lost = delivery.missing_at(frame.deadline()).size();

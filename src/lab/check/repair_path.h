@@ -10,7 +10,7 @@ namespace sidelink::lab::check {
 
 inline constexpr Duration kFailoverWithin = 2s;
 
-struct Span {
+struct Interval {
   Instant from;
   Instant until;
 
@@ -25,7 +25,7 @@ class RepairPath {
 
   // Both cars are running and have cellular, and working relays join them.
   bool exists(Instant at) const;
-  bool has_break(Span span) const;  // at some moment of it, no path existed
+  bool has_break(Interval span) const;  // at some moment of it, no path existed
 
   // When the receiver first showed a frame, asked for a packet or sent over cellular; kNever if it never did.
   Instant joined() const;
@@ -35,11 +35,11 @@ class RepairPath {
 
   // The longest that the path existed without a break. A handoff's outage does not count, and is no break.
   // Each of `breaks` is one.
-  Duration longest_existence(Span span, std::span<const Span> breaks = {}) const;
+  Duration longest_existence(Interval span, std::span<const Interval> breaks = {}) const;
 
   // When the cap wins over promise 5: the receiver heard nothing on the direct link, and the video up to the
   // last that it had heard could not pay for reaching a relay.
-  std::vector<Span> find_unaffordable() const;
+  std::vector<Interval> find_unaffordable() const;
 
   // The direct link did not deliver the frame, which was shown all the same.
   bool rescued(const Frame& frame) const;
@@ -55,7 +55,7 @@ class RepairPath {
   const Convoy& convoy_;
   const Viewing& viewing_;
   const SiteFaults& faults_;
-  std::vector<Span> trips_;
+  std::vector<Interval> trips_;
   std::set<Instant> changes_;  // between two of these, a path either exists or does not
 };
 

@@ -22,9 +22,9 @@ constexpr double kCapUsedMax = 0.75;  // with more of it spent, a sender may be 
 bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId relay, Instant at) {
   if (site_of(convoy, car, at) == relay) return true;
   std::set<Direction> seen;
-  auto next = std::ranges::upper_bound(stream.cellular, at, {}, &CellularDatagram::at);
+  auto next = std::ranges::upper_bound(stream.cellular, at, {}, &MeteredDatagram::at);
   while (next != stream.cellular.begin() && seen.size() < 2) {
-    const CellularDatagram& datagram = **--next;
+    const MeteredDatagram& datagram = **--next;
     if (datagram.car == car && seen.insert(datagram.direction).second && datagram.relay == relay) return true;
   }
   return false;
@@ -53,7 +53,7 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
                        Findings& findings) {
   const Viewing& viewing = path.viewing();
   const Instant restored = path.first_round_trip(from);
-  const Span wait{from, std::min(restored, viewing.until)};
+  const Interval wait{from, std::min(restored, viewing.until)};
   if (from >= wait.until) return restored;
 
   Duration waited = path.longest_existence(wait);
@@ -74,8 +74,8 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
 }
 
 // When frames should be being rescued again; from kNever if they need not be.
-Span check_fault(const Convoy& convoy, const RepairPath& path, const SiteFault& fault,
-                 const std::set<Instant>& strikes, Findings& findings) {
+Interval check_fault(const Convoy& convoy, const RepairPath& path, const SiteFault& fault,
+                     const std::set<Instant>& strikes, Findings& findings) {
   Instant restored = kNever;
   Instant checked = kLongAgo;
   for (const Instant strike : strikes) {
@@ -87,10 +87,11 @@ Span check_fault(const Convoy& convoy, const RepairPath& path, const SiteFault& 
   return {restored, std::max(fault.until, restored + kRescuesWatchedFor)};
 }
 
-RescueCount count_rescues(const RepairPath& path, std::span<const Span> spans, RescueCount& total) {
+RescueCount count_rescues(const RepairPath& path, std::span<const Interval> spans, RescueCount& total) {
   RescueCount count;
   for (const Frame& frame : path.viewing().frames) {
-    if (std::ranges::none_of(spans, [&](const Span& span) { return span.covers(frame.capture()); })) continue;
+    if (std::ranges::none_of(spans, [&](const Interval& span) { return span.covers(frame.capture()); }))
+      continue;
     if (path.rescued(frame)) ++count.rescued;
     if (path.easy_chance(frame)) ++count.repairable;
   }
@@ -103,8 +104,8 @@ using Strikes = std::map<const SiteFault*, std::set<Instant>>;
 
 void check_after_faults(const Convoy& convoy, const RepairPath& path, const Strikes& strikes,
                         Findings& findings) {
-  std::vector<Span> spans;
-  const auto demand_rescues = [&](std::span<const Span> during, const std::string& faults) {
+  std::vector<Interval> spans;
+  const auto demand_rescues = [&](std::span<const Interval> during, const std::string& faults) {
     const RescueCount count = count_rescues(path, during, findings.failover.rescues[faults]);
     if (count.repairable < kChancesOfOne || count.rescued > 0) return;
     findings.violate(kNoRescues, during.back().from,
@@ -122,7 +123,7 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
 bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
   const Instant from = std::max(at - kBudgetWindow, stream.first_capture());
   double spent = 0;
-  for (auto next = std::ranges::lower_bound(stream.cellular, from, {}, &CellularDatagram::at);
+  for (auto next = std::ranges::lower_bound(stream.cellular, from, {}, &MeteredDatagram::at);
        next != stream.cellular.end() && (*next)->at <= at; ++next)
     if (billed(**next)) spent += (*next)->bytes;
   double video = 0;

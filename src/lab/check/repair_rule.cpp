@@ -15,7 +15,7 @@ constexpr Duration kHalfOver = 1s;
 
 void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint16_t packet,
                  const PacketStory& story, Findings& findings) {
-  const auto violate = [&](const Rule& rule, const CellularDatagram& datagram, const char* how) {
+  const auto violate = [&](const Rule& rule, const MeteredDatagram& datagram, const char* how) {
     findings.violate(rule, datagram.at,
                      fmt::format("packet {} of frame {} was {} {}, through relay {}", packet,
                                  frame.captured->number, how, convoy.name_of(receiver), raw(datagram.relay)));
@@ -33,7 +33,7 @@ void check_story(const Convoy& convoy, const Frame& frame, CarId receiver, uint1
 // Packets granted to one receiver, against half of those that went out on the direct link, over each second.
 void check_half(const Convoy& convoy, const Stream& stream, Findings& findings) {
   std::map<CarId, std::deque<Instant>> granted;
-  for (const CellularDatagram* grant : stream.cellular) {
+  for (const MeteredDatagram* grant : stream.cellular) {
     if (!is_grant(*grant)) continue;
     const Instant from = grant->at - kHalfOver;
     size_t sent = 0;
@@ -54,7 +54,7 @@ void check_half(const Convoy& convoy, const Stream& stream, Findings& findings) 
 
 // The freeze that came between the last moment at which sending was right and this datagram, if any did.
 std::optional<Instant> freeze_before(const Convoy& convoy, const SiteFaults& faults,
-                                     const CellularDatagram& datagram, Instant send_by) {
+                                     const MeteredDatagram& datagram, Instant send_by) {
   const auto explains = [&](const auto& freeze) {
     return freeze.at <= send_by && datagram.at <= freeze.until + kBatchWithin;
   };
@@ -75,11 +75,11 @@ std::optional<Instant> freeze_before(const Convoy& convoy, const SiteFaults& fau
 void check_once(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
     for (const Frame& frame : stream.frames)
-      for (const Delivery& delivery : frame.deliveries)
+      for (const FrameAtReceiver& delivery : frame.deliveries)
         for (const auto& [packet, story] : delivery.stories)
           check_story(convoy, frame, delivery.receiver, packet, story, findings);
     check_half(convoy, stream, findings);
-    for (const CellularDatagram* datagram : stream.cellular) {
+    for (const MeteredDatagram* datagram : stream.cellular) {
       if (!is_repair(*datagram)) continue;
       if (convoy.packets_of(*datagram).empty()) {
         findings.violate(kUnknownPacket, datagram->at,
@@ -93,7 +93,7 @@ void check_once(const Convoy& convoy, Findings& findings) {
 }
 
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
-  for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (!is_repair(datagram)) continue;
     const bool up = datagram.direction == Direction::kUp;
     Instant deadline = kNever;

@@ -14,7 +14,7 @@ constexpr Duration kFaultBlamedFor = 3s;
 enum class Outcome : uint8_t { kUseful, kLate, kSpurious };
 
 Outcome outcome_for(const PacketName& packet, CarId receiver) {
-  const Delivery& delivery = packet.frame->delivery(receiver);
+  const FrameAtReceiver& delivery = packet.frame->delivery(receiver);
   const auto story = delivery.stories.find(packet.index);
   const Instant resent = story == delivery.stories.end() ? kNever : story->second.resend_arrival;
   if (std::min(delivery.original_arrival(packet.index), resent) <= packet.frame->deadline())
@@ -25,13 +25,13 @@ Outcome outcome_for(const PacketName& packet, CarId receiver) {
 
 // An upload serves every receiver that is granted its packet, then or later, and is worth what the best made
 // of it.
-std::pair<Outcome, CarId> outcome_of(const CellularDatagram& datagram, const PacketName& packet) {
+std::pair<Outcome, CarId> outcome_of(const MeteredDatagram& datagram, const PacketName& packet) {
   if (datagram.kind == CellularKind::kRepair) return {outcome_for(packet, datagram.car), datagram.car};
   std::optional<std::pair<Outcome, CarId>> best;
-  for (const Delivery& delivery : packet.frame->deliveries) {
+  for (const FrameAtReceiver& delivery : packet.frame->deliveries) {
     const auto story = delivery.stories.find(packet.index);
     if (story == delivery.stories.end() || story->second.grants.empty()) continue;
-    const CellularDatagram* grant = story->second.grants.front();
+    const MeteredDatagram* grant = story->second.grants.front();
     const bool from_cache = datagram.kind == CellularKind::kUpload && grant->kind == CellularKind::kRelease;
     if (grant != &datagram && !from_cache) continue;
     const std::pair outcome{outcome_for(packet, delivery.receiver), delivery.receiver};
@@ -49,12 +49,12 @@ const char* cause_of_waste(const Convoy& convoy, const Frame& frame, CarId recei
 
 // A receiver that knows of a real loss may be quicker to give up on the frame's other packets.
 const char* cause_of_needless(const PacketName& packet, CarId receiver) {
-  const Delivery& delivery = packet.frame->delivery(receiver);
+  const FrameAtReceiver& delivery = packet.frame->delivery(receiver);
   if (delivery.original_arrival(packet.index) > packet.frame->deadline()) return "resent";
   return delivery.whole_first_sent <= packet.frame->deadline() ? "nothing_lost" : "others_lost";
 }
 
-void count_repair(const Convoy& convoy, const CellularDatagram& datagram, CellularSums& figures) {
+void count_repair(const Convoy& convoy, const MeteredDatagram& datagram, CellularSums& figures) {
   figures.repair_bytes += datagram.bytes;
   const std::vector<PacketName> packets = convoy.packets_of(datagram);
   for (const PacketName& packet : packets) {
@@ -70,7 +70,7 @@ void count_repair(const Convoy& convoy, const CellularDatagram& datagram, Cellul
   }
 }
 
-const char* use_of(const CellularDatagram& datagram) {
+const char* use_of(const MeteredDatagram& datagram) {
   switch (datagram.kind) {
     case CellularKind::kHandshake:
       return "handshakes";
@@ -94,7 +94,7 @@ const char* use_of(const CellularDatagram& datagram) {
 // A failover is a car's taking up a relay other than its own site's.
 void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverSums& figures) {
   std::map<CarId, SiteId> relays;
-  for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.direction != Direction::kUp || datagram.kind != CellularKind::kHeartbeat) continue;
     SiteId& relay = relays.try_emplace(datagram.car, kNoSite).first->second;
     const SiteId left = std::exchange(relay, datagram.relay);
@@ -127,7 +127,7 @@ void measure_spend(const Convoy& convoy, const SiteFaults& faults, Findings& fin
     const Duration last_frame = convoy.group().fps > 0 ? from_seconds(1 / convoy.group().fps) : 0us;
     figures.stream_us += (stream.last_capture() - stream.first_capture() + last_frame).count();
   }
-  for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (!billed(datagram)) continue;
     ++figures.datagrams;
     figures.bytes += datagram.bytes;

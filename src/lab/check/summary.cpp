@@ -233,7 +233,7 @@ Json summarise(const record::RunInfo& run, const Findings& findings) {
 }
 
 Json chart(const Findings& findings) {
-  const Timeline& timeline = findings.timeline;
+  const SumsBySecond& timeline = findings.timeline;
   const uint32_t seconds = timeline.stream_bytes.empty() ? 0 : timeline.stream_bytes.rbegin()->first + 1;
   std::vector<uint64_t> ages(kFrameDeadline / 1ms + 1);  // by millisecond; the last holds all that were stale
   for (const auto& [number, group] : findings.groups)

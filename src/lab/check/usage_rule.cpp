@@ -25,7 +25,7 @@ uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, 
   const Duration slack = kMidnightSlack + (run.wrong_clocks > 0 ? kClocksAgreeWithin : 0s);
   const Instant begins{day_of(row.stream) - *run.wall_at_start};
   uint64_t bytes = 0;
-  for (const CellularDatagram& datagram : convoy.all<CellularDatagram>()) {
+  for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.car == car && datagram.relay == row.site && datagram.direction == direction &&
         datagram.stream && same_stream(*datagram.stream, row.stream) && begins - slack <= datagram.at &&
         datagram.at < begins + 24h + slack)

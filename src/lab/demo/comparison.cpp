@@ -13,7 +13,7 @@ media::Picture Comparison::add(const FrameFate& frame) {
        advance(repaired_, "Repaired", shown)});
 }
 
-media::Panel Comparison::advance(View& view, const char* label, const media::Picture* shown) const {
+media::Panel Comparison::advance(ViewId& view, const char* label, const media::Picture* shown) const {
   if (shown != nullptr) {
     view.picture = *shown;
     view.age = {};
@@ -26,7 +26,7 @@ media::Panel Comparison::advance(View& view, const char* label, const media::Pic
 }
 
 nlohmann::json Comparison::figures() const {
-  const auto describe = [](const View& view) {
+  const auto describe = [](const ViewId& view) {
     return nlohmann::json{{"missed", view.missed}, {"lost", !view.picture}};
   };
   return {{"frames", frames_}, {"direct", describe(direct_)}, {"repaired", describe(repaired_)}};

@@ -27,18 +27,18 @@ class Comparison {
   nlohmann::json figures() const;
 
  private:
-  struct View {
+  struct ViewId {
     std::optional<media::Picture> picture;  // none while it is lost
     Duration age{};
     uint64_t missed = 0;
   };
 
-  media::Panel advance(View& view, const char* label, const media::Picture* shown) const;
+  media::Panel advance(ViewId& view, const char* label, const media::Picture* shown) const;
 
   Duration interval_;
   uint64_t frames_ = 0;
-  View direct_;
-  View repaired_;
+  ViewId direct_;
+  ViewId repaired_;
 };
 
 }  // namespace sidelink::lab::demo

@@ -26,7 +26,7 @@ Film::Film(std::filesystem::path run_folder, double fps, LivePage& page)
 void Film::follow(const std::stop_token& stop) {
   const auto open = [this](std::optional<run::PictureTap>& tap, CarId car) {
     if (tap) return;
-    if (auto opened = run::PictureTap::open(run::View{car, kSender}.file(folder_)))
+    if (auto opened = run::PictureTap::open(run::ViewId{car, kSender}.file(folder_)))
       tap.emplace(std::move(*opened));
   };
   for (FrameNumber next = 0; !stop.stop_requested(); std::this_thread::sleep_for(kPollEvery)) {

@@ -4,7 +4,7 @@
 
 namespace sidelink::lab {
 
-Backhaul::Backhaul(const Scenario& scenario)
+BackhaulModel::BackhaulModel(const Scenario& scenario)
     : city_(&scenario.city),
       dice_(Dice(scenario.seed).of("backhaul")),
       cuts_(scenario.city.sites),
@@ -18,37 +18,37 @@ Backhaul::Backhaul(const Scenario& scenario)
   }
 }
 
-std::optional<Duration> Backhaul::reach(SiteId cell, SiteId relay) const {
+std::optional<Duration> BackhaulModel::reach(SiteId cell, SiteId relay) const {
   if (cell == relay) return Duration{};
   if (city_->are_neighbours(cell, relay)) return city_->backhaul_delay();
   return std::nullopt;
 }
 
-bool Backhaul::hears_cars(SiteId relay, RunTime time) const {
+bool BackhaulModel::hears_cars(SiteId relay, RunTime time) const {
   return std::ranges::none_of(cuts_[raw(relay)], [&](const Event* cut) {
     return cut->covers(time) && cut->cuts_cars() && !cut->one_way;
   });
 }
 
-bool Backhaul::reaches_cars(SiteId relay, RunTime time) const {
+bool BackhaulModel::reaches_cars(SiteId relay, RunTime time) const {
   return std::ranges::none_of(cuts_[raw(relay)],
                               [&](const Event* cut) { return cut->covers(time) && cut->cuts_cars(); });
 }
 
-bool Backhaul::drops_repairs(SiteId relay, RunTime time) const {
+bool BackhaulModel::drops_repairs(SiteId relay, RunTime time) const {
   return std::ranges::any_of(starvations_[raw(relay)], [&](const Event* event) {
     return event->fault == Fault::kDropRepairs && event->covers(time);
   });
 }
 
-Duration Backhaul::lag(SiteId relay, RunTime time) const {
+Duration BackhaulModel::lag(SiteId relay, RunTime time) const {
   double ms = 0;
   for (const Event* event : starvations_[raw(relay)])
     if (event->fault == Fault::kLag && event->covers(time)) ms += event->ms;
   return from_ms(ms);
 }
 
-RunTime Backhaul::released(SiteId from, SiteId to, RunTime time) const {
+RunTime BackhaulModel::released(SiteId from, SiteId to, RunTime time) const {
   RunTime release = time;
   const auto meet = [&](const Event& cut, SiteId other) {
     if (cut.covers(time) && cut.cuts_relay(other))
@@ -61,7 +61,7 @@ RunTime Backhaul::released(SiteId from, SiteId to, RunTime time) const {
   return release;
 }
 
-std::optional<RunTime> Backhaul::carry(SiteId from, SiteId to, RunTime now, uint32_t turn) const {
+std::optional<RunTime> BackhaulModel::carry(SiteId from, SiteId to, RunTime now, uint32_t turn) const {
   const RunTime release = released(from, to, now);
   if (release == kEndOfTime || dice_[raw(from)][raw(to)][now.count()][turn].chance(city_->backhaul_loss))
     return std::nullopt;

@@ -9,9 +9,9 @@
 
 namespace sidelink::lab {
 
-class Backhaul {
+class BackhaulModel {
  public:
-  explicit Backhaul(const Scenario& scenario);
+  explicit BackhaulModel(const Scenario& scenario);
 
   // Between a cell and a relay, either way: no time for its own, one hop for a neighbour's, else no route.
   std::optional<Duration> reach(SiteId cell, SiteId relay) const;

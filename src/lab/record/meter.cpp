@@ -25,14 +25,14 @@ std::vector<PacketRange> requested_in(const wire::Feedback& feedback) {
   return ranges;
 }
 
-void read_report(const wire::UsageReport& report, CellularDatagram& record) {
+void read_report(const wire::UsageReport& report, MeteredDatagram& record) {
   record.report = report.number;
   for (const wire::ReportEntry& entry : report.entries)
     record.entries.push_back({entry.writer, {entry.stream, entry.site, entry.up, entry.down}});
 }
 
 void read_carried(const wire::CellularDatagram& datagram, const wire::Carried& carried,
-                  CellularDatagram& record) {
+                  MeteredDatagram& record) {
   const bool at_sender = datagram.kind == Kind::kFeedbackDown || datagram.kind == Kind::kNoticeUp;
   if (at_sender) record.receivers.push_back(carried.peer);
   if (record.kind == CellularKind::kNotice) {
@@ -44,7 +44,7 @@ void read_carried(const wire::CellularDatagram& datagram, const wire::Carried& c
   }
 }
 
-void read_message(const wire::CellularDatagram& datagram, CellularDatagram& record) {
+void read_message(const wire::CellularDatagram& datagram, MeteredDatagram& record) {
   std::optional<wire::Carried> carried;
   if (record.direction == Direction::kDown) {
     const auto message = wire::parse_down_message(datagram);
@@ -58,7 +58,7 @@ void read_message(const wire::CellularDatagram& datagram, CellularDatagram& reco
   if (carried) read_carried(datagram, *carried, record);
 }
 
-void read_repair(const wire::CellularDatagram& datagram, CellularDatagram& record) {
+void read_repair(const wire::CellularDatagram& datagram, MeteredDatagram& record) {
   const auto add_packet = [&](const wire::PacketHeader& header) {
     record.packets.push_back({header.frame, header.index, header.index});
   };
@@ -124,7 +124,7 @@ DirectReading read_direct(ByteView datagram) {
   return reading;
 }
 
-void read_cellular(ByteView datagram, CellularDatagram& record) {
+void read_cellular(ByteView datagram, MeteredDatagram& record) {
   const auto parsed = wire::parse_cellular(datagram);
   if (!parsed || wire::is_uplink(parsed->kind) != (record.direction == Direction::kUp)) return;
   record.stream = parsed->stream;

@@ -16,6 +16,6 @@ struct DirectReading {
 DirectReading read_direct(ByteView datagram);
 
 // Fills in all that the datagram itself says. The record's direction must be set.
-void read_cellular(ByteView datagram, CellularDatagram& record);
+void read_cellular(ByteView datagram, MeteredDatagram& record);
 
 }  // namespace sidelink::lab::record

@@ -105,7 +105,7 @@ struct ReportedEntry {
   SIDELINK_FIELDS(writer, totals)
 };
 
-struct CellularDatagram {
+struct MeteredDatagram {
   Instant at;
   CarId car{};
   SiteId relay{};

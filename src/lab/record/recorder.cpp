@@ -40,8 +40,8 @@ void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<con
         sent, from, *reading.kind, reading.stream, std::move(reading.packets), {fates.begin(), fates.end()}});
 }
 
-void Recorder::cellular(const CellularLeg& leg, ByteView datagram) {
-  CellularDatagram record{
+void Recorder::cellular(const CellularTrip& leg, ByteView datagram) {
+  MeteredDatagram record{
       leg.sent,     leg.car,
       leg.relay,    leg.direction,
       leg.fate,     leg.fate == CellularFate::kDelivered ? leg.arrival : kNever,

@@ -17,7 +17,7 @@
 namespace sidelink::lab::record {
 
 // One datagram that a car or a relay sent. A copy that the network makes is not recorded.
-struct CellularLeg {
+struct CellularTrip {
   Instant sent;  // when its sender let go of it, before any queue or delay
   CarId car{};
   SiteId relay{};  // the relay at the other end
@@ -45,7 +45,7 @@ class Recorder {
 
   // The meter. It reads the clear headers of whole UDP payloads, and has no keys.
   void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates);
-  void cellular(const CellularLeg& leg, ByteView datagram);
+  void cellular(const CellularTrip& leg, ByteView datagram);
 
   // Hands what is buffered to the kernel, frames still being folded aside. A process that may be killed
   // calls this after each event.

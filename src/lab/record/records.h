@@ -43,7 +43,7 @@ class RecordSet {
 
 using ConvoyRecords = RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault,
                                 LedgerAnswer, HeldEntry, DirectFrame, DirectMessage, DirectTotals,
-                                CellularDatagram, SizeAsked, LegDelays, Scored, ClosedDay, LedgerVideo>;
+                                MeteredDatagram, SizeAsked, LegDelays, Scored, ClosedDay, LedgerVideo>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag>;
 
 }  // namespace sidelink::lab::record

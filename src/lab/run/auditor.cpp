@@ -14,7 +14,7 @@ constexpr size_t kSettledThreads = 4;
 constexpr Duration kCloseTimeMax = 10min;
 
 // Gives up as soon as the run is stopped.
-ledger::Ask connect(const ledger::QueryClient& client, const std::stop_token& stop) {
+ledger::AskSite connect(const ledger::QueryClient& client, const std::stop_token& stop) {
   return [ask = client.ask(), stop](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
     if (stop.stop_requested()) return fail("the run was stopped");
     return ask(site, question);

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "lab/run/closers.h"
-#include "lab/run/stage.h"
+#include "lab/run/run_setup.h"
 #include "lab/world/ledger_audit.h"
 #include "lab/world/product.h"
 #include "ledger/service/query_client.h"

@@ -10,8 +10,8 @@ constexpr Duration kEarlyMax = 50us;
 }  // namespace
 
 BackhaulPort::BackhaulPort(node::EventLoop& loop, node::Port& socket, const Scenario& scenario,
-                           const Stage& stage, SiteId site)
-    : socket_(socket), backhaul_(scenario), relays_(stage.relays), site_(site), task_(loop, [this] {
+                           const RunSetup& run_setup, SiteId site)
+    : socket_(socket), backhaul_(scenario), relays_(run_setup.relays), site_(site), task_(loop, [this] {
         return release();
       }) {}
 

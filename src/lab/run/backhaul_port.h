@@ -12,7 +12,7 @@ namespace sidelink::lab::run {
 class BackhaulPort final : public node::Port {
  public:
   // The references must outlive it.
-  BackhaulPort(node::EventLoop& loop, node::Port& socket, const Scenario& scenario, const Stage& stage,
+  BackhaulPort(node::EventLoop& loop, node::Port& socket, const Scenario& scenario, const RunSetup& run_setup,
                SiteId site);
 
   void start(const RunClock& clock) { clock_ = clock; }  // until then the backhaul is perfect
@@ -34,7 +34,7 @@ class BackhaulPort final : public node::Port {
   Instant release();
 
   node::Port& socket_;
-  Backhaul backhaul_;
+  BackhaulModel backhaul_;
   RelayDirectory relays_;
   SiteId site_;
   std::optional<RunClock> clock_;

@@ -2,12 +2,12 @@
 // scenario's conditions; what arrives while this process is stalled waits in its socket.
 #include <absl/container/flat_hash_map.h>
 
+#include "lab/run/car_tunnel.h"
 #include "lab/run/child.h"
 #include "lab/run/cores.h"
-#include "lab/run/crew.h"
+#include "lab/run/local_cars.h"
 #include "lab/run/picture_tap.h"
 #include "lab/run/punctuality.h"
-#include "lab/run/tether.h"
 #include "lab/world/run_records.h"
 #include "wire/format.h"
 
@@ -20,30 +20,30 @@ constexpr int kDrainsMax = 8;  // so that the timers run on a machine too slow f
 
 class CarWorker final : public Worker {
  public:
-  CarWorker(Post& post, Tether tether, std::unique_ptr<record::Recorder> recorder)
-      : post_(post),
-        mortal_(post.orders.at("mortal")),
-        tether_(std::move(tether)),
+  CarWorker(WorkerContext& context, CarTunnel tunnel, std::unique_ptr<record::Recorder> recorder)
+      : context_(context),
+        mortal_(context.orders.at("mortal")),
+        tunnel_(std::move(tunnel)),
         recorder_(std::move(recorder)),
-        crew_(post, *recorder_),
-        task_(post.loop, [this] { return cycle(); }) {
-    post.parent.send({{"is", "ready"}});
+        local_cars_(context, *recorder_),
+        task_(context.loop, [this] { return cycle(); }) {
+    context.parent.send({{"is", "ready"}});
   }
 
   void start(const RunClock& clock) override {
     clock_ = clock;
-    for (const CarId car : post_.orders.at("cars")) {
+    for (const CarId car : context_.orders.at("cars")) {
       Seat& seat = seats_.emplace_back(*this, car);
       seats_by_car_[car] = &seat;
-      VehicleOptions options{.held_entries = entries_from_message(post_.orders.at("held"))};
+      EmulatedCarOptions options{.held_entries = entries_from_message(context_.orders.at("held"))};
       if (mortal_) options.store_entries = [this](const auto& entries) { store(entries); };
-      if (post_.stage.pictures) options.on_picture = std::bind_front(&CarWorker::publish, this);
-      seat.vehicle = &crew_.add(seat.convoy, seat.position, seat, clock_, std::move(options));
+      if (context_.run_setup.pictures) options.on_picture = std::bind_front(&CarWorker::publish, this);
+      seat.emulated = &local_cars_.add(seat.convoy, seat.position, seat, clock_, std::move(options));
     }
-    task_.watch(tether_.descriptor());
+    task_.watch(tunnel_.descriptor());
   }
 
-  void obey(const std::string& command, const Message& message) override {
+  void obey(const std::string& command, const ControlMessage& message) override {
     if (command == "stop_cameras") {
       for (Seat& seat : seats_)
         seat.convoy.cars[seat.position].stop_camera(Duration(message.at("at").get<int64_t>()));
@@ -51,17 +51,17 @@ class CarWorker final : public Worker {
     }
     // The first coverage is also the order to start the car.
     Seat& seat = *seats_by_car_.at(message.at("car").get<CarId>());
-    if (seat.vehicle->car() == nullptr) seat.vehicle->start();
-    seat.vehicle->set_coverage(message.at("site"), message.at("modem"));
+    if (seat.emulated->car() == nullptr) seat.emulated->start();
+    seat.emulated->set_coverage(message.at("site"), message.at("modem"));
     seat.wake = std::min(seat.wake, clock_.now());
     task_.wake();
   }
 
   void finish() override {
     report();
-    crew_.record_held_entries();
+    local_cars_.record_held_entries();
     finished_ = true;
-    post_.leave(recorder_->close());
+    context_.leave(recorder_->close());
   }
 
  private:
@@ -69,39 +69,39 @@ class CarWorker final : public Worker {
     Seat(CarWorker& owner, CarId id)
         : worker(owner),
           car(id),
-          position(place_of(owner.post_.scenario, id).position),
-          convoy(plan_convoy(owner.post_.scenario, place_of(owner.post_.scenario, id).convoy)) {}
+          position(place_of(owner.context_.scenario, id).position),
+          convoy(plan_convoy(owner.context_.scenario, place_of(owner.context_.scenario, id).convoy)) {}
 
     RunTime now() override { return worker.clock_.now(); }
     // The video of a car that may be killed waits until its capture is on record. Otherwise the checker could
     // find a frame shown that no camera is known to have taken.
     void send_direct(ByteView datagram) override {
-      worker.tether_.send({car, kNoSite, datagram});
-      if (!worker.mortal_ || wire::kind_of(datagram) != wire::Kind::kVideo) worker.tether_.flush();
+      worker.tunnel_.send({car, kNoSite, datagram});
+      if (!worker.mortal_ || wire::kind_of(datagram) != wire::Kind::kVideo) worker.tunnel_.flush();
     }
     // At once, because the car may go on to spend milliseconds in its codec.
     void send_cellular(SiteId relay, ByteView datagram) override {
-      worker.tether_.send({car, relay, datagram});
-      worker.tether_.flush();
+      worker.tunnel_.send({car, relay, datagram});
+      worker.tunnel_.flush();
     }
 
     CarWorker& worker;
     CarId car;
     uint32_t position;
     ConvoyPlan convoy;
-    Vehicle* vehicle = nullptr;
+    EmulatedCar* emulated = nullptr;
     RunTime wake = kEndOfTime;
   };
 
   // The clock is read first: a stall while the last batch is handed over leaves a new backlog behind it.
   void drain() {
     drained_ = clock_.now();
-    tether_.drain([this](const Tether::Parcel& parcel, Instant at) {
+    tunnel_.drain([this](const CarTunnel::Parcel& parcel, Instant at) {
       Seat& seat = *seats_by_car_.at(parcel.car);
-      if (seat.vehicle->car() == nullptr) return;
+      if (seat.emulated->car() == nullptr) return;
       const RunTime arrival = clock_.from_system(at);
-      parcel.relay == kNoSite ? seat.vehicle->receive_direct(arrival, parcel.bytes)
-                              : seat.vehicle->receive_cellular(arrival, parcel.relay, parcel.bytes);
+      parcel.relay == kNoSite ? seat.emulated->receive_direct(arrival, parcel.bytes)
+                              : seat.emulated->receive_cellular(arrival, parcel.relay, parcel.bytes);
       seat.wake = std::min(seat.wake, arrival);
     });
   }
@@ -113,44 +113,44 @@ class CarWorker final : public Worker {
     for (Seat& seat : seats_) {
       if (seat.wake > now) continue;
       for (int i = 0; i < kDrainsMax && clock_.now() - drained_ > kDrainedFresh; ++i) drain();
-      const RunTime due = std::exchange(seat.wake, seat.vehicle->advance());
+      const RunTime due = std::exchange(seat.wake, seat.emulated->advance());
       now = clock_.now();
       record_if_stalled(std::span(seat.convoy.cars).subspan(seat.position, 1), {due, now}, *recorder_);
     }
     if (mortal_) recorder_->flush();
-    tether_.flush();
+    tunnel_.flush();
     if (now >= report_next_) report();
     return clock_.to_system(std::min(report_next_, std::ranges::min_element(seats_, {}, &Seat::wake)->wake));
   }
 
   void report() {
     report_next_ = clock_.now() + kReportEvery;
-    post_.parent.send({{"is", "figures"}, {"counts", crew_.counts()}});
-    if (Result<> cameras = crew_.check_cameras(); !cameras) post_.leave(std::move(cameras));
+    context_.parent.send({{"is", "figures"}, {"counts", local_cars_.counts()}});
+    if (Result<> cameras = local_cars_.check_cameras(); !cameras) context_.leave(std::move(cameras));
   }
 
   void store(const std::vector<LedgerEntry>& entries) {
-    post_.parent.send({{"is", "held"}, {"entries", entries_to_message(entries)}});
+    context_.parent.send({{"is", "held"}, {"entries", entries_to_message(entries)}});
   }
 
   void publish(CarId car, CarId sender, FrameNumber number, const media::Picture& picture, bool repaired) {
     auto tap = taps_.find({car, sender});
     if (tap == taps_.end()) {
-      auto created = PictureTap::create(View{car, sender}.file(post_.stage.folder), picture.size());
-      if (!created) return post_.leave(fail(created.error()));
+      auto created = PictureTap::create(ViewId{car, sender}.file(context_.run_setup.folder), picture.size());
+      if (!created) return context_.leave(fail(created.error()));
       tap = taps_.emplace(std::pair(car, sender), std::move(*created)).first;
     }
     tap->second.publish(number, picture, repaired);
   }
 
-  Post& post_;
+  WorkerContext& context_;
   bool mortal_;
-  Tether tether_;
+  CarTunnel tunnel_;
   std::unique_ptr<record::Recorder> recorder_;
   RunClock clock_;
   std::deque<Seat> seats_;
   absl::flat_hash_map<CarId, Seat*> seats_by_car_;
-  Crew crew_;
+  LocalCars local_cars_;
   std::map<std::pair<CarId, CarId>, PictureTap> taps_;
   RunTime drained_{};
   RunTime report_next_{};
@@ -160,15 +160,15 @@ class CarWorker final : public Worker {
 
 }  // namespace
 
-Result<std::unique_ptr<Worker>> make_car_worker(Post& post) {
-  keep_to(post.orders.at("cores"));
+Result<std::unique_ptr<Worker>> make_car_worker(WorkerContext& context) {
+  keep_to(context.orders.at("cores"));
   auto socket = node::UdpSocket::adopt(Descriptor(kChannelDescriptor + 1));
   if (!socket) return fail(socket.error());
-  auto recorder =
-      record::Recorder::open(post.stage.folder, post.orders.at("records"), run_info(post.scenario, "run"));
+  auto recorder = record::Recorder::open(context.run_setup.folder, context.orders.at("records"),
+                                         run_info(context.scenario, "run"));
   if (!recorder) return fail(recorder.error());
-  Tether tether(std::move(*socket), loopback_address(post.orders.at("street_port")));
-  return std::make_unique<CarWorker>(post, std::move(tether), std::move(*recorder));
+  CarTunnel tunnel(std::move(*socket), loopback_address(context.orders.at("street_port")));
+  return std::make_unique<CarWorker>(context, std::move(tunnel), std::move(*recorder));
 }
 
 }  // namespace sidelink::lab::run

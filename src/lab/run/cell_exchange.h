@@ -6,7 +6,7 @@
 #include <atomic>
 
 #include "lab/link/site.h"
-#include "lab/run/stage.h"
+#include "lab/run/run_setup.h"
 #include "node/io/event_loop.h"
 #include "node/io/udp_socket.h"
 

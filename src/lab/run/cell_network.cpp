@@ -13,7 +13,7 @@ CellNetwork::CellNetwork(CellSockets sockets, const Scenario& scenario, std::spa
       recorder_(recorder),
       lag_(lag) {}
 
-Result<> CellNetwork::add(Convoy& convoy, const std::function<void()>& on_downlink) {
+Result<> CellNetwork::add(EmulatedConvoy& convoy, const std::function<void()>& on_downlink) {
   for (const CarPlan& car : convoy.plan().cars) {
     members_[car.id] = {&convoy, &car, scenario_.groups[convoy.plan().group].cellular.overhead_bytes,
                         on_downlink};

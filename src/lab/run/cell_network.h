@@ -18,7 +18,7 @@ class CellNetwork final : public Network {
               std::span<CellLoad> loads, const RunClock& clock, record::Recorder& recorder, LagMeter& lag);
 
   // `on_downlink` is called whenever a datagram has entered the leg of one of its cars.
-  Result<> add(Convoy& convoy, const std::function<void()>& on_downlink);
+  Result<> add(EmulatedConvoy& convoy, const std::function<void()>& on_downlink);
 
   RunTime now() override { return clock_.now(); }
   void uplink(Uplink uplink) override;
@@ -26,13 +26,13 @@ class CellNetwork final : public Network {
   int descriptor() const { return sockets_.descriptor(); }
   void receive();
   Result<> advance(RunTime now);
-  RunTime next_wake() const { return steps_.next(); }
+  RunTime next_wakeup() const { return steps_.next(); }
 
   uint64_t lost_on_the_wire() const { return lost_on_the_wire_; }  // downlinks, by a real network
 
  private:
   struct Member {
-    Convoy* convoy;
+    EmulatedConvoy* convoy;
     const CarPlan* plan;
     size_t overhead_bytes;
     std::function<void()> on_downlink;

@@ -21,19 +21,22 @@ std::optional<SiteId> RelayDirectory::find(const Address& address) const {
   return found == sites_.end() ? std::nullopt : std::optional(found->second);
 }
 
-Result<CellSockets> CellSockets::open(const Stage& stage) {
+Result<CellSockets> CellSockets::open(const RunSetup& run_setup) {
   Descriptor poller(epoll_create1(EPOLL_CLOEXEC));
   if (!poller) return fail("cannot watch the cars' sockets: {}", last_error());
-  return CellSockets(stage, std::move(poller));
+  return CellSockets(run_setup, std::move(poller));
 }
 
-CellSockets::CellSockets(const Stage& stage, Descriptor poller)
-    : stage_(&stage), relays_(stage.relays), poller_(std::move(poller)), relay_clocks_(stage.relays.size()) {}
+CellSockets::CellSockets(const RunSetup& run_setup, Descriptor poller)
+    : run_setup_(&run_setup),
+      relays_(run_setup.relays),
+      poller_(std::move(poller)),
+      relay_clocks_(run_setup.relays.size()) {}
 
 Result<> CellSockets::add_car(CarId car) { return add_address(car, modems_[car]); }
 
-Result<> CellSockets::add_address(CarId car, Modem& modem) {
-  auto socket = node::UdpSocket::open({.bind = stage_->cars});
+Result<> CellSockets::add_address(CarId car, ModemState& modem) {
+  auto socket = node::UdpSocket::open({.bind = run_setup_->cars});
   if (!socket) return fail(socket.error());
   const uint64_t address = modem.address_first + modem.sources.size();
   epoll_event event{.events = EPOLLIN, .data = {.u64 = address << 32 | raw(car)}};
@@ -50,7 +53,7 @@ Result<> CellSockets::add_address(CarId car, Modem& modem) {
 }
 
 Result<> CellSockets::send(const CellDatagram& datagram) {
-  Modem& modem = modems_.at(datagram.car);
+  ModemState& modem = modems_.at(datagram.car);
   while (datagram.address >= modem.address_first + modem.sources.size()) {
     if (Result<> added = add_address(datagram.car, modem); !added) return added;
   }
@@ -58,9 +61,9 @@ Result<> CellSockets::send(const CellDatagram& datagram) {
   Source& source = modem.sources[datagram.address - modem.address_first];
   node::UdpSocket* socket = source.socket.get();
   if (socket != unflushed_) flush();
-  const Address& to = stage_->relays.at(raw(datagram.relay));
-  stage_->apart ? socket->send(to, source.trunk(datagram.relay).wrap(datagram.bytes))
-                : socket->send(to, datagram.bytes);
+  const Address& to = run_setup_->relays.at(raw(datagram.relay));
+  run_setup_->apart ? socket->send(to, source.trunk(datagram.relay).wrap(datagram.bytes))
+                    : socket->send(to, datagram.bytes);
   unflushed_ = socket;
   return {};
 }
@@ -80,7 +83,7 @@ void CellSockets::receive(const RunClock& clock, const Take& take) {
 }
 
 void CellSockets::drain(CarId car, uint32_t address, const RunClock& clock, const Take& take) {
-  Modem& modem = modems_.at(car);
+  ModemState& modem = modems_.at(car);
   Source& source = modem.sources[address - modem.address_first];
   for (bool drained = false; !drained;) {
     const node::Batch batch = source.socket->receive();
@@ -89,7 +92,7 @@ void CellSockets::drain(CarId car, uint32_t address, const RunClock& clock, cons
       const std::optional<SiteId> relay = relays_.find(arrival.from);
       if (!relay) continue;  // a stray from another run, to a port that it once had
       TrunkStreetEnd::Unwrapped got{arrival.bytes, arrival.at};
-      if (stage_->apart)
+      if (run_setup_->apart)
         got = source.trunk(*relay).unwrap(arrival.bytes, arrival.at, relay_clocks_[raw(*relay)]);
       if (got.copy) source.socket->send(arrival.from, source.trunk(*relay).wrap({}));
       if (got.bytes.empty()) continue;

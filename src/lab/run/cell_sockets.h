@@ -7,7 +7,7 @@
 #include <deque>
 #include <functional>
 
-#include "lab/run/stage.h"
+#include "lab/run/run_setup.h"
 #include "lab/run/trunk.h"
 #include "lab/world/interfaces.h"
 #include "node/io/udp_socket.h"
@@ -26,7 +26,7 @@ class RelayDirectory {
 
 class CellSockets {
  public:
-  static Result<CellSockets> open(const Stage& stage);
+  static Result<CellSockets> open(const RunSetup& run_setup);
 
   int descriptor() const { return poller_.get(); }  // readable when receive() has something
 
@@ -49,19 +49,19 @@ class CellSockets {
 
     TrunkStreetEnd& trunk(SiteId relay) { return trunks.try_emplace(relay, name).first->second; }
   };
-  struct Modem {
+  struct ModemState {
     uint32_t address_first = 0;
     std::deque<Source> sources;
   };
 
-  CellSockets(const Stage& stage, Descriptor poller);
-  Result<> add_address(CarId car, Modem& modem);
+  CellSockets(const RunSetup& run_setup, Descriptor poller);
+  Result<> add_address(CarId car, ModemState& modem);
   void drain(CarId car, uint32_t address, const RunClock& clock, const Take& take);
 
-  const Stage* stage_;
+  const RunSetup* run_setup_;
   RelayDirectory relays_;
   Descriptor poller_;
-  absl::flat_hash_map<CarId, Modem> modems_;
+  absl::flat_hash_map<CarId, ModemState> modems_;
   std::vector<TrunkClock> relay_clocks_;
   node::UdpSocket* unflushed_ = nullptr;
 };

@@ -35,7 +35,7 @@ Result<std::unique_ptr<Child>> Child::start(node::EventLoop& loop, Setup setup) 
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
     return fail("cannot start {}: {}", setup.name, last_error());
-  Channel ours{Descriptor(ends[0])};
+  ControlChannel ours{Descriptor(ends[0])};
   ours.send(setup.orders);  // waiting for it when it starts
   const Descriptor theirs(ends[1]);
   std::vector<int> descriptors{theirs.get()};
@@ -49,7 +49,7 @@ Result<std::unique_ptr<Child>> Child::start(node::EventLoop& loop, Setup setup) 
   return std::unique_ptr<Child>(new Child(loop, pid, std::move(ours), std::move(setup)));
 }
 
-Child::Child(node::EventLoop& loop, pid_t pid, Channel channel, Setup setup)
+Child::Child(node::EventLoop& loop, pid_t pid, ControlChannel channel, Setup setup)
     : pid_(pid),
       channel_(std::move(channel)),
       setup_(std::move(setup)),

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "lab/run/channel.h"
+#include "lab/run/control_channel.h"
 #include "node/io/event_loop.h"
 
 namespace sidelink::lab::run {
@@ -22,10 +22,10 @@ inline constexpr int kChannelDescriptor = 3;
 class Child {
  public:
   struct Setup {
-    std::string name;  // as `ps` and error messages show it, such as "relay-2"
-    Message orders;    // the first message that it receives
+    std::string name;       // as `ps` and error messages show it, such as "relay-2"
+    ControlMessage orders;  // the first message that it receives
     std::vector<int> descriptors;
-    std::function<void(const Message&)> on_message;
+    std::function<void(const ControlMessage&)> on_message;
     // It ended by itself. The error says how, unless it finished its work.
     std::function<void(const Result<>&)> on_end;
   };
@@ -34,19 +34,19 @@ class Child {
   static Result<std::unique_ptr<Child>> start(node::EventLoop& loop, Setup setup);
   ~Child();  // SIGKILL, and waits until it is gone
 
-  void send(const Message& message) { channel_.send(message); }
+  void send(const ControlMessage& message) { channel_.send(message); }
   void freeze();
   void await_frozen();  // after freeze(): until every thread has stopped
   void thaw();
   bool ended() const { return pid_ == 0; }
 
  private:
-  Child(node::EventLoop& loop, pid_t pid, Channel channel, Setup setup);
+  Child(node::EventLoop& loop, pid_t pid, ControlChannel channel, Setup setup);
   Instant listen();
   Result<> reap();
 
   pid_t pid_;
-  Channel channel_;
+  ControlChannel channel_;
   Setup setup_;
   std::string last_words_;
   node::Task task_;

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <thread>
 
-#include "lab/run/stage.h"
+#include "lab/run/run_setup.h"
 #include "lab/world/product.h"
 #include "ledger/service/query_client.h"
 

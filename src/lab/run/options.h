@@ -10,7 +10,7 @@
 namespace sidelink::lab::run {
 
 // For a run on several machines. Each is given the same scenario, relays and start.
-struct Part {
+struct MachinePart {
   std::vector<Address> relays;  // of every site, in order
   double start_unix_s = 0;
 
@@ -23,12 +23,12 @@ struct Part {
 struct Options {
   std::filesystem::path folder;
   Seating seating = Seating::kAuto;
-  uint32_t streets = 0;        // how many processes share the convoys; 0 chooses
-  Range stall_ms;              // stops the receivers' processes this long, about nine times a second
-  bool pictures = false;       // picture_tap.h
-  bool open_ended = false;     // the scenario's duration is only a limit: Supervisor::cut_short()
-  bool syncs_ignored = false;  // shows what a power loss does to a store that does not sync
-  std::optional<Part> part;    // none: all of it here, on free loopback ports and empty disks
+  uint32_t streets = 0;             // how many processes share the convoys; 0 chooses
+  Range stall_ms;                   // stops the receivers' processes this long, about nine times a second
+  bool pictures = false;            // picture_tap.h
+  bool open_ended = false;          // the scenario's duration is only a limit: Supervisor::cut_short()
+  bool syncs_ignored = false;       // shows what a power loss does to a store that does not sync
+  std::optional<MachinePart> part;  // none: all of it here, on free loopback ports and empty disks
 };
 
 }  // namespace sidelink::lab::run

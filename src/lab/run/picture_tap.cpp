@@ -21,7 +21,7 @@ struct PictureTap::Header {
   std::array<std::atomic<bool>, kPicturesKept> repaired;
 };
 
-std::filesystem::path View::file(const std::filesystem::path& run_folder) const {
+std::filesystem::path ViewId::file(const std::filesystem::path& run_folder) const {
   return run_folder / "views" / fmt::format("{}-of-{}", raw(car), raw(sender));
 }
 

@@ -12,7 +12,7 @@
 namespace sidelink::lab::run {
 
 // What `car` shows of `sender`. A car's view of itself is its camera.
-struct View {
+struct ViewId {
   CarId car{};
   CarId sender{};
 

@@ -8,7 +8,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Duration span_in(const Message& message, const char* key) { return Duration(message.at(key).get<int64_t>()); }
+Duration span_in(const ControlMessage& message, const char* key) {
+  return Duration(message.at(key).get<int64_t>());
+}
 
 Result<> outcome_for(const fs::path& folder, std::error_code error) {
   if (error) return fail("{}: {}", folder.string(), error.message());
@@ -17,11 +19,11 @@ Result<> outcome_for(const fs::path& folder, std::error_code error) {
 
 }  // namespace
 
-RelayKeeper::RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const Stage& stage,
+RelayKeeper::RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const RunSetup& run_setup,
                          record::Recorder& recorder, Setup setup)
     : loop_(loop),
       scenario_(scenario),
-      stage_(stage),
+      run_setup_(run_setup),
       recorder_(recorder),
       setup_(std::move(setup)),
       task_(loop, [this] { return cycle(); }) {}
@@ -31,7 +33,7 @@ Result<> RelayKeeper::launch() {
   auto child =
       Child::start(loop_, {.name = fmt::format("relay-{}", raw(setup_.site)),
                            .orders = {{"role", "relay"},
-                                      {"stage", stage_},
+                                      {"run_setup", run_setup_},
                                       {"site", setup_.site},
                                       {"disk", path_to_message(second_turn_ ? second_disk() : setup_.disk)},
                                       {"answers_queries", !second_turn_},
@@ -176,7 +178,7 @@ void RelayKeeper::bury() {
   record_figures(figures_);
 }
 
-void RelayKeeper::record_figures(Message& figures) {
+void RelayKeeper::record_figures(ControlMessage& figures) {
   if (figures.is_null()) return;
   recorder_.add(record::RelayFigures{setup_.site, figures.at("datagrams"), span_in(figures, "cpu"),
                                      span_in(figures, "hold_p99"), figures.at("rss_bytes_max"),
@@ -185,7 +187,7 @@ void RelayKeeper::record_figures(Message& figures) {
   figures = {};
 }
 
-void RelayKeeper::hear(const Message& message) {
+void RelayKeeper::hear(const ControlMessage& message) {
   const std::string kind = message.at("is");
   if (kind == "figures") figures_ = message;
   if (kind == "stall") {

@@ -31,8 +31,8 @@ class RelayKeeper {
   };
 
   // The references must outlive it.
-  RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const Stage& stage, record::Recorder& recorder,
-              Setup setup);
+  RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const RunSetup& run_setup,
+              record::Recorder& recorder, Setup setup);
 
   Result<> launch();
   void start(const RunClock& clock);  // events that are already over by then are left out
@@ -61,12 +61,12 @@ class RelayKeeper {
   std::filesystem::path second_disk() const { return setup_.disk.string() + ".second"; }
   void end_aside();
   void bury();
-  void record_figures(Message& figures);  // of a process that has ended
-  void hear(const Message& message);
+  void record_figures(ControlMessage& figures);  // of a process that has ended
+  void hear(const ControlMessage& message);
 
   node::EventLoop& loop_;
   const Scenario& scenario_;
-  const Stage& stage_;
+  const RunSetup& run_setup_;
   record::Recorder& recorder_;
   Setup setup_;
   std::optional<RunClock> clock_;
@@ -75,11 +75,11 @@ class RelayKeeper {
   std::unique_ptr<Child> child_;
   // While the site has two processes, a replacement or a twin, the one whose turn it is not. It is frozen.
   std::unique_ptr<Child> aside_;
-  Message figures_aside_;
+  ControlMessage figures_aside_;
   bool second_turn_ = false;
   bool ready_ = false;
   bool frozen_ = false;
-  Message figures_;  // the last that this life of the process sent
+  ControlMessage figures_;  // the last that this life of the process sent
   NamedCounts counts_of_past_lives_;
   node::Task task_;
 };

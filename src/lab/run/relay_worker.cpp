@@ -16,8 +16,10 @@ namespace {
 
 class RelayWorker final : public Worker {
  public:
-  explicit RelayWorker(Post& post)
-      : post_(post), site_(post.orders.at("site")), reporter_(post.loop, [this] { return report(); }) {}
+  explicit RelayWorker(WorkerContext& context)
+      : context_(context),
+        site_(context.orders.at("site")),
+        reporter_(context.loop, [this] { return report(); }) {}
 
   Result<> prepare() {
     auto socket = node::UdpSocket::adopt(Descriptor(kChannelDescriptor + 1),
@@ -25,29 +27,29 @@ class RelayWorker final : public Worker {
                                           .on_stall = std::bind_front(&RelayWorker::report_stall, this)});
     if (!socket) return fail(socket.error());
     socket_ = std::move(*socket);
-    if (post_.stage.apart) trunk_.emplace(post_.loop, *socket_, post_.stage);
+    if (context_.run_setup.apart) trunk_.emplace(context_.loop, *socket_, context_.run_setup);
     node::Port& wire = trunk_ ? static_cast<node::Port&>(*trunk_) : *socket_;
-    port_.emplace(post_.loop, wire, post_.scenario, post_.stage, site_);
+    port_.emplace(context_.loop, wire, context_.scenario, context_.run_setup, site_);
 
     auto store = ledger::open_sqlite_store(
-        {.folder = path_from_message(post_.orders.at("disk")), .vfs = disk_.vfs(), .on_ready = [this] {
-           post_.loop.post([this] { process_->wake(); });
+        {.folder = path_from_message(context_.orders.at("disk")), .vfs = disk_.vfs(), .on_ready = [this] {
+           context_.loop.post([this] { process_->wake(); });
          }});
     if (!store) return fail(store.error());
     store_ = std::move(*store);
     // Only now, so that what a power loss takes is entries and not the file itself.
-    disk_.set_syncs_ignored(post_.orders.at("syncs_ignored"));
+    disk_.set_syncs_ignored(context_.orders.at("syncs_ignored"));
 
-    const relay::Config config = post_.product.relay_config(site_);
-    auto process = node::RelayProcess::start(post_.loop, machine_clock_, *port_, config, *store_);
+    const relay::Config config = context_.product.relay_config(site_);
+    auto process = node::RelayProcess::start(context_.loop, machine_clock_, *port_, config, *store_);
     if (!process) return fail(process.error());
     process_ = std::move(*process);
 
-    if (post_.orders.at("answers_queries")) {
+    if (context_.orders.at("answers_queries")) {
       if (Result<> serving = serve_queries(config); !serving) return serving;
     }
     run_promptly();
-    post_.parent.send({{"is", "ready"}});
+    context_.parent.send({{"is", "ready"}});
     return {};
   }
 
@@ -56,7 +58,7 @@ class RelayWorker final : public Worker {
     port_->start(clock);
   }
 
-  void obey(const std::string& /*command*/, const Message& message) override {
+  void obey(const std::string& /*command*/, const ControlMessage& message) override {
     disk_.set_sync_extra(from_ms(message.at("slow_ms")));
     disk_.set_full(message.at("full"));
   }
@@ -64,7 +66,7 @@ class RelayWorker final : public Worker {
   void finish() override {
     disk_.set_sync_extra({});
     report();
-    post_.leave({});
+    context_.leave({});
   }
 
  private:
@@ -72,7 +74,7 @@ class RelayWorker final : public Worker {
     explicit SteppedClock(const RelayWorker& owner) : worker(owner) {}
     WallTime wall() const override {
       const RunTime time = worker.clock_ ? worker.clock_->now() : RunTime{};
-      return Clock::wall() + relay_clock_error(worker.post_.scenario, worker.site_, time);
+      return Clock::wall() + relay_clock_error(worker.context_.scenario, worker.site_, time);
     }
     const RelayWorker& worker;
   };
@@ -88,9 +90,9 @@ class RelayWorker final : public Worker {
 
   void report_stall(Instant from, Instant until) {
     if (!clock_) return;
-    post_.parent.send({{"is", "stall"},
-                       {"from", clock_->from_system(from).count()},
-                       {"until", clock_->from_system(until).count()}});
+    context_.parent.send({{"is", "stall"},
+                          {"from", clock_->from_system(from).count()},
+                          {"until", clock_->from_system(until).count()}});
   }
 
   // All the time, because the process may be killed without warning.
@@ -106,17 +108,17 @@ class RelayWorker final : public Worker {
                     {"ledger_rows_copied", ledger.rows_copied},
                     {"ledger_store_failures", ledger.store_failures}});
     resident_bytes_max_ = std::max(resident_bytes_max_, node::resident_bytes());
-    post_.parent.send({{"is", "figures"},
-                       {"counts", counts},
-                       {"cars", relay.load(machine_clock_.now()).cars},
-                       {"datagrams", port.datagrams_in + port.datagrams_out},
-                       {"cpu", from_seconds(node::process_cpu_s()).count()},
-                       {"hold_p99", process_->hold().quantile(0.99).count()},
-                       {"rss_bytes_max", resident_bytes_max_}});
+    context_.parent.send({{"is", "figures"},
+                          {"counts", counts},
+                          {"cars", relay.load(machine_clock_.now()).cars},
+                          {"datagrams", port.datagrams_in + port.datagrams_out},
+                          {"cpu", from_seconds(node::process_cpu_s()).count()},
+                          {"hold_p99", process_->hold().quantile(0.99).count()},
+                          {"rss_bytes_max", resident_bytes_max_}});
     return node::system_now() + kReportEvery;
   }
 
-  Post& post_;
+  WorkerContext& context_;
   SiteId site_;
   SteppedClock machine_clock_{*this};
   std::optional<RunClock> clock_;
@@ -133,8 +135,8 @@ class RelayWorker final : public Worker {
 
 }  // namespace
 
-Result<std::unique_ptr<Worker>> make_relay_worker(Post& post) {
-  auto relay = std::make_unique<RelayWorker>(post);
+Result<std::unique_ptr<Worker>> make_relay_worker(WorkerContext& context) {
+  auto relay = std::make_unique<RelayWorker>(context);
   if (const Result<> prepared = relay->prepare(); !prepared) return fail(prepared.error());
   return relay;
 }

@@ -1,6 +1,6 @@
 #include "lab/run/remote_cars.h"
 
-#include "lab/run/crew.h"
+#include "lab/run/local_cars.h"
 #include "lab/run/ports.h"
 #include "lab/run/seating.h"
 
@@ -8,14 +8,14 @@ namespace sidelink::lab::run {
 
 class RemoteCars::Car final : public CarPort {
  public:
-  Car(RemoteCars& process, Convoy& convoy, uint32_t position, std::function<void()> on_sent)
+  Car(RemoteCars& process, EmulatedConvoy& convoy, uint32_t position, std::function<void()> on_sent)
       : process_(process),
         convoy_(convoy),
         position_(position),
         id_(convoy.plan().cars[position].id),
         on_sent_(std::move(on_sent)) {}
 
-  void sent(const Tether::Parcel& parcel, RunTime at) {
+  void sent(const CarTunnel::Parcel& parcel, RunTime at) {
     // A real modem fails the send. This car hears of an outage a moment late, and has counted what it sent
     // meanwhile, so for the bill the outage begins then.
     if (parcel.relay != kNoSite && !convoy_.leg(position_).modem_up(at)) {
@@ -32,16 +32,16 @@ class RemoteCars::Car final : public CarPort {
     receive_cellular(arrival, kNoSite, datagram);
   }
   void receive_cellular(RunTime /*arrival*/, SiteId relay, ByteView datagram) override {
-    process_.tether_->send({id_, relay, datagram});
+    process_.tunnel_->send({id_, relay, datagram});
   }
-  void set_coverage(SiteId site, Modem modem) override {
+  void set_coverage(SiteId site, ModemState modem) override {
     if (process_.child_)
       process_.child_->send({{"do", "coverage"}, {"car", id_}, {"site", site}, {"modem", modem}});
   }
 
   void start() override {
     if (process_.child_) return;
-    if (Result<> spawned = process_.spawn(); !spawned) return process_.post_.leave(std::move(spawned));
+    if (Result<> spawned = process_.spawn(); !spawned) return process_.context_.leave(std::move(spawned));
     process_.start(*process_.clock_);
   }
   void kill() override {
@@ -53,15 +53,15 @@ class RemoteCars::Car final : public CarPort {
 
  private:
   RemoteCars& process_;
-  Convoy& convoy_;
+  EmulatedConvoy& convoy_;
   uint32_t position_;
   CarId id_;
   std::function<void()> on_sent_;
 };
 
-RemoteCars::RemoteCars(Post& post, record::Recorder& recorder, std::string name, Cores cores,
+RemoteCars::RemoteCars(WorkerContext& context, record::Recorder& recorder, std::string name, Cores cores,
                        std::function<void()> on_change)
-    : post_(post),
+    : context_(context),
       recorder_(recorder),
       name_(std::move(name)),
       cores_(std::move(cores)),
@@ -69,7 +69,7 @@ RemoteCars::RemoteCars(Post& post, record::Recorder& recorder, std::string name,
 
 RemoteCars::~RemoteCars() = default;
 
-void RemoteCars::add(Convoy& convoy, uint32_t position, std::function<void()> on_sent) {
+void RemoteCars::add(EmulatedConvoy& convoy, uint32_t position, std::function<void()> on_sent) {
   const CarPlan& plan = convoy.plan().cars[position];
   mortal_ = mortal_ || has_process_fault(plan);
   SIDELINK_ASSERT(!mortal_ || cars_.empty());
@@ -84,8 +84,8 @@ Result<> RemoteCars::launch(node::Task& wake_on_input) {
   if (!theirs) return fail(theirs.error());
   their_socket_ = std::move(*theirs);
   street_port_ = (*ours)->local_address().port;
-  tether_.emplace(std::move(*ours), their_socket_->local_address());
-  wake_on_input.watch(tether_->descriptor());
+  tunnel_.emplace(std::move(*ours), their_socket_->local_address());
+  wake_on_input.watch(tunnel_->descriptor());
   return spawn();
 }
 
@@ -95,24 +95,24 @@ Result<> RemoteCars::spawn() {
   for (const auto& [id, car] : cars_) cars.push_back(id);
   std::ranges::sort(cars);
   auto child = Child::start(
-      post_.loop, {.name = name_,
-                   .orders = {{"role", "car"},
-                              {"stage", post_.stage},
-                              {"records", fmt::format("{}-life-{}", name_, ++lives_)},
-                              {"cars", cars},
-                              {"cores", cores_},
-                              {"mortal", mortal_},
-                              {"held", entries_to_message(held_)},
-                              {"street_port", street_port_}},
-                   .descriptors = {their_socket_->descriptor()},
-                   .on_message = std::bind_front(&RemoteCars::hear, this),
-                   .on_end = [this](const Result<>& end) { end ? on_change_() : post_.leave(end); }});
+      context_.loop, {.name = name_,
+                      .orders = {{"role", "car"},
+                                 {"run_setup", context_.run_setup},
+                                 {"records", fmt::format("{}-life-{}", name_, ++lives_)},
+                                 {"cars", cars},
+                                 {"cores", cores_},
+                                 {"mortal", mortal_},
+                                 {"held", entries_to_message(held_)},
+                                 {"street_port", street_port_}},
+                      .descriptors = {their_socket_->descriptor()},
+                      .on_message = std::bind_front(&RemoteCars::hear, this),
+                      .on_end = [this](const Result<>& end) { end ? on_change_() : context_.leave(end); }});
   if (!child) return fail(child.error());
   child_ = std::move(*child);
   return {};
 }
 
-void RemoteCars::hear(const Message& message) {
+void RemoteCars::hear(const ControlMessage& message) {
   const std::string kind = message.at("is");
   if (kind == "figures") counts_ = message.at("counts");
   if (kind == "held") held_ = entries_from_message(message.at("entries"));
@@ -124,12 +124,12 @@ void RemoteCars::start(const RunClock& clock) {
   child_->send({{"do", "start"}, {"clock", clock}});
 }
 
-void RemoteCars::tell(const Message& message) {
+void RemoteCars::tell(const ControlMessage& message) {
   if (child_) child_->send(message);
 }
 
 void RemoteCars::receive() {
-  tether_->drain([this](const Tether::Parcel& parcel, Instant at) {
+  tunnel_->drain([this](const CarTunnel::Parcel& parcel, Instant at) {
     cars_.at(parcel.car)->sent(parcel, clock_->from_system(at));
   });
 }

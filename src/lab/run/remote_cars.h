@@ -5,9 +5,9 @@
 
 #include <deque>
 
+#include "lab/run/car_tunnel.h"
 #include "lab/run/child.h"
 #include "lab/run/cores.h"
-#include "lab/run/tether.h"
 #include "lab/run/worker.h"
 #include "lab/world/convoy.h"
 
@@ -16,21 +16,21 @@ namespace sidelink::lab::run {
 class RemoteCars {
  public:
   // `on_change` is called when the process has become ready or has finished.
-  RemoteCars(Post& post, record::Recorder& recorder, std::string name, Cores cores,
+  RemoteCars(WorkerContext& context, record::Recorder& recorder, std::string name, Cores cores,
              std::function<void()> on_change);
   ~RemoteCars();
 
   // Seats a car of this process in its convoy. One that may be killed or paused must be the only one.
   // `on_sent` is called whenever the car has sent something.
-  void add(Convoy& convoy, uint32_t position, std::function<void()> on_sent);
+  void add(EmulatedConvoy& convoy, uint32_t position, std::function<void()> on_sent);
   Result<> launch(node::Task& wake_on_input);
 
   bool ready() const { return ready_; }
   void start(const RunClock& clock);
-  void tell(const Message& message);
+  void tell(const ControlMessage& message);
 
   void receive();  // hands all that the cars sent to their convoys
-  void flush() { tether_->flush(); }
+  void flush() { tunnel_->flush(); }
 
   void set_frozen(bool frozen);  // for a stall that is injected
 
@@ -44,9 +44,9 @@ class RemoteCars {
   class Car;
 
   Result<> spawn();
-  void hear(const Message& message);
+  void hear(const ControlMessage& message);
 
-  Post& post_;
+  WorkerContext& context_;
   record::Recorder& recorder_;
   std::string name_;
   Cores cores_;
@@ -54,7 +54,7 @@ class RemoteCars {
   absl::flat_hash_map<CarId, std::unique_ptr<Car>> cars_;
   std::unique_ptr<node::UdpSocket> their_socket_;  // kept, so that a restarted process has the same address
   uint16_t street_port_ = 0;
-  std::optional<Tether> tether_;
+  std::optional<CarTunnel> tunnel_;
   std::unique_ptr<Child> child_;
   std::optional<RunClock> clock_;
   uint32_t lives_ = 0;

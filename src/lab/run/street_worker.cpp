@@ -4,7 +4,7 @@
 #include "base/background.h"
 #include "lab/run/cell_network.h"
 #include "lab/run/cores.h"
-#include "lab/run/crew.h"
+#include "lab/run/local_cars.h"
 #include "lab/run/remote_cars.h"
 #include "lab/run/seating.h"
 #include "lab/run/shared_memory.h"
@@ -21,23 +21,23 @@ constexpr Range kStallGapMs{20, 180};
 
 class StreetWorker final : public Worker {
  public:
-  StreetWorker(Post& post, SharedMemory shares, SharedMemory loads, CellSockets sockets,
+  StreetWorker(WorkerContext& context, SharedMemory shares, SharedMemory loads, CellSockets sockets,
                std::unique_ptr<record::Recorder> recorder)
-      : post_(post),
+      : context_(context),
         shares_(std::move(shares)),
         loads_(std::move(loads)),
         recorder_(std::move(recorder)),
-        network_(std::move(sockets), post.scenario, shares_.as<SiteShare>(), loads_.as<CellLoad>(), clock_,
+        network_(std::move(sockets), context.scenario, shares_.as<SiteShare>(), loads_.as<CellLoad>(), clock_,
                  *recorder_, lag_),
-        crew_(post, *recorder_),
-        task_(post.loop, [this] { return cycle(); }) {}
+        local_cars_(context, *recorder_),
+        task_(context.loop, [this] { return cycle(); }) {}
 
   Result<> prepare() {
-    for (const uint32_t index : post_.orders.at("convoys")) {
-      Convoy& convoy =
-          convoys_.emplace_back(post_.scenario, index, network_, shares_.as<SiteShare>(), *recorder_);
-      wakes_.push_back(convoy.next_wake());
-      const auto rearm = [this, &convoy, lane = wakes_.size() - 1] { wakes_[lane] = convoy.next_wake(); };
+    for (const uint32_t index : context_.orders.at("convoys")) {
+      EmulatedConvoy& convoy =
+          convoys_.emplace_back(context_.scenario, index, network_, shares_.as<SiteShare>(), *recorder_);
+      wakes_.push_back(convoy.next_wakeup());
+      const auto rearm = [this, &convoy, lane = wakes_.size() - 1] { wakes_[lane] = convoy.next_wakeup(); };
       if (Result<> added = network_.add(convoy, rearm); !added) return added;
       for (uint32_t position = 0; seating() != Seating::kPacked && position < convoy.plan().cars.size();
            ++position)
@@ -46,8 +46,8 @@ class StreetWorker final : public Worker {
     for (auto& [name, process] : processes_) {
       if (Result<> launched = process.launch(task_); !launched) return launched;
     }
-    if (std::ranges::any_of(convoys_,
-                            [&](const Convoy& one) { return runs_codec(post_.scenario, one.plan()); })) {
+    if (std::ranges::any_of(
+            convoys_, [&](const EmulatedConvoy& one) { return runs_codec(context_.scenario, one.plan()); })) {
       keep_to(cores_.emulator);
       run_promptly();
     }
@@ -58,10 +58,10 @@ class StreetWorker final : public Worker {
   void start(const RunClock& clock) override {
     clock_ = clock;
     for (auto& [name, process] : processes_) process.start(clock);
-    for (Convoy& convoy : convoys_) {
+    for (EmulatedConvoy& convoy : convoys_) {
       for (uint32_t position = 0; seating() == Seating::kPacked && position < convoy.plan().cars.size();
            ++position)
-        convoy.seat(position, crew_.add(convoy.plan(), position, convoy.host(position), clock_));
+        convoy.seat(position, local_cars_.add(convoy.plan(), position, convoy.host(position), clock_));
     }
     if (stall_ms().high > 0) stall_next_ = {};
     phase_ = Phase::kRunning;
@@ -69,14 +69,14 @@ class StreetWorker final : public Worker {
     task_.wake();
   }
 
-  void obey(const std::string& command, const Message& message) override {
+  void obey(const std::string& command, const ControlMessage& message) override {
     if (command == "stop_cameras") {
-      for (Convoy& convoy : convoys_) convoy.stop_cameras(Duration(message.at("at").get<int64_t>()));
+      for (EmulatedConvoy& convoy : convoys_) convoy.stop_cameras(Duration(message.at("at").get<int64_t>()));
       for (auto& [name, process] : processes_) process.tell(message);
       return;
     }
     for (size_t lane = 0; lane < convoys_.size(); ++lane) {
-      Convoy& convoy = convoys_[lane];
+      EmulatedConvoy& convoy = convoys_[lane];
       if (command == "blackout") {
         convoy.add_blackout({.fault = Fault::kBlackout,
                              .at = Duration(message.at("at").get<int64_t>()),
@@ -87,14 +87,14 @@ class StreetWorker final : public Worker {
       } else if (message.at("convoy") == convoy.plan().index) {
         convoy.hand_off(message.at("site"), clock_.now());
       }
-      wakes_[lane] = convoy.next_wake();
+      wakes_[lane] = convoy.next_wakeup();
     }
     task_.wake();
   }
 
   void finish() override {
     phase_ = Phase::kFinishing;
-    crew_.record_held_entries();
+    local_cars_.record_held_entries();
     for (auto& [name, process] : processes_) process.finish();
     take_stock();
   }
@@ -102,19 +102,21 @@ class StreetWorker final : public Worker {
  private:
   enum class Phase : uint8_t { kPreparing, kReady, kRunning, kFinishing, kFinished };
 
-  Seating seating() const { return post_.orders.at("seating"); }
-  Range stall_ms() const { return {post_.orders.at("stall_ms").at(0), post_.orders.at("stall_ms").at(1)}; }
+  Seating seating() const { return context_.orders.at("seating"); }
+  Range stall_ms() const {
+    return {context_.orders.at("stall_ms").at(0), context_.orders.at("stall_ms").at(1)};
+  }
 
   RemoteCars& process_for(const ConvoyPlan& convoy, uint32_t position) {
     const CarPlan& car = convoy.cars[position];
-    const Cores cores = runs_codec(post_.scenario, convoy) ? cores_.codecs : usable_cores();
+    const Cores cores = runs_codec(context_.scenario, convoy) ? cores_.codecs : usable_cores();
     const bool sends = !car.sessions.empty();
     const std::string name = seating() == Seating::kOwn
                                  ? fmt::format("car-{}", raw(car.id))
-                                 : fmt::format("{}-{}", post_.orders.at("name").get<std::string>(),
+                                 : fmt::format("{}-{}", context_.orders.at("name").get<std::string>(),
                                                sends ? "senders" : "receivers");
     const auto [place, added] =
-        processes_.try_emplace(name, post_, *recorder_, name, cores, [this] { take_stock(); });
+        processes_.try_emplace(name, context_, *recorder_, name, cores, [this] { take_stock(); });
     if (added && !sends && !has_process_fault(car)) stallable_.push_back(&place->second);
     return place->second;
   }
@@ -126,7 +128,7 @@ class StreetWorker final : public Worker {
     };
     if (phase_ == Phase::kPreparing && all(&RemoteCars::ready)) {
       phase_ = Phase::kReady;
-      post_.parent.send({{"is", "ready"}});
+      context_.parent.send({{"is", "ready"}});
     } else if (phase_ == Phase::kFinishing && all(&RemoteCars::finished)) {
       // The meter must see what was sent last, because the cars and relays have counted it.
       receive();
@@ -135,7 +137,7 @@ class StreetWorker final : public Worker {
       task_.unwatch(network_.descriptor());
       report();
       recorder_->add(lag_.figures());
-      post_.leave(carried.and_then([&] { return recorder_->close(); }));
+      context_.leave(carried.and_then([&] { return recorder_->close(); }));
     }
   }
 
@@ -145,8 +147,8 @@ class StreetWorker final : public Worker {
   }
 
   void carry(RunTime now) {
-    if (network_.next_wake() > now) return;
-    if (Result<> carried = network_.advance(now); !carried) post_.leave(std::move(carried));
+    if (network_.next_wakeup() > now) return;
+    if (Result<> carried = network_.advance(now); !carried) context_.leave(std::move(carried));
   }
 
   Instant cycle() {
@@ -159,10 +161,10 @@ class StreetWorker final : public Worker {
     for (size_t lane = 0; lane < wakes_.size(); ++lane) {
       const RunTime due = wakes_[lane];
       if (due > now) continue;
-      Convoy& convoy = convoys_[lane];
+      EmulatedConvoy& convoy = convoys_[lane];
       lag_.note(due, now);
       convoy.advance(now);
-      wakes_[lane] = convoy.next_wake();
+      wakes_[lane] = convoy.next_wakeup();
       now = clock_.now();
       if (processes_.empty()) {
         record_if_stalled(convoy.plan().cars, {due, now}, *recorder_);
@@ -175,7 +177,7 @@ class StreetWorker final : public Worker {
     if (now >= stall_next_) toggle_stall(now);
     if (now >= report_next_) report();
     const RunTime next =
-        std::min({std::ranges::min(wakes_), network_.next_wake(), stall_next_, report_next_});
+        std::min({std::ranges::min(wakes_), network_.next_wakeup(), stall_next_, report_next_});
     return clock_.to_system(std::max(next, began + kSleepMin));
   }
 
@@ -191,20 +193,20 @@ class StreetWorker final : public Worker {
   void toggle_stall(RunTime now) {
     const bool frozen = ++stall_toggles_ % 2 == 0;
     for (RemoteCars* process : stallable_) process->set_frozen(frozen);
-    const Dice dice = Dice(post_.scenario.seed).of("stall")[convoys_.front().plan().index][stall_toggles_];
+    const Dice dice = Dice(context_.scenario.seed).of("stall")[convoys_.front().plan().index][stall_toggles_];
     stall_next_ = now + from_ms(dice.within(frozen ? stall_ms() : kStallGapMs));
   }
 
   void report() {
     report_next_ = clock_.now() + kReportEvery;
-    NamedCounts counts = crew_.counts();
+    NamedCounts counts = local_cars_.counts();
     counts["downlinks_lost_on_the_wire"] = network_.lost_on_the_wire();
     for (const auto& [name, process] : processes_) add_to(counts, process.counts());
-    post_.parent.send({{"is", "figures"}, {"counts", counts}, {"lag_p99", lag_.figures().p99.count()}});
-    if (Result<> cameras = crew_.check_cameras(); !cameras) post_.leave(std::move(cameras));
+    context_.parent.send({{"is", "figures"}, {"counts", counts}, {"lag_p99", lag_.figures().p99.count()}});
+    if (Result<> cameras = local_cars_.check_cameras(); !cameras) context_.leave(std::move(cameras));
   }
 
-  Post& post_;
+  WorkerContext& context_;
   SharedMemory shares_;
   SharedMemory loads_;
   std::unique_ptr<record::Recorder> recorder_;
@@ -212,12 +214,12 @@ class StreetWorker final : public Worker {
   RunClock clock_;
   LagMeter lag_;
   CellNetwork network_;
-  std::deque<Convoy> convoys_;
+  std::deque<EmulatedConvoy> convoys_;
   std::vector<RunTime> wakes_;  // each convoy's, side by side for a quick scan
-  Crew crew_;
+  LocalCars local_cars_;
   std::map<std::string, RemoteCars> processes_;
   std::vector<RemoteCars*> stallable_;
-  std::vector<std::pair<const Convoy*, RunTime>> unflushed_;  // and when each was due
+  std::vector<std::pair<const EmulatedConvoy*, RunTime>> unflushed_;  // and when each was due
   Phase phase_ = Phase::kPreparing;
   RunTime report_next_{};
   RunTime stall_next_ = kEndOfTime;
@@ -227,17 +229,17 @@ class StreetWorker final : public Worker {
 
 }  // namespace
 
-Result<std::unique_ptr<Worker>> make_street_worker(Post& post) {
+Result<std::unique_ptr<Worker>> make_street_worker(WorkerContext& context) {
   auto shares = SharedMemory::map(Descriptor(kChannelDescriptor + 1));
   if (!shares) return fail(shares.error());
   auto loads = SharedMemory::map(Descriptor(kChannelDescriptor + 2));
   if (!loads) return fail(loads.error());
-  auto sockets = CellSockets::open(post.stage);
+  auto sockets = CellSockets::open(context.run_setup);
   if (!sockets) return fail(sockets.error());
-  auto recorder =
-      record::Recorder::open(post.stage.folder, post.orders.at("name"), run_info(post.scenario, "run"));
+  auto recorder = record::Recorder::open(context.run_setup.folder, context.orders.at("name"),
+                                         run_info(context.scenario, "run"));
   if (!recorder) return fail(recorder.error());
-  auto street = std::make_unique<StreetWorker>(post, std::move(*shares), std::move(*loads),
+  auto street = std::make_unique<StreetWorker>(context, std::move(*shares), std::move(*loads),
                                                std::move(*sockets), std::move(*recorder));
   if (const Result<> prepared = street->prepare(); !prepared) return fail(prepared.error());
   return street;

@@ -5,7 +5,7 @@
 namespace sidelink::lab::run {
 namespace {
 
-std::vector<uint32_t> convoys_here(const Scenario& scenario, const std::optional<Part>& part) {
+std::vector<uint32_t> convoys_here(const Scenario& scenario, const std::optional<MachinePart>& part) {
   std::vector<uint32_t> convoys;
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     if (!part || (part->street && convoy % part->streets.size() == *part->street)) convoys.push_back(convoy);
@@ -15,11 +15,11 @@ std::vector<uint32_t> convoys_here(const Scenario& scenario, const std::optional
 
 }  // namespace
 
-Streets::Streets(node::EventLoop& loop, const Scenario& scenario, const Stage& stage, const Options& options,
-                 std::function<void(const Result<>&)> on_change)
+Streets::Streets(node::EventLoop& loop, const Scenario& scenario, const RunSetup& run_setup,
+                 const Options& options, std::function<void(const Result<>&)> on_change)
     : loop_(loop),
       scenario_(scenario),
-      stage_(stage),
+      run_setup_(run_setup),
       options_(options),
       on_change_(std::move(on_change)),
       convoys_(convoys_here(scenario, options.part)) {}
@@ -43,17 +43,17 @@ Result<> Streets::launch(const StreetPlan& plan) {
   Street& street = streets_.emplace_back();
   // After its first convoy, so that no two machines' records have the same name.
   const std::string name = fmt::format("street-{}", plan.convoys.front());
-  auto child =
-      Child::start(loop_, {.name = name,
-                           .orders = {{"role", "street"},
-                                      {"stage", stage_},
-                                      {"name", name},
-                                      {"convoys", plan.convoys},
-                                      {"seating", plan.seating},
-                                      {"stall_ms", {options_.stall_ms.low, options_.stall_ms.high}}},
-                           .descriptors = {shares_->descriptor(), loads_->descriptor()},
-                           .on_message = [this, &street](const Message& message) { hear(street, message); },
-                           .on_end = on_change_});
+  auto child = Child::start(
+      loop_, {.name = name,
+              .orders = {{"role", "street"},
+                         {"run_setup", run_setup_},
+                         {"name", name},
+                         {"convoys", plan.convoys},
+                         {"seating", plan.seating},
+                         {"stall_ms", {options_.stall_ms.low, options_.stall_ms.high}}},
+              .descriptors = {shares_->descriptor(), loads_->descriptor()},
+              .on_message = [this, &street](const ControlMessage& message) { hear(street, message); },
+              .on_end = on_change_});
   if (!child) {
     streets_.pop_back();
     return fail(child.error());
@@ -62,7 +62,7 @@ Result<> Streets::launch(const StreetPlan& plan) {
   return {};
 }
 
-Result<> Streets::open_exchange(const Part& part) {
+Result<> Streets::open_exchange(const MachinePart& part) {
   std::vector<Address> peers = part.streets;
   const Address own = peers.at(*part.street);
   std::erase(peers, own);
@@ -78,11 +78,11 @@ void Streets::start(const RunClock& clock) {
   tell({{"do", "start"}, {"clock", clock}});
 }
 
-void Streets::tell(const Message& message) {
+void Streets::tell(const ControlMessage& message) {
   for (Street& street : streets_) street.child->send(message);
 }
 
-void Streets::hear(Street& street, const Message& message) {
+void Streets::hear(Street& street, const ControlMessage& message) {
   if (message.at("is") == "figures") {
     street.counts = message.at("counts");
     street.lag_p99 = Duration(message.at("lag_p99").get<int64_t>());

@@ -15,12 +15,12 @@ class Streets {
  public:
   // `on_change`: one has become ready or has finished; or, with an error, it has failed. The references must
   // outlive it.
-  Streets(node::EventLoop& loop, const Scenario& scenario, const Stage& stage, const Options& options,
+  Streets(node::EventLoop& loop, const Scenario& scenario, const RunSetup& run_setup, const Options& options,
           std::function<void(const Result<>&)> on_change);
 
   Result<> launch();
   void start(const RunClock& clock);
-  void tell(const Message& message);
+  void tell(const ControlMessage& message);
 
   std::vector<CarId> cars() const;
   bool ready() const;
@@ -37,12 +37,12 @@ class Streets {
   };
 
   Result<> launch(const StreetPlan& plan);
-  Result<> open_exchange(const Part& part);
-  void hear(Street& street, const Message& message);
+  Result<> open_exchange(const MachinePart& part);
+  void hear(Street& street, const ControlMessage& message);
 
   node::EventLoop& loop_;
   const Scenario& scenario_;
-  const Stage& stage_;
+  const RunSetup& run_setup_;
   const Options& options_;
   std::function<void(const Result<>&)> on_change_;
   std::vector<uint32_t> convoys_;

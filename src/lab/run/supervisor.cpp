@@ -21,13 +21,13 @@ void allow_many_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-RunClock choose_zero(const std::optional<Part>& part) {
+RunClock choose_zero(const std::optional<MachinePart>& part) {
   const auto wall = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   const Duration ahead = part ? from_seconds(part->start_unix_s) - wall.time_since_epoch() : kLeadIn;
   return {node::system_now() + ahead, std::chrono::floor<std::chrono::seconds>(wall + ahead)};
 }
 
-std::string records_name(const char* role, const std::optional<Part>& part) {
+std::string records_name(const char* role, const std::optional<MachinePart>& part) {
   if (!part) return role;
   return part->street ? fmt::format("{}-of-streets-{}", role, *part->street)
                       : fmt::format("{}-of-site-{}", role, raw(part->sites.front()));
@@ -49,57 +49,58 @@ Supervisor::Supervisor(node::EventLoop& loop, const Scenario& scenario, Options 
       scenario_(scenario),
       options_(std::move(options)),
       on_end_(std::move(on_end)),
-      stage_{.folder = options_.folder,
-             .cars = loopback_address(0),
-             .policy = scenario.policy,
-             .apart = options_.part.has_value(),
-             .pictures = options_.pictures},
+      run_setup_{.folder = options_.folder,
+                 .cars = loopback_address(0),
+                 .policy = scenario.policy,
+                 .apart = options_.part.has_value(),
+                 .pictures = options_.pictures},
       give_up_(node::system_now() + kPatience),
-      streets_(loop, scenario, stage_, options_, std::bind_front(&Supervisor::take_stock, this)),
+      streets_(loop, scenario, run_setup_, options_, std::bind_front(&Supervisor::take_stock, this)),
       patience_(loop, [this] { return watch_patience(); }) {
   if (options_.part && options_.part->street)
-    stage_.cars.ip = options_.part->streets[*options_.part->street].ip;
+    run_setup_.cars.ip = options_.part->streets[*options_.part->street].ip;
 }
 
 Supervisor::~Supervisor() = default;
 
 Result<> Supervisor::open_folder() {
   const record::RunInfo info = run_info(scenario_, "run");
-  if (Result<> begun = record::begin_records(stage_.folder, info); !begun) return begun;
+  if (Result<> begun = record::begin_records(run_setup_.folder, info); !begun) return begun;
   for (const char* leftover : {"disks", "views"}) {
     std::error_code error;
-    if (!options_.part) std::filesystem::remove_all(stage_.folder / leftover, error);
-    if (error) return fail("{}: {}", (stage_.folder / leftover).string(), error.message());
+    if (!options_.part) std::filesystem::remove_all(run_setup_.folder / leftover, error);
+    if (error) return fail("{}: {}", (run_setup_.folder / leftover).string(), error.message());
   }
-  auto recorder = record::Recorder::open(stage_.folder, records_name("supervisor", options_.part), info);
+  auto recorder = record::Recorder::open(run_setup_.folder, records_name("supervisor", options_.part), info);
   if (!recorder) return fail(recorder.error());
   recorder_ = std::move(*recorder);
-  return write_file_atomically(stage_.scenario_file(), to_toml(scenario_));
+  return write_file_atomically(run_setup_.scenario_file(), to_toml(scenario_));
 }
 
 Result<> Supervisor::launch_relays() {
-  const std::optional<Part>& part = options_.part;
-  stage_.relays = part ? part->relays : std::vector(scenario_.city.sites, loopback_address(0));
+  const std::optional<MachinePart>& part = options_.part;
+  run_setup_.relays = part ? part->relays : std::vector(scenario_.city.sites, loopback_address(0));
   std::map<SiteId, RelayPorts> ports;
   for (uint32_t number = 0; number < scenario_.city.sites; ++number) {
     const auto site = static_cast<SiteId>(number);
     if (part && std::ranges::find(part->sites, site) == part->sites.end()) continue;
-    auto reserved = reserve_ports(stage_.relays[number]);
+    auto reserved = reserve_ports(run_setup_.relays[number]);
     if (!reserved) return fail(reserved.error());
-    stage_.relays[number] = reserved->traffic->local_address();
+    run_setup_.relays[number] = reserved->traffic->local_address();
     ports.emplace(site, std::move(*reserved));
   }
-  auto product = Product::configure(scenario_, [&](SiteId site) { return stage_.relays[raw(site)]; });
+  auto product = Product::configure(scenario_, [&](SiteId site) { return run_setup_.relays[raw(site)]; });
   if (!product) return fail(product.error());
   product_.emplace(std::move(*product));
   if (Result<> opened = open_folder(); !opened) return opened;
 
-  const std::filesystem::path disks = part && !part->disks.empty() ? part->disks : stage_.folder / "disks";
+  const std::filesystem::path disks =
+      part && !part->disks.empty() ? part->disks : run_setup_.folder / "disks";
   for (auto& [site, reserved] : ports) {
     RelayKeeper::Setup setup{site, std::move(reserved), disks / fmt::format("site-{}", raw(site)),
                              options_.syncs_ignored, std::bind_front(&Supervisor::take_stock, this)};
     RelayKeeper& relay =
-        relays_.try_emplace(site, loop_, scenario_, stage_, *recorder_, std::move(setup)).first->second;
+        relays_.try_emplace(site, loop_, scenario_, run_setup_, *recorder_, std::move(setup)).first->second;
     if (Result<> launched = relay.launch(); !launched) return launched;
   }
   return {};
@@ -115,7 +116,7 @@ Result<> Supervisor::begin() {
   if (clock_->now() > RunTime{})
     return fail("the start had passed by {:.1f} s when the streets were ready", to_seconds(clock_->now()));
   for (const Event& event : scenario_.events) record_site_fault(scenario_, event, *recorder_);
-  auto recorder = record::Recorder::open(stage_.folder, records_name("auditor", options_.part),
+  auto recorder = record::Recorder::open(run_setup_.folder, records_name("auditor", options_.part),
                                          run_info(scenario_, "run"));
   if (!recorder) return fail(recorder.error());
   streets_.start(*clock_);
@@ -128,7 +129,7 @@ Result<> Supervisor::begin() {
     recorded ? finish() : end(recorded);
   };
   auditor_.emplace(loop_, scenario_, *product_, streets_.cars(), *clock_, std::move(*recorder),
-                   Auditor::Hooks{on_unanswered, on_done}, stage_.folder);
+                   Auditor::Hooks{on_unanswered, on_done}, run_setup_.folder);
   return {};
 }
 
@@ -201,7 +202,7 @@ Result<> Supervisor::cut_short() {
   auditor_->settle_at(at + kSettleTime);
   record::RunInfo info = run_info(scenario_, "run");
   info.duration = at;
-  return record::write_run_info(stage_.folder, info);
+  return record::write_run_info(run_setup_.folder, info);
 }
 
 Result<> Supervisor::black_out(SiteId site, Duration span, double level, uint32_t car) {

@@ -70,7 +70,7 @@ class Supervisor {
   const Scenario& scenario_;
   Options options_;
   OnEnd on_end_;
-  Stage stage_;
+  RunSetup run_setup_;
   std::optional<Product> product_;
   std::unique_ptr<record::Recorder> recorder_;
   std::optional<RunClock> clock_;

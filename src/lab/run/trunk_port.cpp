@@ -9,9 +9,9 @@ constexpr Duration kCopiesEvery = 250ms;
 
 }  // namespace
 
-TrunkPort::TrunkPort(node::EventLoop& loop, node::Port& socket, const Stage& stage)
+TrunkPort::TrunkPort(node::EventLoop& loop, node::Port& socket, const RunSetup& run_setup)
     : socket_(socket),
-      relays_(stage.relays),
+      relays_(run_setup.relays),
       trunk_(static_cast<uint32_t>(SystemEntropy().next())),
       task_(loop, [this] { return send_copies(); }) {}
 

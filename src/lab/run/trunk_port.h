@@ -8,7 +8,7 @@ namespace sidelink::lab::run {
 
 class TrunkPort final : public node::Port {
  public:
-  TrunkPort(node::EventLoop& loop, node::Port& socket, const Stage& stage);
+  TrunkPort(node::EventLoop& loop, node::Port& socket, const RunSetup& run_setup);
 
   int descriptor() const override { return socket_.descriptor(); }
   node::Batch receive() override;

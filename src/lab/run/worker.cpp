@@ -16,22 +16,23 @@ bool has_channel() {
   return getsockopt(kChannelDescriptor, SOL_SOCKET, SO_TYPE, &type, &length) == 0 && type == SOCK_SEQPACKET;
 }
 
-Result<std::unique_ptr<Worker>> make_worker(Post& post) {
-  const std::string role = post.orders.at("role");
-  if (role == "relay") return make_relay_worker(post);
-  return role == "street" ? make_street_worker(post) : make_car_worker(post);
+Result<std::unique_ptr<Worker>> make_worker(WorkerContext& context) {
+  const std::string role = context.orders.at("role");
+  if (role == "relay") return make_relay_worker(context);
+  return role == "street" ? make_street_worker(context) : make_car_worker(context);
 }
 
-Result<> work(Channel& parent, const Message& orders) {
-  const Stage stage = orders.at("stage");
-  const Result<Scenario> scenario = load_scenario(stage.scenario_file(), {.policy = stage.policy});
+Result<> work(ControlChannel& parent, const ControlMessage& orders) {
+  const RunSetup run_setup = orders.at("run_setup");
+  const Result<Scenario> scenario = load_scenario(run_setup.scenario_file(), {.policy = run_setup.policy});
   if (!scenario) return fail(scenario.error());
-  const auto product = Product::configure(*scenario, [&](SiteId site) { return stage.relays.at(raw(site)); });
+  const auto product =
+      Product::configure(*scenario, [&](SiteId site) { return run_setup.relays.at(raw(site)); });
   if (!product) return fail(product.error());
 
   node::EventLoop loop;
-  Post post{loop, parent, orders, stage, *scenario, *product};
-  const auto worker = make_worker(post);
+  WorkerContext context{loop, parent, orders, run_setup, *scenario, *product};
+  const auto worker = make_worker(context);
   if (!worker) return fail(worker.error());
   node::Task listener(loop, [&] {
     while (const auto message = parent.receive()) {
@@ -44,12 +45,12 @@ Result<> work(Channel& parent, const Message& orders) {
         (*worker)->obey(command, *message);
       }
     }
-    if (parent.closed()) post.leave(fail("its parent has gone"));
+    if (parent.closed()) context.leave(fail("its parent has gone"));
     return kNever;
   });
   listener.watch(parent.descriptor());
   loop.run();
-  return *post.outcome;
+  return *context.outcome;
 }
 
 }  // namespace
@@ -58,7 +59,7 @@ void add_to(NamedCounts& sum, const NamedCounts& part) {
   for (const auto& [name, count] : part) sum[name] += count;
 }
 
-void Post::leave(Result<> result) {
+void WorkerContext::leave(Result<> result) {
   if (!outcome) outcome = std::move(result);
   loop.stop();
 }
@@ -68,8 +69,8 @@ Result<bool> serve_parent() {
   // Otherwise a decoder's ffmpeg would keep the channel open after this process is killed.
   close_range(kChannelDescriptor, ~0U, CLOSE_RANGE_CLOEXEC);
   prctl(PR_SET_NAME, "sidelink");
-  Channel parent{Descriptor(kChannelDescriptor)};
-  const std::optional<Message> orders = parent.receive();
+  ControlChannel parent{Descriptor(kChannelDescriptor)};
+  const std::optional<ControlMessage> orders = parent.receive();
   const Result<> outcome = orders ? work(parent, *orders) : fail("it was given no orders");
   if (!outcome) parent.send({{"error", outcome.error().message}});
   return outcome.has_value();

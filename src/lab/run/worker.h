@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/counters.h"
-#include "lab/run/stage.h"
+#include "lab/run/run_setup.h"
 #include "lab/world/product.h"
 #include "node/io/event_loop.h"
 
@@ -27,11 +27,11 @@ NamedCounts counts_of(const Counters<Counter>& counters) {
 }
 
 // A worker's surroundings. They outlive it.
-struct Post {
+struct WorkerContext {
   node::EventLoop& loop;
-  Channel& parent;
-  const Message& orders;
-  const Stage& stage;
+  ControlChannel& parent;
+  const ControlMessage& orders;
+  const RunSetup& run_setup;
   const Scenario& scenario;
   const Product& product;
   std::optional<Result<>> outcome;
@@ -45,13 +45,13 @@ class Worker {
   virtual ~Worker() = default;
 
   virtual void start(const RunClock& clock) = 0;
-  virtual void obey(const std::string& command, const Message& message) = 0;
-  virtual void finish() = 0;  // leads to Post::leave, at once or later
+  virtual void obey(const std::string& command, const ControlMessage& message) = 0;
+  virtual void finish() = 0;  // leads to WorkerContext::leave, at once or later
 };
 
-Result<std::unique_ptr<Worker>> make_relay_worker(Post& post);
-Result<std::unique_ptr<Worker>> make_street_worker(Post& post);
-Result<std::unique_ptr<Worker>> make_car_worker(Post& post);
+Result<std::unique_ptr<Worker>> make_relay_worker(WorkerContext& context);
+Result<std::unique_ptr<Worker>> make_street_worker(WorkerContext& context);
+Result<std::unique_ptr<Worker>> make_car_worker(WorkerContext& context);
 
 // The whole life of a process that Child started. Its errors go to its parent; the one error that it returns
 // is that it has none. True if it finished its work.

@@ -13,7 +13,7 @@ namespace sidelink::lab {
 struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<double> duration_s;
-  Policy policy;
+  PolicyOptions policy;
   std::optional<bool> adaptive;
 };
 

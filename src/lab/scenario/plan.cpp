@@ -81,14 +81,14 @@ void add_detour(const Scenario& scenario, const Group& group, const Event& event
                              {{event.until, event.until + outage}, home}});
 }
 
-std::vector<Session> plan_sessions(RunTime end, const Group& group, Dice dice, size_t receivers) {
+std::vector<CameraSession> plan_sessions(RunTime end, const Group& group, Dice dice, size_t receivers) {
   // Cameras are not in step with each other, even when all start "at once".
   RunTime start =
       from_seconds(dice.of("start").within(group.start_s) + dice.of("phase").unit() / group.video.fps);
-  std::vector<Session> sessions;
+  std::vector<CameraSession> sessions;
   while (start < end) {
     const Dice session_dice = dice[sessions.size()];
-    Session session{{start, end}};
+    CameraSession session{{start, end}};
     if (group.session_s.high > 0)
       session.span.until =
           std::min(end, start + from_seconds(session_dice.of("length").within(group.session_s)));
@@ -138,7 +138,7 @@ bool CarPlan::suffers(Fault fault, RunTime time) const {
 
 std::vector<Span> watch_spans(const ConvoyPlan& plan, uint32_t position, uint32_t sender) {
   std::vector<Span> spans;
-  for (const Session& session : plan.cars[sender].sessions) {
+  for (const CameraSession& session : plan.cars[sender].sessions) {
     const uint32_t rank = position - sender - 1;
     if (position <= sender || rank >= session.joins.size() || session.joins[rank] >= session.span.until)
       continue;

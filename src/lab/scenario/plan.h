@@ -21,7 +21,7 @@ struct Handoff {
 };
 
 // The camera captures from span.from on, at the frame rate, while the time is before span.until.
-struct Session {
+struct CameraSession {
   Span span;
   // When the car i + 1 places behind asks to watch.
   std::vector<RunTime> joins;
@@ -40,7 +40,7 @@ struct CarPlan {
   CarId id{};
   SiteId site_first{};
   std::vector<Handoff> handoffs;
-  std::vector<Session> sessions;  // none for a car that only watches
+  std::vector<CameraSession> sessions;  // none for a car that only watches
   CarClock clock;
   std::vector<const Event*> faults;  // the scenario's that name this car
 
@@ -50,7 +50,7 @@ struct CarPlan {
   bool suffers(Fault fault, RunTime time) const;
 
   void stop_camera(RunTime time) {
-    for (Session& session : sessions) session.span.until = std::min(session.span.until, time);
+    for (CameraSession& session : sessions) session.span.until = std::min(session.span.until, time);
   }
 };
 

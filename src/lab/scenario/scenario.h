@@ -195,7 +195,7 @@ struct Event {
 };
 
 // How the product is configured for the run. These come from the command line, not from the file.
-struct Policy {
+struct PolicyOptions {
   bool repair = true;
   bool direct_resend = false;
   double budget_percent = 8;
@@ -211,7 +211,7 @@ struct Scenario {
   CitySpec city;
   std::vector<Group> groups{Group{}};
   std::vector<Event> events;  // by `at`
-  Policy policy;
+  PolicyOptions policy;
 
   RunTime duration() const { return from_seconds(duration_s); }
   uint32_t convoy_count() const;

@@ -4,7 +4,7 @@
 
 namespace sidelink::lab::sim {
 
-Closer::Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::Ask ask,
+Closer::Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::AskSite ask,
                Dice dice)
     : plan_(plan), layout_(std::move(layout)), ask_(std::move(ask)), entropy_(dice.bits()) {
   for (uint32_t car = 1; car <= scenario.car_count(); ++car) shards_.set(ledger::shard_of(CarId{car}));
@@ -43,7 +43,7 @@ Result<ledger::Answer> Closer::ask_in_turn(SiteId site, const ledger::Question& 
 void Closer::work() {
   std::vector<Day> days;
   for (Day day = plan_.first; day <= plan_.last; day += ledger::kOneDay) days.push_back(day);
-  const ledger::Ask ask = std::bind_front(&Closer::ask_in_turn, this);
+  const ledger::AskSite ask = std::bind_front(&Closer::ask_in_turn, this);
   for (turn_.acquire(); !stopping_; end_turn()) {
     for (size_t shard = 0; shard < ledger::kShards; ++shard) {
       if (!shards_[shard]) continue;

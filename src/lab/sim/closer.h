@@ -13,7 +13,7 @@ namespace sidelink::lab::sim {
 
 class Closer {
  public:
-  Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::Ask ask,
+  Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::AskSite ask,
          Dice dice);
   ~Closer();
 
@@ -28,7 +28,7 @@ class Closer {
 
   const PlannedClose plan_;
   const ledger::Layout layout_;
-  const ledger::Ask ask_;
+  const ledger::AskSite ask_;
   SeededEntropy entropy_;
   ledger::ShardSet shards_;  // those that have cars and are not closed yet
   size_t questions_per_turn_ = 0;

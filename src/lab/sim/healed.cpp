@@ -8,7 +8,7 @@
 namespace sidelink::lab::sim {
 namespace {
 
-using check::CellularDatagram;
+using check::MeteredDatagram;
 
 constexpr Duration kRecoveryTime = 2500ms;  // of the healed time; the rest is judged
 constexpr Duration kComfortablyEarly = 10ms;
@@ -24,7 +24,7 @@ class HealedViewing {
     bool key_passed = false;
     for (const check::Frame& frame : viewing.frames) {
       if (frame.capture() < from) continue;
-      const check::Delivery& delivery = frame.delivery(viewing.receiver);
+      const check::FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
       in_burst_ = in_burst_ || delivery.in_burst();
       // Until a key frame has come in the judged time, the receiver may rightly lack a reference.
       key_passed = key_passed || !frame.captured->reference;
@@ -46,7 +46,7 @@ class HealedViewing {
     if (whole_ >= kWholeFramesMin && shown_ < whole_ / 2)
       return "shows under half of the frames that arrive whole";
     if (viewing_.first_shown > from_) return nullptr;  // a burst may have kept it from joining
-    const auto acknowledges = [](const CellularDatagram& datagram) { return datagram.report.has_value(); };
+    const auto acknowledges = [](const MeteredDatagram& datagram) { return datagram.report.has_value(); };
     if (!heard(viewing_.stream->sender, acknowledges)) return "its sender gets no ledger acknowledgement";
     if (in_burst_) return nullptr;  // it may rightly have run out of credit
     if (!heard(viewing_.receiver, acknowledges)) return "gets no ledger acknowledgement";
@@ -63,17 +63,17 @@ class HealedViewing {
  private:
   // In a chain a car's heartbeats serve all its streams, so the whole convoy's datagrams count.
   bool any(const auto& matches) const {
-    return std::ranges::any_of(convoy_.all<CellularDatagram>(), [&](const CellularDatagram& datagram) {
+    return std::ranges::any_of(convoy_.all<MeteredDatagram>(), [&](const MeteredDatagram& datagram) {
       return datagram.at >= from_ && datagram.at <= viewing_.until && matches(datagram);
     });
   }
 
-  bool ours(const CellularDatagram& datagram) const {
+  bool ours(const MeteredDatagram& datagram) const {
     return datagram.stream == viewing_.frames.back().sent->stream;
   }
 
   bool heard(CarId car, const auto& matches) const {
-    return any([&](const CellularDatagram& datagram) {
+    return any([&](const MeteredDatagram& datagram) {
       return datagram.car == car && datagram.direction == check::Direction::kDown && matches(datagram);
     });
   }

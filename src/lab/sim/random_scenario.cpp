@@ -10,9 +10,9 @@ namespace sidelink::lab::sim {
 namespace {
 
 // Draws in sequence: one seed only ever has to give one scenario.
-class Drawer {
+class RandomScenario {
  public:
-  explicit Drawer(uint64_t seed) : dice_(Dice(seed).of("search")) { scenario_.seed = seed; }
+  explicit RandomScenario(uint64_t seed) : dice_(Dice(seed).of("search")) { scenario_.seed = seed; }
 
   Scenario draw() {
     scenario_.name = "random";
@@ -277,6 +277,6 @@ class Drawer {
 
 }  // namespace
 
-Scenario random_scenario(uint64_t seed) { return Drawer(seed).draw(); }
+Scenario random_scenario(uint64_t seed) { return RandomScenario(seed).draw(); }
 
 }  // namespace sidelink::lab::sim

@@ -1,7 +1,7 @@
 #include "lab/sim/relay_machine.h"
 
 #include "lab/scenario/draw.h"
-#include "lab/world/rig.h"
+#include "lab/world/car_context.h"
 
 namespace sidelink::lab::sim {
 namespace {

@@ -20,7 +20,7 @@ class RelayMachine {
   void receive(RunTime now, const Address& from, ByteView datagram);
   // Gives what the relay sends now, until the next call.
   std::vector<relay::Send>& advance(RunTime now);
-  RunTime next_wake() const { return std::min(wake_, changes_.next()); }
+  RunTime next_wakeup() const { return std::min(wake_, changes_.next()); }
 
   // From now on no fault of the scenario's holds it, not even one without an end.
   void revive(RunTime now);

@@ -23,7 +23,7 @@ struct SearchOptions {
   uint64_t count = 1;
   unsigned processes = 0;  // 0: one for each core
   bool stop_at_first = false;
-  Policy policy;
+  PolicyOptions policy;
   std::optional<bool> adaptive;  // in place of what each seed draws
   std::function<void(uint64_t finished)> progress;
   std::function<void(const Finding&)> found;

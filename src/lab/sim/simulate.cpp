@@ -4,9 +4,9 @@
 
 #include "lab/scenario/draw.h"
 #include "lab/sim/closer.h"
+#include "lab/sim/convoy_partition.h"
 #include "lab/sim/huge_pages.h"
-#include "lab/sim/road.h"
-#include "lab/sim/site.h"
+#include "lab/sim/site_partition.h"
 #include "lab/sim/thread_team.h"
 #include "lab/world/ledger_audit.h"
 #include "lab/world/run_records.h"
@@ -40,11 +40,11 @@ class Simulation {
   Simulation(const Scenario& scenario, const Options& options, Product product)
       : scenario_(scenario),
         options_(options),
-        stage_(scenario, std::move(product)),
+        world_(scenario, std::move(product)),
         sites_(scenario.city.sites),
-        roads_(std::clamp(scenario.convoy_count() / kConvoysPerRoad, 1U, kRoadsMax)),
+        convoys_(std::clamp(scenario.convoy_count() / kConvoysPerRoad, 1U, kRoadsMax)),
         threads_(thread_count(scenario, options)),
-        team_(threads_, sites_.size() + roads_.size()) {}
+        team_(threads_, sites_.size() + convoys_.size()) {}
 
   Result<Outcome> run() {
     if (const Result<> built = build(); !built) return fail(built.error());
@@ -70,25 +70,26 @@ class Simulation {
   Result<> build() {
     const record::RunInfo info = run_info(scenario_, "sim");
     if (Result<> begun = record::begin_records(options_.folder, info); !begun) return begun;
-    for (size_t i = 0; i <= sites_.size() + roads_.size(); ++i) {
+    for (size_t i = 0; i <= sites_.size() + convoys_.size(); ++i) {
       auto recorder = record::Recorder::open(options_.folder, fmt::format("sim-{:04}", i), info);
       if (!recorder) return fail(recorder.error());
       recorders_.push_back(std::move(*recorder));
     }
     team_.run([&](size_t job) {
       if (job < sites_.size()) {
-        sites_[job] = std::make_unique<Site>(static_cast<SiteId>(job), stage_, *recorders_[job]);
-        stage_.sites[job] = sites_[job].get();
+        sites_[job] = std::make_unique<SitePartition>(static_cast<SiteId>(job), world_, *recorders_[job]);
+        world_.sites[job] = sites_[job].get();
       } else {
-        const size_t road = job - sites_.size();
-        roads_[road] = std::make_unique<Road>(job, stage_, *recorders_[job], road, roads_.size());
+        const size_t partition = job - sites_.size();
+        convoys_[partition] =
+            std::make_unique<ConvoyPartition>(job, world_, *recorders_[job], partition, convoys_.size());
       }
     });
     for (const Event& event : scenario_.events) record_site_fault(scenario_, event, *recorders_.back());
     audit_.emplace(
         scenario_, *recorders_.back(), [this] { return now_; }, std::vector<CarId>{},
         simulated_start(scenario_));
-    const ledger::Ask ask = [this](SiteId site, const ledger::Question& question) {
+    const ledger::AskSite ask = [this](SiteId site, const ledger::Question& question) {
       return sites_[raw(site)]->machine().answer(question);
     };
     for (const PlannedClose& plan : planned_closes(scenario_, simulated_start(scenario_)))
@@ -101,11 +102,11 @@ class Simulation {
     RunTime window_end{};
     const std::function<void(size_t)> run_window = [&](size_t job) {
       job < sites_.size() ? sites_[job]->run_until(window_end)
-                          : roads_[job - sites_.size()]->run_until(window_end);
+                          : convoys_[job - sites_.size()]->run_until(window_end);
     };
     while (now_ < end) {
       // No window straddles two slots of airtime: cars read the slots before the one that others are filling.
-      window_end = std::min({end, now_ + stage_.window, (now_ / Airtime::kSlot + 1) * Airtime::kSlot});
+      window_end = std::min({end, now_ + world_.window, (now_ / Airtime::kSlot + 1) * Airtime::kSlot});
       team_.run(run_window);
       now_ = window_end;
       if (now_ % kAuditEvery == 0us) audit();
@@ -136,7 +137,7 @@ class Simulation {
   }
 
   Result<> ask_until_answered() {
-    const ledger::Ask ask = [&](SiteId site, const ledger::Question& question) {
+    const ledger::AskSite ask = [&](SiteId site, const ledger::Question& question) {
       return sites_[raw(site)]->machine().answer(question);
     };
     for (const RunTime give_up = now_ + kAnswerPatience;;) {
@@ -150,9 +151,9 @@ class Simulation {
     for (const auto& site : sites_) {
       if (site->machine().error()) return site->machine().error();
     }
-    for (const auto& road : roads_) {
-      for (const Vehicle& vehicle : road->vehicles()) {
-        if (vehicle.error()) return vehicle.error();
+    for (const auto& partition : convoys_) {
+      for (const EmulatedCar& emulated : partition->vehicles()) {
+        if (emulated.error()) return emulated.error();
       }
     }
     return std::nullopt;
@@ -164,20 +165,20 @@ class Simulation {
       if (const ledger::RelayWithLedger* core = site->machine().core())
         add_counters("relay", core->relay().counters(), outcome.counters);
     }
-    for (const auto& road : roads_) {
-      for (Vehicle& vehicle : road->vehicles()) {
-        vehicle.record_held_entries();
-        if (vehicle.car() != nullptr) add_counters("car", vehicle.car()->counters(), outcome.counters);
+    for (const auto& partition : convoys_) {
+      for (EmulatedCar& emulated : partition->vehicles()) {
+        emulated.record_held_entries();
+        if (emulated.car() != nullptr) add_counters("car", emulated.car()->counters(), outcome.counters);
       }
     }
   }
 
   const Scenario& scenario_;
   const Options& options_;
-  Stage stage_;
+  World world_;
   std::vector<std::unique_ptr<record::Recorder>> recorders_;
-  std::vector<std::unique_ptr<Site>> sites_;
-  std::vector<std::unique_ptr<Road>> roads_;
+  std::vector<std::unique_ptr<SitePartition>> sites_;
+  std::vector<std::unique_ptr<ConvoyPartition>> convoys_;
   std::optional<LedgerAudit> audit_;
   std::deque<Closer> closers_;
   size_t threads_;

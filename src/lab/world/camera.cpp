@@ -9,10 +9,10 @@ namespace {
 // A camera keeps a few pictures for a process that is held up, and overwrites older ones.
 constexpr Duration kBuffered = 100ms;
 
-Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig, media::Picture& original) {
-  const VideoSpec& video = rig.video;
+Result<std::unique_ptr<media::FrameSource>> open_source(const CarContext& context, media::Picture& original) {
+  const VideoSpec& video = context.video;
   // Numbers from before a restart are not used again, so an old frame cannot pass for a new one.
-  const auto first = static_cast<FrameNumber>(to_seconds(std::max(rig.host.now(), 0us))) *
+  const auto first = static_cast<FrameNumber>(to_seconds(std::max(context.host.now(), 0us))) *
                      static_cast<FrameNumber>(video.fps + 1) * 2;
   if (!video.file.empty()) {
     const media::PictureSize size{static_cast<int>(video.width), static_cast<int>(video.height)};
@@ -22,46 +22,48 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const Rig& rig, media::P
   const media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
                                           video.size_spread,    video.keyframe_every,
                                           video.keyframe_ratio, video.keyframe_on_request};
-  return std::make_unique<media::FrameGenerator>(settings, rig.scenario.seed, rig.plan.id, first);
+  return std::make_unique<media::FrameGenerator>(settings, context.scenario.seed, context.plan.id, first);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Camera>> Camera::open(const Rig& rig, node::CarProcess& car, const RadioPort& radio) {
-  std::unique_ptr<Camera> camera(new Camera(rig, car, radio));
-  auto source = open_source(rig, camera->original_);
+Result<std::unique_ptr<Camera>> Camera::open(const CarContext& context, node::CarProcess& car,
+                                             const RadioPort& radio) {
+  std::unique_ptr<Camera> camera(new Camera(context, car, radio));
+  auto source = open_source(context, camera->original_);
   if (!source) return fail(source.error());
   camera->source_ = std::move(*source);
   return camera;
 }
 
-Camera::Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio)
-    : rig_(rig), car_(car), radio_(radio) {
-  if (!rig.video.file.empty()) decoder_.emplace();
-  const RunTime now = rig.host.now();
-  while (session_ < rig.plan.sessions.size() && rig.plan.sessions[session_].span.until <= now) ++session_;
+Camera::Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio)
+    : context_(context), car_(car), radio_(radio) {
+  if (!context.video.file.empty()) decoder_.emplace();
+  const RunTime now = context.host.now();
+  while (session_ < context.plan.sessions.size() && context.plan.sessions[session_].span.until <= now)
+    ++session_;
   skip_to(now);
 }
 
 RunTime Camera::next_capture() const {
-  const Span& span = rig_.plan.sessions[session_].span;
-  const RunTime time = span.from + from_seconds(static_cast<double>(tick_) / rig_.video.fps);
+  const Span& span = context_.plan.sessions[session_].span;
+  const RunTime time = span.from + from_seconds(static_cast<double>(tick_) / context_.video.fps);
   return time < span.until ? time : kEndOfTime;
 }
 
 void Camera::skip_to(RunTime time) {
-  while (session_ < rig_.plan.sessions.size() && next_capture() < time) ++tick_;
+  while (session_ < context_.plan.sessions.size() && next_capture() < time) ++tick_;
 }
 
-RunTime Camera::next_wake() const {
-  if (session_ == rig_.plan.sessions.size()) return kEndOfTime;
+RunTime Camera::next_wakeup() const {
+  if (session_ == context_.plan.sessions.size()) return kEndOfTime;
   if (!encoded_.empty())
-    return std::min(next_capture(), encoded_.front().capture + from_ms(rig_.video.encode_ms));
-  return std::min(next_capture(), rig_.plan.sessions[session_].span.until);
+    return std::min(next_capture(), encoded_.front().capture + from_ms(context_.video.encode_ms));
+  return std::min(next_capture(), context_.plan.sessions[session_].span.until);
 }
 
 Result<> Camera::step(RunTime now) {
-  if (!encoded_.empty() && encoded_.front().capture + from_ms(rig_.video.encode_ms) <= now) {
+  if (!encoded_.empty() && encoded_.front().capture + from_ms(context_.video.encode_ms) <= now) {
     Encoded& oldest = encoded_.front();
     if (!std::exchange(oldest.sent, true)) return car_.send_frame(oldest.frame);
     Result<> recorded = record(oldest);
@@ -82,17 +84,17 @@ Result<> Camera::capture(RunTime now) {
   if (!std::exchange(streaming_, true)) {
     const SourceInfo info = source_->info();
     car_.change().start_streaming(info);
-    rig_.recorder.add(record::SourceStarted{recorded(time), rig_.plan.id,
-                                            static_cast<uint64_t>(info.floor_bytes_per_s), info.chained});
+    context_.recorder.add(record::SourceStarted{recorded(time), context_.plan.id,
+                                                static_cast<uint64_t>(info.floor_bytes_per_s), info.chained});
   }
-  const Instant instant = rig_.plan.clock.read(time);
+  const Instant instant = context_.plan.clock.read(time);
   const ReferenceState wanted = car_.references(instant);
   Result<SourceFrame> frame = source_->next(instant, wanted);
   if (!frame) return fail(frame.error());
   if (wanted.bytes_wanted != 0)
-    rig_.recorder.add(record::SizeAsked{recorded(time), rig_.plan.id, frame->number,
-                                        static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
-                                        radio_.queue_time()});
+    context_.recorder.add(record::SizeAsked{recorded(time), context_.plan.id, frame->number,
+                                            static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
+                                            radio_.queue_time()});
   encoded_.push_back({time, std::move(*frame), std::exchange(original_, {})});
   return {};
 }
@@ -104,13 +106,14 @@ Result<> Camera::record(const Encoded& encoded) {
     const Result<const media::Picture*> picture = decoder_->decode(frame.bytes);
     if (!picture) return fail(picture.error());
     content = (*picture)->bytes();
-    rig_.recorder.add(
-        scorer_.score({recorded(encoded.capture), rig_.plan.id, frame.number}, encoded.original, **picture));
-    if (rig_.options.on_picture)
-      rig_.options.on_picture(rig_.plan.id, rig_.plan.id, frame.number, **picture, false);
+    context_.recorder.add(scorer_.score({recorded(encoded.capture), context_.plan.id, frame.number},
+                                        encoded.original, **picture));
+    if (context_.options.on_picture)
+      context_.options.on_picture(context_.plan.id, context_.plan.id, frame.number, **picture, false);
   }
-  rig_.recorder.add(record::Captured{recorded(encoded.capture), rig_.plan.id, frame.number, frame.reference,
-                                     static_cast<uint32_t>(frame.bytes.size()), content_hash(content)});
+  context_.recorder.add(record::Captured{recorded(encoded.capture), context_.plan.id, frame.number,
+                                         frame.reference, static_cast<uint32_t>(frame.bytes.size()),
+                                         content_hash(content)});
   return {};
 }
 

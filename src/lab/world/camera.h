@@ -4,8 +4,8 @@
 
 #include <deque>
 
+#include "lab/world/emulated_ports.h"
 #include "lab/world/picture_scorer.h"
-#include "lab/world/vehicle_ports.h"
 #include "media/frame_source.h"
 #include "media/vp8_decoder.h"
 #include "node/car/car_process.h"
@@ -14,11 +14,12 @@ namespace sidelink::lab {
 
 class Camera {
  public:
-  static Result<std::unique_ptr<Camera>> open(const Rig& rig, node::CarProcess& car, const RadioPort& radio);
+  static Result<std::unique_ptr<Camera>> open(const CarContext& context, node::CarProcess& car,
+                                              const RadioPort& radio);
 
-  // Does the one thing that is due at next_wake(), so that the caller can send each frame without delay.
+  // Does the one thing that is due at next_wakeup(), so that the caller can send each frame without delay.
   Result<> step(RunTime now);
-  RunTime next_wake() const;
+  RunTime next_wakeup() const;
 
  private:
   struct Encoded {
@@ -28,14 +29,14 @@ class Camera {
     bool sent = false;
   };
 
-  Camera(const Rig& rig, node::CarProcess& car, const RadioPort& radio);
+  Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio);
 
   RunTime next_capture() const;  // kEndOfTime if this session has no more
   void skip_to(RunTime time);
   Result<> capture(RunTime now);
   Result<> record(const Encoded& encoded);
 
-  const Rig& rig_;
+  const CarContext& context_;
   node::CarProcess& car_;
   const RadioPort& radio_;
   media::Picture original_;  // of the frame just encoded

@@ -20,10 +20,11 @@ class Cells {
 
   // When a relay's datagram reaches the cell of its car, or kEndOfTime if it is cut off or has no route.
   RunTime reach_cell(const CellDatagram& datagram, SiteId cell) const;
-  // When it then enters the car's leg, or kEndOfTime if the queue drops it. Pass that to Convoy::downlink.
+  // When it then enters the car's leg, or kEndOfTime if the queue drops it. Pass that to
+  // EmulatedConvoy::downlink.
   RunTime carry_down(const CellDatagram& datagram, SiteId cell, RunTime at_cell) const;
 
-  const Backhaul& backhaul() const { return backhaul_; }
+  const BackhaulModel& backhaul() const { return backhaul_; }
 
  private:
   size_t billed_bytes(const CellDatagram& datagram) const;
@@ -31,7 +32,7 @@ class Cells {
 
   const Scenario* scenario_;
   std::span<SiteShare> sites_;
-  Backhaul backhaul_;
+  BackhaulModel backhaul_;
 };
 
 }  // namespace sidelink::lab

@@ -28,8 +28,8 @@ record::CarTrouble trouble_of(Fault fault) {
   }
 }
 
-Modem modem_at(const CellularLeg& leg, RunTime time) {
-  return leg.modem_up(time) ? Modem::kUp : Modem::kDown;
+ModemState modem_at(const CellularLeg& leg, RunTime time) {
+  return leg.modem_up(time) ? ModemState::kUp : ModemState::kDown;
 }
 
 constexpr Duration kTellingTime = 1ms;
@@ -37,9 +37,9 @@ constexpr Duration kCopyLag = 500us;  // of a copy that the cellular network mak
 
 }  // namespace
 
-class Convoy::Host final : public CarHost {
+class EmulatedConvoy::Host final : public CarHost {
  public:
-  Host(Convoy& convoy, uint32_t position) : convoy_(convoy), position_(position) {}
+  Host(EmulatedConvoy& convoy, uint32_t position) : convoy_(convoy), position_(position) {}
 
   RunTime now() override { return convoy_.network_.now(); }
   void send_direct(ByteView datagram) override { convoy_.car_sent_direct(position_, now(), datagram); }
@@ -48,12 +48,12 @@ class Convoy::Host final : public CarHost {
   }
 
  private:
-  Convoy& convoy_;
+  EmulatedConvoy& convoy_;
   uint32_t position_;
 };
 
-Convoy::Convoy(const Scenario& scenario, uint32_t index, Network& network, std::span<SiteShare> sites,
-               record::Recorder& recorder)
+EmulatedConvoy::EmulatedConvoy(const Scenario& scenario, uint32_t index, Network& network,
+                               std::span<SiteShare> sites, record::Recorder& recorder)
     : scenario_(scenario),
       group_(scenario.groups[group_of(scenario, index)]),
       plan_(plan_convoy(scenario, index)),
@@ -72,13 +72,13 @@ Convoy::Convoy(const Scenario& scenario, uint32_t index, Network& network, std::
   record_plan();
 }
 
-Convoy::~Convoy() = default;
+EmulatedConvoy::~EmulatedConvoy() = default;
 
-void Convoy::seat(uint32_t position, CarPort& car) { seats_[position].car = &car; }
+void EmulatedConvoy::seat(uint32_t position, CarPort& car) { seats_[position].car = &car; }
 
-CarHost& Convoy::host(uint32_t position) { return *seats_[position].host; }
+CarHost& EmulatedConvoy::host(uint32_t position) { return *seats_[position].host; }
 
-void Convoy::record_plan() {
+void EmulatedConvoy::record_plan() {
   for (uint32_t position = 0; position < seats_.size(); ++position) {
     const CarPlan& car = plan_.cars[position];
     recorder_.add(record::Moved{recorded({}), car.id, car.site_first});
@@ -94,7 +94,7 @@ void Convoy::record_plan() {
   }
 }
 
-void Convoy::plan_changes(uint32_t position) {
+void EmulatedConvoy::plan_changes(uint32_t position) {
   const auto both_ends = [&](const Event& event) {
     changes_.add(event.at, position);
     changes_.add(event.until, position);
@@ -107,7 +107,7 @@ void Convoy::plan_changes(uint32_t position) {
   }
 }
 
-void Convoy::plan_handoff(uint32_t position, const Handoff& handoff) {
+void EmulatedConvoy::plan_handoff(uint32_t position, const Handoff& handoff) {
   const Span& outage = handoff.outage;
   changes_.add(outage.from, position);
   changes_.add(outage.until, position);
@@ -115,11 +115,11 @@ void Convoy::plan_handoff(uint32_t position, const Handoff& handoff) {
                               outage.until - outage.from});
 }
 
-void Convoy::add_blackout(const Event& event) {
+void EmulatedConvoy::add_blackout(const Event& event) {
   channel_.conditions().add_blackout(blackouts_added_.emplace_back(event));
 }
 
-void Convoy::hand_off(SiteId site, RunTime now) {
+void EmulatedConvoy::hand_off(SiteId site, RunTime now) {
   for (uint32_t position = 0; position < seats_.size(); ++position) {
     std::vector<Handoff>& handoffs = plan_.cars[position].handoffs;
     RunTime from = now + position * from_seconds(group_.handoff_gap_s.mean());
@@ -129,11 +129,11 @@ void Convoy::hand_off(SiteId site, RunTime now) {
   }
 }
 
-void Convoy::stop_cameras(RunTime time) {
+void EmulatedConvoy::stop_cameras(RunTime time) {
   for (CarPlan& car : plan_.cars) car.stop_camera(time);
 }
 
-void Convoy::apply_changes(uint32_t position, RunTime time) {
+void EmulatedConvoy::apply_changes(uint32_t position, RunTime time) {
   Seat& seat = seats_[position];
   const CarPlan& car = plan_.cars[position];
   if (const bool alive = !car.suffers(Fault::kKillCar, time); alive != seat.alive) {
@@ -145,7 +145,7 @@ void Convoy::apply_changes(uint32_t position, RunTime time) {
   seat.wake = seat.alive ? time : kEndOfTime;
   if (!seat.alive) return;
 
-  const Modem modem = modem_at(legs_[position], time);
+  const ModemState modem = modem_at(legs_[position], time);
   const SiteId site = seat.site != kNoSite && car.in_handoff_outage(time) ? seat.site : car.site_at(time);
   if (site != seat.site || modem != seat.modem) seat.car->set_coverage(site, modem);
   if (modem != seat.modem) seat.modem_told = network_.now();
@@ -156,7 +156,7 @@ void Convoy::apply_changes(uint32_t position, RunTime time) {
   if (std::exchange(seat.paused, paused) != paused) seat.car->set_paused(paused);
 }
 
-uint32_t Convoy::store(ByteView datagram) {
+uint32_t EmulatedConvoy::store(ByteView datagram) {
   if (payloads_free_.empty()) {
     payloads_free_.push_back(static_cast<uint32_t>(payloads_.size()));
     payloads_.emplace_back();
@@ -167,13 +167,13 @@ uint32_t Convoy::store(ByteView datagram) {
   return index;
 }
 
-void Convoy::schedule(RunTime arrival, Due delivery) {
+void EmulatedConvoy::schedule(RunTime arrival, Due delivery) {
   if (arrival == kEndOfTime) return;
   ++payloads_[delivery.payload].deliveries;
   traffic_.add(arrival, delivery);
 }
 
-void Convoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {
+void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {
   const DirectChannel::Airing airing = channel_.transmit(position, sent, datagram.size());
   double airtime_excess = 0;
   if (airtime_matters_) {
@@ -198,7 +198,7 @@ void Convoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram)
   recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
 }
 
-void Convoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, ByteView datagram) {
+void EmulatedConvoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, ByteView datagram) {
   CellularLeg& leg = legs_[position];
   Seat& seat = seats_[position];
   const CarPlan& car = plan_.cars[position];
@@ -207,7 +207,7 @@ void Convoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, By
   if (!modem_up || leg.lost(Way::kUp, sent, turn)) {
     // In real time a car hears a little late that its modem is down, and what the modem took until then is
     // lost.
-    const bool taken = modem_up || seat.modem == Modem::kUp || sent < seat.modem_told + kTellingTime;
+    const bool taken = modem_up || seat.modem == ModemState::kUp || sent < seat.modem_told + kTellingTime;
     const auto fate = taken ? record::CellularFate::kLost : record::CellularFate::kUnbilled;
     recorder_.cellular(
         {recorded(sent), car.id, relay, record::Direction::kUp, fate, kNever, leg.in_spike(sent)}, datagram);
@@ -226,12 +226,12 @@ void Convoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, By
   network_.uplink(std::move(uplink));
 }
 
-void Convoy::downlink(const CellDatagram& datagram, RunTime entered) {
+void EmulatedConvoy::downlink(const CellDatagram& datagram, RunTime entered) {
   const uint32_t position = raw(datagram.car) - raw(plan_.cars.front().id);
   CellularLeg& leg = legs_[position];
   Seat& seat = seats_[position];
-  record::CellularLeg metered{recorded(datagram.sent), datagram.car, datagram.relay, record::Direction::kDown,
-                              record::CellularFate::kLost};
+  record::CellularTrip metered{recorded(datagram.sent), datagram.car, datagram.relay,
+                               record::Direction::kDown, record::CellularFate::kLost};
   // The carrier counts at its gateway, so a downlink is billed even when its car has no service.
   if (entered != kEndOfTime && !leg.in_cell_outage(datagram.sent)) {
     const uint32_t turn = next_turn(entered, seat.entered_last_down, seat.turn_down);
@@ -250,7 +250,7 @@ void Convoy::downlink(const CellDatagram& datagram, RunTime entered) {
   recorder_.cellular(metered, datagram.bytes);
 }
 
-void Convoy::deliver(RunTime arrival, const Due& delivery) {
+void EmulatedConvoy::deliver(RunTime arrival, const Due& delivery) {
   Seat& seat = seats_[delivery.position];
   Payload& payload = payloads_[delivery.payload];
   if (seat.alive) {
@@ -265,7 +265,7 @@ void Convoy::deliver(RunTime arrival, const Due& delivery) {
 }
 
 // As each slot ends, because the legs' delays are cheap to read only near the present.
-void Convoy::record_leg_delays() {
+void EmulatedConvoy::record_leg_delays() {
   const Span slot{slot_ends_ - record::kLegSlot, slot_ends_};
   for (uint32_t position = 0; position < seats_.size(); ++position)
     recorder_.add(record::LegDelays{recorded(slot.from), plan_.cars[position].id,
@@ -274,7 +274,7 @@ void Convoy::record_leg_delays() {
   slot_ends_ = slot.until < scenario_.duration() ? slot.until + record::kLegSlot : kEndOfTime;
 }
 
-void Convoy::advance(RunTime now) {
+void EmulatedConvoy::advance(RunTime now) {
   while (slot_ends_ <= now) record_leg_delays();
   while (changes_.next() <= now) {
     const RunTime time = changes_.next();
@@ -289,7 +289,7 @@ void Convoy::advance(RunTime now) {
   }
 }
 
-DelayFloor Convoy::floor_from(Way way, RunTime time) {
+DelayFloor EmulatedConvoy::floor_from(Way way, RunTime time) {
   DelayFloor least{{time, kEndOfTime}, kEndOfTime};
   for (CellularLeg& leg : legs_) {
     const DelayFloor floor = leg.floor_from(way, time);
@@ -298,7 +298,7 @@ DelayFloor Convoy::floor_from(Way way, RunTime time) {
   return least;
 }
 
-RunTime Convoy::next_wake() const {
+RunTime EmulatedConvoy::next_wakeup() const {
   RunTime wake = std::min({traffic_.next(), changes_.next(), slot_ends_});
   for (const Seat& seat : seats_) wake = std::min(wake, seat.wake);
   return wake;

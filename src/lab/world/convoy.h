@@ -15,15 +15,15 @@
 
 namespace sidelink::lab {
 
-class Convoy {
+class EmulatedConvoy {
  public:
   // Records at once all that the plan fixes: moves, watching, and the cars' faults. The arguments must
   // outlive it.
-  Convoy(const Scenario& scenario, uint32_t index, Network& network, std::span<SiteShare> sites,
-         record::Recorder& recorder);
-  Convoy(const Convoy&) = delete;
-  Convoy& operator=(const Convoy&) = delete;
-  ~Convoy();
+  EmulatedConvoy(const Scenario& scenario, uint32_t index, Network& network, std::span<SiteShare> sites,
+                 record::Recorder& recorder);
+  EmulatedConvoy(const EmulatedConvoy&) = delete;
+  EmulatedConvoy& operator=(const EmulatedConvoy&) = delete;
+  ~EmulatedConvoy();
 
   const ConvoyPlan& plan() const { return plan_; }
   const CellularLeg& leg(uint32_t position) const { return legs_[position]; }
@@ -41,7 +41,7 @@ class Convoy {
 
   // Hands over every datagram that is due, and only then lets the cars' timers fire.
   void advance(RunTime now);
-  RunTime next_wake() const;  // any of the calls here may bring it forward
+  RunTime next_wakeup() const;  // any of the calls here may bring it forward
 
   // Of all its legs. A convoy can be run this far out of step with the rest of the world, unless it shares
   // airtime.
@@ -62,7 +62,7 @@ class Convoy {
     bool alive = false;
     bool paused = false;
     SiteId site = kNoSite;  // as last told
-    Modem modem = Modem::kUp;
+    ModemState modem = ModemState::kUp;
     RunTime modem_told{};
     uint32_t turn_up = 0;
     uint32_t turn_down = 0;

@@ -1,10 +1,11 @@
 // The interfaces between the parts of an emulated convoy. None of it does I/O or owns a clock, so `sim` and
 // `run` share it.
 //
-//   Vehicle (the product's car, a camera, a display)  <- CarPort / CarHost ->  Convoy (links, faults, meter)
-//   Convoy  <- Network ->  Cells (queues, backhaul, cuts)  <->  relays
+//   EmulatedCar (the product, a camera, displays)  <- CarPort / CarHost ->  EmulatedConvoy (links, faults)
+//   EmulatedConvoy  <- Network ->  Cells (queues, backhaul, cuts)  <->  relays
 //
-// To put a car in its own process, `run` implements CarPort beside the Convoy and CarHost beside the Vehicle.
+// To put a car in its own process, `run` implements CarPort beside the EmulatedConvoy and CarHost beside the
+// EmulatedCar.
 #pragma once
 
 #include "base/bytes.h"
@@ -16,7 +17,7 @@ namespace sidelink::lab {
 inline constexpr size_t kSocketDatagramsMax = 2048;
 
 // What a modem tells its car.
-enum class Modem : uint8_t { kUp, kDown };
+enum class ModemState : uint8_t { kUp, kDown };
 
 // What the emulator does to a car. `arrival` is when a datagram reached it, which may be before now.
 class CarPort {
@@ -26,7 +27,7 @@ class CarPort {
   virtual void receive_direct(RunTime arrival, ByteView datagram) = 0;
   virtual void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) = 0;
   // Called once after every start, and then whenever either changes.
-  virtual void set_coverage(SiteId site, Modem modem) = 0;
+  virtual void set_coverage(SiteId site, ModemState modem) = 0;
 
   virtual void start() = 0;  // at time zero, and again after a kill
   virtual void kill() = 0;

@@ -45,7 +45,7 @@ LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, s
   for (uint32_t i = 0; i < cars_.size(); ++i) cars_[i] = CarId{i + 1};
 }
 
-size_t LedgerAudit::sample(size_t count, const ledger::Ask& ask) {
+size_t LedgerAudit::sample(size_t count, const ledger::AskSite& ask) {
   size_t answered = 0;
   for (size_t i = 0; i < std::min(count, cars_.size()); ++i) {
     if (query({&cars_[sampled_++ % cars_.size()], 1}, false, ask, 1)) ++answered;
@@ -53,7 +53,7 @@ size_t LedgerAudit::sample(size_t count, const ledger::Ask& ask) {
   return answered;
 }
 
-size_t LedgerAudit::rehearse(size_t count, const ledger::Ask& ask) {
+size_t LedgerAudit::rehearse(size_t count, const ledger::AskSite& ask) {
   rehearsing_ = true;
   const size_t answered = sample(count, [&](SiteId site, const ledger::Question& question) {
     return question.want == ledger::Question::Want::kWrite ? ledger::Answer{} : ask(site, question);
@@ -62,7 +62,7 @@ size_t LedgerAudit::rehearse(size_t count, const ledger::Ask& ask) {
   return answered;
 }
 
-Result<> LedgerAudit::settle(const ledger::Ask& ask, size_t threads) {
+Result<> LedgerAudit::settle(const ledger::AskSite& ask, size_t threads) {
   if (whole_fleet_) return query(cars_, true, ask, threads);
   for (; settled_ < cars_.size(); ++settled_) {
     if (Result<> answered = query({&cars_[settled_], 1}, true, ask, 1); !answered) return answered;
@@ -70,7 +70,7 @@ Result<> LedgerAudit::settle(const ledger::Ask& ask, size_t threads) {
   return {};
 }
 
-Result<> LedgerAudit::learn_closed_days(std::span<const CarId> cars, const ledger::Ask& ask) {
+Result<> LedgerAudit::learn_closed_days(std::span<const CarId> cars, const ledger::AskSite& ask) {
   ledger::ShardSet asked;
   for (const CarId car : cars) {
     const ledger::Shard shard = ledger::shard_of(car);
@@ -86,7 +86,7 @@ Result<> LedgerAudit::learn_closed_days(std::span<const CarId> cars, const ledge
 }
 
 // `cars` is one car, or the whole fleet in order.
-Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const ledger::Ask& ask,
+Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const ledger::AskSite& ask,
                             size_t threads) {
   ledger::Filter filter = cars.size() == 1 ? days_ : ledger::Filter{};
   if (cars.size() == 1) filter.car = cars.front();

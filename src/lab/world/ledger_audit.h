@@ -25,19 +25,19 @@ class LedgerAudit {
               std::vector<CarId> cars = {}, std::optional<WallTime> wall_at_start = {});
 
   // Each call takes the next `count` cars in turn, one query each. Gives how many were answered.
-  size_t sample(size_t count, const ledger::Ask& ask);
+  size_t sample(size_t count, const ledger::AskSite& ask);
   // The same, but what a query would write back is dropped, so that it does not mend the ledger that it
   // checks.
-  size_t rehearse(size_t count, const ledger::Ask& ask);
+  size_t rehearse(size_t count, const ledger::AskSite& ask);
 
   // The last query, for every car. An error says why the ledger could not be sure; call it again later.
-  Result<> settle(const ledger::Ask& ask, size_t threads = 1);
+  Result<> settle(const ledger::AskSite& ask, size_t threads = 1);
 
   const ledger::Layout& layout() const { return layout_; }
 
  private:
-  Result<> learn_closed_days(std::span<const CarId> cars, const ledger::Ask& ask);
-  Result<> query(std::span<const CarId> cars, bool settled, const ledger::Ask& ask, size_t threads);
+  Result<> learn_closed_days(std::span<const CarId> cars, const ledger::AskSite& ask);
+  Result<> query(std::span<const CarId> cars, bool settled, const ledger::AskSite& ask, size_t threads);
 
   ledger::Filter days_;
   bool closing_;

@@ -2,34 +2,35 @@
 
 namespace sidelink::lab {
 
-Screen::Screen(const Rig& rig, node::CarProcess& car, CarId sender, std::vector<Span> spans)
-    : rig_(rig), car_(car), sender_(sender), spans_(std::move(spans)) {
-  if (rig.video.file.empty() && rig.video.stock_player) chain_.emplace();
+EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car, CarId sender,
+                               std::vector<Span> spans)
+    : context_(context), car_(car), sender_(sender), spans_(std::move(spans)) {
+  if (context.video.file.empty() && context.video.stock_player) chain_.emplace();
 }
 
-void Screen::take(const ReceivedFrame& frame) {
-  const bool in_time = rig_.plan.clock.read(rig_.host.now()) <= frame.deadline;
+void EmulatedScreen::take(const ReceivedFrame& frame) {
+  const bool in_time = context_.plan.clock.read(context_.host.now()) <= frame.deadline;
   if (watching_ && !show(frame) && in_time) car_.change().note_not_shown(sender_);
 }
 
-bool Screen::show(const ReceivedFrame& frame) {
+bool EmulatedScreen::show(const ReceivedFrame& frame) {
   const media::Picture* picture = nullptr;
-  RunTime shown = rig_.host.now();
+  RunTime shown = context_.host.now();
   if (frame.codec == Codec::kVp8) {
     if (!decoder_) decoder_.emplace();
     const RunTime began = shown;
-    if (display_.tick_before(decode_time_, rig_.plan.clock.read(began))) blank(began);
+    if (display_.tick_before(decode_time_, context_.plan.clock.read(began))) blank(began);
     const Result<const media::Picture*> decoded = decoder_->decode(frame.bytes);
     if (!decoded) {
       car_.change().note_decode_failed(sender_);
       return false;
     }
     picture = *decoded;
-    shown = rig_.host.now() + rig_.options.decode_time;
+    shown = context_.host.now() + context_.options.decode_time;
     decode_time_ = shown - began;
     car_.note_decode_time(sender_, decode_time_);
   }
-  const Instant reading = rig_.plan.clock.read(shown);
+  const Instant reading = context_.plan.clock.read(shown);
   if (display_.tick(reading)) blank(shown);
   if (chain_ && !chain_->admit(frame)) return false;
   if (display_.offer(frame, reading) != media::Showing::kShown) {
@@ -37,19 +38,19 @@ bool Screen::show(const ReceivedFrame& frame) {
     return false;
   }
   const uint64_t hash = content_hash(picture != nullptr ? picture->bytes() : ByteView(frame.bytes));
-  rig_.recorder.add(record::Shown{recorded(shown), rig_.plan.id, sender_, frame.number, hash});
-  if (picture != nullptr && rig_.options.on_picture)
-    rig_.options.on_picture(rig_.plan.id, sender_, frame.number, *picture, frame.repaired);
+  context_.recorder.add(record::Shown{recorded(shown), context_.plan.id, sender_, frame.number, hash});
+  if (picture != nullptr && context_.options.on_picture)
+    context_.options.on_picture(context_.plan.id, sender_, frame.number, *picture, frame.repaired);
   return true;
 }
 
-void Screen::blank(RunTime now) {
-  rig_.recorder.add(record::Blanked{recorded(now), rig_.plan.id, sender_});
+void EmulatedScreen::blank(RunTime now) {
+  context_.recorder.add(record::Blanked{recorded(now), context_.plan.id, sender_});
   if (chain_) chain_->note_view_lost();
 }
 
-void Screen::advance(RunTime now) {
-  const Instant reading = rig_.plan.clock.read(now);
+void EmulatedScreen::advance(RunTime now) {
+  const Instant reading = context_.plan.clock.read(now);
   if (display_.tick(reading)) blank(now);
   if (chain_ && chain_->take_key_wanted()) car_.change().note_decode_failed(sender_);
   for (; span_ < spans_.size() && spans_[span_].until <= now; ++span_) {
@@ -61,11 +62,11 @@ void Screen::advance(RunTime now) {
   SIDELINK_ASSERT(watching_);
 }
 
-RunTime Screen::next_wake() const {
+RunTime EmulatedScreen::next_wakeup() const {
   if (span_ == spans_.size()) return kEndOfTime;
   if (!watching_) return spans_[span_].from;
   if (chain_ && chain_->key_wanted()) return {};
-  return std::min(spans_[span_].until, rig_.plan.clock.when(display_.next_wakeup()));
+  return std::min(spans_[span_].until, context_.plan.clock.when(display_.next_wakeup()));
 }
 
 }  // namespace sidelink::lab

@@ -2,7 +2,7 @@
 // shows and when it blanks. For a stock player, it shows only what the RTP output would send of H.264.
 #pragma once
 
-#include "lab/world/rig.h"
+#include "lab/world/car_context.h"
 #include "media/display.h"
 #include "media/player_chain.h"
 #include "media/vp8_decoder.h"
@@ -10,20 +10,20 @@
 
 namespace sidelink::lab {
 
-class Screen {
+class EmulatedScreen {
  public:
-  Screen(const Rig& rig, node::CarProcess& car, CarId sender, std::vector<Span> spans);
+  EmulatedScreen(const CarContext& context, node::CarProcess& car, CarId sender, std::vector<Span> spans);
 
   CarId sender() const { return sender_; }
   void take(const ReceivedFrame& frame);
   void advance(RunTime now);
-  RunTime next_wake() const;
+  RunTime next_wakeup() const;
 
  private:
   bool show(const ReceivedFrame& frame);
   void blank(RunTime now);
 
-  const Rig& rig_;
+  const CarContext& context_;
   node::CarProcess& car_;
   CarId sender_;
   std::vector<Span> spans_;

@@ -108,12 +108,12 @@ class Reader {
   Result<Usage*> account_of(const CsvRow& row, const std::string& sim, const Period& days) {
     std::optional<CarId> car;
     if (const auto known = find_sim(sims_, sim); known != sims_.end()) {
-      for (const Fitting& fitting : known->second) {
-        if (!overlap(fitting.days, days)) continue;
-        if (car.value_or(fitting.car) != fitting.car)
+      for (const SimAssignment& assignment : known->second) {
+        if (!overlap(assignment.days, days)) continue;
+        if (car.value_or(assignment.car) != assignment.car)
           return fail(file_.error(row, sim_column_,
                                   "this SIM moved between cars, so its rows need days; give --date-column"));
-        car = fitting.car;
+        car = assignment.car;
       }
     }
     if (car) return &usage_.by_car[*car];

@@ -17,8 +17,8 @@ Reconciliation reconcile(const std::vector<BillLine>& lines, const SimMap& sims,
   std::map<CarId, Account> accounts;
   for (const BillLine& line : lines) accounts[line.car].ledger += line.billed.total();
   for (const auto& [car, used] : usage.by_car) accounts[car].carrier = used;
-  for (const auto& [sim, fittings] : sims) {
-    for (const Fitting& fitting : fittings) accounts[fitting.car].sims.insert(sim);
+  for (const auto& [sim, assignments] : sims) {
+    for (const SimAssignment& assignment : assignments) accounts[assignment.car].sims.insert(sim);
   }
 
   Reconciliation result{

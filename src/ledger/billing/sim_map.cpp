@@ -92,11 +92,11 @@ Result<SimMap> read_sim_map(CsvFile& file, const Period& period, DateOrder order
     if (!sim || !days) return fail(sim ? days.error() : sim.error());
     if (!overlap(*days, period)) return {};
 
-    const Fitting fitting{static_cast<CarId>(*number), *days};
-    std::vector<Fitting>& fittings = sims[*sim];
-    for (const Fitting& other : fittings) {
-      if (other.car == fitting.car && covers(other.days, fitting.days)) return {};
-      if (other.car == fitting.car || !overlap(other.days, fitting.days)) continue;
+    const SimAssignment assignment{static_cast<CarId>(*number), *days};
+    std::vector<SimAssignment>& assignments = sims[*sim];
+    for (const SimAssignment& other : assignments) {
+      if (other.car == assignment.car && covers(other.days, assignment.days)) return {};
+      if (other.car == assignment.car || !overlap(other.days, assignment.days)) continue;
       return fail(file.error(
           row, *sim_column,
           fmt::format("this SIM already belongs to car {}; if it moved, give each car its own days "
@@ -105,7 +105,7 @@ Result<SimMap> read_sim_map(CsvFile& file, const Period& period, DateOrder order
     }
     if (++count > kSimsMax)
       return fail(file.error(row, *sim_column, fmt::format("there are over {} SIMs", kSimsMax)));
-    fittings.push_back(fitting);
+    assignments.push_back(assignment);
     return {};
   };
   return file.for_each_row(take).map([&] { return std::move(sims); });

@@ -10,11 +10,11 @@ namespace sidelink::ledger {
 
 inline constexpr size_t kSimsMax = 1'000'000;
 
-struct Fitting {
+struct SimAssignment {
   CarId car{};
   Period days;
 };
-using SimMap = absl::flat_hash_map<std::string, std::vector<Fitting>>;
+using SimMap = absl::flat_hash_map<std::string, std::vector<SimAssignment>>;
 
 // From the columns `car` and `sim`, and `from` and `to` if it has them. A car may have several SIMs, but a
 // SIM only one car on any day. Only what touches `period` is kept.

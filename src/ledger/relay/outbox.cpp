@@ -85,7 +85,7 @@ size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
   size_t count = 0;
   auto next = waiting_.upper_bound(state.retried_last);
   for (size_t left = std::min(state.waiting, kLookedAtMax); left > 0 && count < count_max; --left, ++next) {
-    if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(Key{{shard}});
+    if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(RowKey{{shard}});
     state.retried_last = next->first;
     if (now - next->second.sent < kRetryAfter) continue;
     send(next->second, now);
@@ -137,8 +137,8 @@ void Outbox::write_to_disk(Instant now) {
 }
 
 void Outbox::tick(Instant now) {
-  if (now < next_wake()) return;
-  for (const Key& key : std::exchange(fresh_, {})) {
+  if (now < next_wakeup()) return;
+  for (const RowKey& key : std::exchange(fresh_, {})) {
     if (const auto found = waiting_.find(key); found != waiting_.end()) send(found->second, now);
   }
   for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
@@ -150,7 +150,7 @@ void Outbox::tick(Instant now) {
   write_to_disk(now);
 }
 
-Instant Outbox::next_wake() const {
+Instant Outbox::next_wakeup() const {
   if (fresh_.size() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
   const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty();
   return idle ? kNever : last_round_ + kRoundInterval;

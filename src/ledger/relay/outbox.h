@@ -25,7 +25,7 @@ class Outbox {
   void submit(relay::Submission submission, Instant now);
   void tick(Instant now);            // before the replica's
   std::vector<Ticket> take_saved();  // after it; gives the tickets of cars' reports
-  Instant next_wake() const;
+  Instant next_wakeup() const;
 
   size_t entries_waiting() const { return waiting_.size(); }
   size_t shards_stalled() const;
@@ -39,7 +39,7 @@ class Outbox {
   };
   struct ShardState {
     size_t waiting = 0;
-    Key retried_last;
+    RowKey retried_last;
     Instant unanswered_since = kNever;
     Instant probed = kLongAgo;
   };
@@ -60,12 +60,12 @@ class Outbox {
   void write_to_disk(Instant now);
 
   Replica& replica_;
-  absl::btree_map<Key, Waiting> waiting_;
+  absl::btree_map<RowKey, Waiting> waiting_;
   std::array<ShardState, kShards> shards_;
-  std::vector<Key> fresh_;
+  std::vector<RowKey> fresh_;
   std::vector<relay::Submission> reports_;
-  std::deque<std::pair<Instant, Key>> keep_queue_;  // by Waiting::keep_at
-  std::vector<Row> to_keep_;                        // for which there was no room in memory
+  std::deque<std::pair<Instant, RowKey>> keep_queue_;  // by Waiting::keep_at
+  std::vector<Row> to_keep_;                           // for which there was no room in memory
   std::vector<Row> to_forget_;
   std::deque<InFlight> in_flight_;
   Ticket ticket_first_ = 1;

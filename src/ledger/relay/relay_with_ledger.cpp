@@ -36,7 +36,7 @@ void RelayWithLedger::tick_ledger(Instant now) {
 }
 
 Instant RelayWithLedger::next_wakeup() const {
-  return std::min({relay_.next_wakeup(), outbox_.next_wake(), replica_->next_wake()});
+  return std::min({relay_.next_wakeup(), outbox_.next_wakeup(), replica_->next_wakeup()});
 }
 
 LedgerStatus RelayWithLedger::ledger_status() const {

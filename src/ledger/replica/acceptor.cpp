@@ -14,8 +14,8 @@ constexpr Duration kRoundLife = 10s;
 constexpr size_t kEntriesMax = 100'000;  // queued, and again in flight
 
 bool names(const Vote& vote, SiteId site, Incarnation incarnation) {
-  return std::ranges::any_of(vote.witnesses, [&](const Witness& witness) {
-    return witness.site == site && witness.incarnation == incarnation;
+  return std::ranges::any_of(vote.lives, [&](const SiteIncarnation& known) {
+    return known.site == site && known.incarnation == incarnation;
   });
 }
 
@@ -31,7 +31,7 @@ void Acceptor::submit(Ticket ticket, std::span<const LedgerEntry> entries) {
   for (const LedgerEntry& entry : entries) queue_.push_back({to_row(entry), submission});
 }
 
-Instant Acceptor::next_wake() const {
+Instant Acceptor::next_wakeup() const {
   return std::min({round_due(), repeat_due(), rounds_.empty() ? kNever : rounds_.front().sent + kRoundLife});
 }
 
@@ -93,9 +93,9 @@ void Acceptor::send_round() {
 void Acceptor::send_parts(Round& round, SiteId home, std::span<const uint16_t> slots) {
   std::vector<Row> all(slots.size());
   std::ranges::transform(slots, all.begin(), [&](uint16_t slot) { return round.slots[slot].row; });
-  // In a very large city each row may add four sites to the vote's witnesses.
+  // In a very large city each row may add four sites to the vote's lives.
   const size_t rows_max =
-      context_.layout.sites().size() > kWitnessesMax ? kWitnessesMax / (kHomesMax - 1) : all.size();
+      context_.layout.sites().size() > kLivesMax ? kLivesMax / (kHomesMax - 1) : all.size();
   for (std::span<const Row> rows = all; !rows.empty();) {
     const auto count = static_cast<ptrdiff_t>(std::min(rows_fitting(rows, kPayloadBytesMax), rows_max));
     const WriteId id{round_first_ + rounds_.size() - 1, static_cast<uint16_t>(round.parts.size())};

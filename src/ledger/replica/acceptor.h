@@ -22,7 +22,7 @@ class Acceptor {
   void submit(Ticket ticket, std::span<const LedgerEntry> entries);
   void on_vote(SiteId from, Incarnation incarnation, Vote vote);
   void tick();
-  Instant next_wake() const;
+  Instant next_wakeup() const;
   // Forgets the writes in flight, whose homes may have changed.
   void abandon_rounds();
 

@@ -8,8 +8,8 @@ Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
       layout(std::move(initial)),
       store_(store),
       generation_(store.generation()) {
-  const std::vector<Witness> lives = store.membership().incarnations;
-  const auto own = std::ranges::find(lives, self, &Witness::site);
+  const std::vector<SiteIncarnation> lives = store.membership().incarnations;
+  const auto own = std::ranges::find(lives, self, &SiteIncarnation::site);
   renew(own == lives.end() ? Incarnation{} : own->incarnation);
 }
 

@@ -53,7 +53,7 @@ class Context {
     return store_.file_state() == FileState::kDamaged || (store_.file_state() == FileState::kNew && !ready());
   }
   uint64_t generation() const { return generation_; }
-  Instant store_wake() const { return store_.next_wake(); }
+  Instant store_wake() const { return store_.next_wakeup(); }
 
   const SiteId self;
   Entropy& entropy;

@@ -29,14 +29,14 @@ void get(ByteReader& in, Level& level) {
   in.reject();
 }
 
-void put(ByteWriter& out, std::span<const Witness> witnesses) {
-  for (const Witness& witness : witnesses) {
-    out.put(witness.site);
-    out.put(witness.incarnation);
+void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
+  for (const SiteIncarnation& known : lives) {
+    out.put(known.site);
+    out.put(known.incarnation);
   }
 }
 
-Witness get_witness(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
+SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
@@ -64,13 +64,13 @@ void get(ByteReader& in, Write& write) {
 void put(ByteWriter& out, const Vote& vote) {
   put(out, vote.id);
   put(out, vote.shards);
-  put(out, vote.witnesses);
+  put(out, vote.lives);
 }
 
 void get(ByteReader& in, Vote& vote) {
   get(in, vote.id);
   get(in, vote.shards);
-  while (in.remaining() > 0) vote.witnesses.push_back(get_witness(in));
+  while (in.remaining() > 0) vote.lives.push_back(get_life(in));
 }
 
 void put(ByteWriter& out, const ListRequest& request) {
@@ -95,7 +95,7 @@ void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.former);
   put(out, reply.lives);
   put_rows(out, reply.page.rows);
-  Key before;
+  RowKey before;
   for (const Summary& summary : reply.page.summaries) {
     put_key(out, summary.key, before, reply.level);
     out.put(summary.digest);
@@ -112,9 +112,9 @@ void get(ByteReader& in, ListReply& reply) {
   reply.moving = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
   reply.former = in.get<SiteId>();
-  for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_witness(in));
+  for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_life(in));
   if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
-  for (Key key; in.remaining() > 0;) {
+  for (RowKey key; in.remaining() > 0;) {
     key = get_key(in, key, reply.level);
     reply.page.summaries.push_back({key, in.get<uint64_t>()});
   }
@@ -159,7 +159,7 @@ std::optional<Message> decode(ByteView bytes) {
 
 size_t page_limit(Level level) {
   constexpr size_t kRowBytesUsual = 16;
-  const size_t bytes = kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kWitnessBytes : 0);
+  const size_t bytes = kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes : 0);
   return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
 }
 

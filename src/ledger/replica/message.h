@@ -11,7 +11,7 @@
 namespace sidelink::ledger {
 
 inline constexpr size_t kMessageBytesMax = 1180;
-inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or witnesses
+inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or lives
 
 struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
@@ -30,19 +30,19 @@ struct Write {
   std::vector<Row> rows;
 };
 
-inline constexpr size_t kWitnessBytes = sizeof(SiteId) + sizeof(Incarnation);
-inline constexpr size_t kWitnessesMax = (kPayloadBytesMax - kShards / 8) / kWitnessBytes;
+inline constexpr size_t kLifeBytes = sizeof(SiteId) + sizeof(Incarnation);
+inline constexpr size_t kLivesMax = (kPayloadBytesMax - kShards / 8) / kLifeBytes;
 
 // The write is synced here.
 struct Vote {
   WriteId id;
-  ShardSet shards;                 // those of the write for which the voter has caught up
-  std::vector<Witness> witnesses;  // the newest incarnations that it knows of those shards' other homes
+  ShardSet shards;                     // those of the write for which the voter has caught up
+  std::vector<SiteIncarnation> lives;  // the newest incarnations that it knows of those shards' other homes
 };
 
 struct ListRequest {
   uint64_t id = 0;
-  Range range;  // within one shard
+  KeyRange range;  // within one shard
   Level level = Level::kDay;
 };
 
@@ -52,9 +52,10 @@ struct ListReply {
   bool caught_up = false;   // when the request came
   SiteId former = kNoSite;  // a site that was this shard's home until a change that is still under way
   Page page;
-  bool moving = false;         // the city's last change is still under way
-  bool forgetful = false;      // the asker's incarnation is not on its disk, which may be full
-  std::vector<Witness> lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
+  bool moving = false;     // the city's last change is still under way
+  bool forgetful = false;  // the asker's incarnation is not on its disk, which may be full
+  std::vector<SiteIncarnation>
+      lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
 };
 
 using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply>;

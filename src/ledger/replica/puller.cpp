@@ -100,8 +100,8 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
 
   Page& page = reply.page;
   if (!page.rows.empty() || !page.summaries.empty()) {
-    const Key last = page.rows.empty() ? page.summaries.back().key : page.rows.back().key;
-    const std::optional<Key> rest = key_after(last, step.level);
+    const RowKey last = page.rows.empty() ? page.summaries.back().key : page.rows.back().key;
+    const std::optional<RowKey> rest = key_after(last, step.level);
     if (page.more && rest && rest->shard() == pull.result.shard)
       add_step({step.pull, {*rest, step.range.last}, step.level});
     if (step.level == Level::kEntry) {
@@ -142,7 +142,7 @@ void Puller::descend(const Step& step, std::span<const Summary> theirs, const Pa
     // Background repair must not bring back what the closing of a day has just dropped here.
     if (context_.caught_up[summary.key.shard()] && ours.closed && ours.closed->being_dropped(summary.key))
       continue;
-    const Range range = branch(summary.key, step.level);
+    const KeyRange range = branch(summary.key, step.level);
     const Level level = present ? below(step.level) : Level::kEntry;
     // Neighbours share a fetch, to fill its replies. Days do not, so that they come side by side.
     fetching = level == Level::kEntry && step.level != Level::kDay;

@@ -28,7 +28,7 @@ class Puller {
   void cancel_all();
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
-  Instant next_wake() const { return next_check_; }
+  Instant next_wakeup() const { return next_check_; }
 
   std::vector<PullResult> take_results() { return std::exchange(results_, {}); }
 
@@ -40,7 +40,7 @@ class Puller {
   };
   struct Step {
     uint64_t pull = 0;
-    Range range;
+    KeyRange range;
     Level level = Level::kDay;
   };
   struct Request {

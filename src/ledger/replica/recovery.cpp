@@ -48,7 +48,7 @@ void Recovery::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   puller_.on_reply(from, incarnation, std::move(reply));
 }
 
-Instant Recovery::next_wake() const { return std::min({next_plan_, next_repair_, puller_.next_wake()}); }
+Instant Recovery::next_wakeup() const { return std::min({next_plan_, next_repair_, puller_.next_wakeup()}); }
 
 void Recovery::tick() {
   for (const PullResult& result : puller_.take_results()) on_result(result);

@@ -43,7 +43,7 @@ class Recovery {
   void write_off(SiteId site);
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
-  Instant next_wake() const;
+  Instant next_wakeup() const;
 
   std::vector<SiteId> missing() const;    // the sites for lack of which some shard cannot catch up
   SiteId former_home(Shard shard) const;  // kNoSite if there is none, or it has left the city

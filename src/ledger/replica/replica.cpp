@@ -16,10 +16,10 @@ Result<Membership> admit(SiteId self, const Membership& known, const Layout& lay
   return change_membership(known, layout);
 }
 
-std::vector<Witness> lives_of(std::span<const SiteId> homes, std::span<const Witness> lives) {
-  std::vector<Witness> chosen;
+std::vector<SiteIncarnation> lives_of(std::span<const SiteId> homes, std::span<const SiteIncarnation> lives) {
+  std::vector<SiteIncarnation> chosen;
   for (const SiteId home : homes) {
-    const auto life = std::ranges::lower_bound(lives, home, {}, &Witness::site);
+    const auto life = std::ranges::lower_bound(lives, home, {}, &SiteIncarnation::site);
     if (life != lives.end() && life->site == home) chosen.push_back(*life);
   }
   return chosen;
@@ -106,7 +106,7 @@ void Replica::handle(SiteId from, Message message) {
   } else if (auto* ballot = std::get_if<Vote>(&body)) {
     acceptor_.on_vote(from, message.incarnation, std::move(*ballot));
   } else if (auto* reply = std::get_if<ListReply>(&body)) {
-    for (const Witness& life : reply->lives) roster_.learn(life);
+    for (const SiteIncarnation& life : reply->lives) roster_.learn(life);
     recovery_.on_reply(from, message.incarnation, std::move(*reply));
   } else if (roster_.incarnation_of(from) == message.incarnation) {
     // Only a known incarnation is helped, so that every later vote from here names it.
@@ -134,14 +134,13 @@ void Replica::vote(SiteId to, WriteId id, ShardSet shards) {
   if (shards.none()) return;
   Vote ballot{id, shards};
   const size_t others = context_.layout.sites().size() - 1;
-  for (size_t shard = 0; shard < kShards && ballot.witnesses.size() < others; ++shard) {
+  for (size_t shard = 0; shard < kShards && ballot.lives.size() < others; ++shard) {
     if (!shards[shard]) continue;
     for (const SiteId home : context_.layout.homes(shard)) {
-      if (std::ranges::count(ballot.witnesses, home, &Witness::site) > 0 ||
-          ballot.witnesses.size() == kWitnessesMax)
+      if (std::ranges::count(ballot.lives, home, &SiteIncarnation::site) > 0 ||
+          ballot.lives.size() == kLivesMax)
         continue;
-      if (const auto incarnation = roster_.incarnation_of(home))
-        ballot.witnesses.push_back({home, *incarnation});
+      if (const auto incarnation = roster_.incarnation_of(home)) ballot.lives.push_back({home, *incarnation});
     }
   }
   context_.send(to, std::move(ballot));
@@ -191,10 +190,10 @@ void Replica::tick(Instant now) {
   publish();
 }
 
-Instant Replica::next_wake() const {
+Instant Replica::next_wakeup() const {
   if (outcomes_left_) return context_.now;
-  return std::min({context_.store_wake(), acceptor_.next_wake(), recovery_.next_wake(), roster_.next_wake(),
-                   next_membership_check_});
+  return std::min({context_.store_wake(), acceptor_.next_wakeup(), recovery_.next_wakeup(),
+                   roster_.next_wakeup(), next_membership_check_});
 }
 
 void Replica::keep_membership() {
@@ -256,7 +255,7 @@ void Replica::publish() {
 }
 
 // The lives of the shard's homes, or why this home's word cannot be taken.
-Result<std::vector<Witness>> Replica::vouch(const Question& question) const {
+Result<std::vector<SiteIncarnation>> Replica::vouch(const Question& question) const {
   const std::scoped_lock lock(standing_mutex_);
   if (question.layout != standing_.layout.fingerprint())
     return fail("its city file lists other sites than this one, or other failure domains");
@@ -267,14 +266,14 @@ Result<std::vector<Witness>> Replica::vouch(const Question& question) const {
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
-  const Result<std::vector<Witness>> before = vouch(question);
+  const Result<std::vector<SiteIncarnation>> before = vouch(question);
   if (!before) return fail(before.error());
   Result<Answer> answer = question.want == Question::Want::kWrite
                               ? store_.save(question.rows).map([] { return Answer{}; })
                               : answer_from(store_, question);
-  Result<std::vector<Witness>> after = vouch(question);
+  Result<std::vector<SiteIncarnation>> after = vouch(question);
   if (!after) return fail(after.error());
-  if (names_a_later_life(*after, *std::ranges::find(*before, context_.self, &Witness::site)))
+  if (names_a_later_life(*after, *std::ranges::find(*before, context_.self, &SiteIncarnation::site)))
     return fail("it had to catch up again meanwhile");
   if (answer) answer->lives = std::move(*after);
   return answer;

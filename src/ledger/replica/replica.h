@@ -38,14 +38,14 @@ class Replica {
   // has caught up or they are heard from.
   Result<> write_off(std::span<const SiteId> sites);
 
-  // Call tick() after any of these, after the store has said that it is ready, and at next_wake().
+  // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
   void use_store(StoreJob job, Context::Continuation next) {
     context_.submit(std::move(job), std::move(next));
   }
   void receive(SiteId from, ByteView bytes, Instant now);
   void tick(Instant now);
-  Instant next_wake() const;  // may be past
+  Instant next_wakeup() const;  // may be past
 
   std::vector<Outgoing> take_messages() { return std::exchange(context_.outbox, {}); }
   std::vector<Ticket> take_saved() { return acceptor_.take_saved(); }
@@ -60,7 +60,7 @@ class Replica {
     Layout layout;
     uint64_t generation = 0;
     ShardSet caught_up;
-    std::vector<Witness> lives;
+    std::vector<SiteIncarnation> lives;
   };
 
   Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy);
@@ -76,7 +76,7 @@ class Replica {
   void note_lives();
   void remember();
   void publish();
-  Result<std::vector<Witness>> vouch(const Question& question) const;
+  Result<std::vector<SiteIncarnation>> vouch(const Question& question) const;
 
   Store& store_;
   Context context_;

@@ -16,8 +16,8 @@ constexpr size_t kSampleMin = 2 * kHomesMax + 1;
 
 }  // namespace
 
-Roster::Roster(Context& context, std::span<const Witness> remembered) : context_(context) {
-  for (const Witness& life : remembered) learn(life);
+Roster::Roster(Context& context, std::span<const SiteIncarnation> remembered) : context_(context) {
+  for (const SiteIncarnation& life : remembered) learn(life);
   note_on_disk(remembered);
   greet_afresh();
 }
@@ -65,7 +65,7 @@ std::vector<SiteId> Roster::sample() const {
   return chosen;
 }
 
-void Roster::learn(const Witness& life) {
+void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
@@ -128,18 +128,18 @@ std::optional<Incarnation> Roster::incarnation_of(SiteId site) const {
   return found->second.incarnation;
 }
 
-std::vector<Witness> Roster::lives() const {
-  std::vector<Witness> lives{{context_.self, context_.incarnation}};
+std::vector<SiteIncarnation> Roster::lives() const {
+  std::vector<SiteIncarnation> lives{{context_.self, context_.incarnation}};
   for (const auto& [site, peer] : peers_) {
     if (peer.incarnation != Incarnation{}) lives.push_back({site, peer.incarnation});
   }
-  std::ranges::sort(lives, {}, &Witness::site);
+  std::ranges::sort(lives, {}, &SiteIncarnation::site);
   return lives;
 }
 
-void Roster::note_on_disk(std::span<const Witness> lives) {
+void Roster::note_on_disk(std::span<const SiteIncarnation> lives) {
   for (auto& [site, peer] : peers_) {
-    const auto life = std::ranges::lower_bound(lives, site, {}, &Witness::site);
+    const auto life = std::ranges::lower_bound(lives, site, {}, &SiteIncarnation::site);
     peer.on_disk = life != lives.end() && life->site == site ? life->incarnation : Incarnation{};
   }
 }

@@ -18,7 +18,7 @@ namespace sidelink::ledger {
 
 class Roster {
  public:
-  Roster(Context& context, std::span<const Witness> remembered);
+  Roster(Context& context, std::span<const SiteIncarnation> remembered);
 
   // After the layout or this replica's own incarnation has changed. It is silent until `from`.
   void greet_afresh(Instant from = kLongAgo);
@@ -29,16 +29,16 @@ class Roster {
 
   // Says whether the peer has just become reachable.
   bool on_hello(SiteId from, const Message& message, const Hello& hello);
-  void learn(const Witness& life);
+  void learn(const SiteIncarnation& life);
   void tick();
-  Instant next_wake() const { return next_wake_; }
+  Instant next_wakeup() const { return next_wake_; }
 
   // A life of this site that is later than this replica's, if a peer has named one.
   std::optional<Incarnation> successor() const;
   std::optional<Incarnation> incarnation_of(SiteId site) const;
-  std::vector<Witness> lives() const;                       // this replica's too, by site
+  std::vector<SiteIncarnation> lives() const;               // this replica's too, by site
   bool take_news() { return std::exchange(news_, false); }  // whether lives() has changed
-  void note_on_disk(std::span<const Witness> lives);
+  void note_on_disk(std::span<const SiteIncarnation> lives);
   bool on_disk(SiteId site) const;  // its newest incarnation is
 
   bool met(SiteId site) const;  // its newest incarnation has greeted this replica

@@ -60,7 +60,7 @@ std::string encode(const Question& question) {
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
     out.put(static_cast<uint8_t>(field));
   if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
-  for (const Key& key : question.car_days) put_key(out, key, {}, Level::kCar);
+  for (const RowKey& key : question.car_days) put_key(out, key, {}, Level::kCar);
   return {bytes.begin(), bytes.end()};
 }
 
@@ -81,7 +81,7 @@ Result<Question> decode_question(std::string_view body) {
   if (std::ranges::any_of(question.rows, [&](const Row& row) { return row.key.shard() != question.shard; }))
     in.reject();
   while (in.remaining() > 0) {
-    const Key key = get_key(in, {}, Level::kCar);
+    const RowKey key = get_key(in, {}, Level::kCar);
     if (key.shard() != question.shard || (!question.car_days.empty() && !(question.car_days.back() < key)))
       in.reject();
     question.car_days.push_back(key);
@@ -111,12 +111,12 @@ std::string encode(const Answer& answer) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.put(static_cast<uint8_t>(answer.lives.size()));
-  for (const Witness& witness : answer.lives) {
-    out.put(witness.site);
-    out.put(witness.incarnation);
+  for (const SiteIncarnation& known : answer.lives) {
+    out.put(known.site);
+    out.put(known.incarnation);
   }
   out.put_varint(answer.car_days.size());
-  Key before;
+  RowKey before;
   for (const auto& [summary, lines] : answer.car_days) {
     put_key(out, summary.key, before, Level::kCar);
     out.put(summary.digest);
@@ -135,7 +135,7 @@ Result<Answer> decode_answer(std::string_view body) {
   Answer answer;
   for (auto lives = in.get<uint8_t>(); lives > 0; --lives)
     answer.lives.push_back({in.get<SiteId>(), in.get<Incarnation>()});
-  Key key;
+  RowKey key;
   for (uint64_t car_days = in.get_varint(); car_days > 0 && in.ok(); --car_days) {
     key = get_key(in, key, Level::kCar);
     Answer::CarDay& car_day = answer.car_days.emplace_back(Answer::CarDay{{key, in.get<uint64_t>()}});

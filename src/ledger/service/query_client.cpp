@@ -90,7 +90,7 @@ class QueryClient::Session {
 QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout)
     : city_(std::move(city)), identity_(operator_identity), timeout_(timeout) {}
 
-Ask QueryClient::ask() const {
+AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this)](SiteId site, const Question& question) {
     const auto post = [body = encode(question)](httplib::SSLClient& http) {
       return http.Post(kQuestionPath, body, kBodyType);

@@ -19,7 +19,7 @@ class QueryClient {
 
   // For one query's questions: it keeps connections open, and gives up for good on a site that fails.
   // This client must outlive it.
-  Ask ask() const;
+  AskSite ask() const;
 
   Layout layout() const { return layout_of(city_); }
   Result<std::string> status(SiteId site) const;

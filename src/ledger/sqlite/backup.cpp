@@ -32,22 +32,22 @@ class Backup final : public RowSource {
   static Result<std::unique_ptr<Backup>> open(const fs::path& path) {
     return on_file(path, [&]() -> Result<std::unique_ptr<Backup>> {
       auto backup = std::make_unique<Backup>(path);
-      for (std::optional<Key> next = Key{}; next;) next = backup->file_.scrub(*next, SIZE_MAX);
+      for (std::optional<RowKey> next = RowKey{}; next;) next = backup->file_.scrub(*next, SIZE_MAX);
       return backup;
     });
   }
 
   explicit Backup(const fs::path& path) : path_(path), file_(path, Database::Access::kRead) {}
 
-  Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override {
+  Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
     return on_file(path_, [&] {
       file_.scan(ranges, visit);
       return Result<>{};
     });
   }
 
-  Result<std::vector<Key>> days(const Range& range) const override {
-    return on_file(path_, [&] { return Result<std::vector<Key>>(file_.days(range)); });
+  Result<std::vector<RowKey>> days(const KeyRange& range) const override {
+    return on_file(path_, [&] { return Result<std::vector<RowKey>>(file_.days(range)); });
   }
 
  private:
@@ -158,11 +158,11 @@ Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, co
   });
 }
 
-Result<Ask> open_backup(const fs::path& backup) {
+Result<AskSite> open_backup(const fs::path& backup) {
   Result<std::unique_ptr<Backup>> opened = Backup::open(backup);
   if (!opened) return fail(opened.error());
   const std::shared_ptr<const Backup> source = std::move(*opened);
-  Result<Ask> ask;
+  Result<AskSite> ask;
   *ask = [source](SiteId, const Question& question) { return answer_from(*source, question); };
   return ask;
 }
@@ -170,7 +170,7 @@ Result<Ask> open_backup(const fs::path& backup) {
 Result<std::vector<BillLine>> bill_from_backup(const fs::path& backup, const Filter& filter,
                                                const Grouping& grouping) {
   return open_backup(backup).and_then(
-      [&](const Ask& ask) { return read_bill(backup_layout(), filter, grouping, ask); });
+      [&](const AskSite& ask) { return read_bill(backup_layout(), filter, grouping, ask); });
 }
 
 }  // namespace sidelink::ledger

@@ -19,7 +19,7 @@ Result<size_t> restore_backup(const std::filesystem::path& backup, const ShardSe
                               const std::filesystem::path& folder);
 
 // Checks the whole file, and gives what answers for it as the one site of backup_layout(), to one thread.
-Result<Ask> open_backup(const std::filesystem::path& backup);
+Result<AskSite> open_backup(const std::filesystem::path& backup);
 inline Layout backup_layout() { return Layout({SiteId{}}); }
 
 Result<std::vector<BillLine>> bill_from_backup(const std::filesystem::path& backup, const Filter& filter,

@@ -20,7 +20,7 @@ constexpr Duration kPauseFirst = 50ms;  // doubles with each try
 constexpr std::chrono::days kEmptyDaysMax{31};
 
 // Two closers that keep overtaking each other wait longer and longer, until one has time to finish.
-Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const Ask& ask) {
+Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
     const Result<bool> closed = close_days(layout, shard, days, entropy, ask);
@@ -35,7 +35,7 @@ Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> day
 // A file of that name may be there already, from this close or from something else.
 Result<> check_archive(const fs::path& archive, std::span<const std::vector<StreamId>> statements, Day first,
                        Day last) {
-  return open_backup(archive).and_then([&](const Ask& ask) {
+  return open_backup(archive).and_then([&](const AskSite& ask) {
     return for_each_shard({}, 1, [&](Shard shard) {
       return read_closed_days(backup_layout(), shard, ask).and_then([&](const ClosedDays& held) -> Result<> {
         if (held.statements(first, last) == statements[shard]) return {};
@@ -52,37 +52,37 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
                                const Connect& connect) {
   std::vector<Day> days;
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
-  const auto in_every_shard = [&](const std::function<Result<>(Shard, const Ask&)>& work) {
-    const Ask ask = connect();
+  const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
+    const AskSite ask = connect();
     return for_each_shard({}, kThreads, [&](Shard shard) { return work(shard, ask); });
   };
   std::vector<std::vector<StreamId>> statements(kShards);
   std::atomic<bool> archived = true;
-  const Result<> closed = in_every_shard([&](Shard shard, const Ask& ask) {
+  const Result<> closed = in_every_shard([&](Shard shard, const AskSite& ask) {
     return close_shard(layout, shard, days, ask)
         .and_then([&] { return read_closed_days(layout, shard, ask); })
         .map([&](const ClosedDays& known) {
           statements[shard] = known.statements(first, last);
-          if (known.next_short_of(Stage::kArchived, first) <= last) archived = false;
+          if (known.next_short_of(CloseStage::kArchived, first) <= last) archived = false;
         });
   });
   if (!closed) return fail(closed.error());
   if (archived) return false;
 
   const Result<size_t> written = write_backup(archive, [&](const RowSink& take) {
-    return read_sections(layout, {.day_first = first, .day_last = last, .section = Section::kClosings},
+    return read_sections(layout, {.day_first = first, .day_last = last, .section = Section::kBallots},
                          connect(), take, kThreads);
   });
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   return check_archive(archive, statements, first, last)
       .and_then([&] {
         return in_every_shard(
-            [&](Shard shard, const Ask& ask) { return mark_archived(layout, shard, days, ask); });
+            [&](Shard shard, const AskSite& ask) { return mark_archived(layout, shard, days, ask); });
       })
       .map([] { return true; });
 }
 
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask& ask) {
+Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask) {
   std::mutex mutex;
   std::set<Day> used;
   std::map<Day, size_t> shards_archived;
@@ -90,12 +90,12 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
       const Filter open{.day_last = last, .closed = known.statements({}, last)};
       return list_car_days(layout, {layout.fingerprint(), shard, open}, ask)
-          .map([&](const std::vector<Key>& keys) {
+          .map([&](const std::vector<RowKey>& keys) {
             const std::scoped_lock lock(mutex);
-            for (const Key& key : keys) used.insert(key.day());
+            for (const RowKey& key : keys) used.insert(key.day());
             for (const auto& [day, state] : known.begun()) {
               used.insert(day);
-              shards_archived[day] += state.stage == Stage::kArchived ? 1 : 0;
+              shards_archived[day] += state.stage == CloseStage::kArchived ? 1 : 0;
             }
           });
     });

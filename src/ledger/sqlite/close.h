@@ -10,7 +10,7 @@
 namespace sidelink::ledger {
 
 // Gives what asks the relays. It is called anew for each step, so that a relay that failed gets another try.
-using Connect = std::function<Ask()>;
+using Connect = std::function<AskSite()>;
 
 // Closes them in every shard, makes sure that the archive holds their statements and details, and only then
 // lets the relays drop details. If all that had been done before, it writes no archive, and gives false.
@@ -19,6 +19,6 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
 
 // The days up to `last` that are still to close or archive: those with entries, those that were begun, and
 // any of the last month that follow one of these or a closed day.
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask& ask);
+Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask);
 
 }  // namespace sidelink::ledger

@@ -15,20 +15,21 @@ LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access acces
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
       drop_log_(database_, "DELETE FROM log WHERE id < ?") {}
 
-void LedgerFile::each_part(const Range& range, const std::function<bool(RowTable&, const Range&)>& visit) {
-  const auto visit_part = [&](RowTable& table, const Range& whole) {
-    const Range part{std::max(range.first, whole.first), std::min(range.last, whole.last)};
+void LedgerFile::each_part(const KeyRange& range,
+                           const std::function<bool(RowTable&, const KeyRange&)>& visit) {
+  const auto visit_part = [&](RowTable& table, const KeyRange& whole) {
+    const KeyRange part{std::max(range.first, whole.first), std::min(range.last, whole.last)};
     return part.last < part.first || visit(table, part);
   };
   for (size_t shard = range.first.shard(); shard <= range.last.shard(); ++shard) {
-    const Range all = shard_range(shard);
+    const KeyRange all = shard_range(shard);
     if (!visit_part(entries_, branch(all.first, Level::kSection))) return;
-    if (version_ > 1 && !visit_part(closed_, {car_day_key(shard, Section::kClosings, {}), all.last})) return;
+    if (version_ > 1 && !visit_part(closed_, {car_day_key(shard, Section::kBallots, {}), all.last})) return;
   }
 }
 
-void LedgerFile::each_row(const Range& range, const RowTable::Visitor& visit) {
-  each_part(range, [&](RowTable& table, const Range& part) { return table.each_row(part, visit); });
+void LedgerFile::each_row(const KeyRange& range, const RowTable::Visitor& visit) {
+  each_part(range, [&](RowTable& table, const KeyRange& part) { return table.each_row(part, visit); });
 }
 
 void LedgerFile::each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>)) {
@@ -48,7 +49,7 @@ void LedgerFile::erase(std::span<const Row> rows) { each_run(rows, &RowTable::er
 Page LedgerFile::list(const Listing& listing) {
   PageBuilder page(listing);
   if (listing.level == Level::kDay || listing.level == Level::kCar) {
-    each_part(listing.range, [&](RowTable& table, const Range& part) {
+    each_part(listing.range, [&](RowTable& table, const KeyRange& part) {
       return table.each_digest(part, listing.level,
                                [&](const Summary& summary) { return page.add(summary); });
     });
@@ -58,7 +59,7 @@ Page LedgerFile::list(const Listing& listing) {
   return page.take();
 }
 
-std::vector<Row> LedgerFile::logged_rows(const Range& range) {
+std::vector<Row> LedgerFile::logged_rows(const KeyRange& range) {
   std::vector<Row> logged;
   // Only entries are logged.
   if (range.first.shard() == range.last.shard() && range.first.section() != Section::kEntries) return logged;
@@ -70,21 +71,21 @@ std::vector<Row> LedgerFile::logged_rows(const Range& range) {
   return logged;
 }
 
-std::vector<Key> LedgerFile::days(const Range& range) {
+std::vector<RowKey> LedgerFile::days(const KeyRange& range) {
   const Transaction snapshot(database_);
-  std::set<Key> keys;
+  std::set<RowKey> keys;
   for (const Summary& day : list({range, Level::kDay, SIZE_MAX}).summaries) keys.insert(day.key);
   for (const Row& row : logged_rows(range)) keys.insert(branch(row.key, Level::kDay).first);
   return {keys.begin(), keys.end()};
 }
 
-void LedgerFile::scan(std::span<const Range> ranges, const RowVisitor& visit) {
+void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) {
   if (ranges.empty()) return;
   const Transaction snapshot(database_);
   const std::vector<Row> logged = logged_rows({ranges.front().first, ranges.back().last});
 
   auto next = logged.begin();
-  for (const Range& range : ranges) {
+  for (const KeyRange& range : ranges) {
     while (next != logged.end() && next->key < range.first) ++next;
     each_row(range, [&](Row& row) {
       while (next != logged.end() && next->key < row.key) visit(*next++);
@@ -96,7 +97,7 @@ void LedgerFile::scan(std::span<const Range> ranges, const RowVisitor& visit) {
   }
 }
 
-std::optional<Key> LedgerFile::scrub(const Key& first, size_t rows) {
+std::optional<RowKey> LedgerFile::scrub(const RowKey& first, size_t rows) {
   constexpr size_t kCarDaysAtOnce = 256;
   const Page cars = list({{first, shard_range(kShards - 1).last}, Level::kCar, kCarDaysAtOnce});
   size_t read = 0;

@@ -19,11 +19,11 @@ class LedgerFile {
   void erase(std::span<const Row> rows);
   Page list(const Listing& listing);  // leaves the log out
   // One snapshot of these ascending ranges, with the log merged in.
-  void scan(std::span<const Range> ranges, const RowVisitor& visit);
-  std::vector<Key> days(const Range& range);  // as RowSource::days()
+  void scan(std::span<const KeyRange> ranges, const RowVisitor& visit);
+  std::vector<RowKey> days(const KeyRange& range);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
   // Gives where to go on, or nothing at the end.
-  std::optional<Key> scrub(const Key& first, size_t rows);
+  std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
   void append_log(uint64_t id, std::span<const Row> rows);
   void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit);
@@ -37,10 +37,10 @@ class LedgerFile {
 
  private:
   // Calls `visit` with each part of the range that lies in one table, in order, until it returns false.
-  void each_part(const Range& range, const std::function<bool(RowTable&, const Range&)>& visit);
-  void each_row(const Range& range, const RowTable::Visitor& visit);
+  void each_part(const KeyRange& range, const std::function<bool(RowTable&, const KeyRange&)>& visit);
+  void each_row(const KeyRange& range, const RowTable::Visitor& visit);
   void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
-  std::vector<Row> logged_rows(const Range& range);
+  std::vector<Row> logged_rows(const KeyRange& range);
 
   Database database_;
   int version_;

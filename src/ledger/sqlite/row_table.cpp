@@ -34,25 +34,25 @@ RowTable::RowTable(const Database& database, Holds holds, int version)
       cars_(database, holds == Holds::kEntries ? "car_digests" : "closed_car_digests"),
       days_(database, holds == Holds::kEntries ? "day_digests" : "closed_day_digests") {}
 
-ByteView RowTable::stored_key(const Key& key, Level level, Key& buffer) const {
+ByteView RowTable::stored_key(const RowKey& key, Level level, RowKey& buffer) const {
   buffer = key;
   buffer.bytes[skipped_] = key.shard();
   return ByteView(buffer.bytes).first(raw(level)).subspan(skipped_);
 }
 
-Key RowTable::key_in(const Statement& result, Level level) const {
+RowKey RowTable::key_in(const Statement& result, Level level) const {
   const ByteView bytes = result.blob(0);
   if (bytes.size() + skipped_ != raw(level)) throw_damaged("a key has the wrong length");
-  Key key{{bytes[0]}};
+  RowKey key{{bytes[0]}};
   std::ranges::copy(bytes.subspan(1), key.bytes.begin() + 1 + skipped_);
   return key;
 }
 
-bool RowTable::each_row(const Range& range, const Visitor& visit) {
-  std::optional<Key> before;
+bool RowTable::each_row(const KeyRange& range, const Visitor& visit) {
+  std::optional<RowKey> before;
   bool going = true;
-  Key first;
-  Key last;
+  RowKey first;
+  RowKey last;
   select_.each(
       [&](const Statement& result) {
         Row row{key_in(result, Level::kEntry), result.number(1), result.number(2)};
@@ -66,11 +66,11 @@ bool RowTable::each_row(const Range& range, const Visitor& visit) {
   return going;
 }
 
-bool RowTable::each_digest(const Range& range, Level level,
+bool RowTable::each_digest(const KeyRange& range, Level level,
                            const std::function<bool(const Summary&)>& visit) {
   bool going = true;
-  Key first;
-  Key last;
+  RowKey first;
+  RowKey last;
   (level == Level::kDay ? days_ : cars_)
       .select.each(
           [&](const Statement& result) {
@@ -81,7 +81,7 @@ bool RowTable::each_digest(const Range& range, Level level,
 }
 
 bool RowTable::write(Statement& statement, const Row& row) {
-  Key key;
+  RowKey key;
   return statement.run(stored_key(row.key, Level::kEntry, key), row.up, row.down, checksum(digest(row)),
                        extra_of(row));
 }
@@ -114,12 +114,12 @@ void RowTable::change_each(std::span<const Row> rows, bool may_empty,
   uint64_t car_change = 0;
   uint64_t day_change = 0;
   for (size_t i = 0; i < rows.size(); ++i) {
-    const Key& key = rows[i].key;
+    const RowKey& key = rows[i].key;
     const auto close = [&](Level level, Digests& digests, uint64_t& sum) {
       const bool goes_on =
           i + 1 < rows.size() && std::memcmp(key.bytes.data(), rows[i + 1].key.bytes.data(), raw(level)) == 0;
       if (goes_on || sum == 0) return;
-      Key buffer;
+      RowKey buffer;
       const ByteView name = stored_key(key, level, buffer);
       digests.add.run(name, std::exchange(sum, 0));
       if (may_empty) digests.drop_empty.run(name);

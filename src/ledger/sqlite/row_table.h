@@ -18,8 +18,8 @@ class RowTable {
   void erase(std::span<const Row> rows);  // those that have not grown since they were read
 
   // These stop once `visit` returns false, and then return false too.
-  bool each_row(const Range& range, const Visitor& visit);
-  bool each_digest(const Range& range, Level level, const std::function<bool(const Summary&)>& visit);
+  bool each_row(const KeyRange& range, const Visitor& visit);
+  bool each_digest(const KeyRange& range, Level level, const std::function<bool(const Summary&)>& visit);
 
  private:
   struct Digests {
@@ -27,8 +27,8 @@ class RowTable {
     Statement add, drop_empty, select;
   };
 
-  ByteView stored_key(const Key& key, Level level, Key& buffer) const;
-  Key key_in(const Statement& result, Level level) const;
+  ByteView stored_key(const RowKey& key, Level level, RowKey& buffer) const;
+  RowKey key_in(const Statement& result, Level level) const;
   bool write(Statement& statement, const Row& row);
   uint64_t merge_first(std::span<const Row> rows, size_t& held);
   void change_each(std::span<const Row> rows, bool may_empty,

@@ -43,18 +43,18 @@ class SqliteStore final : public Store {
 
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;
-  Instant next_wake() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
+  Instant next_wakeup() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
   Result<> save(std::vector<Row> rows) override;
   Membership membership() const override { return membership_; }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return generation_; }
   FileState file_state() const override { return state_; }
   void replace_damaged_file() override { may_replace_ = true; }
-  Result<> scan(std::span<const Range> ranges, const RowVisitor& visit) const override {
+  Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
     return read([&](LedgerFile& file, bool again) { file.scan(ranges, again ? [](const Row&) {} : visit); });
   }
-  Result<std::vector<Key>> days(const Range& range) const override {
-    std::vector<Key> keys;
+  Result<std::vector<RowKey>> days(const KeyRange& range) const override {
+    std::vector<RowKey> keys;
     return read([&](LedgerFile& file, bool) { keys = file.days(range); }).map([&] { return keys; });
   }
 

@@ -137,8 +137,8 @@ void Writer::maintain() {
   } else if (sweeper_.has_work() && Clock::now() >= sweep_due_) {
     sweep();
   } else if (Clock::now() >= scrub_due_) {
-    const std::optional<Key> next = file_.scrub(scrub_next_, kScrubRows);
-    scrub_next_ = next.value_or(Key{});
+    const std::optional<RowKey> next = file_.scrub(scrub_next_, kScrubRows);
+    scrub_next_ = next.value_or(RowKey{});
     scrub_due_ = Clock::now() + (next ? kScrubInterval : kScrubRest);
   }
 }

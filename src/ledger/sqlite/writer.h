@@ -51,7 +51,7 @@ class Writer {
   bool synced_ = false;  // since opening
   int wal_pages_ = 0;
   int wal_pages_checkpointed_ = 0;
-  Key scrub_next_;
+  RowKey scrub_next_;
   Clock::time_point scrub_due_;
 };
 

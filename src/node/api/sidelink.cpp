@@ -210,10 +210,10 @@ bool sidelink_send_encoded(SidelinkVehicle* vehicle, const uint8_t* bytes, size_
 
 bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t capacity, size_t* count) {
   return attempt({vehicle, count, capacity == 0 ? static_cast<void*>(count) : offers}, [&] {
-    const std::vector<car::Offer> all = vehicle->service->offers();
+    const std::vector<car::HeardOffer> all = vehicle->service->offers();
     *count = all.size();
     for (size_t i = 0; i < std::min(capacity, all.size()); ++i) {
-      const car::Offer& offer = all[i];
+      const car::HeardOffer& offer = all[i];
       offers[i] = {raw(offer.car), static_cast<SidelinkCodec>(offer.codec), offer.full,
                    offer.pose.has_value()};
       if (!offer.pose) continue;

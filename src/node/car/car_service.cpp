@@ -37,19 +37,19 @@ std::vector<Address> relay_addresses(const wire::City& city) {
 
 }  // namespace
 
-CarService::CarService(CarConfig config, Membership membership)
+CarService::CarService(CarConfig config, MemberFiles member_files)
     : config_(std::move(config)),
-      own_(CarId{membership.identity.credential.id}),
-      membership_(std::move(membership)),
+      own_(CarId{member_files.identity.credential.id}),
+      member_files_(std::move(member_files)),
       choice_(own_, config_.site) {}
 
 Result<std::unique_ptr<CarService>> CarService::open(CarConfig config) {
-  Result<Membership> membership = load_membership(config.member, wire::Role::kCar, Clock().wall());
-  if (!membership) return fail(membership.error());
-  if (config.site && membership->city->find(*config.site) == nullptr)
+  Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kCar, Clock().wall());
+  if (!member_files) return fail(member_files.error());
+  if (config.site && member_files->city->find(*config.site) == nullptr)
     return blame(config.member.file, "site",
                  {fmt::format("{} has no site {}", config.member.city.string(), raw(*config.site))});
-  std::unique_ptr<CarService> service(new CarService(std::move(config), std::move(*membership)));
+  std::unique_ptr<CarService> service(new CarService(std::move(config), std::move(*member_files)));
   for (const auto step :
        {&CarService::open_links, &CarService::start_core, &CarService::start_video, &CarService::start_http})
     if (const Result<> done = (*service.*step)(); !done) return fail(done.error());
@@ -60,7 +60,7 @@ Result<> CarService::open_links() {
   auto direct =
       Radio::open(network_.loop(), config_.direct, config_.direct_to, config_.video.encoder.bitrate_mbps);
   if (!direct) return blame(config_.member.file, "direct", direct.error());
-  auto cellular = Modem::open(config_.cellular, relay_addresses(*membership_.city));
+  auto cellular = Modem::open(config_.cellular, relay_addresses(*member_files_.city));
   if (!cellular) return blame(config_.member.file, "cellular", cellular.error());
   direct_ = std::move(*direct);
   cellular_ = std::move(*cellular);
@@ -75,7 +75,7 @@ Result<> CarService::open_links() {
 Result<> CarService::start_core() {
   Result<StateFile> file = StateFile::open(config_.member.data, own_);
   if (!file) return blame(config_.member.file, "data", file.error());
-  const auto city = std::make_shared<wire::City>(*membership_.city);
+  const auto city = std::make_shared<wire::City>(*member_files_.city);
   for (const Bytes& record : file->state().revocations) city->trust.apply_revocations(record);
   car::Policy policy = config_.policy;
   if (policy.overhead_bytes == 0) policy.overhead_bytes = header_bytes(*city);
@@ -85,14 +85,14 @@ Result<> CarService::start_core() {
                    CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
                             recorder_ ? recorder_->cellular() : *cellular_,
                             [this] { return !direct_->trouble().empty(); }},
-                   car::Config{membership_.identity, city, policy, file->state().entries},
+                   car::Config{member_files_.identity, city, policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   cellular_->on_translation([this, usual = policy.overhead_bytes](bool translated) {
     process_->change().set_overhead_bytes(translated ? std::max(usual, kIpv6HeaderBytes) : usual);
   });
   watches_.emplace(loop, *process_);
-  keeper_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
-                  membership_.city->trust.revocation_version());
+  disk_writer_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
+                       member_files_.city->trust.revocation_version());
   trouble_task_.emplace(loop, [this] { return look_for_trouble(); });
   follow_site();
   network_.start();
@@ -102,10 +102,10 @@ Result<> CarService::start_core() {
 
 Instant CarService::look_for_trouble() {
   const car::Car& core = process_->core();
-  clock_watch_.look(clock_.wall(), core.clock_error(), membership_.identity.credential, core.trust(),
-                    clock_.now());
-  path_watch_.look(core.path_state(), core.relay());
-  version_watch_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
+  clock_monitor_.look(clock_.wall(), core.clock_error(), member_files_.identity.credential, core.trust(),
+                      clock_.now());
+  path_monitor_.look(core.path_state(), core.relay());
+  version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
   return system_now() + 1s;
 }
 
@@ -149,30 +149,31 @@ CarService::~CarService() {
 
 Result<> CarService::reload() {
   EventLoop& loop = network_.loop();
-  const Membership running = ask(loop, [&] { return membership_; });
-  const Result<Membership> loaded =
-      load_membership(config_.member, wire::Role::kCar, clock_.wall(), &running);
+  const MemberFiles running = ask(loop, [&] { return member_files_; });
+  const Result<MemberFiles> loaded =
+      load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running);
   ask(loop, [&] {
     reloaded_ = loaded.has_value();
     if (!loaded) return;
-    membership_ = *loaded;
+    member_files_ = *loaded;
     cellular_->set_relays(relay_addresses(*loaded->city));
     process_->set_city(loaded->city);
     if (loaded->identity.credential != running.identity.credential)
       process_->change().set_identity(loaded->identity);
     follow_site();
   });
-  return loaded.map([](const Membership&) {});
+  return loaded.map([](const MemberFiles&) {});
 }
 
 void CarService::follow_site() {
-  const SiteId site = choice_.site(*membership_.city);
+  const SiteId site = choice_.site(*member_files_.city);
   if (site != site_) process_->change().set_site(site_ = site, process_->now());
 }
 
 Result<> CarService::set_site(std::optional<SiteId> site) {
   return ask(network_.loop(), [&]() -> Result<> {
-    if (site && membership_.city->find(*site) == nullptr) return fail("the city has no site {}", raw(*site));
+    if (site && member_files_.city->find(*site) == nullptr)
+      return fail("the city has no site {}", raw(*site));
     choice_.name(site);
     follow_site();
     return {};
@@ -190,7 +191,7 @@ Result<> CarService::set_fix(const Fix& fix) {
   return ask(network_.loop(), [&] {
     return fixes_.take(fix, process_->now()).map([&](const Pose& pose) {
       process_->change().set_pose(pose);
-      choice_.move_to({pose.latitude, pose.longitude}, *membership_.city);
+      choice_.move_to({pose.latitude, pose.longitude}, *member_files_.city);
       follow_site();
     });
   });
@@ -246,7 +247,7 @@ void CarService::stop_streaming() {
   ending = std::move(feed_);
 }
 
-std::vector<car::Offer> CarService::offers() {
+std::vector<car::HeardOffer> CarService::offers() {
   return ask(network_.loop(), [&] { return process_->core().offers(process_->now()); });
 }
 
@@ -304,7 +305,7 @@ CarStatus CarService::status() {
                      .receivers = core.receiver_count(),
                      .below_floor = core.below_floor(),
                      .entries_held = core.held_entries().size(),
-                     .clock_trouble = clock_watch_.trouble(),
+                     .clock_trouble = clock_monitor_.trouble(),
                      .watches = watches_->status()};
   });
   if (const std::scoped_lock changing(watch_change_); follower_) status.ahead = follower_->status();
@@ -326,11 +327,11 @@ std::optional<Address> CarService::http_address() const {
 
 // Video does not need cellular, so a car without it is still ready.
 Result<> CarService::readiness() {
-  if (!process_->core().trust().still_valid(membership_.identity.credential, clock_.wall()))
+  if (!process_->core().trust().still_valid(member_files_.identity.credential, clock_.wall()))
     return fail("this car's credential has been revoked, or has expired by a clock that reads {}",
                 text_of(clock_.wall()));
   if (!direct_->is_up()) return fail("the direct link is down");
-  if (keeper_->failing()) return fail("cannot write to the disk");
+  if (disk_writer_->failing()) return fail("cannot write to the disk");
   return {};
 }
 
@@ -342,12 +343,12 @@ Metrics CarService::metrics() {
   out.port("direct", direct_->counters());
   out.port("cellular", cellular_->counters());
   if (const std::scoped_lock using_feed(feed_use_); feed_) out.port("camera", feed_->counters());
-  out.membership(membership_, reloaded_);
-  clock_watch_.add_metrics(out);
+  out.member_files(member_files_, reloaded_);
+  clock_monitor_.add_metrics(out);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
   out.counter("views_lost", "Times that a view was blanked", views.lost);
-  out.counter("disk_failures", "Writes of state or traces that failed", keeper_->failures());
+  out.counter("disk_failures", "Writes of state or traces that failed", disk_writer_->failures());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("streaming", "Whether a stream is being sent", core.watched());
   out.gauge("receivers", "Cars that watch this one", core.receiver_count());
@@ -356,7 +357,7 @@ Metrics CarService::metrics() {
   out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
             !direct_->trouble().empty());
   out.gauge("modem_up", "Whether the cellular link is up", process_->modem_up());
-  PathWatch::add_metrics(out, core.path_state());
+  PathMonitor::add_metrics(out, core.path_state());
   out.gauge("attached", "Whether a relay is in use", core.relay().has_value());
   out.gauge("entries_held", "Ledger entries that no relay has acknowledged", core.held_entries().size());
   return out;

@@ -4,17 +4,17 @@
 
 #include <mutex>
 
+#include "node/car/disk_writer.h"
 #include "node/car/encoded_feed.h"
 #include "node/car/follower.h"
-#include "node/car/keeper.h"
 #include "node/car/modem.h"
-#include "node/car/path_watch.h"
+#include "node/car/path_monitor.h"
 #include "node/car/radio.h"
 #include "node/car/site_choice.h"
-#include "node/service/clock_watch.h"
+#include "node/service/clock_monitor.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
-#include "node/service/version_watch.h"
+#include "node/service/version_monitor.h"
 
 namespace sidelink::node {
 
@@ -56,7 +56,7 @@ class CarService {
   Result<> use_encoded(const std::function<Result<>(EncodedFeed&)>& use);
   void stop_streaming();
 
-  std::vector<car::Offer> offers();
+  std::vector<car::HeardOffer> offers();
   Result<> watch(const Target& target, std::shared_ptr<Screen> screen);
   // An output that is named drops what it was showing. None: the first that is free.
   Result<> watch(const Target& target, const std::optional<std::string>& output);
@@ -67,7 +67,7 @@ class CarService {
   std::optional<Address> http_address() const;
 
  private:
-  CarService(CarConfig config, Membership membership);
+  CarService(CarConfig config, MemberFiles member_files);
   Result<> open_links();
   Result<> start_core();
   Result<> start_video();
@@ -87,7 +87,7 @@ class CarService {
   LoopThread network_;
 
   // The loop's, once it runs.
-  Membership membership_;
+  MemberFiles member_files_;
   Fixes fixes_;
   SiteChoice choice_;
   SiteId site_ = kNoSite;
@@ -97,10 +97,10 @@ class CarService {
   std::optional<DriveRecorder> recorder_;
   std::optional<CarProcess> process_;
   std::optional<Watches> watches_;
-  std::optional<Keeper> keeper_;
-  ClockWatch clock_watch_;
-  PathWatch path_watch_;
-  VersionWatch version_watch_;
+  std::optional<DiskWriter> disk_writer_;
+  ClockMonitor clock_monitor_;
+  PathMonitor path_monitor_;
+  VersionMonitor version_monitor_;
   std::optional<Task> trouble_task_;
 
   bool running_ = false;

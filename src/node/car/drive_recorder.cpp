@@ -20,8 +20,8 @@ void TappedPort::send(const Address& to, ByteView bytes, Instant send_by) {
   inner_.send(to, bytes, send_by);
 }
 
-Result<> append_to_files(const Appendix& appendix) {
-  for (const auto& [path, text] : appendix)
+Result<> append_to_files(const FileAdditions& additions) {
+  for (const auto& [path, text] : additions)
     if (!text.empty() && !(std::ofstream(path, std::ios::app) << text << std::flush))
       return fail("{}: {}", path.string(), last_error());
   return {};
@@ -45,14 +45,14 @@ void DriveRecorder::on_direct(ByteView datagram) {
   if (found != followed_.end() && header) found->second.trace.on_packet(*header);
 }
 
-Appendix DriveRecorder::collect(const std::map<CarId, std::optional<StreamId>>& watched) {
-  Appendix appendix{{stem_ + "-cellular.csv", delays_.take_rows()}};
+FileAdditions DriveRecorder::collect(const std::map<CarId, std::optional<StreamId>>& watched) {
+  FileAdditions additions{{stem_ + "-cellular.csv", delays_.take_rows()}};
   for (auto entry = followed_.begin(); entry != followed_.end();) {
     auto& [stream, followed] = *entry;
     // A blackout silences the offers too, and is just what the trace is for.
     const auto now = watched.find(followed.car);
     const bool over = now == watched.end() || now->second.value_or(stream) != stream;
-    appendix[followed.path] = followed.trace.take_rows(over);
+    additions[followed.path] = followed.trace.take_rows(over);
     entry = over ? followed_.erase(entry) : std::next(entry);
   }
   for (const auto& [car, stream] : watched)
@@ -60,7 +60,7 @@ Appendix DriveRecorder::collect(const std::map<CarId, std::optional<StreamId>>& 
       followed_.emplace(
           *stream, Followed{car, fmt::format("{}-direct-{}-car-{}.csv", stem_, ++streams_seen_, raw(car)),
                             DirectTrace(packet_time_)});
-  return appendix;
+  return additions;
 }
 
 }  // namespace sidelink::node

@@ -35,8 +35,8 @@ class TappedPort final : public Port {
 };
 
 // Text for the ends of files.
-using Appendix = std::map<std::filesystem::path, std::string>;
-Result<> append_to_files(const Appendix& appendix);
+using FileAdditions = std::map<std::filesystem::path, std::string>;
+Result<> append_to_files(const FileAdditions& additions);
 
 class DriveRecorder {
  public:
@@ -48,7 +48,7 @@ class DriveRecorder {
 
   // Follows these streams from now on, ends the traces of those whose cars are not listed or have begun
   // another stream, and gives what there is to write.
-  Appendix collect(const std::map<CarId, std::optional<StreamId>>& watched);
+  FileAdditions collect(const std::map<CarId, std::optional<StreamId>>& watched);
 
  private:
   struct Followed {

@@ -31,9 +31,9 @@ const char* state_of(const WatchStatus& watch) {
 
 HttpReply offers(CarService& service) {
   Json all = Json::array();
-  const std::vector<car::Offer> heard = service.offers();
+  const std::vector<car::HeardOffer> heard = service.offers();
   const Instant now = system_now();
-  for (const car::Offer& offer : heard) {
+  for (const car::HeardOffer& offer : heard) {
     Json position;
     if (const auto& pose = offer.pose) {
       const Position at = pose->position_at(now);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/replica/replica.h"
-#include "relay/twin_watch.h"
+#include "relay/twin_detector.h"
 
 namespace sidelink::node {
 

@@ -56,21 +56,21 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
 
 }  // namespace
 
-RelayService::RelayService(EventLoop& loop, RelayConfig config, Membership membership)
+RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files)
     : loop_(loop),
       config_(std::move(config)),
-      membership_(std::move(membership)),
-      site_(static_cast<SiteId>(membership_.identity.credential.id)),
+      member_files_(std::move(member_files)),
+      site_(static_cast<SiteId>(member_files_.identity.credential.id)),
       sampler_(loop, [this] { return keep_sample(); }),
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
       open_day_seeker_(loop, [this] { return look_for_open_days(); }) {}
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
-  Result<Membership> membership = load_membership(config.member, wire::Role::kRelay, Clock().wall());
-  if (!membership) return fail(membership.error());
-  std::unique_ptr<RelayService> service(new RelayService(loop, std::move(config), *membership));
+  Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kRelay, Clock().wall());
+  if (!member_files) return fail(member_files.error());
+  std::unique_ptr<RelayService> service(new RelayService(loop, std::move(config), *member_files));
   const Result<> started =
-      service->check_listed(*membership).and_then([&] { return service->start_core(); }).and_then([&] {
+      service->check_listed(*member_files).and_then([&] { return service->start_core(); }).and_then([&] {
         return service->start_servers();
       });
   if (!started) return fail(started.error());
@@ -78,9 +78,9 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
 }
 
 // During a rotation the city may name either of the relay's two keys.
-Result<> RelayService::check_listed(const Membership& membership) const {
-  const wire::Site* listed = membership.city->find(site_);
-  const wire::Identity& identity = membership.identity;
+Result<> RelayService::check_listed(const MemberFiles& member_files) const {
+  const wire::Site* listed = member_files.city->find(site_);
+  const wire::Identity& identity = member_files.identity;
   if (listed == nullptr) return fail("{}: has no site {}", config_.member.city.string(), raw(site_));
   if (listed->key != identity.credential.exchange_key &&
       !(identity.previous_exchange && listed->key == identity.previous_exchange->public_key))
@@ -108,8 +108,8 @@ Result<> RelayService::start_core() {
 
   relay::Config core = config_.core;
   core.site = site_;
-  core.identity = membership_.identity;
-  core.city = membership_.city;
+  core.identity = member_files_.identity;
+  core.city = member_files_.city;
   if (core.overhead_bytes == 0) core.overhead_bytes = header_bytes(*core.city);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_);
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
@@ -129,8 +129,8 @@ Result<> RelayService::start_servers() {
   };
   auto queries = ledger::QueryServer::start(
       {.listen = config_.query_listen.value_or(site().query),
-       .identity = membership_.identity,
-       .trust = membership_.city->trust,
+       .identity = member_files_.identity,
+       .trust = member_files_.city->trust,
        .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
        .status = tell_status,
        .write_off = write_off});
@@ -152,32 +152,32 @@ std::string RelayService::describe() const {
 }
 
 void RelayService::reload() {
-  files_.loop().post([this, running = membership_] {
-    const Result<Membership> loaded =
-        load_membership(config_.member, wire::Role::kRelay, clock_.wall(), &running);
+  files_.loop().post([this, running = member_files_] {
+    const Result<MemberFiles> loaded =
+        load_member_files(config_.member, wire::Role::kRelay, clock_.wall(), &running);
     loop_.post([this, loaded] {
-      const Result<> outcome = loaded.and_then([this](const Membership& next) { return adopt(next); });
+      const Result<> outcome = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
       reloaded_ = outcome.has_value();
       log_reload(outcome);
     });
   });
 }
 
-Result<> RelayService::adopt(const Membership& membership) {
-  if (Result<> listed = check_listed(membership); !listed) return listed;
+Result<> RelayService::adopt(const MemberFiles& member_files) {
+  if (Result<> listed = check_listed(member_files); !listed) return listed;
   const std::string name = config_.member.city.string();
-  const wire::Site& next = *membership.city->find(site_);
+  const wire::Site& next = *member_files.city->find(site_);
   if ((!config_.listen && next.address != site().address) ||
       (!config_.query_listen && next.query != site().query))
     return fail("{}: this site's address has changed, which takes a restart", name);
-  if (const Result<> taken = process_->set_city(membership.city); !taken)
+  if (const Result<> taken = process_->set_city(member_files.city); !taken)
     return fail("{}: {}", name, taken.error().message);
-  queries_->set_trust(membership.city->trust);
-  if (membership.identity.credential != membership_.identity.credential) {
-    process_->set_identity(membership.identity);
-    queries_->set_identity(membership.identity);
+  queries_->set_trust(member_files.city->trust);
+  if (member_files.identity.credential != member_files_.identity.credential) {
+    process_->set_identity(member_files.identity);
+    queries_->set_identity(member_files.identity);
   }
-  membership_ = membership;
+  member_files_ = member_files;
   return {};
 }
 
@@ -196,23 +196,23 @@ Instant RelayService::review_alarms() {
   alarms_.review(site_, process_->core().ledger_status(), twins());
   const Instant now = clock_.now();
   const WallTime wall = clock_.wall();
-  clock_watch_.look(wall, wall - process_->core().relay().agreed_time(now), membership_.identity.credential,
-                    membership_.city->trust, now);
+  clock_monitor_.look(wall, wall - process_->core().relay().agreed_time(now),
+                      member_files_.identity.credential, member_files_.city->trust, now);
   const relay::Relay& relay = process_->core().relay();
-  clock_watch_.look_at_cars(relay.counters()[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(),
-                            now);
+  clock_monitor_.look_at_cars(relay.counters()[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(),
+                              now);
   if (const std::optional<Address> old = relay.old_version_from()) {
-    const auto site = std::ranges::find(membership_.city->sites, *old, &wire::Site::address);
+    const auto site = std::ranges::find(member_files_.city->sites, *old, &wire::Site::address);
     const std::string who =
-        site == membership_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
-    version_watch_.look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(*old), now);
+        site == member_files_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
+    version_monitor_.look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(*old), now);
   }
   return system_now() + kAlarmsEvery;
 }
 
 // Reading the store blocks, so it is done off the loop.
 Instant RelayService::look_for_open_days() {
-  files_.loop().post([this, city = membership_.city] {
+  files_.loop().post([this, city = member_files_.city] {
     const auto day = ledger::oldest_open_day(*store_, ledger::layout_of(*city).shards_of(site_));
     loop_.post([this, day] { oldest_open_day_ = day.value_or(std::nullopt); });
   });
@@ -222,7 +222,7 @@ Instant RelayService::look_for_open_days() {
 Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->handing_over()) return fail("handing its cars over");
-  if (!membership_.city->trust.still_valid(membership_.identity.credential, clock_.wall()))
+  if (!member_files_.city->trust.still_valid(member_files_.identity.credential, clock_.wall()))
     return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
   if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
   if (!ledger.missing.empty())
@@ -241,8 +241,8 @@ RelayStatus RelayService::status() const {
   const Result<> ready = readiness();
   std::map<uint16_t, std::string> twinned;
   for (const relay::Twins& pair : twins()) twinned[raw(pair.site)] = node::describe(pair);
-  return {.trouble = ready ? clock_watch_.trouble() : ready.error().message,
-          .city_version = membership_.city->version,
+  return {.trouble = ready ? clock_monitor_.trouble() : ready.error().message,
+          .city_version = member_files_.city->version,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
           .time_s = process_->core().relay().agreed_time(clock_.now()).time_since_epoch() / 1s,
           .cars = load.cars,
@@ -267,8 +267,8 @@ Metrics RelayService::metrics() const {
   Metrics out("sidelink_relay_");
   out.catalogue(relay.counters());
   out.port("all", socket_->counters());
-  out.membership(membership_, reloaded_);
-  clock_watch_.add_metrics(out);
+  out.member_files(member_files_, reloaded_);
+  clock_monitor_.add_metrics(out);
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", process_->hold());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("cars", "Cars attached", load.cars);

@@ -9,10 +9,10 @@
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
-#include "node/service/clock_watch.h"
+#include "node/service/clock_monitor.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
-#include "node/service/version_watch.h"
+#include "node/service/version_monitor.h"
 
 namespace sidelink::node {
 
@@ -37,12 +37,12 @@ class RelayService {
     Histogram hold;
   };
 
-  RelayService(EventLoop& loop, RelayConfig config, Membership membership);
-  Result<> check_listed(const Membership& membership) const;
+  RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files);
+  Result<> check_listed(const MemberFiles& member_files) const;
   Result<> start_core();
   Result<> start_servers();
-  Result<> adopt(const Membership& membership);
-  const wire::Site& site() const { return *membership_.city->find(site_); }
+  Result<> adopt(const MemberFiles& member_files);
+  const wire::Site& site() const { return *member_files_.city->find(site_); }
 
   std::vector<relay::Twins> twins() const { return process_->core().relay().twins(clock_.now()); }
   Sample sample() const;
@@ -57,15 +57,15 @@ class RelayService {
   const RelayConfig config_;
   const Clock clock_;
   const Instant started_ = system_now();
-  Membership membership_;
+  MemberFiles member_files_;
   const SiteId site_;
   bool reloaded_ = true;
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
-  ClockWatch clock_watch_;
-  VersionWatch version_watch_;
+  ClockMonitor clock_monitor_;
+  VersionMonitor version_monitor_;
   Task sampler_;
   LedgerAlarms alarms_;
   Task alarm_reviewer_;

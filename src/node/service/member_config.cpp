@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "node/service/clock_watch.h"
+#include "node/service/clock_monitor.h"
 #include "wire/city_file.h"
 
 namespace sidelink::node {
@@ -49,8 +49,8 @@ size_t header_bytes(const wire::City& city) {
   return std::ranges::all_of(city.sites, is_ipv4, &wire::Site::address) ? kIpv4HeaderBytes : kIpv6HeaderBytes;
 }
 
-Result<Membership> load_membership(const MemberConfig& config, wire::Role role, WallTime wall,
-                                   const Membership* running) {
+Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
+                                      const MemberFiles* running) {
   Result<wire::City> city = wire::load_city(config.city);
   if (!city) return fail(city.error());
   Result<wire::Identity> identity = wire::load_identity(config.identity);
@@ -77,7 +77,7 @@ Result<Membership> load_membership(const MemberConfig& config, wire::Role role, 
                 name, text_of(credential.expiry), text_of(wall));
   if (!city->trust.accepts(credential, wall))
     return fail("{}: not signed by the fleet of {}", name, config.city.string());
-  return Membership{std::make_shared<const wire::City>(std::move(*city)), *identity};
+  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity};
 }
 
 }  // namespace sidelink::node

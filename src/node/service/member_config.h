@@ -19,7 +19,7 @@ struct MemberConfig {
   std::optional<TomlTable> file;  // that it was read from
 };
 
-struct Membership {
+struct MemberFiles {
   std::shared_ptr<const wire::City> city;
   wire::Identity identity;
 };
@@ -34,8 +34,8 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 
 // Also checks that the identity has that role, and that the city's fleet accepts it. On a reload, `running`
 // is what it is to replace: the member must stay the same, and the city must not go back.
-Result<Membership> load_membership(const MemberConfig& config, wire::Role role, WallTime wall,
-                                   const Membership* running = nullptr);
+Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
+                                      const MemberFiles* running = nullptr);
 void log_reload(const Result<>& outcome);
 
 // What a carrier bills for the IP and UDP headers of each datagram in that city.

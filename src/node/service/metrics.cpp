@@ -54,7 +54,7 @@ void Metrics::port(const std::string& link, const PortCounters& counters) {
   counter("send_errors", "Datagrams that the kernel would not take.", counters.send_errors, {{"link", link}});
 }
 
-void Metrics::membership(const Membership& member, bool reloaded) {
+void Metrics::member_files(const MemberFiles& member, bool reloaded) {
   gauge("city_version", "The version of the city file in use.", member.city->version);
   gauge("credential_expiry_timestamp_seconds", "When the credential in use expires.",
         member.identity.credential.expiry.time_since_epoch().count());

@@ -25,7 +25,7 @@ class Metrics {
   void gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
   void histogram(std::string_view name, std::string_view help, const Histogram& spans);
   void port(const std::string& link, const PortCounters& counters);
-  void membership(const Membership& member, bool reloaded);
+  void member_files(const MemberFiles& member, bool reloaded);
   void process();  // processor time and memory, under the usual names
 
   template <typename Name>

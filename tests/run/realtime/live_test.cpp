@@ -65,8 +65,8 @@ TEST(LiveRun, AReceiverPublishesTheCamerasOwnPictures) {
   std::set<uint64_t> pictures_seen;
   while (!ended && pictures_seen.size() < 3) {
     loop.run(node::system_now() + 20ms);
-    const auto camera = PictureTap::open(View{CarId{1}, CarId{1}}.file(folder.path()));
-    const auto screen = PictureTap::open(View{CarId{2}, CarId{1}}.file(folder.path()));
+    const auto camera = PictureTap::open(ViewId{CarId{1}, CarId{1}}.file(folder.path()));
+    const auto screen = PictureTap::open(ViewId{CarId{2}, CarId{1}}.file(folder.path()));
     if (!camera || !screen) continue;
     const FrameNumber number = screen->newest().value();
     const auto taken = camera->read(number);

@@ -1,0 +1,45 @@
+#include "lab/sim/partition.h"
+
+#include "base/result.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+// fd00::/8 is private. Then come the role, the owner's number, and which of its addresses this is.
+Address make_address(uint8_t role, uint32_t owner, uint32_t number) {
+  Address address{{0xfd, role}, 7400};
+  for (size_t i = 0; i < 4; ++i) {
+    address.ip[8 + i] = static_cast<uint8_t>(owner >> (24 - 8 * i));
+    address.ip[12 + i] = static_cast<uint8_t>(number >> (24 - 8 * i));
+  }
+  return address;
+}
+
+}  // namespace
+
+void Partition::run_until(RunTime end) {
+  {
+    const std::lock_guard lock(inbox_mutex_);
+    std::swap(inbox_, taken_);
+  }
+  for (Posted& posted : taken_) letters_.add(posted.due, posted.rank, std::move(posted.letter));
+  taken_.clear();
+  window_end_ = end;
+  run(letters_, end);
+}
+
+void Partition::post(Partition& to, RunTime due, Letter letter) {
+  if (&to == this) return letters_.add(due, rank_++, std::move(letter));
+  SIDELINK_ASSERT(due >= window_end_);
+  const std::lock_guard lock(to.inbox_mutex_);
+  to.inbox_.push_back({due, rank_++, std::move(letter)});
+}
+
+Address address_of(SiteId site) { return make_address(1, raw(site), 0); }
+Address address_of(CarId car, uint32_t address) { return make_address(2, raw(car), address); }
+CarId car_in(const Address& address) { return ByteReader(ByteView(address.ip).subspan(8)).get<CarId>(); }
+uint32_t address_number_in(const Address& address) {
+  return ByteReader(ByteView(address.ip).subspan(12)).get<uint32_t>();
+}
+
+}  // namespace sidelink::lab::sim

@@ -1,0 +1,40 @@
+// What the parts of one lab car share.
+#pragma once
+
+#include <functional>
+
+#include "base/ledger_entry.h"
+#include "base/random.h"
+#include "lab/record/recorder.h"
+#include "lab/scenario/plan.h"
+#include "lab/scenario/wall_clocks.h"
+#include "lab/world/interfaces.h"
+#include "media/picture.h"
+
+namespace sidelink::lab {
+
+struct EmulatedCarOptions {
+  WallTime wall_at_start = kSimulatedMidnight;
+  Entropy* entropy = nullptr;  // none: seeded
+  Duration decode_time{};      // added for each real frame, where the clock does not run while it is decoded
+
+  // For a car whose process may be killed: what it last stored, and how to store it.
+  std::vector<LedgerEntry> held_entries;
+  std::function<void(const std::vector<LedgerEntry>&)> store_entries;
+
+  // For real clips. A car's own frames come as a loss-free decoder gives them, with the car as their sender.
+  std::function<void(CarId car, CarId sender, FrameNumber, const media::Picture&, bool repaired)> on_picture;
+};
+
+struct CarContext {
+  const Scenario& scenario;
+  const VideoSpec& video;
+  const CarPlan& plan;
+  CarHost& host;
+  record::Recorder& recorder;
+  EmulatedCarOptions options;
+
+  Instant clock_now() const { return plan.clock.read(host.now()); }
+};
+
+}  // namespace sidelink::lab

@@ -1,0 +1,122 @@
+#include "lab/world/emulated_car.h"
+
+#include "lab/scenario/draw.h"
+
+namespace sidelink::lab {
+namespace {
+
+constexpr Duration kStoreEvery = 1s;
+
+}  // namespace
+
+EmulatedCar::EmulatedCar(const Scenario& scenario, const ConvoyPlan& convoy, uint32_t position,
+                         const Product& product, CarHost& host, record::Recorder& recorder,
+                         EmulatedCarOptions options)
+    : context_{scenario,          scenario.groups[convoy.group].video, convoy.cars[position], host, recorder,
+               std::move(options)},
+      convoy_(convoy),
+      position_(position),
+      product_(product),
+      radio_(host, scenario.groups[convoy.group].direct),
+      modem_(host, product) {}
+
+void EmulatedCar::start() {
+  const RunTime now = context_.host.now();
+  const Dice dice = Dice(context_.scenario.seed).of("car")[raw(context_.plan.id)][now.count()];
+  seeded_ = SeededEntropy(dice.bits());
+  car::Config config = product_.car_config(context_.plan.id);
+  config.held_entries = context_.options.held_entries;
+  process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
+                   context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
+                   [this](const ReceivedFrame& frame) { show(frame); });
+
+  for (uint32_t sender = 0; sender < position_; ++sender) {
+    if (std::vector<Span> spans = watch_spans(convoy_, position_, sender); !spans.empty())
+      screens_.emplace_back(context_, *process_, convoy_.cars[sender].id, std::move(spans));
+  }
+  if (!context_.plan.sessions.empty()) {
+    auto opened = Camera::open(context_, *process_, radio_);
+    if (opened) camera_ = std::move(*opened);
+    if (!opened) error_ = opened.error();
+  }
+  camera_wake_ = screens_wake_ = now;
+  store_wake_ = now + Duration(dice.below(kStoreEvery.count()));
+}
+
+void EmulatedCar::kill() {
+  camera_.reset();
+  screens_.clear();
+  process_.reset();
+  radio_.discard_waiting();
+  modem_.discard_waiting();
+  paused_ = false;
+}
+
+void EmulatedCar::set_coverage(SiteId site, ModemState modem) {
+  site_untold_ = site;
+  modem_.set_up(modem == ModemState::kUp);
+}
+
+void EmulatedCar::receive_direct(RunTime arrival, ByteView datagram) {
+  radio_.deliver(arrival, datagram);
+  process_->wake();
+}
+
+void EmulatedCar::receive_cellular(RunTime arrival, SiteId /*relay*/, ByteView datagram) {
+  modem_.deliver(arrival, datagram);
+  process_->wake();
+}
+
+void EmulatedCar::show(const ReceivedFrame& frame) {
+  const auto screen = std::ranges::find(screens_, frame.sender, &EmulatedScreen::sender);
+  SIDELINK_ASSERT(screen != screens_.end());
+  screen->take(frame);
+  screens_wake_ = std::min(screens_wake_, screen->next_wakeup());
+}
+
+void EmulatedCar::run_screens(RunTime now) {
+  screens_wake_ = kEndOfTime;
+  for (EmulatedScreen& screen : screens_) {
+    screen.advance(now);
+    screens_wake_ = std::min(screens_wake_, screen.next_wakeup());
+  }
+}
+
+void EmulatedCar::run_camera() {
+  while (camera_ && camera_->next_wakeup() <= context_.host.now()) {
+    if (const Result<> stepped = camera_->step(context_.host.now()); !stepped) {
+      error_ = stepped.error();
+      camera_.reset();
+    }
+  }
+  camera_wake_ = camera_ ? camera_->next_wakeup() : kEndOfTime;
+}
+
+void EmulatedCar::store_entries(RunTime now) {
+  context_.options.held_entries = car()->held_entries();
+  if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
+  store_wake_ = now + kStoreEvery;
+}
+
+RunTime EmulatedCar::advance() {
+  if (paused_ || !process_) return kEndOfTime;
+  const RunTime now = context_.host.now();
+  if (const auto site = std::exchange(site_untold_, std::nullopt))
+    process_->change().set_site(*site, process_->now());
+  if (screens_wake_ <= now) run_screens(now);
+  if (process_->due() <= recorded(now)) process_->run();
+  if (camera_wake_ <= now) run_camera();
+  if (store_wake_ <= now) store_entries(now);
+  return std::max(now + 1us,
+                  std::min({process_->due().time_since_epoch(), camera_wake_, screens_wake_, store_wake_}));
+}
+
+void EmulatedCar::record_held_entries() {
+  for (const LedgerEntry& entry : process_ ? car()->held_entries() : context_.options.held_entries) {
+    context_.recorder.add(record::HeldEntry{recorded(context_.host.now()),
+                                            context_.plan.id,
+                                            {entry.key.stream, entry.key.site, entry.up, entry.down}});
+  }
+}
+
+}  // namespace sidelink::lab

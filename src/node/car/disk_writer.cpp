@@ -1,0 +1,59 @@
+#include "node/car/disk_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidelink::node {
+namespace {
+
+// A killed car may lose its last second, and the write takes some of that.
+constexpr Duration kWriteEvery = 800ms;
+
+}  // namespace
+
+DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
+                       DriveRecorder* recorder, uint32_t revocations_known)
+    : car_(car),
+      watches_(watches),
+      file_(std::move(file)),
+      recorder_(recorder),
+      revocations_known_(revocations_known),
+      task_(loop, [this] { return cycle(); }) {
+  disk_.start();
+}
+
+DiskWriter::~DiskWriter() {
+  write();
+  disk_.finish();
+}
+
+Instant DiskWriter::cycle() {
+  if (!busy_) write();
+  return system_now() + kWriteEvery;
+}
+
+void DiskWriter::write() {
+  CarState state{.entries = car_.core().held_entries()};
+  for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
+       ++version)
+    state.revocations.push_back(std::move(*record));
+
+  FileAdditions traces;
+  if (recorder_ != nullptr) {
+    std::map<CarId, std::optional<StreamId>> watched;
+    for (const WatchStatus& watch : watches_.status()) watched[watch.car];
+    for (const car::HeardOffer& offer : car_.core().offers(car_.now()))
+      if (watched.contains(offer.car)) watched[offer.car] = offer.stream;
+    traces = recorder_->collect(watched);
+  }
+
+  busy_ = true;
+  disk_.loop().post([this, state = std::move(state), traces = std::move(traces)] {
+    const Result<> outcome = file_.save(state).and_then([&] { return append_to_files(traces); });
+    if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
+    failing_ = !outcome;
+    failures_ += outcome ? 0 : 1;
+    busy_ = false;
+  });
+}
+
+}  // namespace sidelink::node

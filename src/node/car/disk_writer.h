@@ -1,0 +1,41 @@
+// Takes what a car must keep to the disk, on a thread of its own: its state, and the traces of a drive.
+#pragma once
+
+#include <atomic>
+
+#include "node/car/car_process.h"
+#include "node/car/drive_recorder.h"
+#include "node/car/state_file.h"
+#include "node/car/watches.h"
+#include "node/io/loop_thread.h"
+
+namespace sidelink::node {
+
+class DiskWriter {
+ public:
+  // `recorder` may be null. `revocations_known` is the city file's revocation version.
+  DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
+             DriveRecorder* recorder, uint32_t revocations_known);
+  // Writes once more and waits for it. The loop must have stopped.
+  ~DiskWriter();
+
+  uint64_t failures() const { return failures_; }
+  bool failing() const { return failing_; }
+
+ private:
+  Instant cycle();
+  void write();
+
+  CarProcess& car_;
+  const Watches& watches_;
+  StateFile file_;  // the disk thread's
+  DriveRecorder* recorder_;
+  uint32_t revocations_known_;
+  std::atomic<bool> busy_ = false;
+  std::atomic<bool> failing_ = false;
+  std::atomic<uint64_t> failures_ = 0;
+  LoopThread disk_;
+  Task task_;
+};
+
+}  // namespace sidelink::node
