@@ -15,8 +15,9 @@ constexpr double kWasteShare = 0.19;
 constexpr Duration kKeptForBursts = 400ms;
 
 // A burst's frames of fixed size may each cost only this long's income, to leave some against a freeze. But
-// most outages are short, so a frame that is wholly lost may cost more, until little is left.
+// most outages are short, so in one a frame that is wholly lost may cost more, until little is left.
 constexpr Duration kBurstPriceMax = kFreeze;
+constexpr double kOutageLoss = 0.9;
 constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;
 constexpr Duration kPlenty = 2 * kBurstPriceMax;
 
@@ -85,7 +86,8 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
   const double market = market_.price(supply, now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
-  const bool outage = asks.front()->wanted.size() == frame.packets.size();
+  const Ask& first = *asks.front();
+  const bool outage = first.burst_loss > kOutageLoss && first.wanted.size() == frame.packets.size();
   if (outage && supply.front() > income(kPlenty)) return income(kOutagePriceMax);
   return std::min(market, income(kBurstPriceMax));
 }
