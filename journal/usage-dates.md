@@ -45,6 +45,10 @@ only the car counts those bytes.
 Seed 7502793 found its relative. A car stored a handshake without a date, learnt the date, reported it, and was killed before its next store.
 The next run dated the stored copy after midnight. Such bytes now wait 1.5 s before they are reported.
 
+The outside check found another. A car's peer had had a wrong clock when they met, and the car then came alone to a relay that had restarted three days behind. Three
+clocks disagreed, so the relay's stood, and 24 kB were billed twice. A car whose own clock has been confirmed, by a relay too, now brings that as its witness. A wrong relay
+still cannot confirm itself, since the car's own clock must agree.
+
 ## Credentials
 
 They still expire by the machine's own clock, since a time that members vote on would let expired members vote themselves back in. A clock

@@ -14,6 +14,7 @@ void Calendar::update(WallTime own, Instant now) {
 }
 
 std::optional<WallTime> Calendar::witness() const {
+  if (error_ == 0s) return time_;
   return witness_ ? std::optional(witness_->read(now_)) : std::nullopt;
 }
 

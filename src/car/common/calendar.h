@@ -18,6 +18,7 @@ class Calendar {
   // These are as of the last update().
   std::optional<WallTime> time() const { return time_; }
   std::optional<std::chrono::seconds> error() const { return error_; }  // of its own clock
+  // A second clock for a relay to weigh: one that has confirmed our own, or else the other car's.
   std::optional<WallTime> witness() const;
 
  private:
