@@ -34,7 +34,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 ## Security
 
 - [Only the sender can make a frame; recorded joins; video only while watched](frame-tags.md)
-- [Sealing datagrams: OpenSSL's GCM mode, without EVP's GCM](sealing.md)
+- [Sealing datagrams: which GCM](sealing.md)
 - [Revocation and rotation: one signed chain of small records](revocation.md)
 - [Showing that outsiders change nothing, and fuzzing behind the authentication](security-tests.md)
 
@@ -78,4 +78,4 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [The check from outside](outside-check.md)
 - [The upgrade to 0.2.0, and a pilot's first day](upgrade.md)
 - [The baseline, and what has changed since](baseline.md)
-- [An independent design review](design-review.md)
+- [Two independent design reviews](design-review.md)

@@ -43,3 +43,66 @@ above, which are a few lines each; searching for names and library calls did.
 - **Three Python helpers find free ports**, in two benchmarks and the program tests, which share no package.
 - **Hand-made parts.** The [event loop](event-loop.md) and the [replication](ledger-replication.md) have their own entries. The CSV
   reader, the Noise handshake and the RTP code were not weighed against libraries here.
+
+# The second review, before 0.2.0
+
+A model that had written none of the code read it, after nine others had changed much of it at once. It read nearly all of `src/car/path`
+and `src/car/sending`, the classes that join a car, a receiver, a relay and a car's process, and the lab's main headers. The rest
+was searched by script, for repeated lines, names defined twice, symbols and fields that nothing uses, and comments that name what is gone.
+`src/media` and the ledger's replication were searched, and hardly read.
+
+## Counts
+
+| | 6ff8630 | before the review (db5da59) | after (e364873) |
+| --- | --- | --- | --- |
+| `src/car`: lines | 5,645 | 6,874 | 6,893 |
+| `src/car`: named constants | 184 | 169 | 170 |
+| `src/car`: `static_assert`s | 0 | 12 | 12 |
+| `src/car/path`: lines | [1,565](repair-path.md) | 1,309 | 1,314 |
+| `src/car/path`: named constants | about 48 | 18 | 18 |
+| `src/lab`: lines | 14,344 | 16,917 | 16,916 |
+| `src`: lines | 41,764 | 55,734 | 55,763 |
+| `src`: files over 400 lines | | 1 | 0 |
+| `docs/architecture.md`: words | | 1,086 | 656 |
+
+The path's figures for 6ff8630 include its allowance, which is now some 70 lines in `src/car/common`. So the review made the source clearer,
+and no smaller: longer names and comments cost what the removals saved.
+
+## Found and changed
+
+| finding | change |
+| --- | --- |
+| Our own counter mode, HMAC and HKDF | OpenSSL's (f8367bb). [Sealing](sealing.md#later-openssls-own-gcm-hmac-and-hkdf) has the figures |
+| One name for several things: `Stage` (three), `Key`, `Range`, `Ask`, `Membership`, `Offer`, `Room`, `Backhaul`, `Convoy`, `Vehicle`, `Screen`, `Modem`, `Road`, `Site`, `Session`, `Channel`, `Message`, `Span`, `Timeline`, `Histogram`, `CellularDatagram` and more | One of each pair says what it is, such as `RowKey`, `EmulatedConvoy` and `MeteredDatagram` (fa69bf0) |
+| A watch was a car's interest in a stream, and also four classes that log trouble | Those are monitors, and a `TwinDetector` |
+| `next_wake` and `next_wakeup` for one thing | `next_wakeup` |
+| Names that needed a glossary: `Rig`, `Post`, `Crew`, `Tether`, `Keeper`, `Witness`, `Fitting`, `Appendix`, `holding`, `ample`, `kClosings` | `CarContext`, `WorkerContext`, `LocalCars`, `CarTunnel`, `DiskWriter`, `SiteIncarnation`, `SimAssignment`, `FileAdditions`, `large_refused`, `covers_a_search`, `kBallots` |
+| Some 25 comments that leaned on their neighbours, such as "Only that may be paid for out of the last of these bytes" | Rewritten. Credit and income are now defined where they first appear. A search for diary phrases found none |
+| Written twice: `Day`, the shortening of a key, the size of IP headers (three times), a bare 300 bytes of credit | Once each |
+| Dead or nearly: a wire constant, the lab's `Backhaul::connects` (only a test used it), and its `Backlog` template (one user was left) | Removed. The test of cuts now goes through `carry`, as runs do |
+| `udp_socket.cpp` had 432 lines | Its socket options have their own file |
+| Two assertions pinned tuned values: two dependent frames in a burst, and three packets in a mild one | They assert the behaviour. No whole test only pinned a constant, among those of the car's estimators, pricing and sizing, or the relay's gauges |
+
+After all of it, `sidelink sim` wrote the same records and summary, byte for byte, for `faults` in full and for 20 s of `handoff`,
+`short-sessions` and `stuttering-relay`. Every planted patch still applies.
+
+## Left, and why
+
+- **`src/lab` is still 30% of the source.** Almost nothing in it is unused, and its large parts are in the released manual: the run on
+  several machines, the demo, the report and the ceiling. Making it smaller means dropping one of those. The simulator's huge pages save a
+  quarter of a large run's time, and `loss_chance` is how the link tests read the model.
+- **The emulated radio's queue is reckoned twice,** in `DirectChannel` and in `RadioPort`, which may be in another process. When the first
+  learnt to drop datagrams (2ce79e0) the second did not, so on an overloaded radio a car was told of a longer queue than it had. With one rule for both,
+  four convoys missed 12.6% of frames against 11.9% at 2 Mbps, 13.1% against 13.3% at 3, and the same at 24. That changes results, so it was not part of the review.
+- **`peer_missing` is a leftover.** A relay sets it, and no car reads it. The reply that carries it still shows that the relay is alive, so
+  removing it would change both the wire and failover.
+- **The path has a state machine, but it is not yet simple.** `Path` and its two subclasses share a dozen protected fields through eight
+  virtual functions, and `SenderPath::preferred` has three rules in a row. It is now the hardest code to follow.
+- **Constants are tuned, though fewer.** `Audience::renew_credit` and `Receiver` still have bare numbers. Deriving them needs measurements.
+- **Names that mean the same kind of thing stay shared:** `Config`, `Context`, `Counter`, `Output` and `Options`. So do a few that are private
+  to one file, and `Request`, which is HTTP's word and the protocol's. A relay's `incarnation` is random, while the ledger's is ordered.
+  One receiver is still a `Watcher` to the audience and a `Peer` to the path.
+- **The classes that join the parts are small:** `car.cpp` has 299 lines, `relay.cpp` 231 and `car_service.cpp` 366. The last also holds the
+  locks around its feed, and is the next to split.
+- **Four functions serve only tests:** `Car::last_round_trip` (a fault test), `loss_chance`, `CsvFile::parse` and `QueryClient::entries`.
+- `.tally` stays as a file's extension, because the released manual names it.

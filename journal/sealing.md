@@ -1,4 +1,4 @@
-# Sealing datagrams: OpenSSL's GCM mode, without EVP's GCM
+# Sealing datagrams: which GCM
 
 ## The problem
 
@@ -53,3 +53,21 @@ it and the processor has VAES. The comparison with EVP's GCM, and the flipped bi
 
 It has one flaw: every call clears a global error number, so threads fight over a cache line. Millions of video seals a second on
 1, 8, 16 and 24 threads were 9, 21, 23 and 28, against OpenSSL's 2, 11, 18 and 26. On more cores than that, OpenSSL may win.
+
+## Later: OpenSSL's own GCM, HMAC and HKDF
+
+The [second design review](design-review.md) asked whether our counter mode, HMAC and HKDF earn anything that a user would notice.
+Nanoseconds, the best of 15 rounds in one run on the busy machine, with OpenSSL 3.0.19:
+
+| operation | ours (bc7453d) | OpenSSL's own | ipsec-mb |
+| --- | --- | --- | --- |
+| seal 40 B readable | 77 | 258 | 24 |
+| seal 1,200 B readable | 267 | 455 | 75 |
+| seal a video packet | 510 | 690 | 121 |
+| HMAC of 48 B | 485 | 1,890 | |
+| HKDF with two outputs | 1,365 | 3,888 | |
+
+They do not. A datagram costs 0.18 µs more, and only where ipsec-mb is not used, as on ARM64. By that figure a car that seals 450 packets a second
+loses 0.01% of a core, and a relay with 10,000 cars, at some 150,000 seals and opens a second, about 3%. ARM64 itself was not timed. An attach
+costs 4 µs more, and a handshake about 10 µs in some hundreds. All three are now OpenSSL's (f8367bb), and the bytes are the same.
+`bench/sealing` compares OpenSSL with ipsec-mb.
