@@ -44,3 +44,4 @@ The view of a leader whose fixes had stopped was still shown 5 s later. That is 
 **Key files were slow.** For 40,000 cars `init` took 55 s and `renew` 78 s, little of it in user code: each file is synced, and then its folder.
 They are now written on several threads, so that the disk commits them together, and each is as safe as before. For 3,000 cars, 8 threads took
 3.3 to 4.0 s for `init` and 2.7 to 2.9 s for `renew`; 32 took 4.1 to 4.5 s and 2.8 to 3.0 s, and spent more in the kernel. So there are 8.
+With them, 40,000 cars take 21 s and 26 s.

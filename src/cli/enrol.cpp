@@ -33,11 +33,11 @@ Result<int> run(const Options& options) {
   for (const uint32_t id : *ids) {
     if (const Result<> free = check_replaceable(*folder, role, id); !free) return fail(free.error());
   }
-  for (const uint32_t id : *ids) {
-    if (const auto issued = folder->issue(role, id, options.days); !issued) return fail(issued.error());
-    if (ids->size() <= kListedMax) fmt::print("{}\n", folder->key_path(role, id).string());
-  }
-  if (ids->size() > kListedMax) {
+  if (const Result<> issued = folder->issue_all(role, *ids, options.days); !issued)
+    return fail(issued.error());
+  if (ids->size() <= kListedMax) {
+    for (const uint32_t id : *ids) fmt::print("{}\n", folder->key_path(role, id).string());
+  } else {
     fmt::print("Wrote {} key files, from {} to {}\n", ids->size(),
                folder->key_path(role, ids->front()).string(), folder->key_path(role, ids->back()).string());
   }

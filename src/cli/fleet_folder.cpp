@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/number.h"
+#include "base/parallel.h"
 
 namespace sidelink::cli {
 namespace {
@@ -74,6 +75,12 @@ Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days
   wire::Identity identity = fleet_.issue(role, id, entropy, expiry_after(days));
   identity.previous_exchange = previous;
   return wire::save_identity(key_path(role, id), identity).map([&] { return identity; });
+}
+
+Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) const {
+  return for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
+    return issue(role, ids[i], days).map([](const wire::Identity&) {});
+  });
 }
 
 Result<> FleetFolder::issue(wire::Site& site, int days,

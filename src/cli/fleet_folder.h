@@ -14,7 +14,8 @@ namespace sidelink::cli {
 
 inline constexpr int kValidDays = 90;
 inline constexpr size_t kMembersAtOnceMax = 100'000;
-inline constexpr size_t kListedMax = 20;  // for more members, a command prints a summary
+inline constexpr size_t kListedMax = 20;      // for more members, a command prints a summary
+inline constexpr size_t kKeyFilesAtOnce = 8;  // each is synced, and a disk commits them together
 
 // Locked for as long as it lives, because two commands at once would fork the chain of records.
 class FleetFolder {
@@ -31,6 +32,7 @@ class FleetFolder {
   // New keys for a member, in its key file.
   Result<wire::Identity> issue(wire::Role role, uint32_t id, int days,
                                const std::optional<wire::ExchangeKeys>& previous = {}) const;
+  Result<> issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) const;
   // The same for a site's relay, whose entry in the city it also sets.
   Result<> issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous = {}) const;
   // An error unless this fleet signed the credential, and has not since withdrawn it. It may have expired.

@@ -1,4 +1,6 @@
 // `sidelink init`: a new fleet, with its city file, keys and configs that run as they are.
+#include <numeric>
+
 #include "base/number.h"
 #include "cli/member_templates.h"
 #include "cli/sites_file.h"
@@ -78,11 +80,11 @@ Result<> enrol_members(FleetFolder& folder, const Options& options) {
       return done;
   }
   if (Result<> saved = folder.save(); !saved) return saved;
-  for (uint32_t id = 1; id <= options.cars; ++id) {
-    Result<> done = folder.issue(Role::kCar, id, options.days).and_then([&](const wire::Identity&) {
-      return options.radio.empty() ? write_trial_car_config(folder, id, options.cars) : Result<>();
-    });
-    if (!done) return done;
+  std::vector<uint32_t> cars(options.cars);
+  std::iota(cars.begin(), cars.end(), 1);
+  if (Result<> issued = folder.issue_all(Role::kCar, cars, options.days); !issued) return issued;
+  for (uint32_t id = 1; options.radio.empty() && id <= options.cars; ++id) {
+    if (Result<> done = write_trial_car_config(folder, id, options.cars); !done) return done;
   }
   return folder.issue(Role::kOperator, 1, options.days).and_then([&](const wire::Identity&) {
     return options.radio.empty() ? Result<>() : write_car_config(folder, options.radio);

@@ -1,4 +1,5 @@
 // `sidelink renew`: a later expiry for the same keys, signed by the newest fleet key.
+#include "base/parallel.h"
 #include "cli/fleet_folder.h"
 
 namespace sidelink::cli {
@@ -42,12 +43,18 @@ Result<int> run(const Options& options) {
     if (files.empty()) return fail("{}: holds no key files of cars, relays or operators", given.string());
     all.insert(all.end(), files.begin(), files.end());
   }
+  std::vector<Result<WallTime>> expiries(all.size());
+  std::ignore = for_each_index(all.size(), kKeyFilesAtOnce, [&](size_t i) {
+    expiries[i] = renew(*folder, all[i], options.days);
+    return Result<>();
+  });
   size_t failures = 0;
   WallTime earliest = WallTime::max();
-  for (const std::filesystem::path& path : all) {
-    if (const Result<WallTime> expiry = renew(*folder, path, options.days)) {
+  for (size_t i = 0; i < all.size(); ++i) {
+    if (const Result<WallTime>& expiry = expiries[i]) {
       earliest = std::min(earliest, *expiry);
-      if (all.size() <= kListedMax) fmt::print("{}: good until {}\n", path.string(), wire::date_of(*expiry));
+      if (all.size() <= kListedMax)
+        fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(*expiry));
     } else if (++failures <= kListedMax) {
       fmt::print(stderr, "sidelink: {}\n", expiry.error().message);
     }

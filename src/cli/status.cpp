@@ -46,8 +46,10 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
   }
   for (const RelayReport& report : reports) {
     if (report.status && missing.erase(raw(report.site)) > 0)
-      fmt::print("Site {} is running, but relays that need it cannot reach it. Check the backhaul.\n",
-                 raw(report.site));
+      fmt::print(
+          "Site {} is running, but relays that need it cannot reach it. Check the backhaul, and that all run "
+          "the same release.\n",
+          raw(report.site));
   }
   if (!missing.empty()) {
     fmt::print(

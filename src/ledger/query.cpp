@@ -3,11 +3,9 @@
 // is not on all of them is written back before it is given out.
 #include "ledger/query.h"
 
-#include <atomic>
 #include <future>
-#include <mutex>
-#include <thread>
 
+#include "base/parallel.h"
 #include "ledger/bill.h"
 
 namespace sidelink::ledger {
@@ -168,23 +166,7 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
 
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
   if (filter.car) return work(shard_of(*filter.car));
-  std::atomic<size_t> next = 0;
-  std::mutex mutex;
-  Result<> outcome;
-  const auto work_on = [&] {
-    for (size_t shard = next++; shard < kShards; shard = next++) {
-      Result<> done = work(static_cast<Shard>(shard));
-      const std::scoped_lock lock(mutex);
-      if (outcome) outcome = std::move(done);
-      if (!outcome) return;
-    }
-  };
-  {
-    std::vector<std::jthread> workers;
-    while (workers.size() + 1 < threads) workers.emplace_back(work_on);
-    work_on();
-  }
-  return outcome;
+  return for_each_index(kShards, threads, [&](size_t shard) { return work(static_cast<Shard>(shard)); });
 }
 
 Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {

@@ -7,6 +7,8 @@
 namespace sidelink::relay {
 namespace {
 
+constexpr size_t kOldVersionSendersMax = 64;
+
 // A car waits this long for the answer to a closing report, and its stream keeps bytes aside for it.
 constexpr Duration kClosingWaitMax = 1500ms;
 
@@ -32,7 +34,7 @@ struct Relay::Parts {
   Sessions sessions{context, accounts, known_cars};
   Forwarder forwarder{context, sessions};
   Lookahead lookahead{sessions, accounts};
-  std::optional<Address> old_version_from;
+  std::vector<Address> old_version_senders;
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
@@ -160,7 +162,9 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
   if (wire::is_version_1(datagram)) {
-    parts_->old_version_from = from;
+    std::vector<Address>& senders = parts_->old_version_senders;
+    if (senders.size() < kOldVersionSendersMax && std::ranges::find(senders, from) == senders.end())
+      senders.push_back(from);
     return parts_->context.counters.add(Counter::kOldVersion);
   }
   if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
@@ -224,7 +228,9 @@ Load Relay::load(Instant now) const {
           .room = static_cast<double>(parts_->context.room(now)) / wire::kRoomFull};
 }
 
-std::optional<Address> Relay::old_version_from() const { return parts_->old_version_from; }
+std::vector<Address> Relay::take_old_version_senders() {
+  return std::exchange(parts_->old_version_senders, {});
+}
 
 const Counters<Counter>& Relay::counters() const { return parts_->context.counters; }
 

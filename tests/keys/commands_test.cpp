@@ -126,6 +126,18 @@ TEST_F(KeyCommands, ARevokedCarStaysOutUntilItHasNewKeys) {
   EXPECT_FALSE(admits(stolen, city()));
 }
 
+TEST_F(KeyCommands, ManyCarsEachGetTheirOwnKeysAndRenewal) {
+  ASSERT_EQ(error_of("enrol car 100-199 --days 2"), "");
+  ASSERT_EQ(error_of("revoke car 150"), "");
+  EXPECT_THAT(error_of("renew . --days 30"), testing::AllOf(HasSubstr("car-150.key: car 150 was revoked"),
+                                                            HasSubstr("Renewed 107 key files")));
+  for (uint32_t id = 100; id < 200; ++id) {
+    const Identity car = member(fmt::format("car-{}", id));
+    EXPECT_EQ(car.credential.id, id);
+    EXPECT_EQ(admits(car, city(), 10), id != 150) << id;
+  }
+}
+
 TEST_F(KeyCommands, RevocationsRunAtOnceAreAllKept) {
   std::vector<std::jthread> operators;
   for (int car = 1; car <= 4; ++car)

@@ -3,6 +3,7 @@
 import functools
 import re
 import shutil
+import socket
 import tomllib
 from pathlib import Path
 
@@ -36,6 +37,20 @@ class Upgrade(FleetTest):
         for number, car in enumerate(cars, 1):
             until(f"car {number} has a relay", lambda: car.api("GET", "status")["relay"] is not None)
             until(f"car {number} is billed", lambda: self.billed("--car", str(number)) > 0)
+
+    def test_each_party_on_the_old_wire_is_named(self) -> None:
+        sites = tomllib.loads((self.folder / "city.toml").read_text())["sites"]
+        ports = [int(site["address"].split(":")[1]) for site in sites]
+        self.sidelink("renew", "relay-0.key")
+        relay = self.start("relay", 0)
+        parties = {"relay 1": ports[1], "a car": free_port(), "relay 2": ports[2]}
+        for port in parties.values():
+            with socket.socket(type=socket.SOCK_DGRAM) as old:
+                old.bind(("127.0.0.1", port))
+                old.sendto(bytes([0x28]) + bytes(226), ("127.0.0.1", ports[0]))
+        for who, port in parties.items():
+            named = f"{who} at 127.0.0.1:{port} speaks version 1"
+            until(f"{who} is named", lambda: named in relay.log.read_text())
 
     def test_rotations_that_were_begun_can_be_finished(self) -> None:
         self.sidelink("rotate", "relay", "1", "--finish")

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kThreads = 16;
 constexpr Duration kConnectTimeout = 3s;
 constexpr int kOk = 200;
+constexpr int kNotFound = 404;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ class QueryClient::Session {
       lane.failure = Error{fmt::format("{} at {}", explain(response.error(), lane), to_string(site->query))};
       return fail(*lane.failure);
     }
+    if (response->status == kNotFound) return fail("it runs another release of sidelink");
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
     return std::move(response->body);

@@ -27,6 +27,7 @@ class RelayProcess {
 
   Result<> set_city(const std::shared_ptr<const wire::City>& city);
   Result<> write_off(std::span<const SiteId> sites);
+  std::vector<Address> take_old_version_senders() { return core_->relay().take_old_version_senders(); }
   void set_identity(const wire::Identity& identity) { core_->relay().set_identity(identity); }
 
   // Sends its cars elsewhere and saves its entries, serving all the while. `done` is told, within

@@ -201,11 +201,12 @@ Instant RelayService::review_alarms() {
   const relay::Relay& relay = process_->core().relay();
   clock_monitor_.look_at_cars(relay.counters()[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(),
                               now);
-  if (const std::optional<Address> old = relay.old_version_from()) {
-    const auto site = std::ranges::find(member_files_.city->sites, *old, &wire::Site::address);
+  for (const Address& old : process_->take_old_version_senders()) {
+    const auto site = std::ranges::find(member_files_.city->sites, old, &wire::Site::address);
     const std::string who =
         site == member_files_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
-    version_monitor_.look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(*old), now);
+    version_monitors_[who].look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(old),
+                                now);
   }
   return system_now() + kAlarmsEvery;
 }

@@ -2,6 +2,8 @@
 // It belongs to the loop's thread.
 #pragma once
 
+#include <map>
+
 #include "ledger/service/query_server.h"
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
@@ -65,7 +67,7 @@ class RelayService {
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
   ClockMonitor clock_monitor_;
-  VersionMonitor version_monitor_;
+  std::map<std::string, VersionMonitor> version_monitors_;  // one for each relay, and one for all cars
   Task sampler_;
   LedgerAlarms alarms_;
   Task alarm_reviewer_;
