@@ -28,7 +28,7 @@ Result<Period> read_days(const CsvFile& file, const CsvRow& row, DateOrder order
   for (const auto& [name, end] : {std::pair{"from", &Period::first}, std::pair{"to", &Period::last}}) {
     const Result<size_t> column = file.column(name);
     if (!column || row.fields[*column].empty()) continue;
-    const Result<Period> date = read_date(file, row, *column, order);
+    Result<Period> date = read_date(file, row, *column, order);
     if (!date) return date;
     days.*end = (*date).*end;
     if (days.first > days.last) return fail(file.error(row, *column, "it is before the first day"));
