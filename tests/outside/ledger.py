@@ -106,7 +106,7 @@ def _check_complete(record: Record, start: float, stop: float, verdict: Verdict)
         if not sure:
             verdict.fail("ledger.no_settled_answer", start, f"no sure answer by {stop} s")
             return
-        billed, metered = _billed(drive, sure[-1]), _metered(drive, stop)
+        billed, metered = _billed(drive, sure[0]), _metered(drive, stop)
         gap += (billed - metered).total() + (metered - billed).total()
         total += metered.total()
         arrived = {seen.mark for seen in drive.delivered}

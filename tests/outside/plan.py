@@ -131,10 +131,10 @@ class Plan:
         self.addresses: list[Address] = [(a.split(":")[0], int(a.split(":")[1])) for a in addresses]
         self.sites = range(len(addresses))
         self.cameras_stop = 3 + rounds * _ROUND
-        self.closing = 0.85 * self.cameras_stop
+        self.closing = 0.6 * self.cameras_stop
         self.cars_stop = self.cameras_stop + 2
         self.settled = self.cars_stop + 4
-        self.blackout = self.settled + 2
+        self.blackout = self.settled + 5
         self.end = self.blackout + 9
         draw = random.Random(seed)
         self.convoys: list[Convoy] = []

@@ -1,8 +1,9 @@
 """The operator's role: asks the ledger all through the run, and closes the day under load."""
 
+import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from .machine import Clock, Log
@@ -18,7 +19,11 @@ def day_of(unix_time: float) -> str:
 
 
 def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None:
-    """A query starts every second, whether or not the last has come back. Every third is a summary."""
+    """A query starts every second, and every third is a summary.
+
+    They pile up behind a slow one, but only to one for each processor: no promise says how quick they are.
+    """
+    room = len(os.sched_getaffinity(0))
     log = Log(path)
     log.add("start", clock.start)
 
@@ -36,13 +41,14 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
             time.sleep(1)
         return True
 
-    with ThreadPoolExecutor(24) as pool:
-        work = []
+    with ThreadPoolExecutor(room + 2) as pool:
+        work: list[Future[bool]] = []
         for second in range(int(plan.end) - 1):
             clock.sleep_until(second + 0.25)
             summary = second % 3 == 0 and second < plan.cars_stop
             by = _SUMMARIES[second // 3 % len(_SUMMARIES)] if summary else IN_FULL
-            work.append(pool.submit(ask, by, "--by", by))
+            if sum(not one.done() for one in work) < room:
+                work.append(pool.submit(ask, by, "--by", by))
             if second == int(plan.closing):
                 work += [pool.submit(close), pool.submit(close)]
         for finished in work:

@@ -244,6 +244,12 @@ class Failover(Doctored):
                 for side in (self.drive.up, self.drive.delivered))
             self.assert_broken("failover.no_repair_path")
 
+    def test_a_receiver_that_has_shown_nothing_needs_a_path_too(self) -> None:
+        self.only_faults(Fault("kill", self.drive.convoy.site(self.car, 0), 3, 7))
+        self.outputs.clear()
+        self.drive.delivered = []
+        self.assert_broken("failover.no_repair_path")
+
     def test_a_relay_that_answers_too_slowly_is_no_path(self) -> None:
         self.only_faults(*(Fault("lag", site, 3, 7) for site in self.record.plan.sites))
         self.assert_broken("failover.no_repair_path")

@@ -29,6 +29,8 @@ class Viewer:
         self.cell = [one for one in drive.convoy.cell if one.who in self.pair]
         self.shown = shown(drive, car)
         self._blanks = [output.at for output in drive.outputs[car] if output.number == VIEW_LOST]
+        self._feedback = [sent.at for sent in drive.aired
+                          if sent.car == car and sent.message.kind == wire.DIRECT_FEEDBACK]
         self._trips = self._round_trips()
         self._onsets = {fault: list(self._find_onsets(fault)) for fault in drive.faults}
 
@@ -65,13 +67,18 @@ class Viewer:
         gaps = [one for one in self.cell
                 if one.kind != "slow" or fault.kind in _USELESS and one.amount >= LIFE]
         for began, applied in self.onsets(fault):
-            start = max(began, self.joined(frames))
+            start = max(began, self._admitted(frames))
             for one in gaps:
                 if one.at < start + LIMIT and start < one.until:
                     start = one.until
             if start < fault.until and frames[-1].captured >= start + LIMIT:
                 earliest = max(applied, frames[0].captured)
                 yield Wait(start, min((end for first, end in self._trips if first >= earliest), default=inf))
+
+    def _admitted(self, frames: list[Frame]) -> float:
+        """A receiver has need of a path from its first feedback, even if it has shown nothing."""
+        return min(self.joined(frames),
+                   next((at for at in self._feedback if at >= frames[0].deadline), inf))
 
     def _find_onsets(self, fault: Fault) -> Iterator[Span]:
         span = self.drive.faults[fault]
