@@ -29,7 +29,7 @@ _CELL_TROUBLES = (("slow", 1, 4, 0.060), ("no service", 1, 1.5, 0), ("slow", 0, 
 # Kind, length and delay.
 _CAMERA_TROUBLES = (("lag", 3, 0.020), ("dark", 4, 0), ("lag", 3, 0.040), ("stall", 0.1, 0),
                     ("backlog", 0.6, 0), ("lag", 3, 0.100), ("stall", 1, 0), ("lag", 3, 0.250),
-                    ("stall", 3.5, 0), ("backlog", 0.15, 0), ("lag", 3, 0.600))
+                    ("stall", 3.5, 0), ("backlog", 0.15, 0), ("lag", 3, 0.600), ("creep", 5, 0.120))
 
 Address = tuple[str, int]
 
@@ -71,6 +71,7 @@ class Trouble:
     slow                each cellular leg takes `amount` seconds more
     no service, dead    nothing passes; the car is told so, or is not
     lag, backlog        pictures come `amount` seconds late, or wait until the end; their timestamps are true
+    creep               their lag builds up to `amount`, as behind an encoder that is too slow
     dark, stall         frames have a twentieth of their size, or there are none
     car, relay          that member's wall clock is `amount` seconds ahead
     """

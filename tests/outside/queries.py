@@ -22,6 +22,7 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
     """A query starts every second, and every third is a summary.
 
     They pile up behind a slow one, but only to one for each processor: no promise says how quick they are.
+    Once the cars have stopped they go one at a time, and the first after settling waits for none.
     """
     room = len(os.sched_getaffinity(0))
     log = Log(path)
@@ -47,7 +48,8 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
             clock.sleep_until(second + 0.25)
             summary = second % 3 == 0 and second < plan.cars_stop
             by = _SUMMARIES[second // 3 % len(_SUMMARIES)] if summary else IN_FULL
-            if sum(not one.done() for one in work) < room:
+            waiting = sum(not one.done() for one in work)
+            if waiting < (room if second < plan.cars_stop else 1) or second == int(plan.settled):
                 work.append(pool.submit(ask, by, "--by", by))
             if second == int(plan.closing):
                 work += [pool.submit(close), pool.submit(close)]

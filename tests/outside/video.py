@@ -21,6 +21,7 @@ _PARAMETER_SETS = [bytes.fromhex("6742c01fda79"), bytes.fromhex("68ce3c80")]
 _FRAGMENT, _AGGREGATE, _FRAGMENT_BYTES = 28, 24, 1400
 # The declared delay must be no less than the true one, and the send call takes a moment.
 _SEND_ALLOWANCE = 0.0002
+_CREEP = 0.1
 
 
 def _digest(units: list[bytes]) -> str:
@@ -85,6 +86,8 @@ class Camera:
                 due = max(due, at)
             elif trouble.kind == "stall":
                 continue
+            elif trouble.kind == "creep":
+                due = max(due, at + min(trouble.amount, _CREEP * (at - trouble.at)))
             else:
                 due = max(due, trouble.until if trouble.kind == "backlog" else at + trouble.amount)
             found.append((due, due - at))
