@@ -38,7 +38,8 @@ class Http(FleetTest):
                 time.sleep(0.2)
 
     def test_a_header_with_no_end_is_refused(self) -> None:
-        for start in b"GET /", b"GET /health HTTP/1.1\r\nX: ", b"GET /health HTTP/1.1\r\n" + b"X: y\r\n" * 9999:
+        line = b"GET /health HTTP/1.1\r\n"
+        for start in b"GET /", line + b"X: ", line + b"X: y\r\n" * 9999:
             client = self.connect(self.relays[0].http)
             client.sendall(start + b"y" * 100_000)
             self.assertIn(b" 431 ", client.recv(100))

@@ -37,7 +37,7 @@ class Links(NamespaceTest):
     def test_a_congested_radio_is_named_and_holds_no_stale_video(self) -> None:
         sender, receiver = self.pair(ipv6=True)
         self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 200kbit burst 3k limit 10m")
-        until("it is named", lambda: "too slow" in (sender.api("GET", "status")["streaming"]["trouble"] or ""))
+        until("it says", lambda: "too slow" in (sender.api("GET", "status")["streaming"]["trouble"] or ""))
         self.assertIn("the radio is too slow", sender.log.read_text())
         backlog = json.loads(self.shell(sender.prefix, "tc -s -j qdisc show dev radio0"))[0]["backlog"]
         self.assertLess(backlog, 2 * 16_667)  # two frames

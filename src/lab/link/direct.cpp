@@ -100,6 +100,10 @@ bool DirectConditions::lost(uint32_t from, uint32_t to, RunTime on_air) {
   return false;
 }
 
+bool waits_too_long(const DirectSpec& spec, Duration wait) {
+  return wait > kFrameDeadline + airtime_of(spec, kDriverBytes);
+}
+
 DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
     : spec_(&scenario.groups[plan.group].direct),
       conditions_(scenario, plan),
@@ -110,7 +114,7 @@ DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
 
 DirectChannel::Airing DirectChannel::transmit(uint32_t from, RunTime now, size_t bytes) {
   const RunTime start = std::max(now, radio_free_[from]);
-  if (start - now > kFrameDeadline + airtime_of(*spec_, kDriverBytes)) return {now, now, true};
+  if (waits_too_long(*spec_, start - now)) return {now, now, true};
   radio_free_[from] = start + airtime_of(*spec_, bytes);
   return {start, radio_free_[from]};
 }

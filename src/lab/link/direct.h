@@ -14,6 +14,9 @@ inline constexpr size_t kDirectOverheadBytes = 28;  // on the air with each data
 
 Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes);
 
+// Whether a car drops a datagram that would wait this long for its radio.
+bool waits_too_long(const DirectSpec& spec, Duration wait);
+
 class DirectConditions {
  public:
   DirectConditions(const Scenario& scenario, const ConvoyPlan& plan);

@@ -29,7 +29,8 @@ node::Batch EmulatedPort::receive() {
 }
 
 void RadioPort::send(const Address& /*to*/, ByteView bytes, Instant /*send_by*/) {
-  free_at_ = std::max(free_at_, host_.now()) + airtime_of(spec_, bytes.size());
+  if (!waits_too_long(spec_, queue_time()))
+    free_at_ = std::max(free_at_, host_.now()) + airtime_of(spec_, bytes.size());
   host_.send_direct(bytes);
 }
 
