@@ -181,6 +181,48 @@ TEST_F(BlackHole, AStarvedRelayIsLeftAndNotReturnedToUntilItIsWell) {
   EXPECT_EQ(trip->car(kSender).relay(), SiteId{0});
 }
 
+TEST_F(BlackHole, ASlowRelayIsLeftEvenIfTheFirstTryElsewhereIsLost) {
+  begin();
+  bool lost = false;
+  trip->extra_delay = [](const Datagram& datagram) {
+    return wire::is_uplink(datagram.kind()) && at_first(datagram) ? 45ms : 0ms;
+  };
+  trip->drops = [&](const Datagram& datagram) {
+    return datagram.kind() == Kind::kAttach && !at_first(datagram) && !std::exchange(lost, true);
+  };
+  for (int waited = 0; !lost && waited < 2000; ++waited) trip->run(1ms);
+  ASSERT_TRUE(lost);
+  trip->run(800ms);
+  EXPECT_EQ(trip->car(kSender).relay(), SiteId{1});
+}
+
+TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
+  Plan plan = Trip::plan();
+  plan.policy.overhead_bytes = 100;
+  begin(plan);
+  black_out();
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->stop_relay(site);
+  trip->run(4s);
+  trip->start_relay(SiteId{1});
+  EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
+}
+
+TEST_F(Failover, AGapInCaptureThatOnlyClockDriftMakesTooLongEndsNoStream) {
+  begin();
+  FrameNumber number = trip->run_to_next_frame();
+  Instant now = trip->now();
+  car::Car& car = trip->car(kSender);
+  const auto sent_after = [&](Duration gap) {
+    now += gap;
+    EXPECT_TRUE(car.send_frame({++number, std::nullopt, now, Bytes(99)}, now));
+    return std::ranges::any_of(std::exchange(car.output().direct, {}),
+                               [](const Bytes& bytes) { return packet_in({.bytes = bytes}).has_value(); });
+  };
+  EXPECT_TRUE(sent_after(100ms));
+  EXPECT_TRUE(sent_after(kCaptureGapMax + 16us));
+  EXPECT_FALSE(sent_after(kCaptureGapMax + 200us));
+}
+
 TEST_F(Failover, ANetworkThatIsSlowEverywhereMovesNoStream) {
   begin();
   trip->extra_delay = [](const Datagram& datagram) { return wire::is_uplink(datagram.kind()) ? 45ms : 0ms; };

@@ -9,7 +9,8 @@
 namespace sidelink::car {
 
 // Enough to search for a relay for some seconds, and then to be heard through it. Optional messages are sent
-// only while an allowance holds this much.
+// only while an allowance holds this much. Like all such sums, it grows with the
+// headers: see Context::for_headers().
 inline constexpr int64_t kSearchBytes = 1800;
 
 // Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
@@ -32,8 +33,6 @@ class Allowance {
   virtual int64_t available(Instant now) const = 0;
   virtual void spend(int64_t bytes) = 0;
   virtual bool renewable(Instant /*now*/) const { return true; }  // more can come without a relay
-
-  bool covers_a_search(Instant now) const { return available(now) >= kSearchBytes; }
 
   // Spends nothing unless `kept` would be left.
   bool try_spend(size_t bytes, Instant now, int64_t kept = 0) {

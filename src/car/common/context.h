@@ -38,6 +38,13 @@ struct Context {
   size_t billed_down(size_t body_bytes) const {
     return body_bytes + wire::kDownlinkWrapBytes + std::max(policy().overhead_bytes, peers_overhead_bytes);
   }
+
+  // Sums for upkeep are reckoned for IPv4. Its datagrams are small, so longer headers can double them.
+  int64_t for_headers(int64_t ipv4_bytes) const {
+    constexpr int64_t kUsualBodyBytes = 20;
+    constexpr int64_t kIpv4Bytes = kUsualBodyBytes + wire::kUplinkWrapBytes + 28;
+    return ipv4_bytes * std::max(static_cast<int64_t>(billed_up(kUsualBodyBytes)), kIpv4Bytes) / kIpv4Bytes;
+  }
 };
 
 }  // namespace sidelink::car

@@ -31,6 +31,7 @@ PathState Path::judge(Instant now) const {
       now - asked_at_ >= answer_wait())
     return kSearching;
   if (trips_in_time(now)) return kWorking;
+  if (state_ == kWorking && frugal(now)) return kSearching;  // an attach is the cheaper question
   return state_ == kWorking || (state_ == kChecking && asked_at_ != kNever) ? kChecking : kWaiting;
 }
 
@@ -48,7 +49,7 @@ void Path::enter(PathState state, Instant now) {
   state_ = state;
   since_ = now;
   troubled_since_ = state == kWorking ? kNever : std::min(troubled_since_, now);
-  ask_gap_ = trip_wait();
+  ask_gap_ = frugal(now) ? call_gap_max() : trip_wait();
   ask_at_ = now + ask_gap_;
   tries_ = 0;
   tried_ = kNoSite;
@@ -69,11 +70,12 @@ void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
     enter(kWaiting, now);
     visit(site);
   }
-  if (delivery.reply.unfit) shun(site, now);
+  // A relay that was starved a moment ago is still better than one that is too slow now.
+  if (delivery.reply.unfit && (site == relay_ || !too_slow(now))) shun(site, now);
   if (site == relay_ && answers) asked_at_ = kNever;
-  const bool moving_there = move_ && move_->to == site;
   if (delivery.round_trip && site == relay_) last_round_trip_ = *delivery.round_trip;
   if (delivery.round_trip) on_round_trip(site, *delivery.round_trip, now);
+  const bool moving_there = move_ && move_->to == site;
   if (delivery.kind == wire::Kind::kAttached && (moving_there || site == tried_)) visit(site, !moving_there);
 }
 
@@ -99,6 +101,8 @@ std::vector<Path::Visit> Path::tick(Instant now) {
   if (now < next_wakeup()) return {};
   const bool new_address =
       std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
+  // A try that the car's own handoff cut short says nothing against that relay.
+  if (new_address && move_ && move_->answered == kNever) move_.reset();
   const PathState state = judge(now);
   if (state != state_ || (new_address && state == kSearching)) enter(state, now);
   wakeup_ = kNever;
@@ -115,7 +119,7 @@ std::vector<Path::Visit> Path::tick(Instant now) {
   // can still be reached only needs asking if it is not a neighbour.
   if (new_address && std::ranges::count(visits_, relay_, &Visit::site) == 0)
     post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = !in_reach(link_.home(), relay_)}}, 0, now);
-  link_.fetch_revocations({relay_, stream_, allowance_, kSearchBytes}, now);
+  link_.fetch_revocations({relay_, stream_, allowance_, search_bytes()}, now);
   wakeup_ = std::min({wakeup_, next, asked_at_ + answer_wait()});
   return std::exchange(visits_, {});
 }
@@ -134,9 +138,11 @@ Instant Path::try_next(Instant now) {
   if (state_ == kWaiting) std::erase(sites, relay_);
   std::ranges::stable_partition(sites, [&](SiteId site) { return (site == relay_) != shunned(relay_, now); });
   const auto count = static_cast<int>(sites.size());
-  if (count == 0 || (state_ == kWaiting && !allowance_.covers_a_search(now))) return try_at_ = now + kCallGap;
+  if (count == 0 || (state_ == kWaiting && !covers_a_search(now))) return try_at_ = now + kCallGap;
+  if (defers(now)) return try_at_ = now + kUnpaidWait;
   tried_ = sites[tries_ % count];
   if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
+  tried_at_ = now;
   return try_at_ = now + try_gap(++tries_, count, now);
 }
 
@@ -149,13 +155,16 @@ void Path::try_first(SiteId site, Instant now) {
 Instant Path::move(Instant now) {
   const auto ends = [&] {
     if (move_->answered != kNever) return move_->answered + kMoveWait;
+    if (too_slow(now) && sender_ == context_.id()) return move_->began + kAnswerWait;
     return move_->began + (shunned(relay_, now) ? kCallGap : kMoveWait);
   };
   if (move_ && (now >= ends() || shunned(move_->to, now))) {
     if (move_->answered != kNever && shunned(relay_, now) && !shunned(move_->to, now)) {
       switch_to(move_->to, Counter::kFailovers);
     } else {
-      shun(move_->to, now);
+      // A single try may just have been lost, so that relay's next turn comes sooner.
+      const bool silent = too_slow(now) && !shunned(move_->to, now);
+      shun(move_->to, silent ? now - (kSearchRound - kCallGap) : now);
     }
     move_.reset();
   }
@@ -170,18 +179,28 @@ Instant Path::move(Instant now) {
   return std::min(move_->try_at, ends());
 }
 
-// Uses a recent session with that relay, or else attaches. Most of an attach's bytes are the credential, so
-// it is left out if the relay should have it. A receiver that is short of credit leaves it out too, because
-// its sender hands that credential to each relay through which it calls.
 bool Path::reach(SiteId site, bool insistent, Instant now) {
   const RelaySession* session = link_.sessions().find(site);
-  if (state_ != kSearching && session != nullptr && now - session->last_heard < kSessionQuietMax) {
+  // A relay that has restarted knows neither the session nor the car, and can only stay silent.
+  const bool ignored = insistent && session != nullptr && session->ignored(now - trip_wait());
+  if (state_ != kSearching && !ignored && session != nullptr &&
+      now - session->last_heard < kSessionQuietMax) {
     visit(site, insistent);
     return true;
   }
-  const bool known = state_ != kSearching && link_.sessions().known_at(site);
-  const bool affordable = allowance_.renewable(now) || allowance_.available(now) >= kCreditKept;
-  return link_.attach({site, stream_, allowance_}, !known && affordable, now);
+  const bool all_well =
+      state_ == kWorking && !ignored && !shunned(relay_, now) && last_round_trip_ < kFrameDeadline;
+  const bool known = all_well && link_.sessions().known_at(site);
+  return link_.attach({site, stream_, allowance_}, !known && affords_credential(site, now), now);
+}
+
+// Most of an attach is the credential. A receiver whose credit must last leaves it out, except at the
+// likeliest relays: its sender gives it to each relay that it calls through.
+bool Path::affords_credential(SiteId site, Instant now) const {
+  if (sender_ == context_.id() || site == preferred(now)) return true;
+  if (!covers_a_search(now)) return relay_ == kNoSite && !frugal(now);
+  return allowance_.renewable(now) || tries_ == 1 ||
+         allowance_.available(now) >= context_.for_headers(kCreditKept);
 }
 
 void Path::visit(SiteId site, bool insistent) {

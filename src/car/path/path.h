@@ -39,6 +39,7 @@ class Path {
   Instant next_wakeup() const;
 
   PathState state() const { return state_; }
+  bool covers_a_search(Instant now) const { return allowance_.available(now) >= search_bytes(); }
   bool usable() const;  // a datagram to the relay has a fair chance
   std::optional<SiteId> site() const { return usable() ? std::optional(relay_) : std::nullopt; }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
@@ -57,6 +58,10 @@ class Path {
   virtual Duration call_gap_max() const = 0;  // at the relay in use, while waiting
   // The wait before trying another relay, while searching or waiting, after `tries` tries among `relays`.
   virtual Duration try_gap(int tries, int relays, Instant now) const = 0;
+  virtual bool defers(Instant /*now*/) const { return false; }  // the next try is better made later
+  virtual bool frugal(Instant /*now*/) const {
+    return false;
+  }  // it has little to spend, and no more is coming
 
   // False if it could not be paid for with `kept` to spare.
   bool post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now);
@@ -67,6 +72,9 @@ class Path {
   bool in_reach(SiteId cell, SiteId relay) const;
   void shun(SiteId site, Instant now, Duration span = kShunTime);
   bool shunned(SiteId site, Instant now) const;
+  // The relay in use is to be left, and leaves no time for a repair.
+  bool too_slow(Instant now) const { return shunned(relay_, now) && last_round_trip_ >= kFrameDeadline; }
+  int64_t search_bytes() const { return context_.for_headers(kSearchBytes); }
   Duration answer_wait() const;
   Duration trip_wait() const { return 3 * answer_wait() / 2; }  // through the relay to a peer, and back
 
@@ -92,6 +100,7 @@ class Path {
   std::map<SiteId, Shunning> shunned_;
   Instant since_;                    // the present state began
   Instant troubled_since_ = kNever;  // trips last stopped being in time, or the relay was taken
+  Instant tried_at_ = kLongAgo;      // the last relay in turn
   Instant wakeup_ = kNever;
 
  private:
@@ -101,6 +110,7 @@ class Path {
   Instant try_next(Instant now);
   Instant move(Instant now);
   bool reach(SiteId site, bool insistent, Instant now);
+  bool affords_credential(SiteId site, Instant now) const;
 
   PathState state_ = PathState::kIdle;
   Instant asked_at_ = kNever;     // the oldest question that the relay in use has not answered

@@ -6,11 +6,12 @@ namespace sidelink::car {
 ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender,
                            Allowance& credit, Instant now)
     : Path(context, link, stream, sender, credit),
+      named_at_(now),
       probe_at_(now + kProbeGap * (1 + raw(context.id()) % kReceiversMax) / kReceiversMax),
       last_word_(now) {}
 
 void ReceiverPath::note_named(SiteId site, Instant now) {
-  last_word_ = now;
+  last_word_ = named_at_ = now;
   const bool was_shunned = site != relay_ && shunned_.erase(site) != 0;
   const bool changed = std::exchange(named_, site) != site;
   if (changed || was_shunned) wakeup_ = now;
@@ -54,21 +55,39 @@ SiteId ReceiverPath::preferred(Instant now) const {
   return named_ == relay_ || shunned(named_, now) ? kNoSite : named_;
 }
 
-// It hurries only at first, and not while it hears that its sender is searching too. Credit that may not be
-// renewed is spread ever thinner, since relays that fail together tend to return together.
+// A sender tells a receiver with every frame while that is short of its first credit, or has no path.
+bool ReceiverPath::frugal(Instant now) const {
+  return !covers_a_search(now) && now - named_at_ > kFrameDeadline;
+}
+
+// Credit that may not be renewed is spread ever thinner, since relays that fail together tend to return
+// together.
+Duration ReceiverPath::thinned_gap(Instant now) const {
+  return kCallGap * search_bytes() / std::max(allowance_.available(now), search_bytes() / 5);
+}
+
+// The last few tries are kept until the sender has had time to find a relay and introduce us there. While it
+// says that it is searching too, the search is left to it.
+bool ReceiverPath::defers(Instant now) const {
+  if (frugal(now)) return now - std::max(since_, tried_at_) < std::min(thinned_gap(now), 3 * kCallGap);
+  return named_ == kNoSite && now - named_at_ < trip_wait() && now - tried_at_ < kProbeGap;
+}
+
+// It hurries only at first. That round may come before the sender's introduction, so the second is still
+// brisk.
 Duration ReceiverPath::try_gap(int tries, int relays, Instant now) const {
-  const bool in_touch = allowance_.renewable(now);
-  if (state() == PathState::kWaiting || (in_touch && named_ == kNoSite)) return kProbeGap;
+  if (state() == PathState::kWaiting) return kProbeGap;
   if (tries < relays) return kAnswerWait;
-  const Duration thinned = kCallGap * kSearchBytes / std::max(allowance_.available(now), kSearchBytes / 5);
-  return std::max(3 * kSearchRound / 2 / relays, thinned);
+  const Duration gap = 3 * kSearchRound / 2 / relays;
+  return std::max(tries < 2 * relays ? std::min(gap, kCallGap) : gap, thinned_gap(now));
 }
 
 // When a probe is overdue, only a reply can tell a dead relay from an absent sender.
 bool ReceiverPath::probe(SiteId via, ByteView feedback, Instant now) {
   const bool in_doubt = via == relay_ && state() != PathState::kWorking;
-  return post(via, wire::Kind::kFeedbackUp, {{.reply_wanted = in_doubt}, wire::Carried{sender_, feedback}}, 0,
-              now);
+  const wire::Carried carried{sender_, feedback};
+  return (in_doubt && post(via, wire::Kind::kFeedbackUp, {{.reply_wanted = true}, carried}, 0, now)) ||
+         post(via, wire::Kind::kFeedbackUp, {{}, carried}, 0, now);
 }
 
 bool ReceiverPath::request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now) {

@@ -33,8 +33,12 @@ class ReceiverPath final : public Path {
   SiteId preferred(Instant now) const override;
   Duration call_gap_max() const override { return kProbeGap; }
   Duration try_gap(int tries, int relays, Instant now) const override;
+  bool defers(Instant now) const override;
+  bool frugal(Instant now) const override;
+  Duration thinned_gap(Instant now) const;
 
   SiteId named_ = kNoSite;
+  Instant named_at_;
   Instant probe_at_;
   Instant last_word_;  // a notice on either link, or a probe
   Instant unanswered_since_ = kLongAgo;

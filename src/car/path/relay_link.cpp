@@ -16,8 +16,8 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
   if (!datagram || !online()) return true;
   const size_t cost = datagram->size() + wire::kAttachedBytes + 2 * context_.policy().overhead_bytes;
   // A session is of no use without a message through it.
-  const size_t first_message = context_.billed_up(kSmallBodyBytes) + context_.billed_down(kSmallBodyBytes) +
-                               context_.billed_down(wire::kReplyBytesMax);
+  const size_t first_message =
+      context_.billed_up(kSmallBodyBytes) + context_.billed_down(wire::carried_down_bytes(kSmallBodyBytes));
   if (!route.allowance.try_spend(cost, now, route.kept + static_cast<int64_t>(first_message))) return false;
   sessions_.send_attach(route.site, std::move(*datagram), now);
   return true;
@@ -25,7 +25,8 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
 
 bool RelayLink::post(const Route& route, wire::Kind kind, wire::UpMessage message, Instant now) {
   // An acknowledgement rides on a later downlink, which a car that keeps moving on may never stay for.
-  const bool outrunning = reports_unanswered_ > 1 && route.site != reported_to_;
+  const bool outrunning = reports_unanswered_ > 1 && route.site != reported_to_ &&
+                          route.allowance.available(now) >= context_.for_headers(kCreditKept);
   return ((outrunning || now - reported_at_ >= kReportGap) &&
           send(route, kind, message, wire::kReportEntriesMax, now)) ||
          send(route, kind, std::move(message), 0, now);

@@ -4,6 +4,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kGrantsLostMax = 3;
+constexpr int64_t kAnswerBytes = 220;  // to a probe: a call is no use unless that can be paid for too
 constexpr Duration kSlowSpellMax =
     3 * kCallGap / 2;  // trouble that is over sooner is no reason to leave a relay
 
@@ -87,12 +88,16 @@ void SenderPath::on_round_trip(SiteId site, Duration took, Instant now) {
     retime_at_ = slow_since_ != kNever && now - slow_since_ < kSlowSpellMax
                      ? slow_since_ + kSlowSpellMax - took
                      : kNever;
-  } else if (move_ && move_->to == site && move_->answered == kNever) {
-    if (took < (move_for_speed_ ? last_round_trip_ - kFrameDeadline / 2 : answer_wait())) {
-      move_->answered = now;
-    } else if (move_for_speed_) {
-      shun(site, now);
-    }
+    return;
+  }
+  if (move_ && move_->answered != kNever) return;
+  if (too_slow(now) && took < last_round_trip_ - kFrameDeadline / 2 && in_reach(link_.home(), site)) {
+    shunned_.erase(site);
+    move_ = {.to = site, .began = now, .try_at = now + kCallGap, .answered = now};
+  } else if (move_for_speed_) {
+    shun(site, now);
+  } else if (move_ && move_->to == site && took < answer_wait()) {
+    move_->answered = now;
   }
 }
 
@@ -148,7 +153,7 @@ SiteId SenderPath::preferred(Instant now) const {
   if (!must_leave && rank(relay_) == 2 * static_cast<int>(peers_.size()) + 1) return kNoSite;
   for (const SiteId site : candidates()) {
     if (site == relay_ || shunned(site, now)) continue;
-    return must_leave || (rank(site) > rank(relay_) && allowance_.covers_a_search(now)) ? site : kNoSite;
+    return must_leave || (rank(site) > rank(relay_) && covers_a_search(now)) ? site : kNoSite;
   }
   // When every relay has failed, one may have mended since. The one that failed longest ago is tried again.
   SiteId oldest = kNoSite;
@@ -179,7 +184,8 @@ bool SenderPath::call(SiteId via, const wire::Carried& notice,
                       const std::optional<wire::Credential>& introduction, Instant now) {
   // A receiver that the direct link reaches has more use for credit than for a call.
   const Peer* peer = find(notice.peer);
-  const int64_t kept = peer != nullptr && peer->news.blind ? 0 : kSearchBytes;
+  const int64_t kept =
+      peer != nullptr && peer->news.blind ? context_.for_headers(kAnswerBytes) : search_bytes();
   return post(via, wire::Kind::kNoticeUp, {{.introduction = introduction}, notice}, kept, now);
 }
 

@@ -200,7 +200,7 @@ void Receiver::ask(bool fresh, Instant now) {
     // While probes go unanswered, the credit is better kept for finding the sender.
     if (path_.usable() && !path_.searching(now) && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
-      const int64_t kept = now - last_direct_ > kBlindAfter ? 2 * kCreditKept : kCreditKept;
+      const int64_t kept = context_.for_headers(kCreditKept) * (now - last_direct_ > kBlindAfter ? 2 : 1);
       paid.notice_wanted = credit_.available(now) < kept + 600 && !path_.awaits_answer();
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);

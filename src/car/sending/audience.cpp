@@ -22,8 +22,9 @@ constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // unti
 constexpr int64_t kCreditUsual = kCreditKept + 1200;
 constexpr int64_t kSenderKeeps = 1200;  // for its own failover, and for answering probes
 constexpr double kRenewalShare = 0.16;  // of the stream's income, for each receiver
-constexpr double kRenewalMin = 2600;    // bytes a second: what a search for a relay takes
-constexpr double kUpkeepBytesPerCar = 600;
+constexpr int64_t kRenewalMin = 2600;   // bytes a second: what a search for a relay takes
+constexpr int64_t kUpkeepBytesPerCar = 600;
+constexpr int64_t kCallBytesPerCar = 3000;  // a second, while it is not heard
 
 }  // namespace
 
@@ -34,7 +35,8 @@ bool Audience::has_room_for(CarId car, Instant now) const {
 }
 
 double Audience::upkeep_bytes_per_s() const {
-  return kUpkeepBytesPerCar * static_cast<double>(1 + watchers_.size());
+  return static_cast<double>(
+      context_.for_headers(kUpkeepBytesPerCar * (1 + std::ssize(watchers_)) + kCallBytesPerCar * unheard_));
 }
 
 Watcher* Audience::find(CarId car) {
@@ -118,7 +120,8 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
     // Others may be about to join.
     const int64_t share =
         std::min({budget_.earned() / int64_t{kReceiversMax}, budget_.available(now), left_for_unproved()});
-    welcome.credit = context_.policy().repair ? std::clamp<int64_t>(share, 0, kCreditWelcome) : 0;
+    welcome.credit =
+        context_.policy().repair ? std::clamp<int64_t>(share, 0, context_.for_headers(kCreditWelcome)) : 0;
   }
   Bytes datagram = wire::begin_direct(wire::Kind::kWelcome, stream_, car);
   const wire::SessionKeys keys =
@@ -136,7 +139,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);
   watcher.welcomed = watcher.last_notice = now;
-  watcher.renewable = kCreditUsual;
+  watcher.renewable = static_cast<double>(context_.for_headers(kCreditUsual));
   watcher.renewed_at = now;
   if (pending_.size() == kPendingMax) drop_oldest_pending(now);
   pending_.push_back({std::move(watcher), std::move(datagram)});
@@ -184,9 +187,8 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
   watcher.key_wanted_at = feedback.key_wanted ? arrived : kLongAgo;
 }
 
-// What each would hold if all that can be lent were shared out evenly, with none holding more than `target`.
-int64_t Audience::fair_share(const Watcher& watcher, int64_t target, Instant now) const {
-  const int64_t spare = budget_.available(now) - kSenderKeeps;
+// What each would hold if `spare` were shared out evenly, with none holding more than `target`.
+int64_t Audience::fair_share(const Watcher& watcher, int64_t target, int64_t spare) const {
   int64_t pool = spare;
   for (const Watcher& each : watchers_) pool += std::min(each.held(), target);
   for (const Pending& each : pending_) pool += std::min(each.watcher.held(), target);
@@ -195,7 +197,7 @@ int64_t Audience::fair_share(const Watcher& watcher, int64_t target, Instant now
 }
 
 int64_t Audience::left_for_unproved() const {
-  int64_t left = kCreditUnprovedMax;
+  int64_t left = context_.for_headers(kCreditUnprovedMax);
   for (const Pending& each : pending_) left -= each.watcher.held();
   for (const Debt& debt : debts_) left -= debt.proved ? 0 : debt.bytes;
   return left;
@@ -203,23 +205,33 @@ int64_t Audience::left_for_unproved() const {
 
 void Audience::renew_credit(Watcher& watcher, Instant now) {
   if (!context_.policy().repair) return;
-  const double rate = std::max(kRenewalMin, kRenewalShare * budget_.income_per_s());
-  watcher.renewable =
-      std::min<double>(2 * kCreditUsual, watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
+  const double rate = std::max(static_cast<double>(context_.for_headers(kRenewalMin)),
+                               kRenewalShare * budget_.income_per_s());
+  watcher.renewable = std::min(static_cast<double>(context_.for_headers(2 * kCreditUsual)),
+                               watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
   watcher.renewed_at = now;
 
   // Without the direct link, a receiver that runs dry away from a relay cannot be given more, and one that is
   // not heard at all has spent more than it has told.
-  const int64_t kept = kCreditKept * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
+  const int64_t least = context_.for_headers(kCreditKept);
+  const int64_t kept = least * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
   const int64_t usual = kept + kCreditUsual - kCreditKept;
   // A young stream has earned little, and repairs need their part of that.
   const int64_t earned_share = budget_.earned() / (watcher.blind(now) ? 4 : 7);
   const int64_t held = watcher.held();
-  const int64_t target = watcher.proved ? std::clamp(earned_share, kCreditKept, usual)
-                                        : std::min(kCreditKept, held + left_for_unproved());
+  const int64_t target =
+      watcher.proved ? std::clamp(earned_share, least, usual) : std::min(least, held + left_for_unproved());
   if (held > target - kCreditTopUpMin) return;
   // What goes beyond upkeep buys requests, and those are no use without the means to repair.
-  const int64_t for_upkeep = std::min(kept, fair_share(watcher, target, now)) - held;
+  // The more a receiver holds, the more the sender keeps back: credit that is lent to one that never hears of
+  // it is lost to the search for it. One that still cannot even probe gets half of whatever there is.
+  const int64_t available = budget_.available(now);
+  const int64_t keeps = context_.for_headers(kSenderKeeps);
+  const int64_t for_upkeep =
+      std::max({now - watcher.welcomed > kMoveWait ? std::min(keeps / 2, (available + held) / 2) : 0,
+                std::min(least, fair_share(watcher, target, available - keeps)),
+                std::min(kept, fair_share(watcher, target, available - 3 * keeps))}) -
+      held;
   const int64_t for_requests = budget_.available_for_repairs(upkeep_bytes_per_s(), now);
   const int64_t more =
       std::min({target - held, std::max(for_upkeep, for_requests), static_cast<int64_t>(watcher.renewable)});
@@ -273,6 +285,7 @@ bool Audience::has_invalid() const {
 }
 
 void Audience::expire(Instant now) {
+  unheard_ = std::ranges::count_if(watchers_, [&](const Watcher& watcher) { return watcher.unheard(now); });
   std::erase_if(applicants_, [&](const Applicant& each) { return now - each.arrived > wire::kJoinLife; });
   while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
     drop_oldest_pending(now);

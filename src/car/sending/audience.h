@@ -102,7 +102,7 @@ class Audience {
 
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
-  int64_t fair_share(const Watcher& watcher, int64_t target, Instant now) const;
+  int64_t fair_share(const Watcher& watcher, int64_t target, int64_t spare) const;
   int64_t left_for_unproved() const;
   void remove(CarId car, Instant now);
   void drop_oldest_pending(Instant now);
@@ -118,6 +118,7 @@ class Audience {
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;
+  int64_t unheard_ = 0;  // watchers, at the last frame
 };
 
 }  // namespace sidelink::car

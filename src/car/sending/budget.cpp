@@ -8,7 +8,10 @@ namespace {
 // Replies, and closing reports, are paid for ahead and can fall in a later window than their payment.
 constexpr int64_t kInFlightBytes = 2000;
 
-constexpr int64_t kFailoverBytes = 3000;
+// A failover costs as much as the upkeep of this long.
+int64_t failover_bytes(double upkeep_bytes_per_s) {
+  return std::max<int64_t>(3000, static_cast<int64_t>(1.25 * upkeep_bytes_per_s));
+}
 
 }  // namespace
 
@@ -72,17 +75,18 @@ double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) cons
 }
 
 int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
-  return room(future_income(expected_, upkeep_bytes_per_s), now) - kFailoverBytes;
+  return room(future_income(expected_, upkeep_bytes_per_s), now) - failover_bytes(upkeep_bytes_per_s);
 }
 
 int64_t Budget::available_for_shrinking(double upkeep_bytes_per_s, Instant now) const {
-  return room_in_windows(future_income(floor_, upkeep_bytes_per_s), now) - kFailoverBytes;
+  return room_in_windows(future_income(floor_, upkeep_bytes_per_s), now) - failover_bytes(upkeep_bytes_per_s);
 }
 
 int64_t Budget::available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const {
   const double coming = share_ * rate_ * to_seconds(horizon);
   const double upkeep = upkeep_bytes_per_s * to_seconds(horizon);
-  return room(share_ * floor_, now + horizon) + static_cast<int64_t>(coming - upkeep) - kFailoverBytes;
+  return room(share_ * floor_, now + horizon) + static_cast<int64_t>(coming - upkeep) -
+         failover_bytes(upkeep_bytes_per_s);
 }
 
 }  // namespace sidelink::car

@@ -60,7 +60,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
       deal.chance += singles[i].chance / std::popcount(set);
     }
     deal.bytes = frame.cost(deal.asks, context_);
-    const double gain = deal.value * frame_price - static_cast<double>(deal.bytes);
+    double gain = deal.value * frame_price - static_cast<double>(deal.bytes);
+    if (std::ranges::all_of(deal.asks, &Ask::owed)) gain = std::max(gain, deal.value);
     if (gain <= gain_best) continue;
     if (const std::optional<Counter> against = objection(frame, deal, available)) {
       reason = *against;

@@ -9,6 +9,11 @@ constexpr Duration kFirstPacketSeen = 6ms;
 // A receiver that has not been heard for this long cannot ask for a repair either.
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
+// However dear repairs are, a receiver is owed a cheap one this often. Only repairs show that a path carries
+// them.
+constexpr Duration kRepairGapMax = kFailoverMax;
+constexpr size_t kCheapPacketsMax = 2;
+
 }  // namespace
 
 size_t Granter::size_wanted(Instant capture) {
@@ -25,7 +30,7 @@ size_t Granter::size_wanted(Instant capture) {
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
-  if (!trouble || (context_.policy().repair && !(funded && budget_.covers_a_search(capture)))) return 0;
+  if (!trouble || (context_.policy().repair && !(funded && path_.covers_a_search(capture)))) return 0;
   const size_t bytes = sizer_.choose(
       capture,
       {.burst_losses = losses,
@@ -47,6 +52,7 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
   };
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
+  std::erase_if(granted_at_, gone);
   quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
@@ -113,6 +119,8 @@ void Granter::decide(Instant now) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
+        ask.owed = !ask.in_burst && ask.wanted.size() <= kCheapPacketsMax &&
+                   now - granted_at_[ask.car] > kRepairGapMax;
         asks.push_back(&ask);
       }
     }
@@ -195,6 +203,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   }
   for (Ask* ask : asks) {
     quota_.note_granted(ask->car, ask->wanted.size(), now);
+    granted_at_[ask->car] = now;
     ask->wanted.clear();
   }
 }

@@ -7,6 +7,10 @@ constexpr Duration kRejoinWait = 6s;         // longer than a collision burst
 constexpr Duration kLargeJudgedFor = 250ms;  // it takes a pass over the whole window to judge
 constexpr Duration kAcknowledgerSilenceMax = 1s;
 
+// At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
+// stream.
+constexpr Duration kGapSlack = kCaptureGapMax / wire::ClockBound::kDriftDivisor;
+
 // A wish for a key frame that was sent before the last one could have arrived is already met.
 constexpr Duration kKeyFrameFlight = 55ms;
 
@@ -20,7 +24,8 @@ Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
       path_(context, link, stream_, budget_) {}
 
 bool Sender::continues(Instant capture) const {
-  return !stopped_ && (!begun() || (capture >= last_capture_ && capture - last_capture_ <= kCaptureGapMax));
+  return !stopped_ &&
+         (!begun() || (capture >= last_capture_ && capture - last_capture_ <= kCaptureGapMax + kGapSlack));
 }
 
 bool Sender::follows(FrameNumber number) const {

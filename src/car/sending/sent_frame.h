@@ -32,6 +32,7 @@ struct Ask {
 
   double chance = 0;  // of a repair being in time, as last judged
   double value = 0;   // in frames, when it was first priced
+  bool owed = false;  // it is cheap, and its receiver has had no repair for long
   bool refused = false;
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
