@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kTicketLife = 8s;
 constexpr size_t kTicketsMax = 400'000;
 constexpr Duration kIdleMax = 30s;
-constexpr Duration kUnprovedLife = 5s;
+constexpr size_t kIdleAccountsKept = 32;  // for one session: far more streams than a car is in at once
 constexpr int kAccountsPerTick = 64;
 constexpr Duration kDateEvery = 250ms;
 
@@ -26,38 +26,49 @@ constexpr Duration kRoundSlack = 2ms;
 
 }  // namespace
 
-Accounts::Account& Accounts::count(const Key& key, uint64_t up, uint64_t down, Instant now) {
-  const auto [found, is_new] = accounts_.try_emplace(key);
+void Accounts::count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now) {
+  const auto [found, is_new] = accounts_.try_emplace({payer.car, stream_on_day, payer.handshake});
   Account& account = found->second;
   if (is_new) {
-    // However often a handshake is replayed, even to later runs of this relay, its answers on one day then
-    // share an entry.
-    account.writer = WriterId{key.handshake != 0 ? key.handshake : context_.entropy.next()};
-    rounds_.emplace_back(now, key);
+    account.session = payer.id;
+    rounds_.emplace_back(now, found->first);
+    auto& opened = opened_[payer.id];
+    if (opened.size() == kIdleAccountsKept) opened.erase(opened.begin());
+    opened.push_back(stream_on_day);
   }
   account.up += up;
   account.down += down;
-  if (std::exchange(account.queued_tick, ticks_) != ticks_) account.down_queued = 0;
+  if (context_.output.sends.empty()) ++batch_;
+  if (std::exchange(account.queued_batch, batch_) != batch_) account.down_queued = 0;
   account.down_queued += down;
   account.last_counted = now;
   context_.counters.add(Counter::kCellularBytes, up + down);
-  return account;
 }
 
-void Accounts::count_sent(CarId car, StreamId stream, size_t datagram_bytes, Instant now) {
-  count({car, on_day(stream, today_)}, 0, context_.billed(datagram_bytes), now);
+void Accounts::count_sent(const Payer& payer, StreamId stream, size_t datagram_bytes, Instant now) {
+  count(payer, on_day(stream, today_), 0, context_.billed(datagram_bytes), now);
 }
 
-void Accounts::count_received(CarId car, StreamId stream, size_t datagram_bytes, wire::DayMark day,
+void Accounts::count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day,
                               Instant now) {
   follow_clocks(now);
-  count({car, on_day(stream, wire::day_marked(day, today_))}, context_.billed(datagram_bytes), 0, now);
+  count(payer, on_day(stream, wire::day_marked(day, today_)), context_.billed(datagram_bytes), 0, now);
 }
 
-void Accounts::take_back(CarId car, StreamId stream, size_t datagram_bytes) {
-  const auto found = accounts_.find(Key{car, on_day(stream, today_)});
+void Accounts::take_back(const Payer& payer, StreamId stream, size_t datagram_bytes) {
+  const auto found = accounts_.find(key_of(payer, stream, today_));
   if (found != accounts_.end())
     found->second.down -= std::min(context_.billed(datagram_bytes), found->second.down);
+}
+
+uint64_t Accounts::down_sent(const Account& account) const {
+  const bool queued = account.queued_batch == batch_ && !context_.output.sends.empty();
+  return account.down - std::min(queued ? account.down_queued : 0, account.down);
+}
+
+uint64_t Accounts::down_count(const Payer& payer, StreamId stream) const {
+  const auto found = accounts_.find(key_of(payer, stream, today_));
+  return found == accounts_.end() ? 0 : down_sent(found->second);
 }
 
 void Accounts::follow_clocks(Instant now) {
@@ -72,23 +83,22 @@ void Accounts::note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant
   answering_.emplace(Handshake{ballot, vote_.result(context_.wall, now, &ballot)});
 }
 
-void Accounts::count_handshake(uint64_t name, CarId car, StreamId stream, HandshakeBytes bytes,
-                               wire::DayMark day, Instant now) {
+void Accounts::count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
+                               Instant now) {
   const Day answered = day_of(answering_->time);
-  answering_->key = {car, on_day(stream, answered), name};
   // A car without a date takes that of whichever relay answers first, so only it can file what it sent.
   if (day != wire::DayMark::kUndated) {
-    answering_->attach_key = {car, on_day(stream, wire::day_marked(day, answered))};
+    answering_->attach_stream = on_day(stream, wire::day_marked(day, answered));
     answering_->attach_bytes = context_.billed(bytes.up);
   }
-  count(answering_->key, 0, context_.billed(bytes.down), now);
-  unproved_.insert_or_assign(name, *answering_);
+  count(payer, on_day(stream, answered), 0, context_.billed(bytes.down), now);
+  unproved_.insert_or_assign(payer.id, *answering_);
 }
 
-void Accounts::note_handshake_proved(uint64_t name, Instant now) {
-  const auto proved = unproved_.extract(name);
+void Accounts::note_handshake_proved(const Payer& payer, Instant now) {
+  const auto proved = unproved_.extract(payer.id);
   if (!proved) return;
-  const auto& [ballot, time, key, attach_key, attach_bytes] = proved.mapped();
+  const auto& [ballot, time, attach_stream, attach_bytes] = proved.mapped();
   vote_.cast(ballot);
   if (std::chrono::abs(ballot.own.read(ballot.cast) - time) > kClockWrongBeyond) {
     context_.counters.add(Counter::kCarClocksWrong);
@@ -97,31 +107,19 @@ void Accounts::note_handshake_proved(uint64_t name, Instant now) {
   // A date that was outvoted is given up at once. Midnight can wait for follow_clocks().
   if (!clocks_agree(time, context_.wall)) today_ = day_of(agreed_time(ballot.cast));
   date_due_ = kLongAgo;
-  join_to_stream(key);
-  if (attach_bytes > 0) count(attach_key, attach_bytes, 0, now);
+  if (attach_bytes > 0) count(payer, attach_stream, attach_bytes, 0, now);
 }
 
-// A proved handshake needs no entry of its own: its account becomes the stream's, or is added to it.
-void Accounts::join_to_stream(const Key& handshake) {
-  const Account& apart = accounts_.at(handshake);
-  const Key key{handshake.car, handshake.stream};
-  if (const auto found = accounts_.find(key); found == accounts_.end()) {
-    rounds_.emplace_back(rounds_.back().first, key);
-    accounts_.emplace(key, Account(apart));
-  } else if (apart.handed_over == 0) {
-    found->second.up += apart.up;
-    found->second.down += apart.down;
-  } else {
-    return;
-  }
-  accounts_.at(handshake) = {};
+void Accounts::note_session_ended(uint32_t id) {
+  unproved_.erase(id);
+  opened_.erase(id);
 }
 
-void Accounts::count_video(Account& account, const Video& reported) {
+void Accounts::count_video(Video& known, const Video& reported) {
   const auto follow = [&](uint64_t Video::*total, Counter counter) {
-    if (reported.*total <= account.video_reported.*total) return;
+    if (reported.*total <= known.*total) return;
     context_.counters.add(counter,
-                          reported.*total - std::exchange(account.video_reported.*total, reported.*total));
+                          reported.*total - std::exchange(known.*total, reported.*total));
   };
   follow(&Video::due, Counter::kFramesDue);
   follow(&Video::shown, Counter::kFramesShown);
@@ -129,25 +127,25 @@ void Accounts::count_video(Account& account, const Video& reported) {
   follow(&Video::stream_bytes, Counter::kStreamBytes);
 }
 
-void Accounts::submit_report(CarId car, WriterId writer, const wire::UsageReport& report,
+void Accounts::submit_report(const Payer& payer, WriterId writer, const wire::UsageReport& report,
                              const Receipt& receipt, Instant now) {
   if (report.entries.empty()) return;
   const wire::ReportEntry& first = report.entries.front();
-  const auto account = accounts_.find(Key{car, first.stream});
-  if (account != accounts_.end() && first.site == context_.config.site && !first.writer) {
-    count_video(account->second, first.video);
+  if (first.site == context_.config.site && !first.writer &&
+      accounts_.contains({payer.car, first.stream, payer.handshake})) {
+    Reported& reported = reported_[{payer.car, first.stream}];
+    reported.handshake = payer.handshake;
+    count_video(reported.video, first.video);
     const bool routine = report.entries.size() == 1 && !receipt.closing_echo;
-    if (routine && accounts_.size() > kAccountsBusy &&
-        now - account->second.report_submitted < kReportGapBusy)
-      return;
-    account->second.report_submitted = now;
+    if (routine && accounts_.size() > kAccountsBusy && now - reported.submitted < kReportGapBusy) return;
+    reported.submitted = now;
   }
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
 
   Submission& submission =
       context_.output.submissions.emplace_back(Submission{ticket_first_ + tickets_.size()});
   for (const wire::ReportEntry& entry : report.entries) {
-    const EntryKey key{car, entry.stream, entry.site, Side::kCar, entry.writer.value_or(writer)};
+    const EntryKey key{payer.car, entry.stream, entry.site, entry.side, entry.writer.value_or(writer)};
     submission.entries.push_back({key, entry.up, entry.down, entry.video});
   }
   tickets_.push_back({now, receipt});
@@ -167,19 +165,24 @@ Instant Accounts::round_due() const {
                     last + (context_.draining ? kPeriodMaxDraining : kPeriodMax));
 }
 
+// An account that began again from zero would have the same writer, and be hidden by what it was before.
+bool Accounts::may_grow(const Key& key, const Account& account, Instant now) const {
+  if (now - account.last_counted <= kIdleMax) return true;
+  const auto opened = opened_.find(account.session);
+  return opened != opened_.end() && std::ranges::count(opened->second, key.stream) > 0;
+}
+
 void Accounts::hand_over(Key key, Instant now) {
   Account& account = accounts_.at(key);
-  const uint64_t queued = account.queued_tick == ticks_ ? account.down_queued : 0;
-  const uint64_t down = account.down - std::min(queued, account.down);
+  const uint64_t down = down_sent(account);
   if (account.up + down > account.handed_over) {
     account.handed_over = account.up + down;
     spare_from_ = std::clamp(spare_from_ + kEntryGap, now - kPeriodMin, now + kPeriodMax);
-    const EntryKey entry{key.car, key.stream, context_.config.site, Side::kRelay, account.writer};
+    const EntryKey entry{key.car, key.stream, context_.config.site, Side::kRelay, WriterId{key.handshake}};
     context_.output.submissions.push_back({.entries = {{entry, account.up, down}}});
-  } else if (account.writer == WriterId{} ||
-             now - account.last_counted > (key.handshake != 0 ? kUnprovedLife : kIdleMax)) {
-    const auto unproved = unproved_.find(key.handshake);
-    if (unproved != unproved_.end() && unproved->second.key == key) unproved_.erase(unproved);
+  } else if (!may_grow(key, account, now)) {
+    const auto reported = reported_.find({key.car, key.stream});
+    if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);
     return;
   }
@@ -195,7 +198,6 @@ void Accounts::tick(Instant now) {
     rounds_.pop_front();
     hand_over(key, now);
   }
-  ++ticks_;
 }
 
 Instant Accounts::next_wakeup() const { return rounds_.empty() ? kNever : round_due() + kRoundSlack; }

@@ -1,8 +1,12 @@
 // The relay's side of the ledger: its own running totals, the date that they are filed under, and which cars'
 // reports wait to be saved. Each total is handed over once; getting it saved is the ledger's business.
+//
+// An account is one session's, stream's and day's, and its writer is the name of the session's handshake. The
+// car knows that name, so it can enter what it was told of an account if this relay dies before saving it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
@@ -23,31 +27,36 @@ class Accounts {
     Instant arrived;
   };
 
+  // A session.
+  struct Payer {
+    CarId car{};
+    uint32_t id = 0;
+    uint64_t handshake = 0;  // its name, which is the same for every replay
+  };
+
   explicit Accounts(Context& context) : context_(context), today_(day_of(context.wall)) {}
 
   // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
   wire::DayMark day_mark() const { return wire::mark_of(today_); }
-  void count_sent(CarId car, StreamId stream, size_t datagram_bytes, Instant now);
-  void count_received(CarId car, StreamId stream, size_t datagram_bytes, wire::DayMark day, Instant now);
-  void take_back(CarId car, StreamId stream, size_t datagram_bytes);  // it was counted, but not sent
-  void prefetch(CarId car, StreamId stream) const {
-    prefetch_entry(accounts_, Key{car, on_day(stream, today_)});
-  }
+  void count_sent(const Payer& payer, StreamId stream, size_t datagram_bytes, Instant now);
+  void count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day, Instant now);
+  void take_back(const Payer& payer, StreamId stream, size_t datagram_bytes);  // it was counted, but not sent
+  uint64_t down_count(const Payer& payer, StreamId stream) const;  // today's, without what is still queued
+  void prefetch(const Payer& payer, StreamId stream) const { prefetch_entry(accounts_, key_of(payer, stream, today_)); }
 
   // These three are called in this order for each handshake that is answered, and the answer carries time().
-  // `name` is the same for every replay of it.
   struct HandshakeBytes {
     size_t up = 0;
     size_t down = 0;
   };
   void note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant now);
   WallTime time() const { return answering_->time; }
-  void count_handshake(uint64_t name, CarId car, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
-                       Instant now);
-  void note_handshake_proved(uint64_t name, Instant now);  // a fresh datagram has come under its keys
+  void count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day, Instant now);
+  void note_handshake_proved(const Payer& payer, Instant now);  // a fresh datagram has come under its keys
+  void note_session_ended(uint32_t id);
 
   // `writer` is the car's present run.
-  void submit_report(CarId car, WriterId writer, const wire::UsageReport& report, const Receipt& receipt,
+  void submit_report(const Payer& payer, WriterId writer, const wire::UsageReport& report, const Receipt& receipt,
                      Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
@@ -62,7 +71,7 @@ class Accounts {
   struct Key {
     CarId car{};
     StreamId stream{};       // on the day of its bytes
-    uint64_t handshake = 0;  // the name of one that is not proved, and so is counted apart
+    uint64_t handshake = 0;
 
     friend bool operator==(const Key&, const Key&) = default;
     template <typename Hash>
@@ -72,27 +81,28 @@ class Accounts {
   };
 
   struct Account {
-    // Each account has a writer of its own, so that it can be forgotten and begun again from zero without
-    // hiding the first.
-    WriterId writer{};
+    uint32_t session = 0;
     uint64_t up = 0;
     uint64_t down = 0;
     Instant last_counted;
-    // Of `down`, what was queued since the tick with that number. The driver may yet drop it, and the ledger
-    // never takes a total back, so it is left out of that tick's entry.
+    // Of `down`, what was queued in the batch with that number. The driver may yet drop it, and the ledger
+    // never takes a total back.
     uint64_t down_queued = 0;
-    uint64_t queued_tick = 0;
+    uint64_t queued_batch = 0;
     uint64_t handed_over = 0;  // up + down, in the last entry
-    Instant report_submitted = kLongAgo;
-    Video video_reported;
+  };
+  // What a car has reported of one stream and day here, through whichever sessions.
+  struct Reported {
+    uint64_t handshake = 0;  // of the last of those, with whose account this is forgotten
+    Instant submitted = kLongAgo;
+    Video video;
   };
   struct Handshake {
     ClockVote::Ballot ballot;
     WallTime time;  // as given in its answer
-    Key key;
     // An attach may be a replay of one that was billed, so its own bytes wait for the proof. Without one, the
     // car's count has them.
-    Key attach_key;
+    StreamId attach_stream{};
     uint64_t attach_bytes = 0;
   };
   struct Ticket {
@@ -100,9 +110,13 @@ class Accounts {
     std::optional<Receipt> receipt;
   };
 
-  Account& count(const Key& key, uint64_t up, uint64_t down, Instant now);
-  void join_to_stream(const Key& handshake);
-  void count_video(Account& account, const Video& reported);
+  static Key key_of(const Payer& payer, StreamId stream, Day day) {
+    return {payer.car, on_day(stream, day), payer.handshake};
+  }
+  void count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now);
+  uint64_t down_sent(const Account& account) const;
+  bool may_grow(const Key& key, const Account& account, Instant now) const;
+  void count_video(Video& known, const Video& reported);
   void follow_clocks(Instant now);
   void hand_over(Key key, Instant now);
   Instant round_due() const;
@@ -113,12 +127,14 @@ class Accounts {
   CarId car_with_wrong_clock_{};
   Instant date_due_ = kLongAgo;
   std::optional<Handshake> answering_;
-  absl::flat_hash_map<uint64_t, Handshake> unproved_;
+  absl::flat_hash_map<uint32_t, Handshake> unproved_;
   absl::flat_hash_map<Key, Account> accounts_;
+  absl::flat_hash_map<uint32_t, absl::InlinedVector<StreamId, 2>> opened_;  // each session's last accounts
+  absl::flat_hash_map<std::pair<CarId, StreamId>, Reported> reported_;
   std::deque<std::pair<Instant, Key>> rounds_;  // every account once, by when it was last looked at
   std::deque<Ticket> tickets_;
   uint64_t ticket_first_ = 1;
-  uint64_t ticks_ = 0;
+  uint64_t batch_ = 0;
   Instant spare_from_ = kLongAgo;  // until then, only entries that have waited their longest are submitted
 };
 

@@ -93,7 +93,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo_arrived = moment.arrived;
   if (heartbeat.report) {
     const auto closing_echo = heartbeat.closing ? std::optional(session.echo) : std::nullopt;
-    accounts.submit_report(session.car, session.writer, *heartbeat.report,
+    accounts.submit_report(session.payer(), session.writer, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);
   }
@@ -108,7 +108,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
       message->carried && !forwarder.carry(session, datagram, *message->carried, moment);
   if (!heartbeat.reply_wanted && !peer_missing) return true;
 
-  wire::Reply answer = sessions.take_reply(session, moment.now);
+  wire::Reply answer = sessions.take_reply(session, stream, moment.now);
   answer.peer_missing = peer_missing;
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
@@ -195,7 +195,7 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   if (session == nullptr) return;
   session->saved_report = receipt->report;
   if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax) {
-    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, now), kNever, now);
+    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, receipt->stream, now), kNever, now);
   }
 }
 

@@ -59,7 +59,7 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
                                 .attach_number = attach->number,
                                 .handshake_name = name,
                                 .credential = proof->credential});
-  accounts_.count_handshake(name, attach->car, parsed.stream, {waiting.datagram.size(), datagram.size()},
+  accounts_.count_handshake({attach->car, id, name}, parsed.stream, {waiting.datagram.size(), datagram.size()},
                             attach->clocks.day, now);
   rounds_.emplace_back(now + kRoundPeriod, id);
   context_.send({.to = waiting.from, .bytes = std::move(datagram)});
@@ -72,11 +72,12 @@ wire::Reply Sessions::status(uint32_t revocation_version, Instant now) const {
           .room = context_.room(now)};
 }
 
-wire::Reply Sessions::take_reply(Session& session, Instant now) const {
+wire::Reply Sessions::take_reply(Session& session, StreamId stream, Instant now) const {
   wire::Reply reply = status(session.revocation_version, now);
   reply.echo = session.echo;
   reply.held = now - session.echo_arrived;
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
+  reply.down_count = accounts_.down_count(session.payer(), stream);
   return reply;
 }
 
@@ -97,14 +98,14 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     return nullptr;
   }
   if (!std::exchange(session->proved, true)) {
-    accounts_.note_handshake_proved(session->handshake_name, now);
+    accounts_.note_handshake_proved(session->payer(), now);
     context_.counters.add(Counter::kAttaches);
   }
   if (parsed.counter == session->channel.newest()) session->address = from;
   route_to(*session);
   session->last_heard = std::max(session->last_heard, arrived);
   last_heard_ = std::max(last_heard_, arrived);
-  accounts_.count_received(session->car, parsed.stream, datagram.size(), parsed.day, now);
+  accounts_.count_received(session->payer(), parsed.stream, datagram.size(), parsed.day, now);
   return session;
 }
 
@@ -138,7 +139,7 @@ Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) 
 
 void Sessions::send(Session& session, StreamId stream, Send send, Instant now) {
   session.channel.seal(send.bytes);
-  accounts_.count_sent(session.car, stream, send.bytes.size(), now);
+  accounts_.count_sent(session.payer(), stream, send.bytes.size(), now);
   send.to = session.address;
   send.session = session.id;
   context_.send(std::move(send));
@@ -148,7 +149,7 @@ void Sessions::note_unsent(const Send& send) {
   const Session* session = find(send.session);
   if (session == nullptr) return;
   const StreamId stream = wire::parse_cellular(send.bytes)->stream;
-  accounts_.take_back(session->car, stream, send.bytes.size());
+  accounts_.take_back(session->payer(), stream, send.bytes.size());
 }
 
 Session* Sessions::find(uint32_t id) {
@@ -164,6 +165,7 @@ Session* Sessions::find(CarId car) {
 void Sessions::erase(uint32_t id) {
   const Session& session = sessions_.at(id);
   if (find(session.car) == &session) by_car_.erase(session.car);
+  accounts_.note_session_ended(id);
   sessions_.erase(id);
 }
 

@@ -44,6 +44,7 @@ struct Session {
   uint64_t handshake_name = 0;
   wire::Credential credential;
 
+  Accounts::Payer payer() const { return {car, id, handshake_name}; }
   void bind(const Binding& binding);
   void unbind(StreamId stream);
   bool has(const Binding& binding) const { return std::ranges::find(bindings, binding) != bindings.end(); }
@@ -67,7 +68,7 @@ class Sessions {
   void note_unsent(const Send& send);
 
   // What is to be told to that car now. An acknowledgement that was waiting goes with it.
-  wire::Reply take_reply(Session& session, Instant now) const;
+  wire::Reply take_reply(Session& session, StreamId stream, Instant now) const;
 
   Session* find(uint32_t id);
   Session* find(CarId car);  // the one that its downlinks go to

@@ -121,24 +121,27 @@ Reply get_reply(ByteReader& in) {
   Reply reply;
   bool has_saved = false;
   bool has_revocations = false;
-  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations);
+  bool has_count = false;
+  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations, has_count);
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   reply.sent = in.get<Stamp>();
   reply.room = in.get<CellRoom>();
   if (has_saved) reply.saved_report = in.get<ReportNumber>();
+  if (has_count) reply.down_count = std::min(in.get_varint(), kDownCountMax);
   if (has_revocations) reply.revocations = in.get_bytes(in.get<uint8_t>());
   return reply;
 }
 
 void put_reply(ByteWriter& out, const Reply& reply) {
   put_flags(out, reply.unfit, reply.peer_missing, reply.more_revocations, reply.saved_report.has_value(),
-            !reply.revocations.empty());
+            !reply.revocations.empty(), reply.down_count.has_value());
   out.put(reply.echo);
   out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));
   out.put(reply.sent);
   out.put(reply.room);
   if (reply.saved_report) out.put(*reply.saved_report);
+  if (reply.down_count) out.put_varint(std::min(*reply.down_count, kDownCountMax));
   if (reply.revocations.empty()) return;
   out.put(static_cast<uint8_t>(reply.revocations.size()));
   out.put_bytes(reply.revocations);

@@ -62,8 +62,11 @@ struct Reply {
   CellRoom room = kRoomFull;
   std::optional<ReportNumber> saved_report;  // that report of this session is in the ledger
   ByteView revocations;
+  // The relay's count of the downlinks before this one, for its session, stream and day. It may be too low.
+  std::optional<uint64_t> down_count;
 };
-inline constexpr size_t kReplyBytesMax = 12;  // without revocations
+inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 35) - 1;
+inline constexpr size_t kReplyBytesMax = 17;  // without revocations
 inline constexpr Duration kHeldUnit = 50us;
 inline constexpr Duration kHeldMax = UINT16_MAX * kHeldUnit;
 Reply get_reply(ByteReader& in);

@@ -22,7 +22,8 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   bool has_day = false;
   bool has_frames = false;
   bool has_stream_bytes = false;
-  get_flags(in, has_stream, has_writer, has_day, has_frames, has_stream_bytes);
+  bool is_relays = false;
+  get_flags(in, has_stream, has_writer, has_day, has_frames, has_stream_bytes, is_relays);
   if (has_stream) stream = in.get<StreamId>();
   if (has_day) stream = on_day(stream, Day{std::chrono::days{in.get<uint16_t>()}});
   ReportEntry entry{.stream = stream, .site = in.get<SiteId>()};
@@ -36,6 +37,10 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
     if (entry.video.shown > entry.video.due || entry.video.rescued > entry.video.shown) in.reject();
   }
   if (has_stream_bytes) entry.video.stream_bytes = get_total(in);
+  if (is_relays) {
+    entry.side = Side::kRelay;
+    if (!has_writer || entry.up > 0 || entry.video != Video{}) in.reject();
+  }
   return entry;
 }
 
@@ -43,7 +48,7 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   const bool has_stream = !same_stream(entry.stream, stream);
   const bool has_day = !has_stream && entry.stream != stream;
   const Video& video = entry.video;
-  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0);
+  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0, entry.side == Side::kRelay);
   if (has_stream) out.put(entry.stream);
   if (has_day) out.put(static_cast<uint16_t>(day_of(entry.stream).time_since_epoch().count()));
   out.put(entry.site);

@@ -235,7 +235,7 @@ TEST(Layout, Reply) {
                 with(put_reply), parse_reply, hex("05 0009 0014 21222324 ff"));
   expect_layout(Reply{false, true, false, 9, 1h, kSent, 128, 6, record}, with(put_reply), parse_reply,
                 hex("1a 0009 ffff 21222324 80 0006 02 9998"));
-  EXPECT_EQ(written(put_reply, Reply{.saved_report = 6}).size(), kReplyBytesMax);
+  EXPECT_EQ(written(put_reply, Reply{.saved_report = 6, .down_count = UINT64_MAX}).size(), kReplyBytesMax);
 }
 
 TEST(Layout, Grants) {

@@ -34,14 +34,15 @@ bool RelayLink::post(const Route& route, wire::Kind kind, wire::UpMessage messag
 
 bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage message, size_t entries_max,
                      Instant now) {
-  if (!online() || sessions_.find(route.site) == nullptr) return false;
+  const RelaySession* session = sessions_.find(route.site);
+  if (!online() || session == nullptr) return false;
   wire::Heartbeat& heartbeat = message.heartbeat;
   Bytes body;
   ByteWriter out(body);
   wire::put_message(out, route.stream, message);
   if (entries_max > 0) {
     heartbeat.report =
-        usage_.report(route.stream, route.site, wire::kUplinkWrapBytes + body.size(), entries_max);
+        usage_.report(route.stream, route.site, wire::kUplinkWrapBytes + body.size(), entries_max, heartbeat.closing ? std::nullopt : std::optional(session->name));
     body.clear();
     wire::put_message(out, route.stream, message);
   }

@@ -60,13 +60,13 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
   if (!channel) return {};
 
   relay.knows_us = true;
-  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), answer->time);
+  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), WriterId{attach->name}, answer->time);
   if (sessions_.size() == kRemembered)
     sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
   const auto older = std::ranges::find_if(
       sessions_, [&](const RelaySession& session) { return session.attach_number < attach->number; });
   RelaySession& session = *sessions_.insert(
-      older, {parsed.site, answer->session, attach->number, std::move(*channel), {}, arrived});
+      older, {parsed.site, answer->session, attach->number, WriterId{attach->name}, std::move(*channel), {}, arrived});
   Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
   attaching_.erase(attach);
   take_in(session, delivery);
@@ -113,11 +113,12 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
     return {};
   }
   session->last_heard = std::max(session->last_heard, arrived);
-  usage_.count_received(parsed->stream, parsed->site, datagram.size(), parsed->day);
+  const std::optional<wire::DownMessage> message =
+      wire::carries_reply(parsed->kind) ? wire::parse_down_message(*parsed) : std::nullopt;
+  usage_.count_received(*parsed, datagram.size(), session->name, message ? message->reply.down_count : std::nullopt);
   Delivery delivery{parsed->kind, parsed->stream, parsed->site, {}, parsed->body, {}, kLongAgo, arrived};
   if (parsed->kind == wire::Kind::kRepair) return delivery;
 
-  const std::optional<wire::DownMessage> message = wire::parse_down_message(*parsed);
   if (!message) {
     context_.counters.add(Counter::kMalformed);
     return {};

@@ -15,6 +15,7 @@ struct RelaySession {
   SiteId site{};
   uint32_t id = 0;
   uint32_t attach_number = 0;
+  WriterId name{};  // of its handshake
   wire::Channel channel;
   wire::ClockBound clock;
   Instant last_heard;

@@ -33,11 +33,18 @@ void add_to(auto& totals, const LedgerEntry& entry) {
   totals.video.stream_bytes += entry.video.stream_bytes;
 }
 
+// The key of the relay's entry for the same leg.
+EntryKey relays(const EntryKey& own, WriterId session) { return {own.car, own.stream, own.site, Side::kRelay, session}; }
+
 }  // namespace
 
 UsageLog::UsageLog(Context& context) : context_(context) {
   for (const LedgerEntry& entry : std::exchange(context.config.held_entries, {})) {
-    day_of(entry.key.stream) == kNoDay ? undated_.push_back({kNever, entry}) : file(entry);
+    if (entry.key.side == Side::kRelay) {
+      relay_counts_.restore(entry);
+    } else {
+      day_of(entry.key.stream) == kNoDay ? undated_.push_back({kNever, entry}) : file(entry);
+    }
   }
 }
 
@@ -85,16 +92,20 @@ void UsageLog::count_sent(StreamId stream, SiteId site, size_t datagram_bytes) {
   add({.key = key_of(stream, site, today_), .up = billed(datagram_bytes)});
 }
 
-void UsageLog::count_received(StreamId stream, SiteId site, size_t datagram_bytes, wire::DayMark day) {
-  const std::optional<Day> marked = today_ ? std::optional(wire::day_marked(day, *today_)) : std::nullopt;
-  add({.key = key_of(stream, site, marked), .down = billed(datagram_bytes)});
+void UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
+                              std::optional<uint64_t> relays_count) {
+  const std::optional<Day> day = today_ ? std::optional(wire::day_marked(parsed.day, *today_)) : std::nullopt;
+  const EntryKey key = key_of(parsed.stream, parsed.site, day);
+  add({.key = key, .down = billed(datagram_bytes)});
+  if (day) relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count}, now_);
 }
 
-void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes,
-                                      WallTime relay_time) {
+void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session, WallTime relay_time) {
   context_.calendar.note_relay_time(relay_time, now_);
   if (!today_ || context_.output.cellular.empty()) follow_calendar();
-  add({.key = key_of(stream, site, day_of(relay_time)), .down = billed(datagram_bytes)});
+  const EntryKey key = key_of(stream, site, day_of(relay_time));
+  add({.key = key, .down = billed(datagram_bytes)});
+  relay_counts_.note_received(relays(key, session), {.bytes = billed(datagram_bytes)}, now_);
 }
 
 void UsageLog::take_back(StreamId stream, SiteId site, size_t datagram_bytes) {
@@ -125,7 +136,7 @@ uint64_t UsageLog::droppable(const EntryKey& key) const {
 }
 
 // After the first come those that are unacknowledged: the same stream's, and then the oldest days'.
-std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max) const {
+std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max, std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
   for (const auto& [key, totals] : totals_) {
     if (key != first && sum_of(totals) <= totals.saved) continue;
@@ -133,6 +144,7 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
     (key == first ? entries.front() : entries.emplace_back()) = {
         key.stream, key.site, writer, totals.up - droppable(key), totals.down, totals.video};
   }
+  relay_counts_.add_unsaved(entries, staying_in, now_);
   std::ranges::stable_partition(
       entries, [&](const wire::ReportEntry& entry) { return same_stream(entry.stream, first.stream); });
   entries.resize(std::min(entries.size(), count_max));
@@ -140,9 +152,9 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
 }
 
 wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_bytes,
-                                   size_t entries_max) const {
+                                   size_t entries_max, std::optional<WriterId> staying_in) const {
   if (!today_) return {report_number_};
-  wire::UsageReport report{report_number_, unsaved(key_of(stream, site, today_), entries_max)};
+  wire::UsageReport report{report_number_, unsaved(key_of(stream, site, today_), entries_max, staying_in)};
   const uint64_t up_before = report.entries.front().up + billed(carrier_bytes);
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
@@ -170,8 +182,9 @@ void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
   for (const wire::ReportEntry& entry : report->entries) {
-    const auto found = totals_.find(
-        {context_.id(), entry.stream, entry.site, Side::kCar, entry.writer.value_or(context_.writer)});
+    const EntryKey key{context_.id(), entry.stream, entry.site, entry.side, entry.writer.value_or(context_.writer)};
+    relay_counts_.note_saved(key, entry.down);
+    const auto found = totals_.find(key);
     if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));
   }
   reports_.erase(report);
@@ -205,6 +218,7 @@ std::vector<LedgerEntry> UsageLog::held() const {
   std::vector<LedgerEntry> entries;
   entries.reserve(sums.size());
   for (const auto& [key, entry] : sums) entries.push_back(entry);
+  relay_counts_.add_held(entries);
   return entries;
 }
 

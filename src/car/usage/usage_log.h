@@ -6,6 +6,8 @@
 #include <map>
 
 #include "car/common/context.h"
+#include "car/usage/relay_counts.h"
+#include "wire/cellular.h"
 
 namespace sidelink::car {
 
@@ -17,9 +19,11 @@ class UsageLog {
   void advance(Instant now);  // before anything else that happens at that time
 
   // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
+  // A `session` is given by the name of its handshake, which is the writer of the relay's entries for it.
   wire::DayMark day_mark() const { return today_ ? wire::mark_of(*today_) : wire::DayMark::kUndated; }
   void count_sent(StreamId stream, SiteId site, size_t datagram_bytes);
-  void count_received(StreamId stream, SiteId site, size_t datagram_bytes, wire::DayMark day);
+  void count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
+ std::optional<uint64_t> relays_count);
   void take_back(StreamId stream, SiteId site, size_t datagram_bytes);  // it was counted, but not sent
 
   // It is filed under the site to which that stream last reported.
@@ -27,11 +31,11 @@ class UsageLog {
 
   // An attach carries the car's clocks, and its answer the relay's time.
   wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness(), day_mark()}; }
-  void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WallTime relay_time);
+  void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session, WallTime relay_time);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
-  // datagram, which has `carrier_bytes` besides the report.
-  wire::UsageReport report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max) const;
+  // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is closing.
+  wire::UsageReport report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max, std::optional<WriterId> staying_in = {}) const;
   void note_reported(const wire::UsageReport& report);
   void note_saved(wire::ReportNumber number);
 
@@ -59,7 +63,7 @@ class UsageLog {
   void file(const LedgerEntry& entry);
   void follow_calendar();
   EntryKey key_of(StreamId stream, SiteId site, std::optional<Day> day) const;
-  std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max) const;
+  std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max, std::optional<WriterId> staying_in) const;
   uint64_t droppable(const EntryKey& key) const;
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 
@@ -70,6 +74,7 @@ class UsageLog {
   SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
   std::vector<Undated> undated_;
+  RelayCounts relay_counts_;
   std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
   wire::ReportNumber report_number_ = 0;

@@ -145,6 +145,7 @@ void RemoteCars::finish() {
     return;
   }
   for (const LedgerEntry& entry : held_) {
+    if (entry.key.side != Side::kCar) continue;
     recorder_.add(record::HeldEntry{
         recorded(clock_->now()), entry.key.car, {entry.key.stream, entry.key.site, entry.up, entry.down}});
   }

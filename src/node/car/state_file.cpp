@@ -23,6 +23,7 @@ std::string encode(const CarState& state) {
     out.put(key.car);
     out.put(key.stream);
     out.put(key.site);
+    out.put(key.side);
     out.put(key.writer);
     out.put_varint(up);
     out.put_varint(down);
@@ -42,7 +43,7 @@ CarState decode(ByteReader& in, uint8_t format) {
   CarState state;
   for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) {
     state.entries.push_back(
-        {{in.get<CarId>(), in.get<StreamId>(), in.get<SiteId>(), Side::kCar, in.get<WriterId>()},
+        {{in.get<CarId>(), in.get<StreamId>(), in.get<SiteId>(), format == kFormatWithoutVideo ? Side::kCar : in.get<Side>(), in.get<WriterId>()},
          in.get_varint(),
          in.get_varint()});
     if (format != kFormatWithoutVideo)

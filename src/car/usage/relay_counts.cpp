@@ -1,0 +1,38 @@
+#include "car/usage/relay_counts.h"
+
+namespace sidelink::car {
+namespace {
+
+// Longer than the gaps between a relay's replies in a stream that is still there.
+constexpr Duration kGrowingFor = 3s;
+
+}  // namespace
+
+void RelayCounts::note_received(const EntryKey& key, const Downlink& downlink, Instant now) {
+  Copy& copy = copies_[key];
+  copy.heard = now;
+  if (downlink.counter < copy.told_until) return;
+  copy.down += downlink.bytes;
+  if (!downlink.told) return;
+  copy.down = std::max(copy.down, *downlink.told + downlink.bytes);
+  copy.told_until = downlink.counter + 1;
+}
+
+void RelayCounts::add_unsaved(std::vector<wire::ReportEntry>& entries, std::optional<WriterId> staying_in,
+                              Instant now) const {
+  for (const auto& [key, copy] : copies_) {
+    if (key.writer != staying_in || now - copy.heard >= kGrowingFor)
+      entries.push_back({key.stream, key.site, key.writer, 0, copy.down, {}, Side::kRelay});
+  }
+}
+
+void RelayCounts::note_saved(const EntryKey& key, uint64_t down) {
+  const auto found = copies_.find(key);
+  if (found != copies_.end() && found->second.down <= down) copies_.erase(found);
+}
+
+void RelayCounts::add_held(std::vector<LedgerEntry>& entries) const {
+  for (const auto& [key, copy] : copies_) entries.push_back({key, 0, copy.down});
+}
+
+}  // namespace sidelink::car
