@@ -61,13 +61,31 @@ Seeds 7,300,000 to 7,302,999 at 4586d62 had no incomplete ledger, and 11 of them
 - Our rule for frames due was wrong. A burst can hide a stream's whole start or end from a receiver, which then cannot count it.
 - In three, a car that changed relay every 1.3 s went without acknowledgements, since one rides on a later downlink. After two unanswered reports a car now reports to a new relay at once.
 
-## What is left
+## Counts that hid others
 
-The bill is the larger of two running totals, so it is not complete by construction. Say a relay has saved a count that includes lost downlinks, is then cut
+The bill is the larger of two running totals, so it was not complete by construction. Say a relay has saved a count that includes lost downlinks, is then cut
 off from the others for seconds, and loses its disk. The car's count goes on, passes the saved one, and hides those earlier losses. The promise does not set them aside.
 We built that case on purpose (one convoy, cut for 4 s, six seeds each): it stayed under 0.17% at 0.5% and 2% cellular loss, and broke 0.5% in one seed at 5% loss and in two at 15%.
 
 The search finds it too: 2 of 9,000 seeds (7500675 and 7500835, 0.7% and 2.2% short). In both, the city's only relay lost power while its disk was full. Its runs
 then add up to less than the car's count, which hides downlinks that were lost later and duly saved.
 
-The mend would be for each acknowledgement to carry the relay's count, so that the car holds it too. That costs two or three bytes a report, and we did not build it.
+**The car now holds a copy of the relay's count** (`relay_counts.h`). Each reply carries it, the car adds what arrives after that, and on leaving the session it
+reports the sum as the relay's own entry. So the relays' side alone has every downlink that a disk or a car knows of, and since copies of one entry merge by the
+larger, none is counted twice. The bill and `ledger.db` did not change. For the car to name that entry, an account is one session's again, with the handshake's name
+as its writer. That undoes the joining described above, and its price. Only the last of these was built:
+
+| option | why not, or why |
+| --- | --- |
+| acknowledgements carry the count, and the car adds the losses to its own total | they stop just when the disk fails. And losses after the last that a car hears of one run are still hidden by another run's unsaved counts |
+| the car works out its losses from gaps in the counter | a gap does not say how many bytes, or which stream's |
+| the relay tells its count only while it cannot save | free in good health, but a car that leaves in the first moments of a fault is never told |
+| the bill pairs the two ends' entries by session | the car needs the count all the same, and every entry for an earlier session grows by 8 bytes |
+| **every reply has the count, and the car reports it as the relay's entry** | bytes that are not repairs went from 0.573% to 0.584% on `handoff` (30 s), and the backhaul grew by 0.9% |
+
+With 10% cellular loss and a relay that loses 5 s of counts (three schedules, six seeds each), 11 of 18 runs broke the promise before, by up to 16,800 bytes. None is now a
+byte short, beyond what the promise leaves aside, which was up to 23,670 bytes a run and is now at most 2,708. `LostCounts` runs such cases.
+The price in trust: a car with altered software can raise the relays' count of its own downlinks, and so overstate its bill without `disputed` showing it. It still cannot lower it.
+
+Entries that come after their car's day has been rolled up used to be dropped in silence. Each home now counts and logs those that no details cover. It cannot tell a repeat
+from a new count by then, so a restored old backup raises the alert too.

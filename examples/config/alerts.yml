@@ -65,6 +65,10 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "A day that began {{ $value | humanizeDuration }} ago is not closed and archived"}
+      - alert: LedgerEntriesTooLate
+        expr: increase(sidelink_relay_ledger_entries_too_late_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} dropped entries that came too late to bill; its log names a car and day"}
       - alert: CityFilesDiffer
         expr: max(sidelink_relay_city_version) != min(sidelink_relay_city_version)
         for: 15m

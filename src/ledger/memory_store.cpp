@@ -54,6 +54,7 @@ Page MemoryStore::list(const Listing& listing) const {
 StoreOutcome MemoryStore::perform(const StoreJob& job) {
   if (!full_ && sweeper_.has_work()) {
     for (const Row& row : sweeper_.step()) disk_.totals.erase(row.key);
+    entries_too_late_ += sweeper_.take_too_late().size();
   }
   if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
   if (full_) return {false};

@@ -85,6 +85,8 @@ class Store : public RowSource {
   virtual std::vector<Row> take_outbox() = 0;  // likewise; only once
   // Rises when the file is found damaged. Any thread may read it.
   virtual uint64_t generation() const = 0;
+  // Entries dropped unbilled, since they came after their day's details were gone.
+  virtual uint64_t entries_too_late() const = 0;
   virtual FileState file_state() const { return FileState::kSound; }
   // Lets the store set a damaged file aside, and carry on empty.
   virtual void replace_damaged_file() {}

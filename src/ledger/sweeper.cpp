@@ -60,16 +60,20 @@ bool Sweeper::settled(const RowKey& car_day) const {
   return is_settled(car_day.day(), *closed_[shard_], CloseStage::kArchived, reported);
 }
 
-std::vector<Row> Sweeper::needless_entries(const RowKey& car_day) const {
+std::vector<Row> Sweeper::needless_entries(const RowKey& car_day) {
   std::vector<Row> entries = rows_in(branch(car_day, Level::kCar));
-  if (settled(car_day)) return entries;
   std::vector<Row> details;
   for (Day day = car_day.day(); closed_[shard_]->closed(day); day += kOneDay) {
     std::ranges::move(rows_in(decided_rows(Section::kDetails, day, to_entry_key(car_day).car)),
                       std::back_inserter(details));
   }
   const std::vector<Row> closed = closed_entries(details);
-  std::erase_if(entries, [&](Row entry) { return exceeds(closed, entry); });
+  const auto uncovered = [&](Row entry) { return exceeds(closed, entry); };
+  if (settled(car_day)) {
+    std::ranges::copy_if(entries, std::back_inserter(too_late_), uncovered);
+  } else {
+    std::erase_if(entries, uncovered);
+  }
   return entries;
 }
 

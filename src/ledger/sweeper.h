@@ -8,6 +8,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "ledger/closed_days.h"
 #include "ledger/store.h"
@@ -24,6 +25,9 @@ class Sweeper {
   bool has_work() const { return !car_days_.empty() || entries_due_.any() || details_due_.any(); }
   // Looks at one car's day, or begins on a shard. Gives the rows to drop, in key order.
   std::vector<Row> step();
+  // Of those, the entries of settled days that no details cover. They are not billed, and nothing is left to
+  // show whether they were repeats.
+  std::vector<Row> take_too_late() { return std::exchange(too_late_, {}); }
 
   // As of its last look at the shard. None if nothing was closed.
   std::shared_ptr<const ClosedDays> closed_days(Shard shard) const { return closed_[shard]; }
@@ -33,7 +37,7 @@ class Sweeper {
   std::vector<Row> rows_in(const KeyRange& range) const;
   bool settled(const RowKey& car_day) const;
   KeyRange decided_rows(Section section, Day day, CarId car) const;
-  std::vector<Row> needless_entries(const RowKey& car_day) const;
+  std::vector<Row> needless_entries(const RowKey& car_day);
   std::vector<Row> needless_packed_rows(const RowKey& car_day) const;
 
   List list_;
@@ -42,6 +46,7 @@ class Sweeper {
   std::array<std::shared_ptr<const ClosedDays>, kShards> closed_;
   Shard shard_ = 0;
   std::vector<RowKey> car_days_;  // of that shard, still to look at
+  std::vector<Row> too_late_;
 };
 
 }  // namespace sidelink::ledger

@@ -118,8 +118,7 @@ void Accounts::note_session_ended(uint32_t id) {
 void Accounts::count_video(Video& known, const Video& reported) {
   const auto follow = [&](uint64_t Video::*total, Counter counter) {
     if (reported.*total <= known.*total) return;
-    context_.counters.add(counter,
-                          reported.*total - std::exchange(known.*total, reported.*total));
+    context_.counters.add(counter, reported.*total - std::exchange(known.*total, reported.*total));
   };
   follow(&Video::due, Counter::kFramesDue);
   follow(&Video::shown, Counter::kFramesShown);

@@ -39,10 +39,13 @@ class Accounts {
   // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
   wire::DayMark day_mark() const { return wire::mark_of(today_); }
   void count_sent(const Payer& payer, StreamId stream, size_t datagram_bytes, Instant now);
-  void count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day, Instant now);
+  void count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day,
+                      Instant now);
   void take_back(const Payer& payer, StreamId stream, size_t datagram_bytes);  // it was counted, but not sent
   uint64_t down_count(const Payer& payer, StreamId stream) const;  // today's, without what is still queued
-  void prefetch(const Payer& payer, StreamId stream) const { prefetch_entry(accounts_, key_of(payer, stream, today_)); }
+  void prefetch(const Payer& payer, StreamId stream) const {
+    prefetch_entry(accounts_, key_of(payer, stream, today_));
+  }
 
   // These three are called in this order for each handshake that is answered, and the answer carries time().
   struct HandshakeBytes {
@@ -51,13 +54,14 @@ class Accounts {
   };
   void note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant now);
   WallTime time() const { return answering_->time; }
-  void count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day, Instant now);
+  void count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
+                       Instant now);
   void note_handshake_proved(const Payer& payer, Instant now);  // a fresh datagram has come under its keys
   void note_session_ended(uint32_t id);
 
   // `writer` is the car's present run.
-  void submit_report(const Payer& payer, WriterId writer, const wire::UsageReport& report, const Receipt& receipt,
-                     Instant now);
+  void submit_report(const Payer& payer, WriterId writer, const wire::UsageReport& report,
+                     const Receipt& receipt, Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
   void tick(Instant now);
@@ -70,7 +74,7 @@ class Accounts {
  private:
   struct Key {
     CarId car{};
-    StreamId stream{};       // on the day of its bytes
+    StreamId stream{};  // on the day of its bytes
     uint64_t handshake = 0;
 
     friend bool operator==(const Key&, const Key&) = default;

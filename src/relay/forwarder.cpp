@@ -60,7 +60,8 @@ bool Forwarder::carry(Session& from, const wire::CellularDatagram& datagram, con
   Bytes bytes =
       sessions_.begin(*to, to_sender ? wire::Kind::kFeedbackDown : wire::Kind::kNoticeDown, binding.stream);
   ByteWriter out(bytes);
-  wire::put_message(out, {sessions_.take_reply(*to, binding.stream, moment.now), wire::Carried{from.car, carried.sealed}});
+  wire::put_message(
+      out, {sessions_.take_reply(*to, binding.stream, moment.now), wire::Carried{from.car, carried.sealed}});
   sessions_.send(*to, binding.stream,
                  {.bytes = std::move(bytes), .send_by = moment.arrived + kWaitMax, .arrived = moment.arrived},
                  moment.now);

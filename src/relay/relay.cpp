@@ -195,7 +195,8 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   if (session == nullptr) return;
   session->saved_report = receipt->report;
   if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax) {
-    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, receipt->stream, now), kNever, now);
+    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, receipt->stream, now),
+                  kNever, now);
   }
 }
 

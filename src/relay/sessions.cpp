@@ -59,8 +59,8 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
                                 .attach_number = attach->number,
                                 .handshake_name = name,
                                 .credential = proof->credential});
-  accounts_.count_handshake({attach->car, id, name}, parsed.stream, {waiting.datagram.size(), datagram.size()},
-                            attach->clocks.day, now);
+  accounts_.count_handshake({attach->car, id, name}, parsed.stream,
+                            {waiting.datagram.size(), datagram.size()}, attach->clocks.day, now);
   rounds_.emplace_back(now + kRoundPeriod, id);
   context_.send({.to = waiting.from, .bytes = std::move(datagram)});
 }

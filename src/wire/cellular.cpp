@@ -122,7 +122,8 @@ Reply get_reply(ByteReader& in) {
   bool has_saved = false;
   bool has_revocations = false;
   bool has_count = false;
-  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations, has_count);
+  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations,
+            has_count);
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   reply.sent = in.get<Stamp>();

@@ -48,7 +48,8 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   const bool has_stream = !same_stream(entry.stream, stream);
   const bool has_day = !has_stream && entry.stream != stream;
   const Video& video = entry.video;
-  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0, entry.side == Side::kRelay);
+  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0,
+            entry.side == Side::kRelay);
   if (has_stream) out.put(entry.stream);
   if (has_day) out.put(static_cast<uint16_t>(day_of(entry.stream).time_since_epoch().count()));
   out.put(entry.site);

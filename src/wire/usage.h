@@ -38,7 +38,8 @@ inline constexpr size_t kWallTimeBytes = 4;
 WallTime get_wall_time(ByteReader& in);
 void put_wall_time(ByteWriter& out, WallTime time);
 
-// One of the car's own totals, or a relay's count of downlinks that the car passes on. The car is not named: it is the one that holds the session.
+// One of the car's own totals, or a relay's count of downlinks that the car passes on. The car is not named:
+// it is the one that holds the session.
 struct ReportEntry {
   StreamId stream{};  // on the day of its bytes
   SiteId site{};

@@ -20,8 +20,8 @@ struct Usage : testing::Test {
   std::vector<std::tuple<Day, uint64_t, uint64_t>> filed() const {
     std::vector<std::tuple<Day, uint64_t, uint64_t>> rows;
     for (const LedgerEntry& entry : usage->held()) {
- if (entry.key.side == Side::kCar) rows.emplace_back(day_of(entry.key.stream), entry.up, entry.down);
-}
+      if (entry.key.side == Side::kCar) rows.emplace_back(day_of(entry.key.stream), entry.up, entry.down);
+    }
     return rows;
   }
 
@@ -30,7 +30,9 @@ struct Usage : testing::Test {
     usage->advance(now += span);
   }
 
-  void attach(WallTime relay_time) { usage->count_handshake_answer(kStream, kSite, kPayload, WriterId{7}, relay_time); }
+  void attach(WallTime relay_time) {
+    usage->count_handshake_answer(kStream, kSite, kPayload, WriterId{7}, relay_time);
+  }
 
   SeededEntropy entropy{1};
   Context context{.entropy = entropy, .wall = WallTime{20s}};
@@ -59,7 +61,8 @@ TEST_F(Usage, WhatWasSentWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
 TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayMarked) {
   attach(kToday + 24h - 1s);
   pass(2s);
-  usage->count_received({.stream = kStream, .site = kSite, .day = wire::mark_of(kToday)}, kPayload, WriterId{7}, {});
+  usage->count_received({.stream = kStream, .site = kSite, .day = wire::mark_of(kToday)}, kPayload,
+                        WriterId{7}, {});
   usage->count_sent(kStream, kSite, kPayload);
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 200), std::tuple(kToday + days{1}, 100, 0)));
 }

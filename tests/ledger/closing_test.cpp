@@ -121,12 +121,15 @@ TEST_F(Closing, DetailsGoOnceArchivedAndSettledAndThenARestoredEntryIsARepeat) {
   close(0, 9);
   EXPECT_EQ(rows_held(Section::kDetails, 0), 0);
   EXPECT_THAT(lines(0, 0, {}).error().message, HasSubstr("2024-10-04 is rolled up"));
+  const auto too_late = [&] { return city_.nodes[site(0)].store->entries_too_late(); };
+  EXPECT_EQ(too_late(), 0);
 
   save({count(0, Side::kCar, 10, 0)});
   EXPECT_EQ(total(0, 99).billed.up, 70);
   close(10, 10);
   EXPECT_EQ(total(0, 99).billed.up, 70);
   EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
+  EXPECT_GT(too_late(), 0) << "nothing shows that it was a repeat, so it is counted";
 }
 
 // The city grows to ten sites, and then loses a home of the shard each day, so former homes get it back.

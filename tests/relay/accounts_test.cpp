@@ -1,4 +1,6 @@
 // Real cars and relays together: the ledger's count of downlinks that never reached their car.
+#include "relay/accounts.h"
+
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -61,6 +63,26 @@ TEST_F(LostDownlinks, AreSavedWithinMomentsByARelayWithFewCars) {
     trip->run(150ms);
     EXPECT_GE(entered(Side::kRelay), sent_then);
   }
+}
+
+TEST(Accounts, GoOnFromTheirTotalsAfterALongSilenceAndGoWithTheirSession) {
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy};
+  relay::Accounts accounts(context);
+  const relay::Accounts::Payer session{CarId{1}, 2, 3};
+  const StreamId stream{4};
+  Instant now{};
+  const auto wait_a_minute = [&] {
+    for (int i = 0; i < 60; ++i) accounts.tick(now += 1s);
+  };
+  for (int visit = 0; visit < 2; ++visit) {
+    accounts.count_sent(session, stream, 72, now);
+    wait_a_minute();
+  }
+  EXPECT_EQ(context.output.submissions.back().entries.at(0).down, 200);
+  accounts.note_session_ended(session.id);
+  wait_a_minute();
+  EXPECT_EQ(accounts.next_wakeup(), kNever);
 }
 
 }  // namespace

@@ -258,9 +258,10 @@ TEST(Layout, Carried) {
   };
   expect_layout(UpMessage{{.reply_wanted = true}, Carried{kCar, sealed}}, write, up, hex("02 0a0b0c0d 9998"),
                 5);
-  const Bytes golden = hex("08 0009 0000 21222324 ff 0006 0a0b0c0d 9998");
-  expect_layout(DownMessage{{.echo = 9, .sent = kSent, .saved_report = 6}, Carried{kCar, sealed}}, write,
-                down, golden, golden.size() - sealed.size());
+  const Bytes golden = hex("28 0009 0000 21222324 ff 0006 ffffffff7f 0a0b0c0d 9998");
+  expect_layout(DownMessage{{.echo = 9, .sent = kSent, .saved_report = 6, .down_count = kDownCountMax},
+                            Carried{kCar, sealed}},
+                write, down, golden, golden.size() - sealed.size());
   EXPECT_EQ(golden.size(), carried_down_bytes(sealed.size()));
 }
 

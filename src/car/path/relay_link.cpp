@@ -42,7 +42,8 @@ bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage messag
   wire::put_message(out, route.stream, message);
   if (entries_max > 0) {
     heartbeat.report =
-        usage_.report(route.stream, route.site, wire::kUplinkWrapBytes + body.size(), entries_max, heartbeat.closing ? std::nullopt : std::optional(session->name));
+        usage_.report(route.stream, route.site, wire::kUplinkWrapBytes + body.size(), entries_max,
+                      heartbeat.closing ? std::nullopt : std::optional(session->name));
     body.clear();
     wire::put_message(out, route.stream, message);
   }

@@ -60,13 +60,19 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
   if (!channel) return {};
 
   relay.knows_us = true;
-  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), WriterId{attach->name}, answer->time);
+  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), WriterId{attach->name},
+                                answer->time);
   if (sessions_.size() == kRemembered)
     sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
   const auto older = std::ranges::find_if(
       sessions_, [&](const RelaySession& session) { return session.attach_number < attach->number; });
-  RelaySession& session = *sessions_.insert(
-      older, {parsed.site, answer->session, attach->number, WriterId{attach->name}, std::move(*channel), {}, arrived});
+  RelaySession& session = *sessions_.insert(older, {parsed.site,
+                                                    answer->session,
+                                                    attach->number,
+                                                    WriterId{attach->name},
+                                                    std::move(*channel),
+                                                    {},
+                                                    arrived});
   Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
   attaching_.erase(attach);
   take_in(session, delivery);
@@ -115,7 +121,8 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
   session->last_heard = std::max(session->last_heard, arrived);
   const std::optional<wire::DownMessage> message =
       wire::carries_reply(parsed->kind) ? wire::parse_down_message(*parsed) : std::nullopt;
-  usage_.count_received(*parsed, datagram.size(), session->name, message ? message->reply.down_count : std::nullopt);
+  usage_.count_received(*parsed, datagram.size(), session->name,
+                        message ? message->reply.down_count : std::nullopt);
   Delivery delivery{parsed->kind, parsed->stream, parsed->site, {}, parsed->body, {}, kLongAgo, arrived};
   if (parsed->kind == wire::Kind::kRepair) return delivery;
 

@@ -1,9 +1,9 @@
 // A car's copies of its relays' counts of downlinks, one for each session, stream and day.
 //
-// A leg is billed at the larger of its two ends' counts, and only the relay's has the downlinks that were lost.
-// If a relay died with part of its count unsaved, the car's would pass it and hide those. So each reply tells
-// the car the relay's count, the car adds what arrives after it, and it reports the sum as the relay's own
-// entry. A copy is never above the relay's true count, and copies of an entry merge by taking the larger.
+// A leg is billed at the larger of its two ends' counts, and only the relay's has the downlinks that were
+// lost. If a relay died with part of its count unsaved, the car's would pass it and hide those. So each reply
+// tells the car the relay's count, the car adds what arrives after it, and it reports the sum as the relay's
+// own entry. A copy is never above the relay's true count, and copies of an entry merge by taking the larger.
 #pragma once
 
 #include <map>
@@ -25,7 +25,8 @@ class RelayCounts {
   void note_received(const EntryKey& key, const Downlink& downlink, Instant now);
 
   // Adds those that are unacknowledged, but for the ones that are still growing in the session `staying_in`.
-  void add_unsaved(std::vector<wire::ReportEntry>& entries, std::optional<WriterId> staying_in, Instant now) const;
+  void add_unsaved(std::vector<wire::ReportEntry>& entries, std::optional<WriterId> staying_in,
+                   Instant now) const;
   void note_saved(const EntryKey& key, uint64_t down);
 
   void add_held(std::vector<LedgerEntry>& entries) const;

@@ -34,7 +34,9 @@ void add_to(auto& totals, const LedgerEntry& entry) {
 }
 
 // The key of the relay's entry for the same leg.
-EntryKey relays(const EntryKey& own, WriterId session) { return {own.car, own.stream, own.site, Side::kRelay, session}; }
+EntryKey relays(const EntryKey& own, WriterId session) {
+  return {own.car, own.stream, own.site, Side::kRelay, session};
+}
 
 }  // namespace
 
@@ -97,10 +99,13 @@ void UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datag
   const std::optional<Day> day = today_ ? std::optional(wire::day_marked(parsed.day, *today_)) : std::nullopt;
   const EntryKey key = key_of(parsed.stream, parsed.site, day);
   add({.key = key, .down = billed(datagram_bytes)});
-  if (day) relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count}, now_);
+  if (day)
+    relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count},
+                                now_);
 }
 
-void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session, WallTime relay_time) {
+void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session,
+                                      WallTime relay_time) {
   context_.calendar.note_relay_time(relay_time, now_);
   if (!today_ || context_.output.cellular.empty()) follow_calendar();
   const EntryKey key = key_of(stream, site, day_of(relay_time));
@@ -136,7 +141,8 @@ uint64_t UsageLog::droppable(const EntryKey& key) const {
 }
 
 // After the first come those that are unacknowledged: the same stream's, and then the oldest days'.
-std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max, std::optional<WriterId> staying_in) const {
+std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
+                                                 std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
   for (const auto& [key, totals] : totals_) {
     if (key != first && sum_of(totals) <= totals.saved) continue;
@@ -151,8 +157,8 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   return entries;
 }
 
-wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_bytes,
-                                   size_t entries_max, std::optional<WriterId> staying_in) const {
+wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max,
+                                   std::optional<WriterId> staying_in) const {
   if (!today_) return {report_number_};
   wire::UsageReport report{report_number_, unsaved(key_of(stream, site, today_), entries_max, staying_in)};
   const uint64_t up_before = report.entries.front().up + billed(carrier_bytes);
@@ -182,7 +188,8 @@ void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
   for (const wire::ReportEntry& entry : report->entries) {
-    const EntryKey key{context_.id(), entry.stream, entry.site, entry.side, entry.writer.value_or(context_.writer)};
+    const EntryKey key{context_.id(), entry.stream, entry.site, entry.side,
+                       entry.writer.value_or(context_.writer)};
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));

@@ -23,7 +23,7 @@ class UsageLog {
   wire::DayMark day_mark() const { return today_ ? wire::mark_of(*today_) : wire::DayMark::kUndated; }
   void count_sent(StreamId stream, SiteId site, size_t datagram_bytes);
   void count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
- std::optional<uint64_t> relays_count);
+                      std::optional<uint64_t> relays_count);
   void take_back(StreamId stream, SiteId site, size_t datagram_bytes);  // it was counted, but not sent
 
   // It is filed under the site to which that stream last reported.
@@ -31,11 +31,14 @@ class UsageLog {
 
   // An attach carries the car's clocks, and its answer the relay's time.
   wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness(), day_mark()}; }
-  void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session, WallTime relay_time);
+  void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session,
+                              WallTime relay_time);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
-  // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is closing.
-  wire::UsageReport report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max, std::optional<WriterId> staying_in = {}) const;
+  // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
+  // closing.
+  wire::UsageReport report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max,
+                           std::optional<WriterId> staying_in = {}) const;
   void note_reported(const wire::UsageReport& report);
   void note_saved(wire::ReportNumber number);
 
@@ -63,7 +66,8 @@ class UsageLog {
   void file(const LedgerEntry& entry);
   void follow_calendar();
   EntryKey key_of(StreamId stream, SiteId site, std::optional<Day> day) const;
-  std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max, std::optional<WriterId> staying_in) const;
+  std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
+                                         std::optional<WriterId> staying_in) const;
   uint64_t droppable(const EntryKey& key) const;
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 

@@ -28,7 +28,8 @@ std::vector<PacketRange> requested_in(const wire::Feedback& feedback) {
 void read_report(const wire::UsageReport& report, MeteredDatagram& record) {
   record.report = report.number;
   for (const wire::ReportEntry& entry : report.entries) {
-    if (entry.side == Side::kCar) record.entries.push_back({entry.writer, {entry.stream, entry.site, entry.up, entry.down}});
+    if (entry.side == Side::kCar)
+      record.entries.push_back({entry.writer, {entry.stream, entry.site, entry.up, entry.down}});
   }
 }
 

@@ -113,6 +113,7 @@ RunTime EmulatedCar::advance() {
 
 void EmulatedCar::record_held_entries() {
   for (const LedgerEntry& entry : process_ ? car()->held_entries() : context_.options.held_entries) {
+    if (entry.key.side != Side::kCar) continue;
     context_.recorder.add(record::HeldEntry{recorded(context_.host.now()),
                                             context_.plan.id,
                                             {entry.key.stream, entry.key.site, entry.up, entry.down}});

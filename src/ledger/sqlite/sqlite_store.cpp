@@ -48,6 +48,7 @@ class SqliteStore final : public Store {
   Membership membership() const override { return membership_; }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return generation_; }
+  uint64_t entries_too_late() const override { return entries_too_late_; }
   FileState file_state() const override { return state_; }
   void replace_damaged_file() override { may_replace_ = true; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
@@ -62,6 +63,7 @@ class SqliteStore final : public Store {
   Result<> read(const std::function<void(LedgerFile&, bool again)>& work) const;
   std::unique_ptr<LedgerFile> take_reader() const;
   void run();
+  void note_too_late(const std::vector<Row>& entries);
   void attempt(const std::function<void(Writer&)>& work);
   void read_without_room();
   void give_up_file(const char* cause);
@@ -73,6 +75,7 @@ class SqliteStore final : public Store {
   Membership membership_;
   std::vector<Row> outbox_;
   std::atomic<uint64_t> generation_ = 0;
+  std::atomic<uint64_t> entries_too_late_ = 0;
   std::atomic<FileState> state_ = FileState::kSound;
   std::atomic<bool> may_replace_ = false;
 
@@ -196,7 +199,10 @@ void SqliteStore::run() {
     if (last) break;
     deliver(std::move(outcomes));
     for (std::packaged_task<void()>& save : saves) save();
-    attempt([](Writer& writer) { writer.maintain(); });
+    attempt([this](Writer& writer) {
+      writer.maintain();
+      note_too_late(writer.take_too_late());
+    });
     if (!jobs.empty() &&
         std::ranges::all_of(jobs, [](const StoreJob& job) { return job.kind == StoreJob::Kind::kSave; }))
       std::this_thread::sleep_until(began + kSaveSpacing);
@@ -229,6 +235,18 @@ void SqliteStore::attempt(const std::function<void(Writer&)>& work) {
     if (std::exchange(failure_, error.what()) != error.what())
       spdlog::error("{}: {}; nothing is saved here until that ends", folder_.file().string(), error.what());
   }
+}
+
+void SqliteStore::note_too_late(const std::vector<Row>& entries) {
+  if (entries.empty()) return;
+  entries_too_late_ += entries.size();
+  uint64_t bytes = 0;
+  for (const Row& row : entries) bytes += row.up + row.down;
+  const RowKey& first = entries.front().key;
+  spdlog::warn(
+      "{} ledger entries of {} bytes came after their days' details were dropped, and are not billed; they "
+      "may be repeats. The first is for car {} on {}",
+      entries.size(), bytes, raw(to_entry_key(first).car), to_string(first.day()));
 }
 
 void SqliteStore::give_up_file(const char* cause) {

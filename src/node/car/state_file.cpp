@@ -43,7 +43,8 @@ CarState decode(ByteReader& in, uint8_t format) {
   CarState state;
   for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) {
     state.entries.push_back(
-        {{in.get<CarId>(), in.get<StreamId>(), in.get<SiteId>(), format == kFormatWithoutVideo ? Side::kCar : in.get<Side>(), in.get<WriterId>()},
+        {{in.get<CarId>(), in.get<StreamId>(), in.get<SiteId>(),
+          format == kFormatWithoutVideo ? Side::kCar : in.get<Side>(), in.get<WriterId>()},
          in.get_varint(),
          in.get_varint()});
     if (format != kFormatWithoutVideo)

@@ -283,6 +283,8 @@ Metrics RelayService::metrics() const {
   out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
             to_seconds(oldest_open_day_.value_or(std::chrono::floor<std::chrono::days>(clock_.wall()))
                            .time_since_epoch()));
+  out.counter("ledger_entries_too_late", "Entries not billed, since their day's details had been dropped",
+              store_->entries_too_late());
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }

@@ -1,0 +1,49 @@
+// The whole product on a lossy network, with a relay that dies with seconds of its counts unsaved.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "lab/check/check.h"
+#include "lab/scenario/file.h"
+#include "lab/sim/simulate.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+using LostCounts = testing::TestWithParam<const char*>;
+
+TEST_P(LostCounts, HideNoLostDownlinkAndNoneIsBilledTwice) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const ScratchFolder folder;
+    std::ofstream(folder / "s.toml") << fmt::format(R"(
+      seed = {}
+      duration_s = 14
+      city.sites = 1
+      convoys = [{{count = 1, cars = 2, receivers = 1, cellular.loss = 0.1}}]
+      events = [{}])",
+                                                    seed, GetParam());
+    ASSERT_TRUE(simulate(load_scenario(folder / "s.toml").value(), {folder / "out"}));
+    const check::Judgement judgement = check::judge(folder / "out", 1).value();
+    EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+    EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0) << "seed " << seed;
+    EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0) << "seed " << seed;
+  }
+}
+
+// The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.
+INSTANTIATE_TEST_SUITE_P(, LostCounts,
+                         testing::Values(
+                             R"({at_s = 0.5, do = "full_disk", site = 0, for_s = 5},
+     {at_s = 5, do = "kill", site = 0, for_s = 0.2, disk = "power_loss"})",
+                             R"({at_s = 7, do = "full_disk", site = 0, for_s = 5.1},
+     {at_s = 12, do = "kill", site = 0, for_s = 0.2, disk = "power_loss"})",
+                             R"({at_s = 0.5, do = "full_disk", site = 0, for_s = 5},
+     {at_s = 5, do = "kill", site = 0, for_s = 0.2, disk = "power_loss"},
+     {at_s = 9, do = "cell_outage", site = 0, for_s = 2},
+     {at_s = 11, do = "kill", site = 0, for_s = 0.2})"),
+                         [](const auto& each) { return std::to_string(each.index); });
+
+}  // namespace
+}  // namespace sidelink::lab::sim
