@@ -17,9 +17,9 @@ struct Options {
 template <typename T>
 void add_choice(CLI::App& app, const char* name, T& value, const char* help,
                 const std::map<std::string, T>& choices) {
-  app.add_option_function<std::string>(
-         name, [&value, choices](const std::string& word) { value = choices.at(word); }, help)
-      ->check(CLI::IsMember(choices));
+  app.add_option(name, value, help)
+      ->transform(CLI::Transformer(choices).description(""))
+      ->transform(CLI::IsMember(choices));
 }
 
 Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& options) {

@@ -196,5 +196,20 @@ TEST(Credit, ARepeatedOrOvertakenNoticeAddsNothingAndItLapses) {
   EXPECT_EQ(credit.available(kBegin + kCreditLease), 0);
 }
 
+TEST(Budget, ADarkCameraLeavesUpkeepItsBytesUnlessFramesWereSmallByChoice) {
+  for (const bool by_choice : {false, true}) {
+    Budget budget(0.08, 125'000);
+    Instant now{1h};
+    for (int frame = 0; frame < 600; ++frame) budget.on_frame(now, 16'000, now), now += 33ms;
+    for (int frame = 0; frame < 90; ++frame) {
+      if (frame == 0) budget.spend(budget.available_for_repairs(600, now));
+      budget.on_frame(now, 500, now, by_choice);
+      now += 33ms;
+    }
+    EXPECT_LT(budget.available_for_repairs(600, now), 0);
+    EXPECT_EQ(budget.available(now) > 0, !by_choice);
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::car

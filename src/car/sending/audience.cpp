@@ -62,6 +62,7 @@ std::vector<Watcher*> Audience::welcomed(Instant now) {
 
 std::vector<CarId> Audience::recipients(Instant now) {
   std::vector<CarId> cars;
+  cars.reserve(kReceiversMax);
   for (const Watcher& watcher : watchers_) cars.push_back(watcher.car);
   const std::vector<Watcher*> waiting = unproved(now);
   for (auto each = waiting.rbegin(); each != waiting.rend() && cars.size() < kReceiversMax; ++each)

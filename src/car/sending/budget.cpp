@@ -27,6 +27,7 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   const double seconds = small ? 0 : to_seconds(capture - last.capture);
   const auto usual_bytes = static_cast<int64_t>(small ? 0 : bytes);
   streamed_ += static_cast<int64_t>(bytes);
+  if (small) short_by_choice_at_ = capture;
   marks_.push_back({capture, now, streamed_, spent_, gone == marks_.rend() ? 0 : gone->spent,
                     last.usual_bytes + usual_bytes, last.usual_seconds + seconds});
 
@@ -49,23 +50,26 @@ int64_t Budget::room(double future_bytes_per_s, Instant now) const {
   return std::min(room_in_life(), room_in_windows(future_bytes_per_s, now));
 }
 
-int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now) const {
+int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, double excused_bytes) const {
   double least = INT32_MAX;
   const double future_bytes_per_us = future_bytes_per_s / 1e6;
   auto open = marks_.begin();
   while (marks_.end() - open > 1 && (open + 1)->capture + kBudgetWindow < now) ++open;
   for (const Mark& mark : std::ranges::subrange(open, marks_.end())) {
     const Duration ahead = std::max(mark.capture + kBudgetWindow - kCaptureGapMax - now, 0us);
-    const double allowed = share_ * static_cast<double>(streamed_ - mark.streamed) +
-                           future_bytes_per_us * static_cast<double>(ahead.count());
+    double allowed = share_ * static_cast<double>(streamed_ - mark.streamed) +
+                     future_bytes_per_us * static_cast<double>(ahead.count());
+    if (mark.capture > short_by_choice_at_) allowed = std::max(allowed, excused_bytes);
     least = std::min(least, allowed + static_cast<double>(mark.spent_and_gone - kInFlightBytes));
   }
   return static_cast<int64_t>(least) - spent_ - lent_;
 }
 
 int64_t Budget::available(Instant now) const {
-  // A source under its floor has broken its side of the bargain. Upkeep goes on within what it has earned.
-  return room(share_ * floor_, now);
+  // A window that the source left short of its floor is excused up to what the floor would have earned,
+  // unless we had a hand in that. Only upkeep uses this, so that a dark camera keeps its repair path.
+  const double excused = share_ * floor_ * to_seconds(kBudgetWindow - kCaptureGapMax);
+  return std::min(room_in_life(), room_in_windows(share_ * floor_, now, excused));
 }
 
 double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) const {

@@ -19,6 +19,8 @@ class Budget final : public Allowance {
   // A frame that was asked to be `small` earns only what it holds, but says nothing of the source's rate.
   void on_frame(Instant capture, size_t bytes, Instant now, bool small = false);
 
+  void note_frame_held_back(Instant capture) { short_by_choice_at_ = capture; }
+
   // Frames will be kept to this rate for a while, so repairs must not count on more.
   void expect_at_most(std::optional<double> bytes_per_s) {
     expected_ = std::min(floor_, bytes_per_s.value_or(floor_));
@@ -65,7 +67,7 @@ class Budget final : public Allowance {
     double usual_seconds = 0;
   };
 
-  int64_t room_in_windows(double future_bytes_per_s, Instant now) const;
+  int64_t room_in_windows(double future_bytes_per_s, Instant now, double excused_bytes = 0) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_; }
   double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
@@ -78,6 +80,7 @@ class Budget final : public Allowance {
   int64_t spent_ = 0;
   int64_t lent_ = 0;
   double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
+  Instant short_by_choice_at_ = kLongAgo;  // the last frame that was made small, or not sent
   std::deque<Mark> marks_;
 };
 

@@ -58,6 +58,7 @@ void Sender::send_frame(const SourceFrame& frame, Instant now) {
     transmit(frame, now);
   } else if (!frame.reference) {
     held_ = frame;
+    budget_.note_frame_held_back(frame.capture);
   }
   last_capture_ = frame.capture;
   gap_seen_at_ = kNever;
