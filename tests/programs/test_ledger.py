@@ -103,5 +103,6 @@ class LedgerTest(FleetTest):
             self.assertEqual(["two" in listed, "one" in listed], [code == 1, False])
         (self.folder / "usage.csv").write_text(f"sim;bytes\none;{used[1]},000\ntwo;{used[2]},000\n")
         for mark, code in (("comma", 0), ("point", 1), ("dot", 2)):
-            self.sidelink("ledger", "reconcile", "usage.csv", "--sims", "sims.csv", "--decimal-mark", mark, expect=code)
+            files = ("usage.csv", "--sims", "sims.csv")
+            self.sidelink("ledger", "reconcile", *files, "--decimal-mark", mark, expect=code)
         self.assertIn("operator is needed", self.sidelink("ledger", "--identity", "car-1.key", expect=2))
