@@ -59,4 +59,7 @@ its age is logged with both dates, and counted apart.
 
 - A car whose clock disagrees with its peer's, and which stops before any relay answers, files its unanswered handshakes under its next drive.
 - Two cars that are wrong in the same way outvote a relay that has no others. So does one with altered software, until a second car attaches.
+- A relay 3 days behind and its only car 40 days ahead: no two clocks agree, the car takes the relay's date to its next relay, and the
+  day mark cannot span that gap. The outside check saw 32 kB billed twice. A date for each site in the car would mend this case, but
+  not a relay that is outvoted in mid-session; that also needs the relay to end its sessions when its date jumps. Neither is built.
 - A clock that is under 5 s off is believed.
