@@ -63,7 +63,35 @@ Designs that we dropped on paper:
 | 7 of 700 | the only good relay was still shunned for an earlier fault; or a relay fell silent again and again | when the relay in use fails, the one that failed longest ago is tried again; a second silence is the relay's fault |
 | 1 of 16 on `faults`, in 2,066 ms | in a deep burst a receiver's many requests get through where the sender's one notice does not. The sender did not think it blind, and so did not introduce it | every call introduces |
 | 3 of 3,000 | with one receiver, a slow relay was only timed at the next probe; two were short of bytes | a late probe has the relay timed at once |
-| 6 of 2,500, from seed 40,001 | five failovers of 2.1 to 2.7 s, and one stream with no repairs after the faults | **not mended** |
+| 6 of 2,500, from seed 40,001 | five failovers of 2.1 to 2.7 s, and one stream with no repairs after the faults | see the next section |
+
+## Short of bytes, or on a slow relay
+
+We traced some twenty failing seeds and near misses of over 1.5 s, message by message. The rules are in af1e685 and 8c268dc.
+
+| seed | cause | rule |
+| --- | --- | --- |
+| 41451, 41831 | every sum for upkeep assumed 28 bytes of headers. With 100, a search costs twice as much, and credit ran out after three tries | the sums grow with the headers |
+| 41230 | a killed receiver was lent 9,000 bytes that it never heard of, and called at 4.6 kB a second, which no forecast held. Repairs took the rest. When it came back, the sender kept all 1,200 bytes that were left | calls to the unheard are forecast; the more a receiver holds, the more the sender keeps; one that cannot probe gets half of what there is |
+| 40758, 9200806 | a poor, blind receiver spent its last tries in 240 ms, before its sender had introduced it anywhere | it makes those tries late, without the credential, and asks nothing else |
+| 42209 | the only quick relay had just been paused, called itself unfit for 2 s, and was refused by a sender whose own took 300 ms | while the relay in use is too slow, any that answers clearly sooner is taken, whenever it answers |
+| 52891, 54016, 9203952 | relays were tried 240 ms apart, and one try lost to a handoff barred a relay for 880 ms | 80 ms apart; a lost try is soon made again |
+| 61470, 63647 | tries went through sessions, or without credentials, that a restarted relay no longer had | only a car with nothing wrong leaves the credential out; an ignored session is replaced |
+| 70901, 74886 | at 1 Mbps the market's price stayed under that of one packet for seconds | a receiver is owed one cheap repair every 2 s |
+| 72416 | **the cap was broken.** A gap of six frames is exactly 200 ms, and a fast clock read it as more. The sender began a new budget in what was still one stream | the limit allows for drift |
+| `faults` 8510, 8513 | a receiver left the search to its sender for 600 ms, and a burst took the news | only for as long as it keeps hearing that the sender searches |
+
+**The search is still not clean.** At 8c268dc, 7 of 8,000 fresh seeds fail (from 200,001), all with failovers of 2.1 to 3.4 s. Before, 7 of 5,000
+did (from 50,001), and 6 of 2,500. The worst failover on `faults` is 729 to 898 ms on seeds 8701 to 8716. Upkeep on `handoff` is 0.571 to 0.578%.
+In 30 s of seed 7001, `street` misses 6.11% and, with small frames, 4.97%, against 6.13 and 4.97% before.
+
+Two things cost frames and were dropped. Lending half of what there is from a stream's first moment took `street` from 6.13 to 6.15%, so it
+waits 480 ms. Half as much credit again for every receiver took it from 6.11 to 6.18%, and mended one failing seed of ten.
+
+**Not mended.** A receiver that goes blind in its stream's first second holds about 1,000 bytes, which is four tries. If the relays that it
+tries stay down for longer than those last, it has no path until the direct link returns (70836, 75796). We have no proof that the cap
+forbids this: the sender has the bytes by then, but no way to hand them over. Several slow relays at once can still take just over 2 s
+(63477, 70132, 70844), since noticing takes up to a second. The path has grown to about 1,450 lines.
 
 ## How often to probe
 
@@ -91,8 +119,7 @@ With one convoy a site, a relay sent 224 kB to the others in a run of 6 s at 60 
 **Upkeep of 0.3%.** A probe's four legs cost 148 bytes in IP headers, first bytes and stream names alone, and 360 with tags and counters.
 Three receivers proving their path within a second of any fault cannot cost less than about 0.35%, before any handoff.
 
-**A worst failover under 1 s on every seed.** The one that we traced was a receiver in a deep burst that had found another relay than its
-sender when all came back at once.
+**A search with no failing seed.** See above.
 
 **A worst failover of 600 ms.** A fault that the stream does not feel is only over, by the promise's measure, at the next probe.
 
