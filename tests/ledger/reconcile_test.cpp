@@ -1,5 +1,6 @@
 #include "ledger/billing/reconcile.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace sidelink::ledger {
@@ -74,10 +75,11 @@ TEST(Reconcile, RowsOutsideThePeriodAreLeftOutInEveryFormOfDate) {
       {"2027-03-01 00:00:00", "2027-02-28T23:59:59.9Z"}};
   for (const auto& [inside, outside] : inside_and_outside) {
     const std::string file = "sim;Date;bytes\na;" + inside + ";5\n";
+    const std::string both = fmt::format("{}a;{};100", file, outside);
     EXPECT_EQ(used(file), "5") << inside;
-    EXPECT_EQ(used(file + "a;" + outside + ";100", {.date = "date"}), "5") << outside;
-    EXPECT_EQ(used(file + "a;" + outside + ";100", {.date = "none"}), "105") << outside;
-    EXPECT_THAT(used(file + "a;" + outside + ";100"), HasSubstr("give --date-column 'Date'")) << outside;
+    EXPECT_EQ(used(both, {.date = "date"}), "5") << outside;
+    EXPECT_EQ(used(both, {.date = "none"}), "105") << outside;
+    EXPECT_THAT(used(both), HasSubstr("give --date-column 'Date'")) << outside;
   }
 }
 
