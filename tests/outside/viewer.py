@@ -1,5 +1,6 @@
 """One receiver's view of a run: what the direct link gave it, what it showed, and its round trips."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby
 from math import inf
@@ -29,8 +30,11 @@ class Viewer:
         self.cell = [one for one in drive.convoy.cell if one.who in self.pair]
         self.shown = shown(drive, car)
         self._blanks = [output.at for output in drive.outputs[car] if output.number == VIEW_LOST]
-        self._feedback = [sent.at for sent in drive.aired
-                          if sent.car == car and sent.message.kind == wire.DIRECT_FEEDBACK]
+        self._names = {frame.number: name for (name, _), frame in drive.on_air.items()}
+        self._feedback: dict[int, list[float]] = defaultdict(list)
+        for sent in drive.aired:
+            if sent.car == car and sent.message.kind == wire.DIRECT_FEEDBACK:
+                self._feedback[sent.message.stream].append(sent.at)
         self._trips = self._round_trips()
         self._onsets = {fault: list(self._find_onsets(fault)) for fault in drive.faults}
 
@@ -76,9 +80,12 @@ class Viewer:
                 yield Wait(start, min((end for first, end in self._trips if first >= earliest), default=inf))
 
     def _admitted(self, frames: list[Frame]) -> float:
-        """A receiver has need of a path from its first feedback, even if it has shown nothing."""
-        return min(self.joined(frames),
-                   next((at for at in self._feedback if at >= frames[0].deadline), inf))
+        """A receiver needs a path from its first feedback on this stream, even if it has shown nothing."""
+        first = next((frame for frame in frames if frame.count), None)
+        if first is None:
+            return inf
+        feedback = self._feedback[self._names[first.number]]
+        return min(self.joined(frames), next((at for at in feedback if at >= first.captured), inf))
 
     def _find_onsets(self, fault: Fault) -> Iterator[Span]:
         span = self.drive.faults[fault]
