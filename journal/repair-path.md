@@ -81,8 +81,8 @@ We traced some twenty failing seeds and near misses of over 1.5 s, message by me
 | 72416 | **the cap was broken.** A gap of six frames is exactly 200 ms, and a fast clock read it as more. The sender began a new budget in what was still one stream | the limit allows for drift |
 | `faults` 8510, 8513 | a receiver left the search to its sender for 600 ms, and a burst took the news | only for as long as it keeps hearing that the sender searches |
 
-**The search is still not clean.** At 8c268dc, 7 of 8,000 fresh seeds fail (from 200,001), all with failovers of 2.1 to 3.4 s. Before, 7 of 5,000
-did (from 50,001), and 6 of 2,500. The worst failover on `faults` is 729 to 898 ms on seeds 8701 to 8716. Upkeep on `handoff` is 0.571 to 0.578%.
+**The search is still not clean.** At 8c268dc, 7 of 8,000 fresh seeds fail (from 200,001), all with failovers of 2.1 to 3.4 s. At 2ce79e0, 15 of the
+same seeds did. The worst failover on `faults` is 729 to 898 ms on seeds 8701 to 8716. Upkeep on `handoff` is 0.571 to 0.578%.
 In 30 s of seed 7001, `street` misses 6.11% and, with small frames, 4.97%, against 6.13 and 4.97% before.
 
 Two things cost frames and were dropped. Lending half of what there is from a stream's first moment took `street` from 6.13 to 6.15%, so it
