@@ -110,3 +110,69 @@ set-up (8ff34ea, seed 40), had passed too.
 
 Before these runs the checklist was read against the promises and the manual again. It had every clause of the five promises. It lacked five rows of
 the manual's, such as blanking after a suspend and encryption from car to car. Commit 96f872d lists them, and says which are not checked.
+
+## Grey faults (0.2.0)
+
+The check above passed while real faults were there, because every fault that it tried was clean. It was brought to wire version 2, again from
+the manual alone, and the layouts again read at the first try. The old plan then passed unchanged (722a4bd), which said little.
+
+It now also tries relays that stutter, lag, lose large datagrams, wake after being replaced or run twice; slow and dead cells; cameras that
+lag, darken or stall; wrong dates; two of these at once; and two `ledger close` under load. It compares the ledger's answers with each other,
+judges each receiver alone, and sends one kind of convoy through the car's own encoder, so that frames shrink. `tests/outside/README.md` has the plan.
+
+| need | options | choice |
+| --- | --- | --- |
+| a wrong date for one process | a time namespace, which leaves the wall clock alone; setting a machine's date, which moves every process; a preloaded library | the library. It also shifts the kernel's stamps of arrival, as a real wrong clock would |
+| two processes at one address | a namespace for each relay; rewriting ports with `nft` | rewriting, which needs no more set-up on separate machines. A wrong guess: it worked on a bridge, but left bad UDP checksums on a real interface, and the first run there gave no verdict |
+| true capture times through the encoder | trusting the product's stamps; decoding a number from the pixels; matching by time | by time. It can only err in the product's favour, and only if encoding takes over a frame's time |
+
+### What it found
+
+| fault | evidence | outcome |
+| --- | --- | --- |
+| a camera that fell 600 ms behind was taken to have paused | 208 frames shown over 600 ms old, and 100 late repairs | withheld since f469913. Lags of 0.17, 0.6 and 1.5 s, one creeping to 0.3 s and a 2.5 s backlog then gave no stale frame |
+| a VP8 player's regular key frame request dropped decodable frames | 12 whole frames not shown in 180 s; those traced came just over 60 frames after a key frame | mended in f469913 |
+| a relay that restarted 3 days behind overruled a car whose clock was right | 24 kB billed twice and under a wrong day, in 1 of 5 short runs | mended in ab7bd43 |
+| a dark camera's sender went silent on cellular | no repair path for 3.0 s in one run, and 4.2 s in another | mended in 129e84e; the second run's seed then passed |
+| a camera that stays 2.5 s behind | 188 frames shown 2.5 s old | **left**, and stated in docs/video.md. It is against promise 1 |
+| a relay 3 days behind and a car 40 days ahead, at once | 32 kB billed twice | **left**, and stated in docs/ledger.md. It is against promise 4 |
+| a query of an almost empty ledger takes about 0.6 s of processor time, and a close 5 s | queries took 2 to 5 s for 9 s after the last fault, on six busy cores | **left**. No total was wrong |
+
+The 2.5 s lag and the two wrong clocks were single trials. They are not in the standing plan, so a pass says nothing about them.
+
+One long run, at a load of 70 on 32 cores, also had two displays blank after 206 ms. The probe saw their processor stall for 13.5 ms across
+that timer. The rule still excuses no stall.
+
+### Rules that were changed after they failed
+
+- **The settled answer had become a test of speed.** It had 2 s, and on two cores a query took up to 2.6 s and a close 20 s. No promise limits
+  either. Now at most one query waits for each processor, the close comes earlier, and the window is 5 s. Completeness is judged on the window's
+  first sure answer, not its last. On two cores queries can no longer pile up, so a jam like the first release's shows only on a larger machine.
+- **Leaving a lagging relay took 2.5 s** while the sender's own cell was 120 ms slower, so that no relay could serve it. For relays that lag or
+  stutter, the time now runs from such a cell's recovery.
+- **A repair came 0.45 s into a stream below its floor.** The rule counted its second from the first picture, but a stream now begins with the first frame sent.
+- **A receiver's wait began too soon.** A new rule starts it at the first feedback, and took feedback on the previous stream for the next one.
+
+One rule could no longer fail. Video is sent only while watched, so a receiver that never joins leaves nothing on the air to miss.
+`stream_did_not_start` now goes by the plan until something is aired.
+
+### On the final program
+
+The long form ran on one machine of 32 cores, shared with other work. **Every promise held in both runs.** Seed 11 had failed before the last fix, and
+seed 13 was new. The short form passed on two cores, in 134 s with its doctored records.
+
+| program, seed | 0f20c67, 11 | 5d9108f, 13 |
+| --- | --- | --- |
+| frames shown, of about 140,000 filmed for a receiver | 115,484 | 115,250 |
+| oldest frame; slowest blank | 49.06; 196.6 ms | 49.03; 197.0 ms |
+| frames shrunk; most of a second's packets repaired | 2,547; 48% | 2,874; 48% |
+| packets repaired; least time left for a downlink | 26,415; 2.4 ms | 25,900; 3.2 ms |
+| worst share from the start; most that a dark camera pushed a window over | 7.76%; 34 kB | 7.77%; 12 kB |
+| sure and unsure answers; totals compared with earlier ones | 285 and 3; 284,279 | 282 and 6; 272,314 |
+| ledger's gap; power losses | 0.006%; 18 | 0.03%; 18 |
+| slowest repair path, and paths judged | 1,795 ms of 790 | 1,172 ms of 825 |
+
+Seed 12, on the program of 8117636, came within 41 ms of the 2 s.
+
+It cannot check decoded pixels, V4L2 and RTSP cameras, damaged pictures, generated frames, clocks that drift, a receiver that leaves for good, slow or full disks,
+security, or more than 28 cars. Only the long form has frames that shrink. `tests/outside/CHECKLIST.md` has the whole list.
