@@ -111,3 +111,21 @@ It is looser in one: a line's shortfall is excused up to the bytes of that last 
 
 At c95d620, seed 110071 breaks no promise, but a car gets no acknowledgement in the last 4.5 s. One rides on the next reply of the same session, and that car lost a
 heartbeat and changed relay three times. Its totals were saved all along.
+
+### Seven seeds from later searches
+
+The checker was wrong about three, and is corrected.
+
+- Seed 1021448: a relay's disk outlived its crash, and was emptied before the restart. The checker gave the relay a second chance to save
+  from that disk. The disk must now last until the restart.
+- Seeds 1058386 and 1093047: nobody joined for the first 1.8 and 2.7 s, so no frame was sent. The meter counts those frames as due, but
+  they are in no stream, and no car reports them. So the ledger's missed share leaves out that wait, and `frames.missed_share` includes it.
+
+Four still fail.
+
+- Seed 9203983: a relay is replaced 0.15 s after five lost repairs, and killed while still frozen. That is its last second of running, but the
+  records give the freeze as 1 µs. A longer pause would also excuse the replacement, so the records must first tell the two processes apart.
+- Seeds 1041289 and 1064964: slow-disk faults overlap at one site of three, for syncs of 3.7 and 4.2 s, and another site loses its disk. The
+  emulator fixes a sync's length when it is queued, so two such syncs run on through the healed time. Without the overlap, acknowledgements
+  resume 4 and 6 s sooner.
+- Seed 1041996: two reports in a row are lost on the uplink, and the run ends 0.5 s after the third.

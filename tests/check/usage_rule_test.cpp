@@ -56,6 +56,22 @@ TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskSurvivedUnlessThatWasFull) {
   EXPECT_FALSE(incomplete());
 }
 
+TEST_F(LostDownlink, IsIfTheRelaysOwnDiskWasLostBeforeItsRestart) {
+  cut_until(at(4s));
+  kill(kNever);
+  const auto lose_disk = [&](Instant when) {
+    drive.fault({.at = when,
+                 .site = kHome,
+                 .trouble = SiteTrouble::kKilled,
+                 .until = when + 10ms,
+                 .disk_lost_from = at(0s)});
+  };
+  lose_disk(at(5100ms));  // it has had a second's reach since the restart
+  EXPECT_TRUE(incomplete());
+  lose_disk(at(3950ms));
+  EXPECT_FALSE(incomplete());
+}
+
 TEST_F(LostDownlink, IsNotIfItArrived) {
   cut_until(at(4s));
   kill(at(0s));
@@ -146,6 +162,16 @@ TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong)
   EXPECT_THAT(drive.broken(), only(kWrongDay));
   drive.run.wrong_clocks = 2;
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(VideoRule, OnlyFramesFromBeforeTheStreamBeganMayBeLeftOut) {
+  for (const FrameNumber first : {0, 1}) {
+    Drive drive(20s);
+    drive.keep_back(first, first + 99);
+    const uint64_t sent = drive.all<Captured>().size() - 100;
+    drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
+    EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.video_figures"), first == 0 ? 0 : 1);
+  }
 }
 
 TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {

@@ -112,6 +112,7 @@ struct LedgerSums {
   uint64_t answers = 0;
   uint64_t acknowledgements = 0;
   uint64_t cars_unanswered = 0;
+  uint64_t frames_due_before_stream = 0;  // by the meter: captured before the first frame that was sent
   // As the cars reported them.
   uint64_t video_answers = 0;
   uint64_t frames_due = 0;
@@ -119,7 +120,8 @@ struct LedgerSums {
   uint64_t frames_rescued = 0;
   uint64_t stream_bytes = 0;
   SIDELINK_FIELDS(metered_bytes, short_bytes, over_bytes, set_aside_bytes, answers, acknowledgements,
-                  cars_unanswered, video_answers, frames_due, frames_shown, frames_rescued, stream_bytes)
+                  cars_unanswered, frames_due_before_stream, video_answers, frames_due, frames_shown,
+                  frames_rescued, stream_bytes)
 };
 
 // After one fault, over the streams that it affected.

@@ -127,8 +127,9 @@ bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const 
     const Life life = life_of(faults, datagram.relay, from);
     for (size_t site = 0; site < faults.site_count(); ++site)
       if (reaches(faults, datagram.relay, life, static_cast<SiteId>(site), kNever)) return false;
-    if (life.killed == kNever || !reaches(faults, datagram.relay, life, datagram.relay, life.killed)) break;
+    if (life.killed == kNever) break;
     from = restart_after(faults, datagram.relay, life.killed);
+    if (!reaches(faults, datagram.relay, life, datagram.relay, from)) break;
   }
   return true;
 }

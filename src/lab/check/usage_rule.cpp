@@ -60,6 +60,12 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.frames_rescued += video.rescued;
     findings.ledger.stream_bytes += video.stream_bytes;
   }
+  // The ledger's figures are those of streams, and a stream begins with the first frame sent.
+  for (const Stream& stream : convoy.streams()) {
+    for (const Viewing& viewing : stream.viewings)
+      findings.ledger.frames_due_before_stream += std::ranges::count_if(
+          viewing.frames, [&](const Frame& frame) { return frame.capture() < stream.first_capture(); });
+  }
 }
 
 void conclude_ledger_video(const RunInfo& run, Findings& findings) {
@@ -77,7 +83,8 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   };
   if (!run.repair || ledger.video_answers == 0) return;
   // A burst can hide the whole start or end of a stream from a receiver.
-  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1, meter.frames.due_in_burst);
+  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
+          meter.frames.due_in_burst + ledger.frames_due_before_stream);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued + meter.frames.resent,
           kRescuedSlackShare, 1);
