@@ -71,7 +71,7 @@ class CameraTest(FleetTest):
 
     def expect_said(self, car: Member, words: str) -> None:
         until(f"{car.name}'s status says {words}", lambda: words in car.call("GET", "/v1/status")[1])
-        self.assertIn(words, car.log.read_text())
+        until(f"{car.name}'s log says {words}", lambda: words in car.log.read_text())
 
 
 class V4l2(CameraTest):
