@@ -90,6 +90,17 @@ At 26c7426, with the lab's checker demanding a path of sources below their floor
 | 1 to 20,000 | 2 (4715, 15748) | 19 | 0 |
 | 400,001 to 420,000, run once and not traced | 4 (411661, 414547, 415510, 419755; 2.0 to 2.4 s) | 29 | 0 |
 
+## Whole frames that were not shown
+
+A search of 100,000 seeds from 1,000,000 found these.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 1064256 | a whole frame was dropped because nothing of its reference had arrived. The reference's repair came 4 ms later | passes: it waits until its own deadline |
+| 1088012, 1091033 | a sender woke from a pause and sent two frames. The second overtook the first, and was shown at once | passes: a frame that skips a number holds a place for the one before it |
+| 1044136 | a receiver of a full stream restarted, and lost five offers in a row, 500 ms apart | passes: offers come at the usual rate while a receiver is silent |
+| 1000585, 1008795, 1010364 | a join in a burst is repeated with its first copy's stamp, so the first clock bound is early by the time spent repeating, here about 36 ms. Until feedback and a notice both get through, the receiver takes frames that are in time for late | **not fixed**: each copy needs its own stamp, which takes a new handshake or a change of the wire |
+
 ## Planted bugs
 
 `tests/sim/planted_bugs.py` patches a scratch copy, and searches until the expected clause breaks. At e65dca7:

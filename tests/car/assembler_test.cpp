@@ -198,5 +198,12 @@ TEST_P(Shuffled, FramesComeWholeInOrderAfterTheirReferencesAndNoneInTimeIsHeldBa
   }
 }
 
+TEST_F(AssemblerTest, AWholeFrameWaitsForAReferenceOfWhichNothingHasArrived) {
+  add(packet(1, 0, 1, 1));
+  EXPECT_THAT(deliver(capture(1)), IsEmpty());
+  add(packet(0, 0, 1));
+  EXPECT_THAT(deliver(capture(0) + 48ms), ElementsAre(0, 1));
+}
+
 }  // namespace
 }  // namespace sidelink::car

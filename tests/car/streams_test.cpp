@@ -223,6 +223,35 @@ TEST_F(Stream, AFourthReceiverIsRefusedUntilOneLeaves) {
   EXPECT_EQ(trip->run_counting_missed(1s, {kFar, third, fourth}), 0);
 }
 
+TEST_F(Stream, AFullStreamOffersOftenWhileAReceiverIsSilent) {
+  const CarId third{4};
+  begin();
+  trip->add_car(third, kSender, SiteId{0});
+  trip->run(2s);
+  const auto offers_in_two_seconds = [&] {
+    trip->sent.clear();
+    trip->run(2s);
+    return trip->sent[Kind::kOffer];
+  };
+  const size_t usual = offers_in_two_seconds();
+  trip->start_car(trip->car_identities.at(third));
+  trip->drops = [](const Datagram& datagram) { return datagram.path == Datagram::Path::kDirect; };
+  EXPECT_GT(offers_in_two_seconds(), 2 * usual);
+}
+
+TEST_F(Stream, AFrameThatIsOvertakenBeforeItIsOverdueIsStillShown) {
+  begin();
+  const FrameNumber overtaken = trip->run_to_next_frame() + 1;
+  trip->camera.bytes = [](FrameNumber) { return 1000; };
+  trip->camera.period = [] { return 4ms; };
+  trip->extra_delay = [=](const Datagram& datagram) {
+    const std::optional<wire::PacketHeader> header = packet_in(datagram);
+    return header && header->frame == overtaken ? 7ms : 0ms;
+  };
+  trip->run(100ms);
+  EXPECT_THAT(trip->missed(kNear, overtaken, overtaken + 2), testing::IsEmpty());
+}
+
 TEST_F(Stream, TwoCarsThatRaceForTheLastPlaceDoNotBothGetIt) {
   begin();
   for (const CarId car : {CarId{4}, CarId{5}}) trip->add_car(car, kSender, SiteId{0});

@@ -105,6 +105,9 @@ Instant Assembler::deliver(Duration decode_time, Instant now) {
     const Instant due = deadline(frame, now);
     const bool orphaned =
         frame.count != 0 && !has_reference(frame) && find(frame.number - frame.reference_distance) == nullptr;
+    // A reference of which nothing has arrived can still come, unless a later frame has been handed over.
+    const bool hopeless =
+        orphaned && (now >= due || wire::ahead(frame.number - frame.reference_distance, next_) < 0);
     const Instant kept_until = due + (frame.count == 0 ? 0us : kReferenceWait);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
     if (frame.genuine && has_reference(frame)) {
@@ -113,7 +116,7 @@ Instant Assembler::deliver(Duration decode_time, Instant now) {
       position = 0;
       next = kNever;
       earlier_hope = kLongAgo;
-    } else if (now >= kept_until || (frame.whole() && (orphaned || !frame.genuine))) {
+    } else if (now >= kept_until || (frame.whole() && (hopeless || !frame.genuine))) {
       give_up(frame);
       frames_.erase(frames_.begin() + static_cast<ptrdiff_t>(position));
     } else {

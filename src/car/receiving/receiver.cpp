@@ -82,7 +82,12 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
 }
 
 void Receiver::observe_frame(FrameNumber number, wire::Stamp capture) {
-  if (frame_clock_.observe_capture(number, capture)) assembler_.forget_guesses_after(number);
+  const bool skips = wire::ahead(number, frame_clock_.newest_known()) > 1;
+  if (!frame_clock_.observe_capture(number, capture)) return;
+  assembler_.forget_guesses_after(number);
+  // It may have overtaken the frame before it, which would be lost if this one were handed over at once.
+  if (skips && frame_clock_.interval() > 0us)
+    assembler_.expect(number - 1, capture + -frame_clock_.interval());
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {

@@ -12,10 +12,10 @@ constexpr Duration kSignGapMin = 4 * kOfferGap;
 
 }  // namespace
 
-void Advertiser::advertise(bool full, Instant now) {
+void Advertiser::advertise(bool full, bool missing, Instant now) {
   const bool placed = context_.pose && !context_.pose->expired(now);
-  if (sent_count_ >= kFirstOffers && now - sent_at_ < (offer_.full && !placed ? kOfferGapFull : kOfferGap))
-    return;
+  const Duration gap = offer_.full && !placed && !missing ? kOfferGapFull : kOfferGap;
+  if (sent_count_ >= kFirstOffers && now - sent_at_ < gap) return;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose ||
       now - signed_at_ >= (full != offer_.full ? kSignGapMin : wire::kOfferSignedFor)) {

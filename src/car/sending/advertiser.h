@@ -14,8 +14,9 @@ class Advertiser {
   Advertiser(Context& context, StreamId stream, Codec codec)
       : context_(context), offer_{.stream = stream, .writer = context.writer, .codec = codec} {}
 
-  // Call it for each picture. It sends an offer if one is due.
-  void advertise(bool full, Instant now);
+  // Call it for each picture. It sends an offer if one is due. A full stream offers less often, unless
+  // a receiver is `missing`: one that has restarted needs an offer to take its place again.
+  void advertise(bool full, bool missing, Instant now);
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
   bool is_recent(uint32_t number, Instant now) const;

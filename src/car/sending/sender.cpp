@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kRejoinWait = 6s;         // longer than a collision burst
 constexpr Duration kLargeJudgedFor = 250ms;  // it takes a pass over the whole window to judge
 constexpr Duration kAcknowledgerSilenceMax = 1s;
+constexpr Duration kMissingAfter = 500ms;
 
 // At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
 // stream.
@@ -63,12 +64,18 @@ void Sender::send_frame(const SourceFrame& frame, Instant now) {
   last_capture_ = frame.capture;
   gap_seen_at_ = kNever;
   // After the frame, so that it never delays one.
-  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), now);
+  advertise(now);
 }
 
 void Sender::skip_frame(Instant now) {
   held_.reset();
-  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), now);
+  advertise(now);
+}
+
+void Sender::advertise(Instant now) {
+  const bool missing = std::ranges::any_of(
+      audience_.watchers(), [&](const Watcher& watcher) { return now - watcher.last_heard > kMissingAfter; });
+  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), missing, now);
 }
 
 void Sender::transmit(const SourceFrame& frame, Instant now) {
