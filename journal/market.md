@@ -50,3 +50,21 @@ On `slow-cellular` the two aims, a ratio of 0.92 and 1% of stream bytes late, li
 | 0.3 | 0.893 | 1.90%, over the limit of 1.5% |
 
 We took the frames.
+
+## Thin streams that got no repairs
+
+In 19 of 100,000 search seeds, rescues stopped while the cap had room. All had a stream of 1 or 2 Mbps with three receivers, and most had
+100-byte headers. Upkeep, the receivers' credit and the reserve for a failover left less than one repair, so even an owed one was refused.
+We ran those scenarios and 50 thin ones that had failed over too slowly, with 8 seeds each. Of the 552 runs, these broke a rule:
+
+| design | a rule on rescues | failover over 2 s |
+| --- | --- | --- |
+| before | 50 | 152 |
+| an owed repair may use the reserve | 1 | 162 |
+| it may use half, and credit for requests leaves room for one repair | 13 | 154 |
+| **it may use the reserve once its receiver has asked in vain for 2 s** | 5 | 156 |
+| the same after 3.5 s | 6 | 154 |
+
+The reserve is there for a reason: of the 19 seeds, 17 now pass, one fails over in 2,084 ms, and 1005972, whose sessions last 4 s at most, still
+has no rescues. At 0.9 Mbps with 10% loss, 12 s had 11 rescues on average and not 15. Over 30 s, `street`, `street-single`, `scattered` and
+`slowing-cell` kept their missed share, late share and bytes. The other designs were switches in a scratch build, and were not committed.

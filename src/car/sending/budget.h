@@ -33,6 +33,9 @@ class Budget final : public Allowance {
   // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
   int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
 
+  // As available_for_repairs(), with what that keeps back for a failover. The cap holds all the same.
+  int64_t available_for_overdue(double upkeep_bytes_per_s, Instant now) const;
+
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
   int64_t available_for_shrinking(double upkeep_bytes_per_s, Instant now) const;

@@ -63,7 +63,11 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
     double gain = deal.value * frame_price - static_cast<double>(deal.bytes);
     if (std::ranges::all_of(deal.asks, &Ask::owed)) gain = std::max(gain, deal.value);
     if (gain <= gain_best) continue;
-    if (const std::optional<Counter> against = objection(frame, deal, available)) {
+    // In a thin stream, upkeep and the reserve for a failover can leave nothing for repairs, for good.
+    const int64_t limit = std::ranges::all_of(deal.asks, &Ask::overdue)
+                              ? budget_.available_for_overdue(upkeep_bytes_per_s, now)
+                              : available;
+    if (const std::optional<Counter> against = objection(frame, deal, limit)) {
       reason = *against;
     } else {
       best = deal;

@@ -53,6 +53,7 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
   std::erase_if(granted_at_, gone);
+  std::erase_if(waiting_since_, gone);
   quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
@@ -121,6 +122,8 @@ void Granter::decide(Instant now) {
         ask.chance = chance(frame, ask, now);
         ask.owed = !ask.in_burst && ask.wanted.size() <= kCheapPacketsMax &&
                    now - granted_at_[ask.car] > kRepairGapMax;
+        const Instant waiting_since = waiting_since_.try_emplace(ask.car, now).first->second;
+        ask.overdue = ask.owed && now - waiting_since > kRepairGapMax;
         asks.push_back(&ask);
       }
     }
@@ -204,6 +207,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     granted_at_[ask->car] = now;
+    waiting_since_.erase(ask->car);
     ask->wanted.clear();
   }
 }

@@ -61,7 +61,8 @@ class Granter {
   RepairQuota quota_;
   std::map<CarId, JourneyHistory> journeys_;
   std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
-  std::map<CarId, Instant> granted_at_;  // each receiver's last repair
+  std::map<CarId, Instant> granted_at_;     // each receiver's last repair
+  std::map<CarId, Instant> waiting_since_;  // each receiver's first request since then
   Buyer buyer_;
   Resender resender_;
   std::deque<SentFrame> frames_;
