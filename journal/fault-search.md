@@ -101,6 +101,10 @@ A search of 100,000 seeds from 1,000,000 found these.
 | 1044136 | a receiver of a full stream restarted, and lost five offers in a row, 500 ms apart | passes: offers come at the usual rate while a receiver is silent |
 | 1000585, 1008795, 1010364 | a join in a burst is repeated with its first copy's stamp, so the first clock bound is early by the time spent repeating, here about 36 ms. Until feedback and a notice both get through, the receiver takes frames that are in time for late | **not fixed**: each copy needs its own stamp, which takes a new handshake or a change of the wire |
 
+The same search broke `budget.from_start` once, in 1070927. A sender stalled, its only receiver was killed meanwhile, and on waking it paid a
+newcomer's handshakes from the savings of a stream that had ended without its knowing. After a break of over 200 ms in sending, it now
+spends only new earnings until an earlier receiver is heard.
+
 ## Planted bugs
 
 `tests/sim/planted_bugs.py` patches a scratch copy, and searches until the expected clause breaks. At e65dca7:

@@ -80,6 +80,35 @@ TEST_F(Stream, AStallOfTheSenderEndsItOnlyIfTheCameraHasAGapToo) {
   EXPECT_FALSE(goes_on(false));
 }
 
+TEST_F(Stream, AfterAStallThatItsReceiversDidNotOutlastItSpendsOnlyWhatItEarnsAnew) {
+  begin();
+  trip->run_to_next_frame();
+  for (const CarId car : {kSender, kNear, kFar}) trip->machine(car).paused = true;
+  trip->run(230ms);
+  const StreamId stream = trip->car(kSender).own_stream().value();
+  const Instant woke = trip->clock(trip->machine(kSender));
+  ASSERT_TRUE(trip->car(kSender).send_frame({trip->camera.next++, {}, woke - 100ms, Bytes(100)}, woke));
+  trip->machine(kSender).paused = false;
+  trip->keeps_floor = false;
+  trip->camera.bytes = [](FrameNumber) { return 1000; };
+  trip->run_to_next_frame();
+  trip->run(1ms);
+
+  const FrameNumber first = trip->camera.next - 1;
+  size_t spent = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Datagram::Path::kDirect && !wire::is_backhaul(datagram.kind()))
+      spent += datagram.bytes.size();
+    return false;
+  };
+  const CarId newcomer{4};
+  trip->add_car(newcomer, kSender, SiteId{0});
+  trip->run(400ms);
+  EXPECT_EQ(trip->car(kSender).own_stream(), stream);
+  EXPECT_GT(trip->frames_shown(newcomer), 0);
+  EXPECT_LT(spent, (trip->camera.next - first) * 1000 * 8 / 100);
+}
+
 TEST_F(Stream, TheSmallestAndLargestFramesPassAndOthersAreRefused) {
   begin();
   const FrameNumber first = trip->run_to_next_frame();

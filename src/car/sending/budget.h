@@ -21,6 +21,10 @@ class Budget final : public Allowance {
 
   void note_frame_held_back(Instant capture) { short_by_choice_at_ = capture; }
 
+  // Until they are released, only what the stream earns from now on can be spent.
+  void freeze_savings() { frozen_ = std::max<int64_t>(0, earned() - spent_ - lent_ + 1); }
+  void release_savings() { frozen_ = 0; }
+
   // Frames will be kept to this rate for a while, so repairs must not count on more.
   void expect_at_most(std::optional<double> bytes_per_s) {
     expected_ = std::min(floor_, bytes_per_s.value_or(floor_));
@@ -71,7 +75,7 @@ class Budget final : public Allowance {
   };
 
   int64_t room_in_windows(double future_bytes_per_s, Instant now, double excused_bytes = 0) const;
-  int64_t room_in_life() const { return earned() - 1 - spent_ - lent_; }
+  int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
   double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
 
@@ -82,6 +86,7 @@ class Budget final : public Allowance {
   int64_t streamed_ = 0;
   int64_t spent_ = 0;
   int64_t lent_ = 0;
+  int64_t frozen_ = 0;
   double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
   Instant short_by_choice_at_ = kLongAgo;  // the last frame that was made small, or not sent
   std::deque<Mark> marks_;

@@ -79,6 +79,11 @@ void Sender::advertise(Instant now) {
 }
 
 void Sender::transmit(const SourceFrame& frame, Instant now) {
+  // If the receivers all left while we stalled, this frame begins a new stream in all but name.
+  if (frame_count_ != 0 && frame.capture - newest_capture_ > kCaptureGapMax) {
+    budget_.freeze_savings();
+    resumed_at_ = now;
+  }
   frame_count_ += frame_count_ == 0 ? 1 : frame.number - newest_;
   newest_ = frame.number;
   newest_capture_ = frame.capture;
@@ -152,6 +157,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   Watcher* watcher = audience_.open(car, sealed, *feedback, arrived, now);
   if (watcher == nullptr) return;
   if (feedback->leaving) return audience_.leave(car, now);
+  if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct) {
     watcher->last_direct = arrived;
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
