@@ -207,6 +207,42 @@ TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
+// Such a stream has little to lend in its first seconds.
+Plan thin_stream() {
+  Plan plan = Trip::plan();
+  plan.relays = 5;
+  plan.policy.overhead_bytes = 100;
+  plan.camera.bytes = [](FrameNumber) { return 4'200; };
+  plan.camera.floor_bytes_per_s = 0.9 * 4'200 / 0.033;
+  return plan;
+}
+
+// A relay that has restarted knows no credential.
+TEST_F(Failover, APoorReceiverThatHearsItsSenderSoonReturnsToARestartedRelay) {
+  for (Duration age = 500ms; age < 1500ms; age += 100ms) {
+    trip.emplace(thin_stream());
+    trip->run(age);
+    trip->stop_relay(SiteId{0});
+    trip->start_relay(SiteId{0});
+    EXPECT_THAT(answered_within(1500ms), ElementsAre(kNear, kFar)) << "age " << to_ms(age);
+  }
+}
+
+TEST_F(Failover, ASearchingReceiverKeepsTryingTheRelayThatItsSenderNames) {
+  for (Duration outage = 800ms; outage < 2500ms; outage += 100ms) {
+    trip.emplace(thin_stream());
+    trip->drops = [](const Datagram& datagram) {
+      return datagram.path == Datagram::Path::kToCar && Street::car_at(datagram.to) == kFar;
+    };
+    trip->run(outage);
+    trip->drops = [&](const Datagram& datagram) {
+      return datagram.path == Datagram::Path::kToCar && Street::car_at(datagram.to) == kFar &&
+             datagram.from != Street::address_of(trip->car(kSender).relay().value_or(SiteId{0}));
+    };
+    EXPECT_TRUE(answered_within(800ms).contains(kFar)) << "outage " << to_ms(outage);
+  }
+}
+
 TEST_F(Failover, AGapInCaptureThatOnlyClockDriftMakesTooLongEndsNoStream) {
   begin();
   FrameNumber number = trip->run_to_next_frame();

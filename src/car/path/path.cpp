@@ -198,10 +198,11 @@ bool Path::reach(SiteId site, bool insistent, Instant now) {
 // likeliest relays: its sender gives it to each relay that it calls through.
 bool Path::affords_credential(SiteId site, Instant now) const {
   if (sender_ == context_.id() || site == preferred(now)) return true;
-  if (!covers_a_search(now))
-    return !frugal(now) && (relay_ == kNoSite || allowance_.available(now) >= search_bytes() / 2);
-  return allowance_.renewable(now) || tries_ == 1 ||
-         allowance_.available(now) >= context_.for_headers(kCreditKept);
+  if (frugal(now)) return false;
+  // While bytes are short, a sender does not call a receiver that the direct link reaches.
+  if (allowance_.renewable(now)) return true;
+  if (!covers_a_search(now)) return relay_ == kNoSite || allowance_.available(now) >= search_bytes() / 2;
+  return tries_ == 1 || allowance_.available(now) >= context_.for_headers(kCreditKept);
 }
 
 void Path::visit(SiteId site, bool insistent) {

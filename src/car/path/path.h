@@ -67,6 +67,7 @@ class Path {
   bool post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now);
   void visit(SiteId site, bool insistent = false);
   void try_first(SiteId site, Instant now);  // while searching, if the sender is known to use it
+  bool reach(SiteId site, bool insistent, Instant now);
   void switch_to(SiteId site, Counter reason);
   std::vector<SiteId> candidates() const;  // the relays in reach, best first
   bool in_reach(SiteId cell, SiteId relay) const;
@@ -109,7 +110,6 @@ class Path {
   Instant ask_again(Instant now);
   Instant try_next(Instant now);
   Instant move(Instant now);
-  bool reach(SiteId site, bool insistent, Instant now);
   bool affords_credential(SiteId site, Instant now) const;
 
   PathState state_ = PathState::kIdle;

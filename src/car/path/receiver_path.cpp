@@ -15,10 +15,16 @@ void ReceiverPath::note_named(SiteId site, Instant now) {
   const bool was_shunned = site != relay_ && shunned_.erase(site) != 0;
   const bool changed = std::exchange(named_, site) != site;
   if (changed || was_shunned) wakeup_ = now;
+  // However thinly a search is spread, the relay that the sender still names is worth another try.
+  const bool try_due =
+      state() == PathState::kSearching && now - std::max(since_, named_tried_at_) >= kCallGap;
+  if (!changed && site != kNoSite && try_due && reach(site, false, now)) named_tried_at_ = now;
   if (!changed) return;
   move_.reset();
   if (site == relay_ && state() == PathState::kWaiting) visit(site);
-  if (site != kNoSite && state() == PathState::kSearching) try_first(site, now);
+  if (site == kNoSite || state() != PathState::kSearching) return;
+  try_first(site, now);
+  named_tried_at_ = now;
 }
 
 void ReceiverPath::note_answer(SiteId via, Instant now) {

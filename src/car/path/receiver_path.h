@@ -39,6 +39,7 @@ class ReceiverPath final : public Path {
 
   SiteId named_ = kNoSite;
   Instant named_at_;
+  Instant named_tried_at_ = kLongAgo;  // out of turn, while searching
   Instant probe_at_;
   Instant last_word_;  // a notice on either link, or a probe
   Instant unanswered_since_ = kLongAgo;
