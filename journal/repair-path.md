@@ -93,6 +93,29 @@ tries stay down for longer than those last, it has no path until the direct link
 forbids this: the sender has the bytes by then, but no way to hand them over. Several slow relays at once can still take just over 2 s
 (63477, 70132, 70844), since noticing takes up to a second. The path has grown to about 1,450 lines.
 
+## A search of 100,000 seeds
+
+76 seeds, from 1,000,000 on, had a failover of 2.0 to 6.9 s. The commonest cause was in a stream's first two seconds, with the direct link working.
+The relay restarted, and a receiver with little credit left its credential out, so the relay stayed silent. The sender was too short of bytes to
+introduce it. The receiver then waited 1.2 s, a gap reckoned while it was poor, although credit kept coming (1043935, 1033696).
+
+Now a receiver whose credit can be renewed sends its credential, and tries the relay that its sender names every 240 ms.
+
+| rule | of the 76, still failing |
+| --- | --- |
+| the credential alone | 45 |
+| **that, and the named relay every 240 ms** | 44 |
+| that, but tried only after 240 ms with no other try, and restarting the round | 38 |
+| the last, and a slow spell counted from the question, not its answer | 31 |
+
+The 76 flatter any change, since most miss by little. We left out the last two rows: one spends a poor receiver's credit at full speed, and the
+other makes a spike look more like a slow relay. The second rule stays because in its test the way back took 1.1 s without it, and under 0.8 s with it.
+Of 4,000 fresh seeds from 2,300,000, 3 failed before and 2 after, which is too few to measure a gain. Upkeep on `handoff` stays at 0.584%.
+
+**Not mended.** In the longest (1089367, 6.9 s), a receiver went blind with 493 bytes of credit, and with 100-byte headers an attach and a probe cost
+more. In 1025071 (5.0 s) it spent its first 1,352 bytes on two attaches and two probes, and went blind with 244. Both had no path until the direct
+link returned. Of the 44, 15 begin with a lagging relay. It takes a probe and 360 ms more to judge one, and as long again if the next lags too (1065752).
+
 ## How often to probe
 
 | probe every | worst failover on `faults` | seeds over 1 s | upkeep on `handoff` |
