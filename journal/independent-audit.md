@@ -78,3 +78,20 @@ One limit is against the letter of promise 4. An entry that comes for a settled 
 - **Replay: a wrong answer.** On a car's second visit to a relay, its attach joins the stream's account. A replay after a restart was then billed again, in an entry of its own.
   The relay now counts an attach only once it is proved (6091286); the car's own count has the others. The answer to a replay is really sent, and is still billed.
   Refusing old attaches by their date would end that too, but would shut out a car whose clock is wrong.
+
+## A second reading, of the later changes
+
+Another model that had written none of them read the changes made after that audit.
+
+| change | verdict |
+| --- | --- |
+| a relay's own disk must last until its restart (920d5ca) | right: a disk emptied before then has not survived. The next run still has its second |
+| the ledger may lack frames due from before the first frame sent (920d5ca) | **too wide.** In both seeds a burst took every offer, but the rule also excused a late start on a good link, which no other rule judges without faults. It now needs a bad link: `AStartThatIsLateOnAGoodLinkExcusesNothing`. The ledger's missed share still leaves out that wait |
+| uplinks billed until 1 ms after a car is told of an outage | right, as above |
+| a camera's pause is forgiven from 2 s, not 400 ms (f469913) | stricter. But that test still skips lags over 150 ms that build slowly, and the outside check's creep stops at 120 ms. **Such frames are shown stale, against promise 1,** as the README says |
+| outside: fewer queries at once, 5 s of quiet, an earlier close, the first sure answer (5216af8, 8117636) | right: no promise limits a query's time, and every sure answer is still checked for lost and doubled bytes. The last blackout now lets a sync be 3 s later unseen |
+| outside: a receiver's clock starts at its first feedback on that stream (0569ee4) | right: a stream that has not begun has no path to lose, and the clock never starts later than in the release |
+| orderings in place of two tuned values; `carry` for `connects` (c6be4d3) | the first is looser, but of no promise; the second is as strict |
+| a camera test waits for its log line (c6f6a9e) | right: the same words are demanded |
+
+The narrower rule fails none of 1,500 seeds from 1058000. Three of them fail promise 5's `no_repair_path`, and were not traced: 1058608 (3.7 s), 1058638 (2.2 s) and 1059117 (2.7 s).

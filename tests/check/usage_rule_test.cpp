@@ -168,10 +168,21 @@ TEST(VideoRule, OnlyFramesFromBeforeTheStreamBeganMayBeLeftOut) {
   for (const FrameNumber first : {0, 1}) {
     Drive drive(20s);
     drive.keep_back(first, first + 99);
+    drive.add(DirectMessage{at(0s), kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, kNever, true}}});
     const uint64_t sent = drive.all<Captured>().size() - 100;
     drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
     EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.video_figures"), first == 0 ? 0 : 1);
   }
+}
+
+TEST(VideoRule, AStartThatIsLateOnAGoodLinkExcusesNothing) {
+  Drive drive(20s);
+  drive.keep_back(0, 99);
+  const uint64_t sent = drive.all<Captured>().size() - 100;
+  drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures")) << "with no offer";
+  drive.add(DirectMessage{at(0s), kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, at(2ms), false}}});
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures")) << "with one that arrived";
 }
 
 TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {

@@ -30,22 +30,6 @@ bool showable(const Frame& frame, CarId receiver, Duration margin) {
           (frame.reference != nullptr && frame.reference->delivery(receiver).shown != kNever));
 }
 
-// With no video on the air, the sender's last offer shows the state of the link.
-bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {
-  const FrameAtReceiver& delivery = frame.delivery(receiver);
-  if (delivery.reception != nullptr)
-    return !delivery.in_burst() && delivery.whole_first_sent <= frame.deadline();
-  const auto& messages = convoy.all<DirectMessage>();
-  auto message = std::ranges::upper_bound(messages, frame.capture(), {}, &DirectMessage::at);
-  while (message != messages.begin()) {
-    --message;
-    if (message->kind != DirectKind::kOffer || message->car != frame.stream->sender) continue;
-    const auto fate = std::ranges::find(message->fates, receiver, &DirectFate::listener);
-    return fate != message->fates.end() && fate->arrival != kNever && !fate->in_burst;
-  }
-  return true;
-}
-
 void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   Duration waited{};
   Instant previous = viewing.from;
@@ -83,6 +67,22 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
 }
 
 }  // namespace
+
+// With no video on the air, the sender's last offer shows the state of the link.
+bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {
+  const FrameAtReceiver& delivery = frame.delivery(receiver);
+  if (delivery.reception != nullptr)
+    return !delivery.in_burst() && delivery.whole_first_sent <= frame.deadline();
+  const auto& messages = convoy.all<DirectMessage>();
+  auto message = std::ranges::upper_bound(messages, frame.capture(), {}, &DirectMessage::at);
+  while (message != messages.begin()) {
+    --message;
+    if (message->kind != DirectKind::kOffer || message->car != frame.stream->sender) continue;
+    const auto fate = std::ranges::find(message->fates, receiver, &DirectFate::listener);
+    return fate != message->fates.end() && fate->arrival != kNever && !fate->in_burst;
+  }
+  return true;
+}
 
 void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {

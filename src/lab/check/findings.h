@@ -112,7 +112,7 @@ struct LedgerSums {
   uint64_t answers = 0;
   uint64_t acknowledgements = 0;
   uint64_t cars_unanswered = 0;
-  uint64_t frames_due_before_stream = 0;  // by the meter: captured before the first frame that was sent
+  uint64_t frames_due_before_stream = 0;  // by the meter: before the first frame sent, on a bad link
   // As the cars reported them.
   uint64_t video_answers = 0;
   uint64_t frames_due = 0;

@@ -82,6 +82,9 @@ void conclude_rescues(const record::RunInfo& run, Findings& findings);
 // Whether the stream's last `span` fell short of its declared floor, by more than a stall of the camera can.
 bool below_floor(const Stream& stream, Instant at, Duration span);
 
+// Whether the direct link to that receiver was working when the frame was captured.
+bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver);
+
 double ledger_gap_share(const LedgerSums& ledger);
 
 inline double share_of(uint64_t part, uint64_t whole) {

@@ -60,11 +60,13 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.frames_rescued += video.rescued;
     findings.ledger.stream_bytes += video.stream_bytes;
   }
-  // The ledger's figures are those of streams, and a stream begins with the first frame sent.
+  // No frame is sent until a receiver joins, and none can join while the sender's offers are lost.
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings)
-      findings.ledger.frames_due_before_stream += std::ranges::count_if(
-          viewing.frames, [&](const Frame& frame) { return frame.capture() < stream.first_capture(); });
+      findings.ledger.frames_due_before_stream +=
+          std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
+            return frame.capture() < stream.first_capture() && !link_good(convoy, frame, viewing.receiver);
+          });
   }
 }
 
