@@ -11,13 +11,13 @@ sidelink=$(realpath "${SIDELINK:-$(dirname "$0")/../../build/release/sidelink}")
 mount -t tmpfs tmpfs /run
 folder=$(mktemp -d)
 trap 'rm -rf "$folder"' EXIT
+"$sidelink" init "$folder" --sites 3 --cars 4 --addresses 10.53.0.100:7400 --radio radio0 > /dev/null
 cd "$folder"
 
 ip link set lo up
 ip link add name air up type bridge mcast_snooping 0
 ip link add name cell up type bridge
 ip address add 10.53.0.100/24 dev cell
-"$sidelink" init . --sites 3 --cars 4 --addresses 10.53.0.100:7400 --radio radio0 > /dev/null
 for site in 0 1 2; do "$sidelink" relay "relay-$site.toml" > /dev/null & done
 sed -i 's/^# source.*/source = "generated"\nautostart = true/' car-1.toml
 echo "watch = 1" | tee -a car-[234].toml > /dev/null
