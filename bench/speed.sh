@@ -10,7 +10,7 @@ trap 'rm -rf "$out"' EXIT
 
 # job NAME CORES COMMAND...: with a loopback of its own, so that no job takes a port that another has picked.
 job() {
-  timeout "${PATIENCE_S:-300}" taskset --cpu-list "$2" \
+  timeout 300 taskset --cpu-list "$2" \
     unshare --net sh -c 'ip link set lo up && exec "$@"' - "${@:3}" > "$out/$1.log" 2>&1 ||
     echo "exit $?" >> "$out/$1.log"
 }

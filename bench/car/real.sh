@@ -19,6 +19,7 @@ ip link add name air up type bridge mcast_snooping 0
 ip link add name cell up type bridge
 ip address add 10.53.0.100/24 dev cell
 for site in 0 1 2; do "$sidelink" relay "relay-$site.toml" > /dev/null & done
+for car in 1 2 3 4; do sed "s|car\.key|car-$car.key|; s|data/car|&-$car|" car.toml > "car-$car.toml"; done
 sed -i 's/^# source.*/source = "generated"\nautostart = true/' car-1.toml
 echo "watch = 1" | tee -a car-[234].toml > /dev/null
 

@@ -26,7 +26,6 @@ from peer_report import CAP_DEFAULT, CAPS, MODES, Row, plot, table
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build/release"
 PUBLISHED = ROOT / "bench/peers/results.json"
-DOCS = ROOT / "docs"
 PLOT = "missed-frames-by-cap.svg"
 SYSTEMS = {"gstreamer": "GStreamer", "srt": "SRT", "sidelink": "sidelink"}
 PEER_FLAGS = {"direct": "", "cellular": "--requests-over-cellular", "resend": "--direct-resend"}
@@ -135,15 +134,6 @@ def measure(options: argparse.Namespace, rows: dict[str, Row]) -> None:
             (options.out / PUBLISHED.name).write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
 
-def publish(out: Path, text: str) -> None:
-    shutil.copy(out / PUBLISHED.name, PUBLISHED)
-    shutil.copy(out / PLOT, DOCS / PLOT)
-    page = DOCS / "benchmarks.md"
-    mark = "<!-- written by bench/peers/compare.py -->\n"
-    before, _, after = page.read_text().split(mark)
-    page.write_text(mark.join([before, f"\n{text}\n", after]))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", type=Path,
@@ -158,7 +148,7 @@ def main() -> None:
                         help="how many of a peer's streams run at once")
     parser.add_argument("--out", type=Path, default=ROOT / "out/peers")
     parser.add_argument("--resume", action="store_true", help="run only the rows that --out still lacks")
-    parser.add_argument("--publish", action="store_true", help="also put the results in the docs")
+    parser.add_argument("--publish", action="store_true", help="also keep the rows in results.json")
     options = parser.parse_args()
     for scenario in options.scenarios:
         if not scenario.is_file():
@@ -172,7 +162,7 @@ def main() -> None:
     plot([row for row in rows.values() if row["scenario"] == options.scenarios[0].stem], options.out / PLOT)
     print(f"\n{text}\nThe figures and the plot are in {options.out}.")
     if options.publish:
-        publish(options.out, text)
+        shutil.copy(options.out / PUBLISHED.name, PUBLISHED)
 
 
 if __name__ == "__main__":
