@@ -9,8 +9,8 @@
 
 namespace sidelink::media {
 
-// The view must be blank 200 ms after its last frame, and waking up and drawing take a moment.
-inline constexpr Duration kViewLostAfter = 194ms;
+// The view must be blank 200 ms after its last frame, and a busy computer can wake 15 ms late to draw it.
+inline constexpr Duration kViewLostAfter = 184ms;
 inline constexpr std::string_view kViewLostText = "VIEW LOST";
 inline constexpr Duration kDecodeAllowedMax = 20ms;  // a longer decode was a stall, and predicts nothing
 

@@ -30,11 +30,11 @@ TEST(Display, BlanksOnceJustWithin200MsWhichALateFrameDoesNotPutOff) {
   EXPECT_TRUE(display.view_lost(Instant{}));
   display.offer(frame(1, 50ms), Instant{10ms});
   display.offer(frame(2, 83ms), Instant{100ms});
-  EXPECT_EQ(display.next_wakeup(), Instant{204ms});
-  EXPECT_FALSE(display.tick(Instant{203ms}));
-  EXPECT_FALSE(display.view_lost(Instant{203ms}));
-  EXPECT_TRUE(display.view_lost(Instant{204ms}));
-  EXPECT_TRUE(display.tick(Instant{204ms}));
+  EXPECT_EQ(display.next_wakeup(), Instant{194ms});
+  EXPECT_FALSE(display.tick(Instant{193ms}));
+  EXPECT_FALSE(display.view_lost(Instant{193ms}));
+  EXPECT_TRUE(display.view_lost(Instant{194ms}));
+  EXPECT_TRUE(display.tick(Instant{194ms}));
   EXPECT_FALSE(display.tick(Instant{500ms}));
   display.offer(frame(20, 700ms), Instant{660ms});
   EXPECT_FALSE(display.view_lost(Instant{660ms}));

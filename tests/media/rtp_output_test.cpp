@@ -89,7 +89,7 @@ TEST_F(RtpOutputTest, ALateFrameThatNothingNeedsCostsOnlyItself) {
 TEST_F(RtpOutputTest, ALostViewIsCoveredUntilAKeyFrame) {
   offer(0, unit(1));
   played();
-  ASSERT_EQ(output.next_wakeup(), Instant{214ms});
+  ASSERT_EQ(output.next_wakeup(), Instant{204ms});
   for (int i = 0; i < 2; ++i) output.tick(output.next_wakeup());
   Bytes stream;
   for (const Units& frame : played()) ByteWriter(stream).put_bytes(annex_b(frame));
@@ -100,7 +100,7 @@ TEST_F(RtpOutputTest, ALostViewIsCoveredUntilAKeyFrame) {
   EXPECT_THAT(played(), IsEmpty());
   EXPECT_TRUE(offer(10, unit(3)));
   EXPECT_EQ(played(), std::vector<Units>{unit(3)});
-  EXPECT_EQ(output.next_wakeup(), Instant{544ms});
+  EXPECT_EQ(output.next_wakeup(), Instant{534ms});
 }
 
 TEST_F(RtpOutputTest, AFrameInAnotherCodecIsAnError) {
@@ -158,7 +158,7 @@ TEST_F(Vp8OutputTest, LateFramesAreDecodedAndNotDrawn) {
 
 TEST_F(Vp8OutputTest, ALateKeyFrameBehindALostViewIsNotUndone) {
   offer(0, 20ms);
-  output.tick(Instant{214ms});
+  output.tick(Instant{204ms});
   EXPECT_EQ(drawn().size(), 2U);
   offer(1, 220ms);
   output.tick(Instant{264ms});
