@@ -54,8 +54,9 @@ Fixes that landed after 0f20c67 are in none of these figures. In the adaptive ro
 ## What failed, or was not measured
 
 - One row of the comparison with peers gave no figure in real time: `street-single` with `--set request_copy=off`, seed 1001. `sidelink run` exited
-  with an error while the host was at its busiest, and its verdict was not kept, so it may have been a broken promise. The row is from `sim`.
-- `bench/car/real.sh` had fallen behind `sidelink init`, so the car's processor time and memory were not measured. 6ff8630 took 1.3 to 1.9% of a core.
+  with an error while the host was at its busiest, and its verdict was not kept, so it may have been a broken promise. The row is from `sim`, where it passes.
+- `bench/car/real.sh` had fallen behind `sidelink init`, so the car was not timed in turn. 6ff8630 took 1.3 to 1.9% of a core and 17.5 MB.
+  Mended, and run once on a loaded machine, it gave 2.6% for a sender, 2.1% for a receiver and 23 MB, against last round's targets of 2% and 20 MB.
 - The baseline ff90620 was not run again. [Its entry](baseline.md) compares it with the first release.
 - sidelink was not run again at other caps, so the plot of missed frames against the cap is gone from the manual.
 - We guessed that the relay would hold repairs for less with nothing beside it. The host's other tenants mattered more than our own jobs.

@@ -95,8 +95,8 @@ def main() -> int:
         else:
             print(f"{name} is left out: it has no file")
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        summaries = list(pool.map(lambda job: run(arguments, job.variant, arguments.seed + job.seed_offset),
-                                  jobs))
+        runs = [pool.submit(run, arguments, job.variant, arguments.seed + job.seed_offset) for job in jobs]
+    summaries = [each.result() for each in runs]
     for job, summary in zip(jobs, summaries):
         verdict = [] if summary["passed"] else ["VIOLATION"]
         print(job.name, *(cell(summary, key) for key in job.keys.split()), *verdict)
