@@ -105,6 +105,24 @@ The same search broke `budget.from_start` once, in 1070927. A sender stalled, it
 newcomer's handshakes from the savings of a stream that had ended without its knowing. After a break of over 200 ms in sending, it now
 spends only new earnings until an earlier receiver is heard.
 
+## 100,000 seeds, before and after the last fixes
+
+| | 5d9108f, from 1,000,000 | 868cbe2, from 3,000,000 |
+| --- | ---: | ---: |
+| seeds that failed | 109 | 72 |
+| no repair path within 2 s | 76, up to 6.9 s | 66, up to 4.5 s |
+| repairs did not resume | 19 | 0 |
+| whole frames withheld, or a slow start | 7 | 5 |
+| over the cap | 1 | 0 |
+| the ledger's rules | 3, each the checker's error | 0 |
+| no acknowledgement once healed | 3 | 1 |
+| set aside: `cap_wins` | 40 | 39 |
+| set aside: `last_second`, `still_held`, `reached_no_disk` | 9,336, 2,805, 266 | 9,311, 2,803, 288 |
+
+No seed broke promise 1 or 2. The second search's failures were not traced. The fixes for failovers mended 32 of the 76 seeds that they were
+made for, yet fresh seeds fail almost as often: the failing seeds flatter a fix. What is known to remain is a blind receiver with too little
+credit to attach, and a lagging relay that takes a probe and 360 ms to judge.
+
 ## Planted bugs
 
 `tests/sim/planted_bugs.py` patches a scratch copy, and searches until the expected clause breaks. At e65dca7:

@@ -51,6 +51,21 @@ Fixes that landed after 0f20c67 are in none of these figures. In the adaptive ro
 | simulator, `street`, one thread | 24 s (last round's) | 42.7 s (36.6 to 43.8) | 29.4 (28.8 to 31.1) | **missed**, and slower |
 | RTP pass-through, p99 | 1 ms (last round's) | 2.25 (2.21 to 2.30) | 1.81 (1.78 to 1.95) | **missed**, and slower |
 
+## On separate machines
+
+Both runs are of 5d9108f, with adaptive frames and a close under load, and kept every promise.
+
+| | the city | 240 relays |
+| --- | --- | --- |
+| machines of 8 cores | 52 | 24; one was destroyed, and replaced empty after 45 s |
+| cars; frames shown | 40,000; 99.6 million | 3,000; 9.4 million |
+| missed; frozen | 5.87%; 0.36% | 5.48%; 0.30% |
+| slowest failover | 1,061 ms | 794 ms |
+| backhaul for each car; the target was 2.1 kB/s | at most 1.39 kB/s | |
+
+An earlier run of the 240 relays showed 14 double counts. Cars had sent within 42 µs of an outage's start, before the emulator had told them of it,
+and it had not billed those datagrams. The emulator was wrong.
+
 ## What failed, or was not measured
 
 - One row of the comparison with peers gave no figure in real time: `street-single` with `--set request_copy=off`, seed 1001. `sidelink run` exited
