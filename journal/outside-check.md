@@ -174,5 +174,16 @@ seed 13 was new. The short form passed on two cores, in 134 s with its doctored 
 
 Seed 12, on the program of 8117636, came within 41 ms of the 2 s.
 
+### On five separate machines
+
+Seed 51, the long form, with six relays on two machines of 4 cores and 28 cars on three. It ran four times.
+
+1. No verdict: the harness's port rewriting left bad UDP checksums on a real interface. Its README has the rule that clears them.
+2. At 5d9108f the close refused, rightly, to overwrite the first run's archive, which we had left in its folder. Nothing else broke.
+3. At 868cbe2 **one display blanked after 208 ms**. Its timer was set for 194 ms, and no stall was recorded across it. This was the second
+   sight of a wake-up 12 to 14 ms late, so the margin was wrong. The timer is now 184 ms (32b881a); two unit tests that pin it moved with it.
+4. At 32b881a **every promise held**: 77,498 frames shown, the oldest 49.02 ms; slowest blank 196.4 ms; 18,306 packets repaired; 404 sure and
+   40 unsure answers, 100 of them on a closed day; 14 power losses; a gap of 0.012%; the slowest of 499 repair paths 1,321 ms.
+
 It cannot check decoded pixels, V4L2 and RTSP cameras, damaged pictures, generated frames, clocks that drift, a receiver that leaves for good, slow or full disks,
 security, or more than 28 cars. Only the long form has frames that shrink. `tests/outside/CHECKLIST.md` has the whole list.

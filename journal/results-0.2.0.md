@@ -3,7 +3,7 @@
 Both commits ran in turn, three times each, on a fresh 32-core AMD EPYC virtual machine, with a new seed each time. The commands are in
 [the benchmarks](../docs/benchmarks.md). The first machine took the speed figures at bc7453d, with the jobs side by side. The second took the frames
 at 0f20c67 on seeds 81001 to 81003, and the relay again with nothing beside it. Its host was busier, and both commits held repairs longer there.
-Fixes that landed after 0f20c67 are in none of these figures. In the adaptive rows, 6ff8630 has fixed frames, since it has no others.
+Fixes that landed after 0f20c67 are in none of these figures; one blanks the view 10 ms sooner, so blank time is now slightly higher. In the adaptive rows, 6ff8630 has fixed frames, since it has no others.
 
 | what | target | measured, mean (range) | 6ff8630 | |
 | --- | --- | --- | --- | --- |
@@ -23,7 +23,7 @@ Fixes that landed after 0f20c67 are in none of these figures. In the adaptive ro
 | `street`, small share and rate | 10%, 3.7 Mbps | 4.8 (4.4 to 5.0), 3.80 | | met |
 | small share without bursts | next to none | 0.03 to 0.14% | | met |
 | blank time, adaptive against fixed | halved | 0.59 against 2.44; 0.25 against 1.59 | | met |
-| `run` less `sim`, fixed frames | 0.4 points | 0.14 to 0.25 | | met; adaptive not run |
+| `run` less `sim`, fixed frames | 0.4 points | 0.14 to 0.25 | | met; adaptive, at 32b881a on one seed: 0.08 and 0.12 |
 | fixed `street`, missed | at most 0.1 worse | 6.38 (6.10 to 6.57) | 6.36 | met |
 | fixed `street-single`, `measured`, `flood`, `handoff`, `faults` | the same | 4.08, 4.76, 19.38, 6.65, 7.67 | 4.07, 4.80, 19.32, 6.64, 7.73 | met |
 | fixed `short-sessions`, missed | the same | 6.21 (0.18 to 0.21 worse on each seed) | 6.01 | **missed**: a first receiver meets an empty budget |
@@ -36,7 +36,7 @@ Fixes that landed after 0f20c67 are in none of these figures. In the adaptive ro
 | `faults`, worst failover, 18 seeds | 1 s, aim 600 ms | 698 to 938 ms | 833 to 1,026 | met |
 | `handoff` over standing still | 1.05 | 1.041 to 1.043 | 1.042 to 1.046 | met |
 | `handoff`, bytes that are not repairs | 0.59%, aim 0.3 | 0.57; adaptive 0.60 to 0.61 | 0.59 | met; **missed** with adaptive frames |
-| ahead of both peers | all 8 rows | 4 rows | | **missed**: `measured` direct 5.29 against 5.25; `street-single` cellular 11.70 against 11.45; resend 2.66 against 2.63, and 3.19 against 2.64 |
+| ahead of both peers | all 8 rows | 4 rows | | **missed**: `measured` direct 5.29 against 5.25; `street-single` cellular 11.90 against 11.45; resend 2.66 against 2.63, and 3.19 against 2.64 |
 | relay, 10,000 cars, hold p99, first machine, median of 9 | 1 ms | 1.02 (0.84 to 2.21), 72% of a core | 1.37 (0.92 to 2.05), 80% | **missed** in 6 of 9 |
 | the same, second machine, median of 6 | 1 ms | 2.3 (1.07 to 3.16), 77% | 3.9 (1.13 to 5.49), 85% | **missed** in all |
 | hold p99 during a close | 1 ms | 0.56 to 0.93 | | met |
@@ -70,6 +70,7 @@ and it had not billed those datagrams. The emulator was wrong.
 
 - One row of the comparison with peers gave no figure in real time: `street-single` with `--set request_copy=off`, seed 1001. `sidelink run` exited
   with an error while the host was at its busiest, and its verdict was not kept, so it may have been a broken promise. The row is from `sim`, where it passes.
+  It was run again at 32b881a on a quiet machine of 8 cores, kept every promise, and gave the 11.90 that the manual has. That does not explain the first run.
 - `bench/car/real.sh` had fallen behind `sidelink init`, so the car was not timed in turn. 6ff8630 took 1.3 to 1.9% of a core and 17.5 MB.
   Mended, and run once on a loaded machine, it gave 2.6% for a sender, 2.1% for a receiver and 23 MB, against last round's targets of 2% and 20 MB.
 - The baseline ff90620 was not run again. [Its entry](baseline.md) compares it with the first release.
