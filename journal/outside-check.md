@@ -174,6 +174,9 @@ seed 13 was new. The short form passed on two cores, in 134 s with its doctored 
 
 Seed 12, on the program of 8117636, came within 41 ms of the 2 s.
 
+The dark camera was mended by letting upkeep, and never repairs, spend what the floor would have earned in a window that the source left short.
+A window with a frame that we shrank or held back is not excused. No other design was built.
+
 ### On five separate machines
 
 Seed 51, the long form, with six relays on two machines of 4 cores and 28 cars on three. It ran four times.

@@ -51,6 +51,10 @@ Fixes that landed after 0f20c67 are in none of these figures; one blanks the vie
 | simulator, `street`, one thread | 24 s (last round's) | 42.7 s (36.6 to 43.8) | 29.4 (28.8 to 31.1) | **missed**, and slower |
 | RTP pass-through, p99 | 1 ms (last round's) | 2.25 (2.21 to 2.30) | 1.81 (1.78 to 1.95) | **missed**, and slower |
 
+Both streets, `measured`, `flood` and `scattered` ran again at 314b056 on the same seeds, and the manual has those figures. Missed and frozen
+shares moved by 0.01 points at most. Blank time rose by 0.02 to 0.3 points; on `street` it is 0.63% with adaptive frames and 2.49% without.
+The clip, the other scenarios and the timings were not run again.
+
 ## On separate machines
 
 Both runs are of 5d9108f, with adaptive frames and a close under load, and kept every promise.
