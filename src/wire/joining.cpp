@@ -12,6 +12,9 @@ constexpr double kPositionUnits = 1e7;  // in a degree: about a centimetre
 constexpr double kHeadingUnits = 100;
 constexpr double kSpeedUnits = 100;  // in a metre a second
 
+// An offer with no pose has zeros in its place, so that it is never smaller than the join that answers it.
+constexpr size_t kPoseBytes = 14;
+
 void put_degrees(ByteWriter& out, double degrees) {
   out.put(static_cast<uint32_t>(std::lround(std::clamp(degrees, -180.0, 180.0) * kPositionUnits)));
 }
@@ -34,6 +37,8 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
     out.put(static_cast<uint16_t>(std::lround((turns - std::floor(turns)) * 360 * kHeadingUnits)));
     out.put(static_cast<uint16_t>(std::lround(offer.pose->speed * kSpeedUnits)));
     out.put(static_cast<uint16_t>((Instant{} - offer.pose->at) / 1ms));
+  } else {
+    out.put_bytes(std::array<uint8_t, kPoseBytes>{});
   }
   out.put(offer.revocation_version);
   put_credential(out, identity.credential);
@@ -48,9 +53,9 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
   get_flags(in, offer.full, has_pose);
-  if (has_pose)
-    offer.pose = Pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits,
-                      in.get<uint16_t>() / kSpeedUnits, Instant{} - in.get<uint16_t>() * 1ms};
+  const Pose pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits,
+                  in.get<uint16_t>() / kSpeedUnits, Instant{} - in.get<uint16_t>() * 1ms};
+  if (has_pose) offer.pose = pose;
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   if (in.remaining() < sizeof(Signature) || offer.codec > Codec::kOther) return {};
@@ -65,7 +70,6 @@ bool is_signed(const Offer& offer, ByteView datagram) {
 Bytes encode(const Join& join) {
   Bytes payload;
   ByteWriter out(payload);
-  out.put(join.sent);
   out.put(join.offer_number);
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
@@ -74,8 +78,27 @@ Bytes encode(const Join& join) {
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
-  const Join join{in.get<Stamp>(), in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>()};
+  const Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>()};
   return in.ok() ? std::optional(join) : std::nullopt;
+}
+
+// The stamp is its own nonce, so one nonce never covers two messages.
+Bytes stamp_join(Bytes datagram, const Key& key, Stamp sent) {
+  const size_t start = datagram.size();
+  ByteWriter(datagram).put(sent);
+  Sealer(key).seal(datagram, start, sizeof(Stamp), raw(sent));
+  return datagram;
+}
+
+ByteView handshake_in_join(ByteView body) {
+  return body.first(body.size() - std::min(body.size(), kJoinStampBytes));
+}
+
+std::optional<Stamp> open_join_stamp(ByteView body, const Key& key) {
+  if (body.size() < kJoinStampBytes) return {};
+  const ByteView sealed = body.last(kJoinStampBytes);
+  const auto sent = ByteReader(sealed).get<Stamp>();
+  return Sealer(key).open(sealed, sizeof(Stamp), raw(sent), nullptr) ? std::optional(sent) : std::nullopt;
 }
 
 Bytes encode(const Welcome& welcome) {

@@ -31,13 +31,19 @@ inline constexpr Duration kJoinLife = 1s;
 inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 
 struct Join {
-  Stamp sent{};
   uint32_t offer_number = 0;
   WallTime wall{};             // each end keeps the other's clock, as a check on its own date
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);
+
+// Every copy of a join has the same handshake message, and then its own sending time, which gives the first
+// clock bound. The time has a tag under the handshake's first key: a later one would let stale frames pass.
+inline constexpr size_t kJoinStampBytes = sizeof(Stamp) + kTagBytes;
+Bytes stamp_join(Bytes datagram, const Key& key, Stamp sent);
+ByteView handshake_in_join(ByteView body);  // empty if the body is too short
+std::optional<Stamp> open_join_stamp(ByteView body, const Key& key);
 
 inline constexpr size_t kWelcomeTagsMax = 2;
 

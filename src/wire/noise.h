@@ -39,6 +39,9 @@ class Initiator {
   // same bytes or make a new Initiator.
   void write_first(ByteView prologue, ByteView payload, Bytes& out);
 
+  // What the two ends share once the first message is written. It can authenticate what travels beside that.
+  Key first_key() const { return shortened(state_.split().first); }
+
   // A bad message leaves the initiator usable.
   std::optional<Finished> read_second(ByteView message) const;
 
@@ -57,6 +60,7 @@ class Responder {
 
   const Credential& peer() const { return peer_; }
   ByteView payload() const { return payload_; }
+  Key first_key() const { return shortened(state_.split().first); }  // the same as the initiator's
 
   // Appends to `out`.
   SessionKeys write_second(ByteView payload, Entropy& entropy, Bytes& out) const;

@@ -48,7 +48,7 @@ class AssemblerTest : public testing::Test {
   Outcome add(const Packet& made) { return assembler.add(made.header, made.bytes, key, false); }
 
   std::vector<uint32_t> deliver(Instant now) {
-    look_again_at = assembler.deliver(0us, now);
+    look_again_at = assembler.deliver(0us, 0us, now);
     std::vector<uint32_t> places;
     for (ReceivedFrame& frame : std::exchange(context.output.frames, {})) {
       places.push_back(frame.number - kFirst);

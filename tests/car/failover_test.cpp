@@ -1,5 +1,6 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
 #include "support/trip_test.h"
+#include "wire/joining.h"
 
 namespace sidelink::test {
 namespace {
@@ -54,7 +55,10 @@ TEST_F(Failover, ReplayedJoinsCannotBorrowTheBudgetAway) {
   std::map<Bytes, Datagram> joins;
   trip->add_car(deaf, kSender, SiteId{0});
   trip->drops = [&](const Datagram& datagram) {
-    if (datagram.kind() == Kind::kJoin) joins.emplace(datagram.bytes, datagram);
+    if (datagram.kind() == Kind::kJoin) {
+      const ByteView handshake = wire::handshake_in_join(datagram.bytes);
+      joins.emplace(Bytes(handshake.begin(), handshake.end()), datagram);
+    }
     return datagram.kind() == Kind::kWelcome;
   };
   while (joins.size() < 10) trip->run(1s);

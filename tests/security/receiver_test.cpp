@@ -79,6 +79,15 @@ TEST_F(RogueReceiver, AJoinThatWasAnsweredIsNeverWelcomedAnew) {
   EXPECT_THAT(street.inject(join), IsEmpty());
 }
 
+TEST_F(RogueReceiver, AJoinWithTheLaterStampOfAnotherGetsNoWelcome) {
+  const Datagram join = prepare_join(street, kRogue).datagram;
+  const Bytes later = prepare_join(street, kRogue).datagram.bytes;
+  Datagram mixed = join;
+  std::ranges::copy(ByteView(later).last(wire::kJoinStampBytes), mixed.bytes.end() - wire::kJoinStampBytes);
+  EXPECT_THAT(street.inject(mixed), IsEmpty());
+  EXPECT_EQ(street.inject(join).at(0).kind(), Kind::kWelcome);
+}
+
 TEST_F(RogueReceiver, AJoinThatWasHeldBackGetsNoWelcome) {
   const Datagram join = prepare_join(street, kRogue).datagram;
   street.run(wire::kOfferSignedFor + wire::kJoinAcceptedFor + 200ms);

@@ -197,7 +197,7 @@ TEST(Layout, HandshakePayloads) {
                         .credit = 300,
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};
-  expect_layout(Join{kSent, 5, WallTime{7s}, 48}, write, parse_join, hex("21222324 00000005 00000007 30"));
+  expect_layout(Join{5, WallTime{7s}, 48}, write, parse_join, hex("00000005 00000007 30"));
   expect_layout(welcome, write, parse_welcome,
                 hex("01 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00 00000007 770000000000000000000000"),

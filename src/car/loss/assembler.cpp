@@ -97,7 +97,13 @@ bool Assembler::could_be_shown(const OpenFrame& frame, Instant now) const {
   return reference != nullptr && now < deadline(*reference, now) + 5ms && could_be_shown(*reference, now);
 }
 
-Instant Assembler::deliver(Duration decode_time, Instant now) {
+bool Assembler::may_have_overtaken(const OpenFrame& frame) const {
+  if (delivered_count_ == 0 || frame.number == next_) return false;
+  const OpenFrame* before = find(frame.number - 1);
+  return before == nullptr || before->count == 0;
+}
+
+Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instant now) {
   Instant next = kNever;
   Instant earlier_hope = kLongAgo;  // until when a frame before this one might yet be shown
   for (size_t position = 0; position < frames_.size();) {
@@ -109,6 +115,8 @@ Instant Assembler::deliver(Duration decode_time, Instant now) {
     const bool hopeless =
         orphaned && (now >= due || wire::ahead(frame.number - frame.reference_distance, next_) < 0);
     const Instant kept_until = due + (frame.count == 0 ? 0us : kReferenceWait);
+    if (frame.count != 0 && frame_interval > 0us && may_have_overtaken(frame))
+      earlier_hope = std::max(earlier_hope, due - frame_interval - decode_time);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
     if (frame.genuine && has_reference(frame)) {
       if (now < waits_until) return std::min(next, waits_until);

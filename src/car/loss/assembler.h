@@ -47,8 +47,10 @@ class Assembler {
   void expect(FrameNumber number, wire::Stamp capture);
   void forget_guesses_after(FrameNumber number);
 
-  // Hands over what is ready, gives up what is hopeless, and says when to look again.
-  Instant deliver(Duration decode_time, Instant now);
+  // Hands over what is ready, gives up what is hopeless, and says when to look again. A frame waits for the
+  // one before it, even if nothing of that has arrived: it is then taken to be `frame_interval` older, if
+  // known.
+  Instant deliver(Duration decode_time, Duration frame_interval, Instant now);
 
   const OpenFrame* find(FrameNumber number) const;
   Instant deadline(const OpenFrame& frame, Instant now) const;
@@ -65,6 +67,7 @@ class Assembler {
  private:
   OpenFrame* open(FrameNumber number, wire::Stamp capture);
   bool has_reference(const OpenFrame& frame) const;
+  bool may_have_overtaken(const OpenFrame& frame) const;
   void hand_over(size_t position, Instant now);
   void give_up(const OpenFrame& frame);
 

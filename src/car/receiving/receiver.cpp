@@ -74,20 +74,12 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
                              detector_.awaits(*header) && is_genuine(*header, packet, key_);
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
-  observe_frame(header->frame, header->capture);
+  if (frame_clock_.observe_capture(header->frame, header->capture))
+    assembler_.forget_guesses_after(header->frame);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
   frame_clock_.observe_size(*header);
   if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
   wakeup_ = kLongAgo;
-}
-
-void Receiver::observe_frame(FrameNumber number, wire::Stamp capture) {
-  const bool skips = wire::ahead(number, frame_clock_.newest_known()) > 1;
-  if (!frame_clock_.observe_capture(number, capture)) return;
-  assembler_.forget_guesses_after(number);
-  // It may have overtaken the frame before it, which would be lost if this one were handed over at once.
-  if (skips && frame_clock_.interval() > 0us)
-    assembler_.expect(number - 1, capture + -frame_clock_.interval());
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
@@ -142,7 +134,7 @@ void Receiver::note_decode_failed() {
 
 void Receiver::tick(Instant now) {
   if (now < next_wakeup()) return;
-  const Instant deliver_at = assembler_.deliver(decode_time_, now);
+  const Instant deliver_at = assembler_.deliver(decode_time_, frame_clock_.interval(), now);
   if (ended()) {
     wakeup_ = std::min(deliver_at, over_at_);
     return;

@@ -40,7 +40,6 @@ class Receiver {
   Instant last_notice() const { return last_notice_; }
 
  private:
-  void observe_frame(FrameNumber number, wire::Stamp capture);
   Journey journey() const;
   void ask(bool fresh, Instant now);
   wire::Feedback compose(Instant now) const;

@@ -50,7 +50,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   if (!welcome) return context_.counters.add(Counter::kUnauthentic);
   const Join join = *std::exchange(join_, std::nullopt);
   wakeup_ = now;
-  // The join's stamp gives the first clock bound, which must not be too loose.
+  // The welcome's clock bound dates from the join, and drift loosens it.
   if (now - join.began > 2 * wire::kJoinLife) return;
   refused_at_ = welcome->full ? arrived : kLongAgo;
   if (welcome->full) return stop(now);
@@ -111,7 +111,8 @@ Instant Watch::keep_joining(Instant now) {
                        entry->last_heard - join_->offer_heard <= wire::kJoinLife;
   if (!current) begin_join(*entry, now);
   if (now >= join_->due) {
-    context_.output.direct.push_back(join_->datagram);
+    context_.output.direct.push_back(
+        wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
     join_->due = now + (now - join_->began < kJoinHurry ? kJoinRetryGap : kJoinRetryGapSlow);
   }
   return join_->due;
@@ -126,8 +127,8 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      entry.last_heard,
                      now,
                      now});
-  const Bytes payload = wire::encode(wire::Join{wire::stamp(now), offer.number, context_.wall,
-                                                static_cast<uint8_t>(context_.policy().overhead_bytes)});
+  const Bytes payload = wire::encode(
+      wire::Join{offer.number, context_.wall, static_cast<uint8_t>(context_.policy().overhead_bytes)});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

@@ -32,7 +32,7 @@ class Watch {
     StreamId stream{};
     wire::Credential credential;
     wire::Initiator initiator;
-    Bytes datagram;
+    Bytes datagram;  // without the stamp that each copy gets
     Instant offer_heard;
     Instant began;
     Instant due;

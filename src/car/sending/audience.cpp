@@ -88,16 +88,19 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
       std::ranges::count(applicants_, name, &Applicant::join_name) != 0)
     return;
 
-  std::optional<wire::Responder> handshake = wire::Responder::read_first(
-      context_.config.identity, context_.trust, context_.wall, join.header, join.body);
+  std::optional<wire::Responder> handshake =
+      wire::Responder::read_first(context_.config.identity, context_.trust, context_.wall, join.header,
+                                  wire::handshake_in_join(join.body));
   const std::optional<wire::Join> said = handshake ? wire::parse_join(handshake->payload()) : std::nullopt;
-  if (!said || handshake->peer().role != wire::Role::kCar || CarId{handshake->peer().id} != join.receiver ||
-      !advertiser.is_recent(said->offer_number, arrived)) {
+  const std::optional<wire::Stamp> sent =
+      handshake ? wire::open_join_stamp(join.body, handshake->first_key()) : std::nullopt;
+  if (!said || !sent || handshake->peer().role != wire::Role::kCar ||
+      CarId{handshake->peer().id} != join.receiver || !advertiser.is_recent(said->offer_number, arrived)) {
     return context_.counters.add(Counter::kUnauthentic);
   }
   context_.calendar.note_witness(said->wall, arrived);
   context_.note_peer_overhead(said->overhead_bytes);
-  applicants_.push_back({std::move(*handshake), name, {said->sent, wire::stamp(arrived)}, arrived, seen});
+  applicants_.push_back({std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen});
 }
 
 void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now) {
