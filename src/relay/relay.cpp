@@ -109,7 +109,6 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (!heartbeat.reply_wanted && !peer_missing) return true;
 
   wire::Reply answer = sessions.take_reply(session, stream, moment.now);
-  answer.peer_missing = peer_missing;
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
     record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);

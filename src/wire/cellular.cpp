@@ -122,8 +122,7 @@ Reply get_reply(ByteReader& in) {
   bool has_saved = false;
   bool has_revocations = false;
   bool has_count = false;
-  get_flags(in, reply.unfit, reply.peer_missing, reply.more_revocations, has_saved, has_revocations,
-            has_count);
+  get_flags(in, reply.unfit, reply.more_revocations, has_saved, has_revocations, has_count);
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   reply.sent = in.get<Stamp>();
@@ -135,7 +134,7 @@ Reply get_reply(ByteReader& in) {
 }
 
 void put_reply(ByteWriter& out, const Reply& reply) {
-  put_flags(out, reply.unfit, reply.peer_missing, reply.more_revocations, reply.saved_report.has_value(),
+  put_flags(out, reply.unfit, reply.more_revocations, reply.saved_report.has_value(),
             !reply.revocations.empty(), reply.down_count.has_value());
   out.put(reply.echo);
   out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));

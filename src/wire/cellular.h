@@ -54,7 +54,6 @@ double uploads_max(CellRoom room);  // packets for one frame, for each receiver 
 // What a relay tells a car. It travels alone, or in front of feedback or a notice.
 struct Reply {
   bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
-  bool peer_missing = false;      // the car that a message was for is not here
   bool more_revocations = false;  // than the car last said that it has
   uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
   Duration held{};                // since that arrived, rounded down, and at most kHeldMax

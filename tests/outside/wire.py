@@ -116,10 +116,10 @@ def _heartbeat(reader: _Reader, message: Message) -> None:
 def _reply(reader: _Reader, message: Message) -> None:
     flags = reader.number(1)
     reader.take(9)
-    message.report = reader.number(2) if flags & 8 else None
-    if flags & 32:
+    message.report = reader.number(2) if flags & 4 else None
+    if flags & 16:
         reader.var()
-    reader.take(reader.number(1) if flags & 16 else 0)
+    reader.take(reader.number(1) if flags & 8 else 0)
 
 
 def _grant(reader: _Reader, message: Message) -> None:

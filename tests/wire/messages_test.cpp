@@ -232,9 +232,9 @@ TEST(Layout, Heartbeat) {
 TEST(Layout, Reply) {
   const Bytes record = hex("9998");
   expect_layout(Reply{.unfit = true, .more_revocations = true, .echo = 9, .held = 1ms, .sent = kSent},
-                with(put_reply), parse_reply, hex("05 0009 0014 21222324 ff"));
-  expect_layout(Reply{false, true, false, 9, 1h, kSent, 128, 6, record}, with(put_reply), parse_reply,
-                hex("1a 0009 ffff 21222324 80 0006 02 9998"));
+                with(put_reply), parse_reply, hex("03 0009 0014 21222324 ff"));
+  expect_layout(Reply{false, false, 9, 1h, kSent, 128, 6, record}, with(put_reply), parse_reply,
+                hex("0c 0009 ffff 21222324 80 0006 02 9998"));
   EXPECT_EQ(written(put_reply, Reply{.saved_report = 6, .down_count = UINT64_MAX}).size(), kReplyBytesMax);
 }
 
