@@ -258,7 +258,7 @@ TEST(Layout, Carried) {
   };
   expect_layout(UpMessage{{.reply_wanted = true}, Carried{kCar, sealed}}, write, up, hex("02 0a0b0c0d 9998"),
                 5);
-  const Bytes golden = hex("28 0009 0000 21222324 ff 0006 ffffffff7f 0a0b0c0d 9998");
+  const Bytes golden = hex("14 0009 0000 21222324 ff 0006 ffffffff7f 0a0b0c0d 9998");
   expect_layout(DownMessage{{.echo = 9, .sent = kSent, .saved_report = 6, .down_count = kDownCountMax},
                             Carried{kCar, sealed}},
                 write, down, golden, golden.size() - sealed.size());
