@@ -5,6 +5,7 @@
 
 #include "lab/record/archive.h"
 #include "lab/world/cells.h"
+#include "lab/world/emulated_car.h"
 #include "lab/world/run_records.h"
 #include "support/scratch_folder.h"
 
@@ -21,7 +22,7 @@ struct NoteTaker final : CarPort {
   void set_coverage(SiteId site, ModemState modem) override {
     note(fmt::format("site {} {}", raw(site), std::array{"up", "down"}.at(raw(modem))));
   }
-  void start() override { note("start"); }
+  void start(RunTime /*due*/) override { note("start"); }
   void kill() override { note("kill"); }
   void set_paused(bool paused) override { note(paused ? "pause" : "resume"); }
   RunTime advance() override {
@@ -113,6 +114,21 @@ TEST_F(ConvoyTest, ALateCallDeliversEveryDueDatagramBeforeATimerFires) {
   for (int i = 0; i < 2; ++i) convoy->host(0).send_direct(datagram);
   convoy->advance(time = 20ms);
   EXPECT_THAT(cars[1].notes, ElementsAre("0 start", "0 site 0 up", "20 direct", "20 direct", "20 alarm"));
+}
+
+TEST_F(ConvoyTest, ACarThatStartsLateLosesNoPictureThatItsCameraHolds) {
+  begin();
+  const Product product = Product::configure(scenario, [](SiteId site) {
+                            return Address{.port = static_cast<uint16_t>(1 + raw(site))};
+                          }).value();
+  EmulatedCar sender(scenario, convoy->plan(), 0, product, convoy->host(0), *recorder);
+  convoy->seat(0, sender);
+  convoy->advance(time = 60ms);
+  recorder->flush();
+  const auto records = record::Archive::open(folder.path()).value().read_convoy(0).value();
+  ASSERT_FALSE(records.all<record::Captured>().empty());
+  EXPECT_EQ(records.all<record::Captured>().front().at,
+            recorded(convoy->plan().cars[0].sessions[0].span.from));
 }
 
 TEST_F(ConvoyTest, AHandoffLosesTheOldAddressAndBillsItsDownlinks) {

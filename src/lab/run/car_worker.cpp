@@ -51,7 +51,10 @@ class CarWorker final : public Worker {
     }
     // The first coverage is also the order to start the car.
     Seat& seat = *seats_by_car_.at(message.at("car").get<CarId>());
-    if (seat.emulated->car() == nullptr) seat.emulated->start();
+    if (seat.emulated->car() == nullptr) {
+      seat.wake = std::min(Duration(message.at("start_due").get<int64_t>()), clock_.now());
+      seat.emulated->start(seat.wake);
+    }
     seat.emulated->set_coverage(message.at("site"), message.at("modem"));
     seat.wake = std::min(seat.wake, clock_.now());
     task_.wake();

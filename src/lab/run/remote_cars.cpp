@@ -35,11 +35,15 @@ class RemoteCars::Car final : public CarPort {
     process_.tunnel_->send({id_, relay, datagram});
   }
   void set_coverage(SiteId site, ModemState modem) override {
-    if (process_.child_)
-      process_.child_->send({{"do", "coverage"}, {"car", id_}, {"site", site}, {"modem", modem}});
+    process_.tell({{"do", "coverage"},
+                   {"car", id_},
+                   {"site", site},
+                   {"modem", modem},
+                   {"start_due", start_due_.count()}});
   }
 
-  void start() override {
+  void start(RunTime due) override {
+    start_due_ = process_.child_ ? due : kEndOfTime;
     if (process_.child_) return;
     if (Result<> spawned = process_.spawn(); !spawned) return process_.context_.leave(std::move(spawned));
     process_.start(*process_.clock_);
@@ -57,6 +61,7 @@ class RemoteCars::Car final : public CarPort {
   uint32_t position_;
   CarId id_;
   std::function<void()> on_sent_;
+  RunTime start_due_ = kEndOfTime;  // a process that must first be made is dead until then, and not late
 };
 
 RemoteCars::RemoteCars(WorkerContext& context, record::Recorder& recorder, std::string name, Cores cores,

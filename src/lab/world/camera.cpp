@@ -28,21 +28,18 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const CarContext& contex
 }  // namespace
 
 Result<std::unique_ptr<Camera>> Camera::open(const CarContext& context, node::CarProcess& car,
-                                             const RadioPort& radio) {
+                                             const RadioPort& radio, RunTime from) {
   std::unique_ptr<Camera> camera(new Camera(context, car, radio));
   auto source = open_source(context, camera->original_);
   if (!source) return fail(source.error());
   camera->source_ = std::move(*source);
+  camera->skip_to(from);
   return camera;
 }
 
 Camera::Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio)
     : context_(context), car_(car), radio_(radio) {
   if (!context.video.file.empty()) decoder_.emplace();
-  const RunTime now = context.host.now();
-  while (session_ < context.plan.sessions.size() && context.plan.sessions[session_].span.until <= now)
-    ++session_;
-  skip_to(now);
 }
 
 RunTime Camera::next_capture() const {
@@ -52,7 +49,9 @@ RunTime Camera::next_capture() const {
 }
 
 void Camera::skip_to(RunTime time) {
-  while (session_ < context_.plan.sessions.size() && next_capture() < time) ++tick_;
+  const auto& sessions = context_.plan.sessions;
+  while (session_ < sessions.size() && sessions[session_].span.until <= time) ++session_;
+  while (session_ < sessions.size() && next_capture() < time) ++tick_;
 }
 
 RunTime Camera::next_wakeup() const {

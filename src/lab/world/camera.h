@@ -15,7 +15,7 @@ namespace sidelink::lab {
 class Camera {
  public:
   static Result<std::unique_ptr<Camera>> open(const CarContext& context, node::CarProcess& car,
-                                              const RadioPort& radio);
+                                              const RadioPort& radio, RunTime from);
 
   // Does the one thing that is due at next_wakeup(), so that the caller can send each frame without delay.
   Result<> step(RunTime now);

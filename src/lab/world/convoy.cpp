@@ -137,7 +137,7 @@ void EmulatedConvoy::apply_changes(uint32_t position, RunTime time) {
   Seat& seat = seats_[position];
   const CarPlan& car = plan_.cars[position];
   if (const bool alive = !car.suffers(Fault::kKillCar, time); alive != seat.alive) {
-    alive ? seat.car->start() : seat.car->kill();
+    alive ? seat.car->start(time) : seat.car->kill();
     seat.alive = alive;
     seat.paused = false;
     seat.site = kNoSite;

@@ -20,7 +20,7 @@ EmulatedCar::EmulatedCar(const Scenario& scenario, const ConvoyPlan& convoy, uin
       radio_(host, scenario.groups[convoy.group].direct),
       modem_(host, product) {}
 
-void EmulatedCar::start() {
+void EmulatedCar::start(RunTime due) {
   const RunTime now = context_.host.now();
   const Dice dice = Dice(context_.scenario.seed).of("car")[raw(context_.plan.id)][now.count()];
   seeded_ = SeededEntropy(dice.bits());
@@ -35,7 +35,7 @@ void EmulatedCar::start() {
       screens_.emplace_back(context_, *process_, convoy_.cars[sender].id, std::move(spans));
   }
   if (!context_.plan.sessions.empty()) {
-    auto opened = Camera::open(context_, *process_, radio_);
+    auto opened = Camera::open(context_, *process_, radio_, due);
     if (opened) camera_ = std::move(*opened);
     if (!opened) error_ = opened.error();
   }

@@ -18,7 +18,7 @@ class EmulatedCar final : public CarPort {
   void receive_direct(RunTime arrival, ByteView datagram) override;
   void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) override;
   void set_coverage(SiteId site, ModemState modem) override;
-  void start() override;
+  void start(RunTime due) override;
   void kill() override;
   void set_paused(bool paused) override { paused_ = paused; }
   RunTime advance() override;

@@ -29,7 +29,9 @@ class CarPort {
   // Called once after every start, and then whenever either changes.
   virtual void set_coverage(SiteId site, ModemState modem) = 0;
 
-  virtual void start() = 0;  // at time zero, and again after a kill
+  // At time zero, and again after a kill. A call that comes after `due` is a stall, which loses no picture
+  // that the camera still holds.
+  virtual void start(RunTime due) = 0;
   virtual void kill() = 0;
   virtual void set_paused(bool paused) = 0;
 
