@@ -16,7 +16,11 @@ Result<> start_generated(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
   const auto stream = std::make_shared<StreamHandle>(loop, car, feed, generator->info());
   feed.start([&feed, generator, stream] {
     const std::optional<Instant> capture = feed.await_frame();
-    return capture ? stream->send(generator->next(*capture, stream->references(*capture))) : Result<>();
+    if (!capture) return Result<>();
+    const ReferenceState receivers = stream->references(*capture);
+    // A stale frame would not be sent, and receivers would take the gap in the numbers for a loss.
+    if (system_now() - *capture > kFrameDeadline) return Result<>();
+    return stream->send(generator->next(*capture, receivers));
   });
   return {};
 }
