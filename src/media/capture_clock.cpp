@@ -5,23 +5,27 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/frame.h"
 #include "media/rtp.h"
 
 namespace sidelink::media {
 namespace {
 
-// The camera's clock may run slow by one part in this many: twice the gap between 29.97 and 30 a second.
-constexpr int kDriftParts = 500;
-constexpr Duration kSecond = 1s;
 constexpr Duration kSpan = 500ms;
-constexpr Duration kOnTime = 6ms;
-constexpr Duration kSteady = 8ms;
-
-constexpr Duration kSlowSpellMin = 150ms;
-constexpr Duration kBacklogMax = 2s;  // nothing live stays sixty pictures behind
-constexpr int kSlowRun = 5;
+constexpr Duration kJitter = 6ms;  // of a span's least lag
+// A lag that has stood for this long is not growing faster than a clock can drift.
+constexpr Duration kStood = from_ms(to_ms(kJitter) / ClockDrift::kMax);
+constexpr Duration kRounding = 20us;      // a tick of the timestamps, but not two
+constexpr Duration kSpellError = 20ms;    // of the time lost in one, from the jitter at its ends
+constexpr Duration kJumpMin = 1s;         // of a timestamp, ahead of the time that has passed
+constexpr Duration kSilenceMax = 30s;     // after a longer one, as over a suspend, the stream is a new one
+constexpr Duration kSettlingMax = 5s;     // frames that outrun their timestamps for longer are no backlog
+constexpr Duration kPipelineMax = 500ms;  // a sensor and its encoder have buffers for only a few pictures
+constexpr Duration kReplayMax =
+    2s;  // some servers begin a session with the frames since their last key frame
 constexpr int kPacedRun = 2;
-constexpr int kEqualRun = 30;
+
+Duration part(Duration whole, double share) { return from_ms(to_ms(whole) * share); }
 
 }  // namespace
 
@@ -29,60 +33,124 @@ bool CaptureClock::is_behind_last(uint32_t timestamp) const {
   return due_ != kLongAgo && static_cast<int32_t>(timestamp - timestamp_) < 0;
 }
 
+bool CaptureClock::in_first_backlog() const { return !settled_ && gained_ > kFrameDeadline; }
+
+bool CaptureClock::take_wish_for_new_session() {
+  const bool stands = level_ > kPipelineMax && arrived_ - level_since_ > 2 * kSpan && spell_lost_ == 0us;
+  return stands && !follows_clock_ && !std::exchange(session_renewed_, true);
+}
+
 Instant CaptureClock::capture(uint32_t timestamp, Instant arrived) {
-  Instant due = arrived;
-  if (due_ != kLongAgo) {
-    const auto step = std::chrono::round<Duration>(RtpTicks{static_cast<int32_t>(timestamp - timestamp_)});
-    const Duration lag_last = arrived_ - due_;
-    due = std::min(due_ + follow_pace(step, arrived - arrived_), arrived);
-    // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
-    if (paced_frames_ >= kPacedRun && !std::exchange(settled_, true))
-      due += std::min(lag_last, arrived - due);
-    if (timing_.counted && evenly_spaced(step)) due = arrived;
+  const auto step = std::chrono::round<Duration>(RtpTicks{static_cast<int32_t>(timestamp - timestamp_)});
+  const Duration gap = arrived - arrived_;
+  if (starts_afresh(step, gap)) {
+    CaptureClock fresh(timing_);
+    fresh.answered_ = answered_;
+    fresh.began_ = fresh.due_ = fresh.arrived_ = fresh.span_.began = arrived;
+    // Timestamps that carry on from before the silence are not given the benefit of the doubt.
+    if (due_ != kLongAgo && !is_jump(step, gap) && step < gap - kJumpMin) fresh.gained_ = gap;
+    *this = fresh;
+  } else {
+    const Duration lag_last = lag();
+    const Duration passed = follow_pace(step, gap);
+    const Duration slip = std::min(part(passed, slip_rate_), lag_last + gap - passed);
+    due_ += passed + slip;
+    arrived_ = arrived;
+    span_.slip = {span_.slip.passed + passed, span_.slip.slipped + slip};
+    gained_ -= std::min(slip, 0us);
+    if (!settled_) settle(lag_last);
+    if (timing_.counted && evenly_spaced()) due_ = arrived;
+    judge_span();
   }
-  due = std::min(due + judge_span(arrived - due, arrived), arrived);
-  due_ = std::max(due, due_ + 1us);
   timestamp_ = timestamp;
-  arrived_ = arrived;
-  return due_ - timing_.delay_min;
+  broken_ = false;
+  answered_ = std::max(due_ - timing_.delay_min, answered_ + 1us);
+  return answered_;
+}
+
+bool CaptureClock::starts_afresh(Duration step, Duration gap) const {
+  return gap > kSilenceMax || (broken_ && (gap > kCaptureGapMax || session_renewed_) && is_jump(step, gap));
+}
+
+bool CaptureClock::is_jump(Duration step, Duration gap) const {
+  return step <= (broken_ && session_renewed_ ? -kReplayMax : 0us) || step > gap + lag() + kJumpMin;
 }
 
 // Gives the time from the last capture to this one.
 Duration CaptureClock::follow_pace(Duration step, Duration gap) {
   std::shift_right(gaps_.begin(), gaps_.end(), 1);
   gaps_[0] = gap;
-  equal_steps_ = std::chrono::abs(step - std::exchange(step_, step)) < 20us ? equal_steps_ + 1 : 0;
   paced_frames_ = gap >= step * 3 / 4 ? paced_frames_ + 1 : 0;
-  slow_frames_ = gap >= step * 11 / 10 ? slow_frames_ + 1 : 0;
-  slowed_ = slowed_ || slow_frames_ >= kSlowRun;
-  // A jump of the camera's clock says nothing of this frame, so it is as late as the last one was.
-  if (step <= 0us || step > gap + (arrived_ - due_) + kSecond) return gap;
-  return lag_least_before_ <= kOnTime ? step + step / kDriftParts : step;
+  // A jump of the camera's clock says nothing of this frame, so it is no later than the last one was.
+  if (is_jump(step, gap)) return std::max(gap, std::min(step_, kCaptureGapMax));
+  if (!broken_) {
+    follows_clock_ = follows_clock_ || (step_ != 0us && std::chrono::abs(step - step_) > kRounding);
+    step_ = step;
+  }
+  if (const Duration lost = spell_.follow(step, gap); lost > 0us && !follows_clock_) {
+    spell_lost_ += lost;
+    span_.ended_spell = true;
+  }
+  return step;
 }
 
-// Gives the part of the lag that has turned out not to be real.
-Duration CaptureClock::judge_span(Duration lag, Instant arrived) {
-  lag_least_ = std::min(lag, lag_least_.value_or(lag));
-  if (lag <= kOnTime) slowed_ = false;
-  if (arrived - span_began_ < kSpan) return {};
-  const Duration drift_max = std::min(arrived - std::exchange(span_began_, arrived), kSecond) / kDriftParts;
-  const Duration least = *std::exchange(lag_least_, std::nullopt);
-  const Duration growth = least - lag_least_before_;
-  const bool steady = std::chrono::abs(growth) <= kSteady && lag - least <= kSteady;
-  const bool outgrown = least > kBacklogMax && growth > drift_max && equal_steps_ >= kEqualRun;
-  timing_.counted = timing_.counted || (outgrown && evenly_spaced(step_));
-  Duration unreal{};
-  if (steady && least > (slowed_ ? kSlowSpellMin : kBacklogMax))
-    unreal = least;
-  else if (least > kOnTime && lag_least_before_ > kOnTime && std::chrono::abs(growth) <= drift_max)
-    unreal = growth;
-  lag_least_before_ = least - unreal;
-  return unreal;
+void CaptureClock::settle(Duration lag_last) {
+  if (paced_frames_ < kPacedRun && arrived_ - began_ < kSettlingMax) return;
+  settled_ = true;
+  // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
+  due_ += std::min(lag_last, lag());
+  span_ = {.began = arrived_};
+  trial_ = {};
 }
 
-bool CaptureClock::evenly_spaced(Duration step) const {
+void CaptureClock::judge_span() {
+  span_.least = std::min(span_.least, lag());
+  if (arrived_ - span_.began < kSpan) return;
+  const Span span = std::exchange(span_, {.began = arrived_});
+  const Duration growth = span.least - least_;
+  const bool steady = std::chrono::abs(growth) <= kJitter && !span.ended_spell;
+  least_ = span.least;
+  if (steady) judge_spell(growth);
+  follow_drift(span);
+  if (steady && spell_lost_ == 0us) level_steady_ = level_;
+  if (level_ == 0us) session_renewed_ = false;
+}
+
+// While frames are on time, due_ slips as fast as drift allows, since the quickest of them hold it back.
+// While a lag stands, it slips so as to keep the lag level. If the lag moves all the same, that was no drift.
+void CaptureClock::follow_drift(const Span& span) {
+  trial_ = {trial_.passed + span.slip.passed, trial_.slipped + span.slip.slipped};
+  const bool moved = least_ <= kJitter ? level_ != 0us : std::chrono::abs(least_ - level_) > kJitter;
+  if (moved) {
+    const Duration unearned = least_ == 0us ? 0us : trial_.slipped - part(trial_.passed, drift_.likely());
+    const Duration given_back = std::max(unearned, -std::min(least_, lag()));
+    due_ -= given_back;
+    least_ += given_back;
+    level_ = least_ <= kJitter ? 0us : least_;
+    level_since_ = arrived_;
+  }
+  const double levelling = drift_.likely() + to_ms(least_ - level_) / to_ms(2 * kSpan);
+  slip_rate_ = level_ == 0us ? drift_.most() : drift_.nearest_to(levelling);
+  const bool held =
+      level_ == 0us ? least_ == 0us : arrived_ - level_since_ >= kStood && slip_rate_ == levelling;
+  if (!moved && !held) return;
+  if (!moved && span.slip.slipped >= -kJitter) drift_.measure(trial_.slipped, trial_.passed);
+  trial_ = {};
+}
+
+// The lag is steady again. One that still shrinks, however slowly, is a queue.
+void CaptureClock::judge_spell(Duration growth) {
+  if (spell_lost_ == 0us || growth < -kJitter / 2) return;
+  const Duration lost = std::exchange(spell_lost_, {});
+  const Duration rise = least_ - level_steady_;
+  if (follows_clock_ || std::chrono::abs(rise - lost) > kSpellError + lost / 16) return;
+  due_ = std::min(due_ + rise, arrived_);
+  least_ = level_steady_;
+}
+
+bool CaptureClock::evenly_spaced() const {
   const auto [least, most] = std::ranges::minmax(gaps_);
-  return least >= step * 3 / 4 && most <= least * 5 / 4;
+  return least >= step_ * 3 / 4 && most <= least * 5 / 4;
 }
 
 std::string say_too_old(Duration age) {

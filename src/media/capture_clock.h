@@ -2,16 +2,10 @@
 // their place on our clock. The quickest frame gives that: it is taken to have spent the declared least delay
 // in the encoder. A frame that lags behind its timestamp is older by as much, for as long as the lag lasts.
 //
-// Some cameras only count frames in their timestamps, so that a lower frame rate looks like lag too. The
-// frames' arrival is judged in spans of half a second:
-//
-//   a span's least lag                                   is taken for
-//   has moved by no more than a clock drifts             drift, by that much
-//   is shrinking                                         a backlog
-//   is steady, and over 2 s                              a pause
-//   is steady, over 150 ms, and came of slow frames      a spell at a lower frame rate
-//   is over 2 s and growing, and all steps are equal     a lower frame rate that lasts
-//   anything else                                        real
+// Only two things are taken out of a lag:
+// - the drift of the camera's clock (see ClockDrift);
+// - the time lost in a SlowSpell, if the timestamps have never done anything but count frames, and the lag
+//   then stands at just that height. An encoder that had fallen behind would catch up, or skip frames.
 #pragma once
 
 #include <array>
@@ -20,6 +14,8 @@
 #include <string>
 
 #include "base/time.h"
+#include "media/clock_drift.h"
+#include "media/slow_spell.h"
 
 namespace sidelink::media {
 
@@ -35,35 +31,76 @@ class CaptureClock {
   // Takes frames in capture order. `arrived` is when the first packet came. Each answer is later than the one
   // before.
   Instant capture(uint32_t timestamp, Instant arrived);
+  // Frames may be missing before the next, or the camera may have started again.
+  void note_break() { broken_ = true; }
 
   bool is_behind_last(uint32_t timestamp) const;
   // Whether frames have come at their own pace yet. Until then they may all be a backlog of unknown age.
   bool settled() const { return settled_; }
+  // Whether, before that, they have shown themselves to be one.
+  bool in_first_backlog() const;
+
+  // Whether the camera may have paused while its timestamps stood still, or else has a queue that a new
+  // session would empty. It is true once for each lag, so a lag that outlasts the session stays one.
+  bool take_wish_for_new_session();
 
  private:
+  // How far due_ has moved against the timestamps, while they went on by `passed`.
+  struct Slip {
+    Duration passed{};
+    Duration slipped{};
+  };
+  // Lag is judged by its least in each span of half a second.
+  struct Span {
+    Instant began;
+    Duration least = Duration::max();
+    Slip slip;
+    bool ended_spell = false;
+  };
+
+  bool starts_afresh(Duration step, Duration gap) const;
+  bool is_jump(Duration step, Duration gap) const;
   Duration follow_pace(Duration step, Duration gap);
-  Duration judge_span(Duration lag, Instant arrived);
-  bool evenly_spaced(Duration step) const;
+  void settle(Duration lag_last);
+  void judge_span();
+  void judge_spell(Duration growth);
+  void follow_drift(const Span& span);
+  bool evenly_spaced() const;
+  Duration lag() const { return arrived_ - due_; }
 
   CaptureTiming timing_;
   uint32_t timestamp_ = 0;
   Instant due_ = kLongAgo;  // when the last frame would have come, had it been as quick as the quickest
   Instant arrived_ = kLongAgo;
+  Instant answered_ = kLongAgo;
+  bool broken_ = false;
+
+  Instant began_;
+  Duration gained_{};     // by frames that came before they were due, since then
+  int paced_frames_ = 0;  // in a row, no closer than their timestamps
   bool settled_ = false;
 
   std::array<Duration, 3> gaps_{};  // between the last arrivals
-  Duration step_{};                 // between the last two timestamps
-  int equal_steps_ = 0;
-  int paced_frames_ = 0;  // in a row, no closer than their timestamps
-  int slow_frames_ = 0;   // in a row, further apart than their timestamps
-  bool slowed_ = false;   // there has been a run of those since frames were last on time
+  Duration step_{};                 // between the last two timestamps with no break between them
+  bool follows_clock_ = false;      // such steps have differed, so the timestamps are no count of frames
+  SlowSpell spell_;
 
-  Instant span_began_ = kLongAgo;
-  std::optional<Duration> lag_least_;  // in this span
-  Duration lag_least_before_{};
+  Span span_;
+  Duration least_{};  // in the last span
+  Duration level_{};  // at which the lag stands, or none if frames are on time
+  Instant level_since_;
+  Duration level_steady_{};  // the last that held for two spans
+  Duration spell_lost_{};    // since then
+
+  ClockDrift drift_;
+  Slip trial_;  // which has yet to prove to be drift
+  double slip_rate_ = ClockDrift::kMax;
+  bool session_renewed_ = false;
 };
 
 // For the log, of frames that are too old by their timestamps.
 std::string say_too_old(Duration age);
+inline constexpr std::string_view kFirstBacklog =
+    "the camera's first frames come faster than their timestamps, so they are withheld as a backlog";
 
 }  // namespace sidelink::media

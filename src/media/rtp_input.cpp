@@ -147,6 +147,10 @@ void RtpInput::pass_frame() {
   frame_.passed = true;
   if (timestamp_ == frame_.timestamp) timestamp_arrived_ = kLongAgo;  // the next frame may share it
   SourceFrame frame{.number = number_, .capture = clock_.capture(frame_.timestamp, frame_.arrived)};
+  if (clock_.in_first_backlog()) {
+    reference_.reset();
+    return report(std::string(kFirstBacklog));
+  }
   if (frame_.key) {
     sets_.append_to(frame.bytes);
     for (const ByteView unit : h264::split_units(frame_.bytes))
@@ -172,6 +176,7 @@ void RtpInput::pass_frame() {
 void RtpInput::damage(std::string_view cause) {
   report(fmt::format("dropping frames until the next key frame: {}", cause));
   frame_.damaged = prelude_.lossy = true;
+  clock_.note_break();
   reference_.reset();
 }
 

@@ -298,6 +298,15 @@ TEST(RtpInput, RefusesBFramesAndOversizeFramesAndSaysWhy) {
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("over 1000000 bytes")));
 }
 
+TEST(RtpInput, ABurstOfOldFramesAtTheStartIsWithheldOnceItShows) {
+  const std::vector<Units> camera = encode_h264();
+  std::vector<Sent> sent = H264Camera{}.send(camera);
+  for (Sent& packet : sent) packet.at = std::max(packet.at, Instant{25 * H264Camera::kInterval});
+  const Outcome outcome = feed(sent);
+  EXPECT_EQ(passed(outcome, camera), range(30, 40, {0, 1}));
+  EXPECT_THAT(outcome.problems, Contains(HasSubstr("backlog")));
+}
+
 TEST(RtpInput, IgnoresASecondSourceButFollowsARestart) {
   const std::vector<Units> camera = encode_h264();
   std::vector<Sent> sent = H264Camera{}.send(camera);

@@ -76,6 +76,7 @@ class Camera:
         self.udp = socket.socket(type=socket.SOCK_DGRAM)
         self.behind_s = 0.0  # frames leave this long after their timestamps
         self.stalled_until = 0.0
+        self.ticks_added = 0  # to each timestamp
         self.last_packets: list[tuple[int, float]] = []  # when each frame's left
         self.ended = threading.Event()
         threading.Thread(target=self.run, daemon=True).start()
@@ -95,7 +96,7 @@ class Camera:
                 if index == len(payloads):
                     self.last_packets.append((number, time.monotonic()))
                 kind = 96 | (index == len(payloads)) << 7
-                ticks = round(number * 90000 / self.fps) % 2**32
+                ticks = (round(number * 90000 / self.fps) + self.ticks_added) % 2**32
                 with suppress(OSError):
                     self.output(struct.pack("!BBHII", 0x80, kind, sequence % 65536, ticks, 1) + payload)
 
@@ -117,6 +118,7 @@ class RtspCamera(Camera):
         self.server = socket.create_server(("127.0.0.1", 0))
         self.port = self.server.getsockname()[1]
         self.methods: list[str] = []
+        self.ticks_between_sessions = 0
         threading.Thread(target=self.serve, daemon=True).start()
 
     def serve(self) -> None:
@@ -155,6 +157,8 @@ class RtspCamera(Camera):
             self.send_to(int(udp[1]))
         elif method == "SETUP":
             headers += "Transport: RTP/AVP/TCP;unicast;interleaved=2-3\r\n"
+        elif method == "PLAY":
+            self.ticks_added += self.ticks_between_sessions
         self.methods.append(method)
         count = re.findall(r"CSeq: \d+", request)[0]
         client.sendall(f"RTSP/1.0 {status}\r\n{count}\r\n{headers}\r\n{body}".encode())

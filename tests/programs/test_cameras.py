@@ -124,6 +124,26 @@ class Rtsp(CameraTest):
         threading.Timer(1, self.sender.send, [signal.SIGCONT]).start()
         self.assertLess(max(screen.ages_ms(20)), 300)
 
+    def test_a_lag_that_outlasts_the_session_is_withheld(self) -> None:
+        camera = RtspCamera(shoot())
+        screen = self.start_rtsp(camera)
+        camera.behind_s = 4.5  # so long a silence ends the session too
+        until("a third session has begun", lambda: camera.methods.count("PLAY") >= 3)
+        shown, sent = len(screen.seen), len(camera.last_packets)
+        until("the camera has sent more", lambda: len(camera.last_packets) > sent + 60)
+        self.expect_trouble("ms old when they arrive")
+        self.assertEqual(len(screen.seen), shown)
+        camera.behind_s = 0
+        self.assertLess(max(screen.ages_ms(10)), 300)
+
+    def test_timestamps_that_stood_still_are_left_behind_with_the_session(self) -> None:
+        camera = RtspCamera(shoot())
+        screen = self.start_rtsp(camera)
+        camera.ticks_between_sessions = 10**8
+        camera.behind_s = 2  # a whole cycle of the film, so this is also a pause
+        until("the session is ended", lambda: "TEARDOWN" in camera.methods)
+        self.assertLess(statistics.median(screen.ages_ms(10)), 50)
+
     def test_h265_over_udp_with_a_digest_password(self) -> None:
         camera = RtspCamera(shoot(options="-c:v libx265 -f hevc"), "H265", tcp=False, password="a/b")
         self.start_rtsp(camera, "car:a%2Fb@")

@@ -16,6 +16,11 @@ RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, Pict
     note(nal_decoder_.push(unit, false, [](bool) { return std::nullopt; }));
 }
 
+void RtpDecoder::resume(const CaptureClock& clock) {
+  clock_ = clock;
+  resumed_ = true;
+}
+
 std::optional<TimedPicture> RtpDecoder::take_picture() {
   const std::optional<TimedPicture> newest = jpeg_ ? std::exchange(jpeg_, std::nullopt)
                                              : codec_ == CameraCodec::kMpeg4 ? mpeg4_decoder_.take()
@@ -33,13 +38,14 @@ std::optional<Bytes> RtpDecoder::take_key_request(Instant now) {
 
 void RtpDecoder::on_new_source(Instant now) {
   key_request_at_ = now + kKeyRequestGap / 2;  // a camera that has just started is sending one
-  clock_ = CaptureClock(timing_);
+  if (!std::exchange(resumed_, false)) clock_ = CaptureClock(timing_);
   settled_from_ = kNever;
   began_.reset();
   on_loss("");
 }
 
 void RtpDecoder::on_loss(std::string_view cause) {
+  clock_.note_break();
   depacketiser_.reset();
   jpeg_depacketiser_.reset();
   nal_decoder_.note_loss();
@@ -75,7 +81,11 @@ std::optional<Instant> RtpDecoder::capture_of(bool bidirectional) {
   if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
   const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
   const Instant capture = clock_.capture(timestamp_, arrived);
-  if (!clock_.settled()) return capture;
+  if (clock_.in_first_backlog()) note(fail("{}", kFirstBacklog));
+  if (!clock_.settled()) {
+    settled_from_ = kNever;
+    return capture;
+  }
   settled_from_ = std::min(settled_from_, capture);
   if (arrived - capture > kFrameDeadline) note(fail("{}", say_too_old(arrived - capture)));
   return capture;

@@ -17,6 +17,11 @@ class RtpDecoder : RtpSequence::Reader {
   // `ssrc` is ours, in key frame requests.
   RtpDecoder(const VideoDescription& video, CaptureTiming timing, PictureSize most, uint32_t ssrc);
 
+  // Goes on with the clock of an earlier session with this camera. If the timestamps carry on, so does a lag.
+  void resume(const CaptureClock& clock);
+  const CaptureClock& clock() const { return clock_; }
+  bool take_wish_for_new_session() { return clock_.take_wish_for_new_session(); }
+
   void on_datagram(ByteView datagram, Instant arrived) { sequence_.on_datagram(datagram, arrived); }
   void tick(Instant now) { sequence_.tick(now); }
   Instant next_wakeup() const { return sequence_.next_wakeup(); }
@@ -41,6 +46,7 @@ class RtpDecoder : RtpSequence::Reader {
   uint32_t ssrc_;
   RtpSequence sequence_{*this};
   CaptureClock clock_{timing_};
+  bool resumed_ = false;
   Depacketiser depacketiser_{codec_};
   NalDecoder nal_decoder_;
   Mpeg4Decoder mpeg4_decoder_;

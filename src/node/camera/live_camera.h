@@ -16,7 +16,8 @@ namespace sidelink::node {
 struct CameraSettings {
   media::PictureFormat format;  // pictures are shrunk to fit its size
   media::CaptureTiming timing;
-  std::stop_token stop;  // ends any wait
+  std::stop_token stop;                      // ends any wait
+  std::optional<media::CaptureClock> clock;  // as it was when this camera was last open
 };
 
 struct Reading {
@@ -37,6 +38,7 @@ class LiveCamera {
   virtual Result<Reading> read() = 0;
 
   virtual PortCounters counters() const { return {}; }
+  virtual std::optional<media::CaptureClock> clock() const { return std::nullopt; }
 };
 
 // Whether `source` is a device or an rtsp:// address.

@@ -11,7 +11,9 @@ RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::Video
                      const CameraSettings& settings)
     : transport_(std::move(transport)),
       decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
-      heard_(system_now() + kStartAllowance) {}
+      heard_(system_now() + kStartAllowance) {
+  if (settings.clock) decoder_.resume(*settings.clock);
+}
 
 Result<Reading> RtpCamera::read() {
   for (const Instant until = system_now() + kWaitMax;;) {
@@ -30,6 +32,8 @@ Result<Reading> RtpCamera::read() {
       heard_ = now;
       return fail("no RTP has come for {} s", to_seconds(kSilenceMax));
     }
+    if (transport_->is_session() && decoder_.take_wish_for_new_session())
+      return fail("its frames stay behind their timestamps, so a new session is started");
     if (reading.picture || !reading.problem.empty() || now >= until) return reading;
     wait_for(transport_->descriptor(), POLLIN, std::min(until, decoder_.next_wakeup()));
   }

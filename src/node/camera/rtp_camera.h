@@ -14,6 +14,7 @@ class RtpTransport {
   virtual Result<Batch> receive() = 0;
   virtual void send_rtcp(ByteView datagram) = 0;
   virtual PortCounters counters() const { return {}; }
+  virtual bool is_session() const { return false; }  // which the camera starts anew when it is opened again
 };
 
 class RtpCamera final : public LiveCamera {
@@ -23,6 +24,7 @@ class RtpCamera final : public LiveCamera {
 
   Result<Reading> read() override;
   PortCounters counters() const override { return transport_->counters(); }
+  std::optional<media::CaptureClock> clock() const override { return decoder_.clock(); }
 
  private:
   std::shared_ptr<RtpTransport> transport_;

@@ -42,19 +42,18 @@ Result<> start_clip(ThreadFeed& feed, const std::string& source,
 class LiveStep {
  public:
   LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream)
-      : feed_(feed), source_(std::move(source)), stream_(std::move(stream)) {}
+      : feed_(feed), source_(std::move(source)), settings_(feed.settings()), stream_(std::move(stream)) {}
 
   Result<> open() {
-    return named(open_live_camera(source_, feed_.settings()).map([this](auto opened) {
-      camera_ = std::move(opened);
-    }));
+    return named(
+        open_live_camera(source_, settings_).map([this](auto opened) { camera_ = std::move(opened); }));
   }
 
   Result<> operator()() {
     if (!camera_) return open();
     Result<> outcome = named(feed_.forward(*camera_, *stream_));
     feed_.set_counters(camera_->counters());
-    if (!outcome) camera_.reset();
+    if (!outcome) settings_.clock = std::exchange(camera_, nullptr)->clock();
     return outcome;
   }
 
@@ -66,6 +65,7 @@ class LiveStep {
 
   ThreadFeed& feed_;
   std::string source_;
+  CameraSettings settings_;
   std::shared_ptr<PictureStream> stream_;
   std::shared_ptr<LiveCamera> camera_;
 };
