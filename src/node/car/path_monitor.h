@@ -19,6 +19,7 @@ class PathMonitor {
  private:
   car::PathState seen_ = car::PathState::kIdle;
   car::PathState logged_ = car::PathState::kIdle;
+  bool any_answered_ = false;
 };
 
 }  // namespace sidelink::node
