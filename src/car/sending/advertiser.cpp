@@ -5,15 +5,16 @@ namespace {
 
 constexpr int kFirstOffers = 4;  // one for each picture: a new stream's receivers may be waiting
 constexpr Duration kOfferGap = 125ms;
+constexpr Duration kOfferGapFull = 4 * kOfferGap;
 
 // A signature costs every car in range a check, so the same bytes are repeated while they are true.
 constexpr Duration kSignGapMin = 4 * kOfferGap;
 
 }  // namespace
 
-void Advertiser::advertise(bool full, bool /*missing*/, Instant now) {
+void Advertiser::advertise(bool full, bool missing, Instant now) {
   const bool placed = context_.pose && !context_.pose->expired(now);
-  const Duration gap = kOfferGap;
+  const Duration gap = offer_.full && !placed && !missing ? kOfferGapFull : kOfferGap;
   if (sent_count_ >= kFirstOffers && now - sent_at_ < gap) return;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose ||
