@@ -268,6 +268,18 @@ TEST_F(Stream, AFullStreamOffersOftenWhileAReceiverIsSilent) {
   EXPECT_GT(offers_in_two_seconds(), 2 * usual);
 }
 
+TEST_F(Stream, ASenderThatWakesDoesNotAnswerEachRequestThatWaited) {
+  begin();
+  trip->machine(kSender).paused = true;
+  trip->run(150ms);
+  ASSERT_GT(trip->asked.size(), 30);
+  trip->sent.clear();
+  trip->machine(kSender).paused = false;
+  trip->run(250us);
+  EXPECT_GE(trip->sent[Kind::kNotice], 2);
+  EXPECT_LE(trip->sent[Kind::kNotice], 6);
+}
+
 TEST_F(Stream, AFrameThatIsOvertakenBeforeItIsOverdueIsStillShown) {
   begin();
   const FrameNumber overtaken = trip->run_to_next_frame() + 1;

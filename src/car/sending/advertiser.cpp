@@ -5,16 +5,17 @@ namespace {
 
 constexpr int kFirstOffers = 4;  // one for each picture: a new stream's receivers may be waiting
 constexpr Duration kOfferGap = 125ms;
-constexpr Duration kOfferGapFull = 4 * kOfferGap;
+constexpr Duration kOfferGapUnneeded = 4 * kOfferGap;
 
 // A signature costs every car in range a check, so the same bytes are repeated while they are true.
 constexpr Duration kSignGapMin = 4 * kOfferGap;
 
 }  // namespace
 
-void Advertiser::advertise(bool full, bool missing, Instant now) {
+void Advertiser::advertise(Vacancy vacancy, Instant now) {
+  const bool full = vacancy != Vacancy::kForAnyone;
   const bool placed = context_.pose && !context_.pose->expired(now);
-  const Duration gap = offer_.full && !placed && !missing ? kOfferGapFull : kOfferGap;
+  const Duration gap = vacancy != Vacancy::kNone || placed ? kOfferGap : kOfferGapUnneeded;
   if (sent_count_ >= kFirstOffers && now - sent_at_ < gap) return;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose ||

@@ -9,14 +9,21 @@
 
 namespace sidelink::car {
 
+// Who could want a place in the stream.
+enum class Vacancy : uint8_t {
+  kForAnyone,
+  kForItsOwn,  // it is full, but a receiver is not heard on the direct link, and may have to join again
+  kNone,
+};
+
 class Advertiser {
  public:
   Advertiser(Context& context, StreamId stream, Codec codec)
       : context_(context), offer_{.stream = stream, .writer = context.writer, .codec = codec} {}
 
-  // Call it for each picture. It sends an offer if one is due. A full stream offers less often, unless
-  // a receiver is `missing`: one that has restarted needs an offer to take its place again.
-  void advertise(bool full, bool missing, Instant now);
+  // Call it for each picture. It sends an offer if one is due. Offers cost airtime, so they are
+  // rarer while no car needs one, either to join or to follow our position.
+  void advertise(Vacancy vacancy, Instant now);
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
   bool is_recent(uint32_t number, Instant now) const;

@@ -34,6 +34,12 @@ bool Audience::has_room_for(CarId car, Instant now) const {
          });
 }
 
+Vacancy Audience::vacancy(Instant now) const {
+  if (has_room_for(context_.id(), now)) return Vacancy::kForAnyone;
+  const bool any_blind = std::ranges::any_of(watchers_, [&](const Watcher& each) { return each.blind(now); });
+  return any_blind ? Vacancy::kForItsOwn : Vacancy::kNone;
+}
+
 double Audience::upkeep_bytes_per_s() const {
   return static_cast<double>(
       context_.for_headers(kUpkeepBytesPerCar * (1 + std::ssize(watchers_)) + kCallBytesPerCar * unheard_));

@@ -74,7 +74,7 @@ class Audience {
   // Cars that were welcomed and still have room, but have not been heard since, each by its newest join.
   std::vector<Watcher*> unproved(Instant now);
   std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
-  bool has_room_for(CarId car, Instant now) const;
+  Vacancy vacancy(Instant now) const;
   double upkeep_bytes_per_s() const;
 
  private:
@@ -100,6 +100,7 @@ class Audience {
     bool proved = false;
   };
 
+  bool has_room_for(CarId car, Instant now) const;
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   int64_t fair_share(const Watcher& watcher, int64_t target, int64_t spare) const;

@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kRejoinWait = 6s;         // longer than a collision burst
 constexpr Duration kLargeJudgedFor = 250ms;  // it takes a pass over the whole window to judge
 constexpr Duration kAcknowledgerSilenceMax = 1s;
-constexpr Duration kMissingAfter = 500ms;
 
 // At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
 // stream.
@@ -64,18 +63,12 @@ void Sender::send_frame(const SourceFrame& frame, Instant now) {
   last_capture_ = frame.capture;
   gap_seen_at_ = kNever;
   // After the frame, so that it never delays one.
-  advertise(now);
+  advertiser_.advertise(audience_.vacancy(now), now);
 }
 
 void Sender::skip_frame(Instant now) {
   held_.reset();
-  advertise(now);
-}
-
-void Sender::advertise(Instant now) {
-  const bool missing = std::ranges::any_of(
-      audience_.watchers(), [&](const Watcher& watcher) { return now - watcher.last_heard > kMissingAfter; });
-  advertiser_.advertise(!audience_.has_room_for(context_.id(), now), missing, now);
+  advertiser_.advertise(audience_.vacancy(now), now);
 }
 
 void Sender::transmit(const SourceFrame& frame, Instant now) {
@@ -170,9 +163,11 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
     return wire::ahead(request.frame, newest_) > 0;
   });
-  // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link.
+  // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
+  // a pause of ours many such requests are waiting, and one notice answers them all.
+  const bool misled = asks_ahead && arrived >= watcher->last_notice;
   const wire::Notice answer{.echo = static_cast<uint16_t>(feedback->counter), .answer = true};
-  if (direct && (feedback->notice_wanted || asks_ahead)) notify(*watcher, answer, now);
+  if (direct && (feedback->notice_wanted || misled)) notify(*watcher, answer, now);
   if (!via || !feedback->notice_wanted) return;
   const uint32_t counter = watcher->channel.counter();
   if (path_.answer(*via, {car, seal(*watcher, answer, false, now)}, now))

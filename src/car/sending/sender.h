@@ -42,7 +42,6 @@ class Sender {
   bool below_floor() const { return budget_.below_floor(); }
 
  private:
-  void advertise(Instant now);
   void transmit(const SourceFrame& frame, Instant now);
   void answer_joins(Instant now);
   void on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);
