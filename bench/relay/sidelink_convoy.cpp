@@ -31,7 +31,7 @@ class SidelinkConvoy final : public Convoy {
  public:
   SidelinkConvoy(const Setup& setup, const wire::Fleet& fleet, SiteId site, const wire::PublicKey& relay_key)
       : Convoy(setup), site_(site), relay_key_(relay_key) {
-    stream_ = make_stream_id(std::chrono::floor<std::chrono::days>(node::Clock().wall()), entropy_.next());
+    stream_ = make_stream_id({}, entropy_.next());
     for (size_t car = 0; car < kConvoyCars; ++car)
       cars_[car].identity = fleet.issue(wire::Role::kCar, number_of(car), entropy_);
   }
@@ -49,14 +49,14 @@ class SidelinkConvoy final : public Convoy {
     filler_.assign(kCarriedBytes, 0);
     if (!car.bound && position != kSender) message.carried = {id_of(kSender), filler_};
     if (report) {
-      heartbeat.report = {++car.report_number, {{stream_, site_, {}, car.bytes_up, car.bytes_down}}};
+      heartbeat.report = {++car.report_number, {{stream_on_day(), site_, {}, car.bytes_up, car.bytes_down}}};
       car.reports.note(car.report_number, now);
       meter().sent(Message::kReport, now);
     }
     car.heartbeats.note(static_cast<uint16_t>(car.channel->counter()), now);
     meter().sent(Message::kHeartbeat, now);
     post(position, message.carried ? Kind::kFeedbackUp : Kind::kHeartbeat, now,
-         [&](ByteWriter& out) { wire::put_message(out, stream_, message); });
+         [&](ByteWriter& out) { wire::put_message(out, stream_on_day(), message); });
     flush(position);
   }
 
@@ -104,13 +104,14 @@ class SidelinkConvoy final : public Convoy {
     Awaited reports;
   };
 
+  StreamId stream_on_day() const { return on_day(stream_, day_); }
   CarId id_of(size_t position) const { return CarId{number_of(position)}; }
 
   void attach(size_t position) {
     Car& car = cars_[position];
     if (!car.secret) car.secret = wire::PairSecret::agree(car.identity.exchange_keys(), relay_key_);
     const Bytes datagram = car.secret->write_attach(
-        stream_, site_,
+        stream_, day_, site_,
         {id_of(position), writer_, ++car.attach_number, 0, {node::Clock().wall()}, car.identity.credential});
     car.attach_name = wire::attach_name(datagram);
     send(position, datagram, node::system_now());
@@ -120,7 +121,8 @@ class SidelinkConvoy final : public Convoy {
   template <typename WriteBody>
   void post(size_t position, Kind kind, Instant now, WriteBody write_body) {
     Car& car = cars_[position];
-    Bytes datagram = wire::begin_cellular({kind, stream_, kNoSite, car.session, car.channel->counter()});
+    Bytes datagram =
+        wire::begin_cellular({kind, stream_, kNoSite, car.session, car.channel->counter(), day_});
     ByteWriter out(datagram);
     write_body(out);
     car.channel->seal(datagram);
@@ -134,7 +136,7 @@ class SidelinkConvoy final : public Convoy {
     stamp_payload(filler_, now);
     const Kind kind = from == kSender ? Kind::kNoticeUp : Kind::kFeedbackUp;
     post(from, kind, now, [&](ByteWriter& out) {
-      wire::put_message(out, stream_, {{}, wire::Carried{id_of(to), filler_}});
+      wire::put_message(out, stream_on_day(), {{}, wire::Carried{id_of(to), filler_}});
     });
     flush(from);
     expect(to, now);
@@ -177,6 +179,7 @@ class SidelinkConvoy final : public Convoy {
   SiteId site_;
   wire::PublicKey relay_key_;
   StreamId stream_{};
+  Day day_ = day_of(node::Clock().wall());
   FrameNumber frame_ = 0;
   std::array<Car, kConvoyCars> cars_;
   Bytes filler_;

@@ -10,9 +10,8 @@ namespace sidelink {
 enum class CarId : uint32_t {};
 enum class SiteId : uint16_t {};
 
-// A UTC day in the top 16 bits, and 48 random bits, which alone tell streams apart. On the wire the day is
-// the one on which the stream began, by its sender's clock. In the ledger it is the one on which the bytes
-// were sent.
+// 48 random bits, which alone tell streams apart. The 16 above them are zero, except in the ledger and on
+// cellular, where they are the UTC day under which bytes are filed.
 enum class StreamId : uint64_t {};
 
 // One run of one process, drawn at random when it starts. A relay's is also called its incarnation.

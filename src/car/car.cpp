@@ -254,9 +254,7 @@ Instant Car::next_wakeup() const {
 
 Output& Car::output() { return parts_->context.output; }
 
-void Car::note_unsent(const CellularSend& send) {
-  parts_->usage.take_back(wire::parse_cellular(send.bytes)->stream, send.site, send.bytes.size());
-}
+void Car::note_unsent(const CellularSend& send) { parts_->usage.take_back(send); }
 
 std::vector<HeardOffer> Car::offers(Instant now) const { return parts_->offers.list(now); }
 

@@ -49,14 +49,14 @@ void Accounts::count_sent(const Payer& payer, StreamId stream, size_t datagram_b
   count(payer, on_day(stream, today_), 0, context_.billed(datagram_bytes), now);
 }
 
-void Accounts::count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day,
+void Accounts::count_received(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes,
                               Instant now) {
   follow_clocks(now);
-  count(payer, on_day(stream, wire::day_marked(day, today_)), context_.billed(datagram_bytes), 0, now);
+  count(payer, stream_on_day, context_.billed(datagram_bytes), 0, now);
 }
 
-void Accounts::take_back(const Payer& payer, StreamId stream, size_t datagram_bytes) {
-  const auto found = accounts_.find(key_of(payer, stream, today_));
+void Accounts::take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes) {
+  const auto found = accounts_.find({payer.car, stream_on_day, payer.handshake});
   if (found != accounts_.end())
     found->second.down -= std::min(context_.billed(datagram_bytes), found->second.down);
 }
@@ -72,8 +72,7 @@ uint64_t Accounts::down_count(const Payer& payer, StreamId stream) const {
 }
 
 void Accounts::follow_clocks(Instant now) {
-  // What is queued may yet be taken back, and that must come off the day under which it was filed.
-  if (now < date_due_ || !context_.output.sends.empty()) return;
+  if (now < date_due_) return;
   date_due_ = now + kDateEvery;
   today_ = day_of(agreed_time(now));
 }
@@ -83,15 +82,14 @@ void Accounts::note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant
   answering_.emplace(Handshake{ballot, vote_.result(context_.wall, now, &ballot)});
 }
 
-void Accounts::count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
+void Accounts::count_handshake(const Payer& payer, StreamId stream_on_day, HandshakeBytes bytes,
                                Instant now) {
-  const Day answered = day_of(answering_->time);
-  // A car without a date takes that of whichever relay answers first, so only it can file what it sent.
-  if (day != wire::DayMark::kUndated) {
-    answering_->attach_stream = on_day(stream, wire::day_marked(day, answered));
+  // Only the car counts an attach that it sent without a date, or with one that is far from ours.
+  if (may_name(day_of(stream_on_day), answering_->time)) {
+    answering_->attach_stream = stream_on_day;
     answering_->attach_bytes = context_.billed(bytes.up);
   }
-  count(payer, on_day(stream, answered), 0, context_.billed(bytes.down), now);
+  count(payer, on_day(stream_on_day, day_of(answering_->time)), 0, context_.billed(bytes.down), now);
   unproved_.insert_or_assign(payer.id, *answering_);
 }
 
@@ -104,8 +102,6 @@ void Accounts::note_handshake_proved(const Payer& payer, Instant now) {
     context_.counters.add(Counter::kCarClocksWrong);
     car_with_wrong_clock_ = ballot.car;
   }
-  // A date that was outvoted is given up at once. Midnight can wait for follow_clocks().
-  if (!clocks_agree(time, context_.wall)) today_ = day_of(agreed_time(ballot.cast));
   date_due_ = kLongAgo;
   if (attach_bytes > 0) count(payer, attach_stream, attach_bytes, 0, now);
 }

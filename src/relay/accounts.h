@@ -16,6 +16,11 @@
 
 namespace sidelink::relay {
 
+// Whether a car that was given that time may name that day. It cannot move its bytes any further than this.
+constexpr bool may_name(Day day, WallTime told) {
+  return std::chrono::abs(day - day_of(told)) <= std::chrono::days{1};
+}
+
 class Accounts {
  public:
   // Whom to tell once a car's report is saved.
@@ -36,26 +41,26 @@ class Accounts {
 
   explicit Accounts(Context& context) : context_(context), today_(day_of(context.wall)) {}
 
-  // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
-  wire::DayMark day_mark() const { return wire::mark_of(today_); }
+  // A datagram is filed under the day that it names, and what is sent must name today(). Sizes are those of
+  // UDP payloads.
+  Day today() const { return today_; }
   void count_sent(const Payer& payer, StreamId stream, size_t datagram_bytes, Instant now);
-  void count_received(const Payer& payer, StreamId stream, size_t datagram_bytes, wire::DayMark day,
-                      Instant now);
-  void take_back(const Payer& payer, StreamId stream, size_t datagram_bytes);  // it was counted, but not sent
+  void count_received(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes, Instant now);
+  void take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes);  // counted, but not sent
   uint64_t down_count(const Payer& payer, StreamId stream) const;  // today's, without what is still queued
   void prefetch(const Payer& payer, StreamId stream) const {
     prefetch_entry(accounts_, key_of(payer, stream, today_));
   }
 
-  // These three are called in this order for each handshake that is answered, and the answer carries time().
+  // These three are called in this order for each handshake that is answered, and the answer carries time()
+  // and names its day.
   struct HandshakeBytes {
     size_t up = 0;
     size_t down = 0;
   };
   void note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant now);
   WallTime time() const { return answering_->time; }
-  void count_handshake(const Payer& payer, StreamId stream, HandshakeBytes bytes, wire::DayMark day,
-                       Instant now);
+  void count_handshake(const Payer& payer, StreamId stream_on_day, HandshakeBytes bytes, Instant now);
   void note_handshake_proved(const Payer& payer, Instant now);  // a fresh datagram has come under its keys
   void note_session_ended(uint32_t id);
 

@@ -59,7 +59,7 @@ WallTime ClockVote::result(WallTime own, Instant now, const Ballot* extra) const
     best = choice;
     most = support(choice);
   }
-  return best;
+  return std::clamp(best, WallTime{}, wire::kWallTimeMax);
 }
 
 }  // namespace sidelink::relay

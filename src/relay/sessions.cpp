@@ -47,20 +47,24 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
                         status(attach->revocation_version, now)};
   answer.reply.echo = static_cast<uint16_t>(attach->number);
   answer.reply.held = now - waiting.arrived;
-  Bytes datagram = wire::begin_cellular({wire::Kind::kAttached, parsed.stream, context_.config.site});
+  Bytes datagram = wire::begin_cellular({.kind = wire::Kind::kAttached,
+                                         .stream = parsed.stream,
+                                         .site = context_.config.site,
+                                         .day = day_of(answer.time)});
   sessions_.emplace(id, Session{.id = id,
                                 .car = attach->car,
                                 .channel = proof->secret.write_attached(name, answer, datagram),
                                 .address = waiting.from,
                                 .last_heard = now,
+                                .wall = {answer.time, now},
                                 .echo = UINT16_MAX,
                                 .revocation_version = attach->revocation_version,
                                 .writer = attach->writer,
                                 .attach_number = attach->number,
                                 .handshake_name = name,
                                 .credential = proof->credential});
-  accounts_.count_handshake({attach->car, id, name}, parsed.stream,
-                            {waiting.datagram.size(), datagram.size()}, attach->clocks.day, now);
+  accounts_.count_handshake({attach->car, id, name}, parsed.stream_on_day(),
+                            {waiting.datagram.size(), datagram.size()}, now);
   rounds_.emplace_back(now + kRoundPeriod, id);
   context_.send({.to = waiting.from, .bytes = std::move(datagram)});
 }
@@ -97,6 +101,10 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     context_.counters.add(Counter::kUnauthentic);
     return nullptr;
   }
+  if (!may_name(parsed.day, session->wall.read(now))) {
+    context_.counters.add(Counter::kMisdated);
+    return nullptr;
+  }
   if (!std::exchange(session->proved, true)) {
     accounts_.note_handshake_proved(session->payer(), now);
     context_.counters.add(Counter::kAttaches);
@@ -105,7 +113,7 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
   route_to(*session);
   session->last_heard = std::max(session->last_heard, arrived);
   last_heard_ = std::max(last_heard_, arrived);
-  accounts_.count_received(session->payer(), parsed.stream, datagram.size(), parsed.day, now);
+  accounts_.count_received(session->payer(), parsed.stream_on_day(), datagram.size(), now);
   return session;
 }
 
@@ -133,7 +141,7 @@ size_t Sessions::sender_count() const {
 
 Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) const {
   return wire::begin_cellular(
-      {kind, stream, context_.config.site, 0, session.channel.counter(), accounts_.day_mark()},
+      {kind, stream, context_.config.site, 0, session.channel.counter(), accounts_.today()},
       context_.buffers.take());
 }
 
@@ -148,8 +156,7 @@ void Sessions::send(Session& session, StreamId stream, Send send, Instant now) {
 void Sessions::note_unsent(const Send& send) {
   const Session* session = find(send.session);
   if (session == nullptr) return;
-  const StreamId stream = wire::parse_cellular(send.bytes)->stream;
-  accounts_.take_back(session->payer(), stream, send.bytes.size());
+  accounts_.take_back(session->payer(), wire::parse_cellular(send.bytes)->stream_on_day(), send.bytes.size());
 }
 
 Session* Sessions::find(uint32_t id) {

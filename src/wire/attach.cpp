@@ -52,8 +52,8 @@ std::optional<PairSecret> PairSecret::agree(const ExchangeKeys& ours, const Publ
   return PairSecret(hmac(sha256(bytes_of("sidelink attach 2")), *shared));
 }
 
-Bytes PairSecret::write_attach(StreamId stream, SiteId site, const Attach& attach) const {
-  Bytes datagram = begin_cellular({Kind::kAttach, stream, site});
+Bytes PairSecret::write_attach(StreamId stream, Day day, SiteId site, const Attach& attach) const {
+  Bytes datagram = begin_cellular({.kind = Kind::kAttach, .stream = stream, .site = site, .day = day});
   ByteWriter out(datagram);
   put_attach(out, attach);
   const Digest tag = hmac(secret_, datagram);

@@ -46,7 +46,7 @@ class PairSecret {
   static std::optional<PairSecret> agree(const ExchangeKeys& ours, const PublicKey& theirs);
 
   // The car's end.
-  Bytes write_attach(StreamId stream, SiteId site, const Attach& attach) const;
+  Bytes write_attach(StreamId stream, Day day, SiteId site, const Attach& attach) const;
   std::optional<Channel> read_attached(uint64_t name, ByteView datagram) const;
 
   // The relay's end. The answer is appended to `out`, which holds its header.

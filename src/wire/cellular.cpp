@@ -13,10 +13,6 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
                   kTagBytes ==
               kDatagramBytesMax);
 
-// The day's mark takes the top of the counter's word.
-constexpr int kCounterBits = 30;
-constexpr uint32_t kCounterMax = (uint32_t{1} << kCounterBits) - 1;
-
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
 bool has_session(Kind kind) { return is_uplink(kind) && !is_handshake(kind); }
 
@@ -53,17 +49,14 @@ std::optional<CellularDatagram> parse_cellular(ByteView datagram) {
   const std::optional<Kind> kind = kind_of(datagram);
   if (!kind || !(is_uplink(*kind) || is_downlink(*kind))) return {};
   ByteReader in(datagram.subspan(1));
-  CellularDatagram parsed{.kind = *kind, .stream = in.get<StreamId>()};
+  const auto stream_on_day = in.get<StreamId>();
+  CellularDatagram parsed{.kind = *kind, .stream = on_day(stream_on_day, {}), .day = day_of(stream_on_day)};
   if (has_session(*kind)) {
     parsed.session = in.get<uint32_t>();
   } else {
     parsed.site = in.get<SiteId>();
   }
-  if (!is_handshake(*kind)) {
-    const auto word = in.get<uint32_t>();
-    parsed.counter = word & kCounterMax;
-    parsed.day = DayMark{static_cast<uint8_t>(word >> kCounterBits)};
-  }
+  if (!is_handshake(*kind)) parsed.counter = in.get<uint32_t>();
   if (!in.ok() || in.remaining() <= kTagBytes) return {};
   parsed.header = datagram.first(datagram.size() - in.remaining());
   parsed.body = in.get_bytes(in.remaining() - kTagBytes);
@@ -74,13 +67,13 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes) {
   bytes.reserve(header.kind == Kind::kUpload || header.kind == Kind::kRepair ? kDatagramBytesMax : 128);
   ByteWriter out(bytes);
   out.put(first_byte(header.kind));
-  out.put(header.stream);
+  out.put(header.stream_on_day());
   if (has_session(header.kind)) {
     out.put(header.session);
   } else {
     out.put(header.site);
   }
-  if (!is_handshake(header.kind)) out.put(header.counter | uint32_t{raw(header.day)} << kCounterBits);
+  if (!is_handshake(header.kind)) out.put(header.counter);
   return bytes;
 }
 
@@ -95,19 +88,19 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
             has_introduction, has_report);
   if (wants_revocations) heartbeat.revocations_after = in.get<uint32_t>();
   if (has_introduction) heartbeat.introduction = get_credential(in);
-  if (has_report) heartbeat.report = get_usage_report(in, datagram.stream);
+  if (has_report) heartbeat.report = get_usage_report(in, datagram.stream_on_day());
   message.carried = get_carried(in, datagram.kind);
   return if_ok(in, message);
 }
 
-void put_message(ByteWriter& out, StreamId stream, const UpMessage& message) {
+void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message) {
   const Heartbeat& heartbeat = message.heartbeat;
   put_flags(out, heartbeat.sending, heartbeat.reply_wanted, heartbeat.closing,
             heartbeat.revocations_after.has_value(), heartbeat.introduction.has_value(),
             heartbeat.report.has_value());
   if (heartbeat.revocations_after) out.put(*heartbeat.revocations_after);
   if (heartbeat.introduction) put_credential(out, *heartbeat.introduction);
-  if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream);
+  if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream_on_day);
   put_carried(out, message.carried);
 }
 

@@ -20,9 +20,11 @@ struct CellularDatagram {
   SiteId site = kNoSite;  // in an attach, and in everything from a relay
   uint32_t session = 0;   // from a car, once attached
   uint32_t counter = 0;   // in all but the handshake
-  DayMark day{};          // likewise
+  Day day{};              // under which both ends file it, whatever their clocks say
   ByteView header;
   ByteView body;  // without the tag. A repair's body is a packet
+
+  StreamId stream_on_day() const { return on_day(stream, day); }
 };
 std::optional<CellularDatagram> parse_cellular(ByteView datagram);
 
@@ -94,7 +96,7 @@ struct DownMessage {
 };
 std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram);
 std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram);
-void put_message(ByteWriter& out, StreamId stream, const UpMessage& message);
+void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message);
 void put_message(ByteWriter& out, const DownMessage& message);
 
 // The most that the body of a message coming down can have, for that much carried.

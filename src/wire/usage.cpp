@@ -69,20 +69,18 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
 WallTime get_wall_time(ByteReader& in) { return WallTime{std::chrono::seconds{in.get<uint32_t>()}}; }
 
 void put_wall_time(ByteWriter& out, WallTime time) {
-  out.put(static_cast<uint32_t>(std::clamp<int64_t>(time.time_since_epoch().count(), 0, UINT32_MAX)));
+  out.put(static_cast<uint32_t>(std::clamp(time, WallTime{}, kWallTimeMax).time_since_epoch().count()));
 }
 
 CarClocks get_car_clocks(ByteReader& in) {
   CarClocks clocks{.own = get_wall_time(in)};
   if (const WallTime witness = get_wall_time(in); witness != WallTime{}) clocks.witness = witness;
-  clocks.day = DayMark{static_cast<uint8_t>(in.get<uint8_t>() & 3)};
   return clocks;
 }
 
 void put_car_clocks(ByteWriter& out, const CarClocks& clocks) {
   put_wall_time(out, clocks.own);
   put_wall_time(out, clocks.witness.value_or(WallTime{}));
-  out.put(clocks.day);
 }
 
 UsageReport get_usage_report(ByteReader& in, StreamId stream) {

@@ -11,30 +11,20 @@
 
 namespace sidelink::wire {
 
-// Two bits in a cellular datagram: the number, modulo 3, of the day under which its sender filed it. The
-// other end files it under the same day, so nothing is billed twice around midnight.
-enum class DayMark : uint8_t { kUndated = 3 };
-
-constexpr DayMark mark_of(Day day) { return static_cast<DayMark>(day.time_since_epoch().count() % 3); }
-
-// Yesterday, today or tomorrow, whichever has that mark.
-constexpr Day day_marked(DayMark mark, Day today) {
-  const Day tomorrow = today + std::chrono::days{1};
-  if (mark == DayMark::kUndated || mark == mark_of(today)) return today;
-  return mark == mark_of(tomorrow) ? tomorrow : today - std::chrono::days{1};
-}
+// Stands for the day of what a car counts before it knows the date.
+inline constexpr Day kNoDay{std::chrono::days{0xffff}};
 
 // What a car says of the date when it first reaches a relay.
 struct CarClocks {
   WallTime own{};
   std::optional<WallTime> witness;  // what another car's clock read at the same moment
-  DayMark day = DayMark::kUndated;  // of the datagram that carries this
 };
 
 CarClocks get_car_clocks(ByteReader& in);
 void put_car_clocks(ByteWriter& out, const CarClocks& clocks);
 
 inline constexpr size_t kWallTimeBytes = 4;
+inline constexpr WallTime kWallTimeMax{std::chrono::seconds{UINT32_MAX}};
 WallTime get_wall_time(ByteReader& in);
 void put_wall_time(ByteWriter& out, WallTime time);
 
@@ -57,7 +47,7 @@ struct UsageReport {
   ReportNumber number = 0;
   std::vector<ReportEntry> entries;
 };
-// `stream` is that of the datagram that carries the report.
+// `stream` is that of the datagram that carries the report, on that datagram's day.
 UsageReport get_usage_report(ByteReader& in, StreamId stream);
 void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId stream);
 

@@ -10,7 +10,7 @@ using std::chrono::days;
 using testing::ElementsAre;
 
 constexpr Day kToday{std::chrono::year{2027} / 1 / 5};
-constexpr StreamId kStream = make_stream_id(Day{}, 0xabcd'0000);  // its sender's clock was not set
+constexpr StreamId kStream = make_stream_id(Day{}, 0xabcd'0000);
 constexpr SiteId kSite{2};
 constexpr CarId kSender{9};
 constexpr size_t kPayload = 72;  // billed as 100
@@ -31,7 +31,16 @@ struct Usage : testing::Test {
   }
 
   void attach(WallTime relay_time) {
-    usage->count_handshake_answer(kStream, kSite, kPayload, WriterId{7}, relay_time);
+    usage->count_handshake_answer({.stream = kStream, .site = kSite, .day = day_of(relay_time)}, kPayload,
+                                  WriterId{7}, relay_time);
+  }
+
+  CellularSend send() {
+    CellularSend sent{
+        kSite, wire::begin_cellular({.kind = wire::Kind::kAttach, .stream = kStream, .day = usage->today()})};
+    sent.bytes.resize(kPayload);
+    usage->count_sent(sent);
+    return sent;
   }
 
   SeededEntropy entropy{1};
@@ -41,37 +50,66 @@ struct Usage : testing::Test {
 };
 
 TEST_F(Usage, ACarWithAWrongClockTakesItsRelaysDateBackToWhenItSent) {
-  usage->count_sent(kStream, kSite, kPayload);
+  send();
   pass(60s);
-  usage->count_sent(kStream, kSite, kPayload);
+  send();
   attach(kToday + 30s);
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday - days{1}, 100, 0), std::tuple(kToday, 100, 100)));
   EXPECT_EQ(context.calendar.error(), WallTime{80s} - (kToday + 30s));
 }
 
 TEST_F(Usage, WhatWasSentWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
-  usage->count_sent(kStream, kSite, kPayload);
+  send();
   attach(kToday + 1h);
-  const auto reported_up = [&] { return usage->report(kStream, kSite, 0, 16).entries.at(0).up; };
+  const auto reported_up = [&] {
+    return usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.at(0).up;
+  };
   EXPECT_LT(reported_up(), 100);
   pass(2s);
   EXPECT_GT(reported_up(), 100);
 }
 
-TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayMarked) {
+TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayNamed) {
   attach(kToday + 24h - 1s);
   pass(2s);
-  usage->count_received({.stream = kStream, .site = kSite, .day = wire::mark_of(kToday)}, kPayload,
-                        WriterId{7}, {});
-  usage->count_sent(kStream, kSite, kPayload);
+  usage->count_received({.stream = kStream, .site = kSite, .day = kToday}, kPayload, WriterId{7}, {});
+  send();
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 200), std::tuple(kToday + days{1}, 100, 0)));
+}
+
+TEST_F(Usage, EachSessionKeepsTheDateThatItsRelayGave) {
+  const RemoteClock first(kToday + 24h - 1s, now);
+  attach(first.read(now));
+  attach(kToday + days{40});
+  EXPECT_EQ(usage->day_by(first), kToday);
+  pass(2s);
+  EXPECT_EQ(usage->day_by(first), kToday + days{1});
+  EXPECT_EQ(usage->today(), kToday + days{40});
+}
+
+TEST_F(Usage, WhatWasNotSentComesOffItsOwnDayThoughTheDateHasChanged) {
+  const CellularSend undated = send();
+  attach(kToday + 1h);
+  const CellularSend dated = send();
+  attach(kToday + days{40});
+  send();
+  usage->take_back(undated);
+  usage->take_back(dated);
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 100), std::tuple(kToday + days{40}, 100, 100)));
+}
+
+TEST_F(Usage, NothingIsDatedBefore1970WhereItWouldReadAsUndated) {
+  send();
+  pass(60s);
+  attach(WallTime{30s});
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(Day{}, 100, 100)));
 }
 
 TEST_F(Usage, ACarThatNeverReachedARelayAndWasParkedReportsTheDayOfItsDrive) {
   context.wall = kToday + 1h;
   context.calendar.note_witness(context.wall + 1s, now);
   pass(1s);
-  usage->count_sent(kStream, kSite, kPayload);
+  send();
   context.config.held_entries = usage->held();
   context.writer = WriterId{5};
   usage.emplace(context);
@@ -83,12 +121,12 @@ TEST_F(Usage, AReportReadsBackWholeAndVideoAddsAFewBytes) {
   attach(kToday + 1h);
   usage->set_home(kSite);
   const auto round_trip = [&] {
-    const wire::UsageReport report = usage->report(kStream, kSite, 0, 16);
+    const wire::UsageReport report = usage->report(on_day(kStream, kToday), kSite, 0, 16);
     Bytes bytes;
     ByteWriter out(bytes);
-    wire::put_usage_report(out, report, kStream);
+    wire::put_usage_report(out, report, on_day(kStream, kToday));
     ByteReader in(bytes);
-    const wire::ReportEntry entry = wire::get_usage_report(in, kStream).entries.at(0);
+    const wire::ReportEntry entry = wire::get_usage_report(in, on_day(kStream, kToday)).entries.at(0);
     EXPECT_TRUE(in.finished());
     EXPECT_EQ(entry.stream, on_day(kStream, kToday));
     return std::pair(bytes.size(), entry.video);

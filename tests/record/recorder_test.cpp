@@ -20,7 +20,7 @@ using wire::Kind;
 constexpr CarId kSender{1};
 constexpr CarId kReceiver{2};
 constexpr CarId kStranger{3};
-constexpr StreamId kStream{0xabcdef0123456789};
+constexpr StreamId kStream{0xef0123456789};
 
 constexpr Instant at(Duration since_start) { return Instant{since_start}; }
 

@@ -51,12 +51,5 @@ TEST(ClockVote, OneCarThatLiesOftenHasOneVote) {
   EXPECT_EQ(vote.result(kTrue, kNow), kTrue);
 }
 
-TEST(DayMark, NamesTheSameDayToAnEndThatIsUpToADayAway) {
-  for (Day sent = day_of(kTrue); sent < day_of(kTrue) + days{3}; sent += days{1}) {
-    for (const int apart : {-1, 0, 1})
-      EXPECT_EQ(wire::day_marked(wire::mark_of(sent), sent + days{apart}), sent);
-  }
-}
-
 }  // namespace
 }  // namespace sidelink::relay

@@ -21,14 +21,16 @@ class Caller {
       : street_(street), stream_(stream) {
     const auto secret = wire::PairSecret::agree(identity.exchange_keys(), street.city.sites[0].key).value();
     const Bytes bytes = secret.write_attach(
-        stream, SiteId{0},
+        stream, day, SiteId{0},
         {.car = CarId{identity.credential.id},
          .writer = writer,
          .number = static_cast<uint32_t>(street.entropy.next()),
          .credential = with_credential ? std::optional(identity.credential) : std::nullopt});
     for (const Datagram& answer : transmit(bytes)) {
       channel_.emplace(secret.read_attached(wire::attach_name(bytes), answer.bytes).value());
-      session = wire::parse_attached(wire::parse_cellular(answer.bytes).value().body).value().session;
+      const wire::CellularDatagram parsed = wire::parse_cellular(answer.bytes).value();
+      session = wire::parse_attached(parsed.body).value().session;
+      day = parsed.day;
     }
   }
 
@@ -36,7 +38,7 @@ class Caller {
 
   // What the relay sends to cars as a result.
   std::vector<Datagram> send(Kind kind, const std::function<void(ByteWriter&)>& write_body) {
-    Bytes bytes = wire::begin_cellular({kind, stream_, kNoSite, session, channel_.value().counter()});
+    Bytes bytes = wire::begin_cellular({kind, stream_, kNoSite, session, channel_.value().counter(), day});
     ByteWriter out(bytes);
     write_body(out);
     channel_.value().seal(bytes);
@@ -46,11 +48,12 @@ class Caller {
   bool is_answered(wire::Heartbeat heartbeat = {}) {
     heartbeat.reply_wanted = true;
     return !send(Kind::kHeartbeat, [&](ByteWriter& out) {
-              wire::put_message(out, stream_, {heartbeat});
+              wire::put_message(out, on_day(stream_, day), {heartbeat});
             }).empty();
   }
 
   uint32_t session = 0;
+  Day day = wire::kNoDay;
 
  private:
   std::vector<Datagram> transmit(const Bytes& bytes) {
@@ -121,6 +124,16 @@ TEST_F(Member, OnlyARelayCanSpeakForItsSite) {
     street.run(1s);
     EXPECT_FALSE(street.core(SiteId{0}).relay().reaches(SiteId{1}, street.now()));
   }
+}
+
+TEST_F(Member, ACarIsNotServedOnADayFarFromTheOneThatItWasGiven) {
+  Caller car(street, issue(Role::kCar, 9), stream());
+  const Day given = car.day;
+  for (const int apart : {-400, -2, -1, 0, 1, 2, 3}) {
+    car.day = given + std::chrono::days{apart};
+    EXPECT_EQ(car.is_answered(), std::abs(apart) <= 1) << apart;
+  }
+  EXPECT_EQ(street.core(SiteId{0}).relay().counters()[relay::Counter::kMisdated], 4);
 }
 
 TEST_F(Member, OneCarCannotWriteAnothersEntries) {

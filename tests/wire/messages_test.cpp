@@ -81,7 +81,8 @@ Bytes write_message(const auto& message) {
 Bytes write_heartbeat(const Heartbeat& heartbeat) { return write_message(UpMessage{heartbeat}); }
 
 std::optional<Heartbeat> read_heartbeat(ByteView body) {
-  const auto message = parse_up_message({.kind = Kind::kHeartbeat, .stream = kStream, .body = body});
+  const auto message =
+      parse_up_message({.kind = Kind::kHeartbeat, .stream = kStream, .day = day_of(kStream), .body = body});
   return message ? std::optional(message->heartbeat) : std::nullopt;
 }
 std::optional<Reply> parse_reply(ByteView body) {
@@ -120,12 +121,14 @@ TEST(Layout, Headers) {
 
   const Bytes rest = hex("99") + tag();
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
-  expect_layout(CellularDatagram{Kind::kAttach, kStream, kSite}, cellular, parse_cellular,
-                hex("48 0102030405060708 0e0f") + rest);
-  expect_layout(CellularDatagram{Kind::kUpload, kStream, kNoSite, 5, 6}, cellular, parse_cellular,
-                hex("4a 0102030405060708 00000005 00000006") + rest);
-  expect_layout(CellularDatagram{Kind::kRepair, kStream, kSite, 0, 6, DayMark{2}}, cellular, parse_cellular,
-                hex("52 0102030405060708 0e0f 80000006") + rest);
+  const StreamId stream = on_day(kStream, {});
+  const Day day{std::chrono::days{0x5152}};
+  expect_layout(CellularDatagram{Kind::kAttach, stream, kSite, 0, 0, kNoDay}, cellular, parse_cellular,
+                hex("48 ffff 030405060708 0e0f") + rest);
+  expect_layout(CellularDatagram{Kind::kUpload, stream, kNoSite, 5, 6, day}, cellular, parse_cellular,
+                hex("4a 5152 030405060708 00000005 00000006") + rest);
+  expect_layout(CellularDatagram{Kind::kRepair, stream, kSite, 0, 0x80000006, day}, cellular, parse_cellular,
+                hex("52 5152 030405060708 0e0f 80000006") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
   expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("58 0e0f") + rest);
@@ -183,8 +186,8 @@ TEST(Layout, Notice) {
 
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
-  expect_layout(Attach{kCar, kWriter, 300, 6, {WallTime{7s}, WallTime{8s}, DayMark{2}}}, with(put_attach),
-                parse_attach, hex("0a0b0c0d 1112131415161718 ac02 06 00000007 00000008 02 00"));
+  expect_layout(Attach{kCar, kWriter, 300, 6, {WallTime{7s}, WallTime{8s}}}, with(put_attach), parse_attach,
+                hex("0a0b0c0d 1112131415161718 ac02 06 00000007 00000008 00"));
   const Bytes answer = hex("00000005 00000006 00000007 01 0009 0000 21222324 ff");
   expect_layout(Attached{5, 6, WallTime{7s}, {.unfit = true, .echo = 9, .sent = kSent}}, with(put_attached),
                 parse_attached, answer);

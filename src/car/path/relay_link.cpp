@@ -37,15 +37,16 @@ bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage messag
   const RelaySession* session = sessions_.find(route.site);
   if (!online() || session == nullptr) return false;
   wire::Heartbeat& heartbeat = message.heartbeat;
+  const StreamId stream_on_day = on_day(route.stream, usage_.day_by(session->wall));
   Bytes body;
   ByteWriter out(body);
-  wire::put_message(out, route.stream, message);
+  wire::put_message(out, stream_on_day, message);
   if (entries_max > 0) {
     heartbeat.report =
-        usage_.report(route.stream, route.site, wire::kUplinkWrapBytes + body.size(), entries_max,
+        usage_.report(stream_on_day, route.site, wire::kUplinkWrapBytes + body.size(), entries_max,
                       heartbeat.closing ? std::nullopt : std::optional(session->name));
     body.clear();
-    wire::put_message(out, route.stream, message);
+    wire::put_message(out, stream_on_day, message);
   }
   size_t cost = context_.billed_up(body.size());
   if (message.carried) cost += context_.billed_down(wire::carried_down_bytes(message.carried->sealed.size()));

@@ -36,7 +36,7 @@ std::optional<Bytes> RelaySessions::write_attach(SiteId site, StreamId stream, b
   if (relay.keys != keys) relay = {keys, wire::PairSecret::agree(identity.exchange_keys(), keys.second)};
   if (!relay.secret) return {};
   return relay.secret->write_attach(
-      stream, site,
+      stream, usage_.today(), site,
       {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
        usage_.clocks(), with_credential ? std::optional(identity.credential) : std::nullopt});
 }
@@ -44,8 +44,7 @@ std::optional<Bytes> RelaySessions::write_attach(SiteId site, StreamId stream, b
 void RelaySessions::send_attach(SiteId site, Bytes datagram, Instant now) {
   remember(attaching_, {site, ++attach_count_, wire::attach_name(datagram), now});
   relays_[site].knows_us = false;
-  const StreamId stream = wire::parse_cellular(datagram)->stream;
-  transmit(site, stream, std::move(datagram), kNever);
+  transmit(site, std::move(datagram), kNever);
 }
 
 std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::CellularDatagram& parsed,
@@ -60,8 +59,7 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
   if (!channel) return {};
 
   relay.knows_us = true;
-  usage_.count_handshake_answer(parsed.stream, parsed.site, datagram.size(), WriterId{attach->name},
-                                answer->time);
+  usage_.count_handshake_answer(parsed, datagram.size(), WriterId{attach->name}, answer->time);
   if (sessions_.size() == kRemembered)
     sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
   const auto older = std::ranges::find_if(
@@ -71,6 +69,7 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
                                                     attach->number,
                                                     WriterId{attach->name},
                                                     std::move(*channel),
+                                                    {answer->time, arrived},
                                                     {},
                                                     arrived});
   Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
@@ -90,16 +89,17 @@ void RelaySessions::send(SiteId site, wire::Kind kind, StreamId stream, ByteView
   const uint32_t counter = session.channel.counter();
   if (kind != wire::Kind::kUpload && kind != wire::Kind::kRelease)
     remember(session.heartbeats, {static_cast<uint16_t>(counter), now});
-  Bytes datagram = wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.day_mark()});
+  Bytes datagram =
+      wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.day_by(session.wall)});
   ByteWriter(datagram).put_bytes(body);
   session.channel.seal(datagram);
-  transmit(site, stream, std::move(datagram), send_by);
+  transmit(site, std::move(datagram), send_by);
 }
 
-void RelaySessions::transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by) {
+void RelaySessions::transmit(SiteId site, Bytes datagram, Instant send_by) {
   SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
-  usage_.count_sent(stream, site, datagram.size());
   context_.output.cellular.push_back({site, std::move(datagram), send_by});
+  usage_.count_sent(context_.output.cellular.back());
 }
 
 std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, Instant arrived) {

@@ -17,6 +17,7 @@ struct RelaySession {
   uint32_t attach_number = 0;
   WriterId name{};  // of its handshake
   wire::Channel channel;
+  RemoteClock wall;  // the time that the handshake gave, which dates what we send
   wire::ClockBound clock;
   Instant last_heard;
   wire::CellRoom room = wire::kRoomFull;
@@ -82,7 +83,7 @@ class RelaySessions {
   std::optional<Delivery> on_attached(const wire::CellularDatagram& parsed, ByteView datagram,
                                       Instant arrived);
   void take_in(RelaySession& session, Delivery& delivery);
-  void transmit(SiteId site, StreamId stream, Bytes datagram, Instant send_by);
+  void transmit(SiteId site, Bytes datagram, Instant send_by);
 
   Context& context_;
   UsageLog& usage_;

@@ -19,7 +19,7 @@ constexpr Duration kKeyFrameFlight = 55ms;
 Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
     : context_(context),
       source_(source),
-      stream_(make_stream_id(std::chrono::floor<std::chrono::days>(context.wall), context.entropy.next())),
+      stream_(make_stream_id({}, context.entropy.next())),
       budget_(context.policy().budget_share, source.floor_bytes_per_s),
       path_(context, link, stream_, budget_) {}
 

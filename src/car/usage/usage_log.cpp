@@ -16,8 +16,7 @@ constexpr Duration kUndatedSpan = 2s;
 // without one, and it could be billed under two days.
 constexpr Duration kStoredWithin = 1500ms;
 
-// Stands for the day in an entry that is stored without one. The next run files it under its own first day.
-constexpr Day kNoDay{std::chrono::days{0xffff}};
+bool is_undated(const EntryKey& key) { return day_of(key.stream) == wire::kNoDay; }
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
@@ -45,15 +44,15 @@ UsageLog::UsageLog(Context& context) : context_(context) {
     if (entry.key.side == Side::kRelay) {
       relay_counts_.restore(entry);
     } else {
-      day_of(entry.key.stream) == kNoDay ? undated_.push_back({kNever, entry}) : file(entry);
+      // What was stored without a date is filed under this run's first day.
+      is_undated(entry.key) ? undated_.push_back({kNever, entry}) : file(entry);
     }
   }
 }
 
 void UsageLog::advance(Instant now) {
   now_ = now;
-  // What is queued may yet be taken back, and that must come off the day under which it was filed.
-  if (context_.output.cellular.empty()) follow_calendar();
+  follow_calendar();
 }
 
 void UsageLog::follow_calendar() {
@@ -64,15 +63,25 @@ void UsageLog::follow_calendar() {
     dated_at_ = now_;
     for (auto& [from, entry] : undated_) {
       const auto age = std::chrono::floor<std::chrono::seconds>(std::max(now_ - from, 0us));
-      entry.key.stream = on_day(entry.key.stream, day_of(*time - age));
+      entry.key.stream = on_day(entry.key.stream, day_of(std::max(*time - age, WallTime{})));
     }
   }
   if (now_ - dated_at_ < kStoredWithin) return;
   for (const Undated& each : std::exchange(undated_, {})) file(each.entry);
 }
 
-EntryKey UsageLog::key_of(StreamId stream, SiteId site, std::optional<Day> day) const {
-  return {context_.id(), on_day(stream, day.value_or(kNoDay)), site, Side::kCar, context_.writer};
+// A reading that is carried forward drifts, so our own clock is used while the two agree.
+Day UsageLog::day_by(const RemoteClock& relay) const {
+  const WallTime told = relay.read(now_);
+  return day_of(clocks_agree(context_.wall, told) ? context_.wall : told);
+}
+
+EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
+  return {context_.id(), stream_on_day, site, Side::kCar, context_.writer};
+}
+
+EntryKey UsageLog::key_of(const CellularSend& send) const {
+  return key_of(wire::parse_cellular(send.bytes)->stream_on_day(), send.site);
 }
 
 void UsageLog::file(const LedgerEntry& entry) {
@@ -83,42 +92,40 @@ void UsageLog::file(const LedgerEntry& entry) {
 
 void UsageLog::add(const LedgerEntry& entry) {
   context_.counters.add(Counter::kCellularBytes, entry.up + entry.down);
-  if (today_) return file(entry);
+  if (!is_undated(entry.key)) return file(entry);
   for (auto each = undated_.rbegin(); each != undated_.rend() && now_ - each->from < kUndatedSpan; ++each) {
     if (each->entry.key == entry.key) return add_to(each->entry, entry);
   }
   undated_.push_back({now_, entry});
 }
 
-void UsageLog::count_sent(StreamId stream, SiteId site, size_t datagram_bytes) {
-  add({.key = key_of(stream, site, today_), .up = billed(datagram_bytes)});
+void UsageLog::count_sent(const CellularSend& send) {
+  add({.key = key_of(send), .up = billed(send.bytes.size())});
 }
 
 void UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
                               std::optional<uint64_t> relays_count) {
-  const std::optional<Day> day = today_ ? std::optional(wire::day_marked(parsed.day, *today_)) : std::nullopt;
-  const EntryKey key = key_of(parsed.stream, parsed.site, day);
+  const EntryKey key = key_of(parsed.stream_on_day(), parsed.site);
   add({.key = key, .down = billed(datagram_bytes)});
-  if (day)
-    relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count},
-                                now_);
+  relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count},
+                              now_);
 }
 
-void UsageLog::count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session,
-                                      WallTime relay_time) {
+void UsageLog::count_handshake_answer(const wire::CellularDatagram& parsed, size_t datagram_bytes,
+                                      WriterId session, WallTime relay_time) {
   context_.calendar.note_relay_time(relay_time, now_);
-  if (!today_ || context_.output.cellular.empty()) follow_calendar();
-  const EntryKey key = key_of(stream, site, day_of(relay_time));
-  add({.key = key, .down = billed(datagram_bytes)});
-  relay_counts_.note_received(relays(key, session), {.bytes = billed(datagram_bytes)}, now_);
+  follow_calendar();
+  count_received(parsed, datagram_bytes, session, std::nullopt);
 }
 
-void UsageLog::take_back(StreamId stream, SiteId site, size_t datagram_bytes) {
-  const EntryKey key = key_of(stream, site, today_);
-  const auto lower = [&](uint64_t& up) { up -= std::min<uint64_t>(billed(datagram_bytes), up); };
+void UsageLog::take_back(const CellularSend& send) {
+  const EntryKey key = key_of(send);
+  const auto lower = [&](uint64_t& up) { up -= std::min<uint64_t>(billed(send.bytes.size()), up); };
   if (const auto found = totals_.find(key); found != totals_.end()) return lower(found->second.up);
+  // It may have been given a date since it was queued.
   for (auto each = undated_.rbegin(); each != undated_.rend(); ++each) {
-    if (each->entry.key == key) return lower(each->entry.up);
+    if (key_of(on_day(each->entry.key.stream, wire::kNoDay), each->entry.key.site) == key)
+      return lower(each->entry.up);
   }
 }
 
@@ -127,15 +134,14 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
   const auto last =
       std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
   const SiteId site = last == reported_to_.end() ? home_ : last->second;
-  if (site != kNoSite) add({.key = key_of(stream, site, today_), .video = video});
+  if (site != kNoSite) add({.key = key_of(on_day(stream, today()), site), .video = video});
 }
 
 // The driver may yet drop a repair that is still queued, and the ledger never takes a total back.
 uint64_t UsageLog::droppable(const EntryKey& key) const {
   uint64_t bytes = 0;
   for (const CellularSend& send : context_.output.cellular) {
-    if (send.send_by != kNever && key == key_of(wire::parse_cellular(send.bytes)->stream, send.site, today_))
-      bytes += billed(send.bytes.size());
+    if (send.send_by != kNever && key == key_of(send)) bytes += billed(send.bytes.size());
   }
   return bytes;
 }
@@ -157,17 +163,16 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   return entries;
 }
 
-wire::UsageReport UsageLog::report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max,
-                                   std::optional<WriterId> staying_in) const {
-  if (!today_) return {report_number_};
-  wire::UsageReport report{report_number_, unsaved(key_of(stream, site, today_), entries_max, staying_in)};
+wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t carrier_bytes,
+                                   size_t entries_max, std::optional<WriterId> staying_in) const {
+  wire::UsageReport report{report_number_, unsaved(key_of(stream_on_day, site), entries_max, staying_in)};
   const uint64_t up_before = report.entries.front().up + billed(carrier_bytes);
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
     report.entries.front().up = up_before + assumed;
     Bytes bytes;
     ByteWriter out(bytes);
-    wire::put_usage_report(out, report, stream);
+    wire::put_usage_report(out, report, stream_on_day);
     if (std::exchange(assumed, bytes.size()) == bytes.size()) return report;
   }
 }
@@ -199,8 +204,7 @@ void UsageLog::note_saved(wire::ReportNumber number) {
 
 void UsageLog::trim(const std::vector<StreamId>& live) {
   const auto may_grow = [&](const EntryKey& key) {
-    return today_ && day_of(key.stream) + std::chrono::days{1} >= *today_ &&
-           std::ranges::any_of(live, [&](StreamId stream) { return same_stream(stream, key.stream); });
+    return std::ranges::any_of(live, [&](StreamId stream) { return same_stream(stream, key.stream); });
   };
   while (totals_.size() > kTotalsKept) {
     auto oldest = totals_.end();

@@ -18,26 +18,29 @@ class UsageLog {
   void set_home(SiteId site) { home_ = site; }
   void advance(Instant now);  // before anything else that happens at that time
 
-  // Sizes are those of UDP payloads. Whatever is sent carries the mark that day_mark() gives at that moment.
-  // A `session` is given by the name of its handshake, which is the writer of the relay's entries for it.
-  wire::DayMark day_mark() const { return today_ ? wire::mark_of(*today_) : wire::DayMark::kUndated; }
-  void count_sent(StreamId stream, SiteId site, size_t datagram_bytes);
+  // The day to put in an attach, which may be wire::kNoDay, and in a session whose handshake gave that time.
+  Day today() const { return today_.value_or(wire::kNoDay); }
+  Day day_by(const RemoteClock& relay) const;
+
+  // A datagram is filed under the day that it names. Sizes are those of UDP payloads. A `session` is given by
+  // the name of its handshake, which is the writer of the relay's entries for it.
+  void count_sent(const CellularSend& send);
   void count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
                       std::optional<uint64_t> relays_count);
-  void take_back(StreamId stream, SiteId site, size_t datagram_bytes);  // it was counted, but not sent
+  void take_back(const CellularSend& send);  // it was counted, but not sent
 
   // It is filed under the site to which that stream last reported.
   void count_video(StreamId stream, const Video& video);
 
   // An attach carries the car's clocks, and its answer the relay's time.
-  wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness(), day_mark()}; }
-  void count_handshake_answer(StreamId stream, SiteId site, size_t datagram_bytes, WriterId session,
+  wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness()}; }
+  void count_handshake_answer(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
                               WallTime relay_time);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
   // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
   // closing.
-  wire::UsageReport report(StreamId stream, SiteId site, size_t carrier_bytes, size_t entries_max,
+  wire::UsageReport report(StreamId stream_on_day, SiteId site, size_t carrier_bytes, size_t entries_max,
                            std::optional<WriterId> staying_in = {}) const;
   void note_reported(const wire::UsageReport& report);
   void note_saved(wire::ReportNumber number);
@@ -65,7 +68,8 @@ class UsageLog {
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
   void follow_calendar();
-  EntryKey key_of(StreamId stream, SiteId site, std::optional<Day> day) const;
+  EntryKey key_of(StreamId stream_on_day, SiteId site) const;
+  EntryKey key_of(const CellularSend& send) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
   uint64_t droppable(const EntryKey& key) const;
