@@ -28,6 +28,21 @@ struct LostDownlink : testing::Test {
                  .disk_lost_from = disk_lost_from});
   }
 
+  void replace(Instant from, Instant until) {
+    drive.fault({.at = from,
+                 .site = kHome,
+                 .trouble = SiteTrouble::kPaused,
+                 .until = from + 1us,
+                 .process = record::RelayProcess::kFirst,
+                 .frozen_for = until - from});
+    drive.fault({.at = until,
+                 .site = kHome,
+                 .trouble = SiteTrouble::kKilled,
+                 .until = until + 1us,
+                 .disk_lost_from = from,
+                 .process = record::RelayProcess::kSecond});
+  }
+
   bool incomplete() { return std::ranges::count(drive.broken(), "ledger.incomplete") > 0; }
 
   Drive drive;
@@ -85,6 +100,29 @@ TEST_F(LostDownlink, IsInTheLastSecondOfARelayThatWasPausedUntilItWasKilled) {
   kill(kNever);
   EXPECT_TRUE(incomplete());
   drive.fault({at(2s), kHome, SiteTrouble::kPaused, at(4s)});
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(LostDownlink, IsInTheLastSecondOfAReplacedRelayOnlyIfThatNeverWakes) {
+  replace(at(1100ms), at(3950ms));
+  EXPECT_TRUE(incomplete());
+  kill(kNever);
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotExcusedByTheEndOfAReplacementThatDidNotSendIt) {
+  replace(at(1100ms), at(1500ms));
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsNotExcusedByTheFreezeOfTheProcessThatItsSenderReplaced) {
+  replace(at(500ms), at(3950ms));
+  kill(kNever);
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(LostDownlink, IsInTheLastSecondOfAReplacement) {
+  replace(at(500ms), at(2s));
   EXPECT_FALSE(incomplete());
 }
 

@@ -35,7 +35,11 @@ struct Life {
   Instant from;
   Instant killed = kNever;
   Spans paused;
+  RelayProcess process = RelayProcess::kFirst;
 
+  bool suffers(const SiteFault& fault) const {
+    return fault.process == RelayProcess::kEither || fault.process == process;
+  }
   Duration running() const { return time_outside(paused, from, killed); }
   bool ends_within_a_second() const { return killed != kNever && running() <= kSecond; }
   bool frozen() const {
@@ -57,19 +61,27 @@ Life life_of(const Convoy& convoy, CarId car, Instant from) {
 Life life_of(const SiteFaults& faults, SiteId relay, Instant from) {
   Life life{from};
   for (const SiteFault& fault : faults.injected()) {
-    if (fault.site != relay) continue;
+    if (fault.site == relay && fault.process == RelayProcess::kFirst && fault.at <= from &&
+        from - fault.at < fault.frozen_for)
+      life.process = RelayProcess::kSecond;
+  }
+  for (const SiteFault& fault : faults.injected()) {
+    if (fault.site != relay || !life.suffers(fault)) continue;
     if (fault.trouble == SiteTrouble::kKilled && fault.at >= from)
       life.killed = std::min(life.killed, fault.at);
-    if (fault.trouble == SiteTrouble::kPaused) life.paused.emplace_back(fault.at, fault.until);
+    if (fault.trouble == SiteTrouble::kPaused)
+      life.paused.emplace_back(fault.at, std::max(fault.until, fault.at + fault.frozen_for));
   }
   return life;
 }
 
 // When that relay cannot write to the disk at that site, or what it writes there is later lost.
-Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk, Instant from, Instant kept_until) {
+Spans out_of_reach(const SiteFaults& faults, SiteId relay, const Life& life, SiteId disk,
+                   Instant kept_until) {
   Spans spans;
   for (const SiteFault& fault : faults.injected()) {
     using enum SiteTrouble;
+    if (fault.site == relay && !life.suffers(fault)) continue;
     const bool is_cut = fault.trouble == kCut &&
                         ((fault.site == relay && std::ranges::count(fault.cut_from_sites, disk) > 0) ||
                          (fault.site == disk && std::ranges::count(fault.cut_from_sites, relay) > 0));
@@ -78,7 +90,7 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk, Instant 
     if (fault.site != disk) continue;
     if (fault.trouble == kKilled || fault.trouble == kFullDisk) spans.emplace_back(fault.at, fault.until);
     if (fault.trouble == kSlowDisk && fault.sync_extra >= kSyncExtraMax) {
-      const Instant synced = relay == disk ? std::max(fault.at, from) + 2 * fault.sync_extra : kNever;
+      const Instant synced = relay == disk ? std::max(fault.at, life.from) + 2 * fault.sync_extra : kNever;
       spans.emplace_back(fault.at, std::min(fault.until, synced));
     }
     if (fault.trouble != kKilled || fault.at > kept_until) continue;
@@ -93,7 +105,7 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, SiteId disk, Instant 
 // off a talk with another relay, but only holds up a write to its own disk.
 bool reaches(const SiteFaults& faults, SiteId relay, const Life& life, SiteId disk, Instant kept_until) {
   const Spans gaps =
-      gaps_between(out_of_reach(faults, relay, disk, life.from, kept_until), life.from, life.killed);
+      gaps_between(out_of_reach(faults, relay, life, disk, kept_until), life.from, life.killed);
   return std::ranges::any_of(
       gaps, [&](const auto& gap) { return time_outside(life.paused, gap.first, gap.second) >= kSecond; });
 }

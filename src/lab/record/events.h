@@ -134,6 +134,9 @@ enum class SiteTrouble : uint8_t {
   kRepairsDropped,
 };
 
+// A replacement or a twin is a site's second process, and has a disk of its own.
+enum class RelayProcess : uint8_t { kEither, kFirst, kSecond };
+
 // One for each site that an event names.
 struct SiteFault {
   Instant at;
@@ -146,9 +149,11 @@ struct SiteFault {
   uint8_t loss_percent = 100;       // of a blackout
   Instant disk_lost_from = kNever;  // a kill takes with it what the disk was given from then on
   Duration sync_extra{};            // of a slow disk
+  RelayProcess process = RelayProcess::kEither;
+  Duration frozen_for{};  // of a pause that ends at once because the other process takes over
   static constexpr size_t kFieldsInVersion1 = 7;
   SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way, loss_percent,
-                  disk_lost_from, sync_extra)
+                  disk_lost_from, sync_extra, process, frozen_for)
 };
 
 // The billed bytes of one car for one stream at one site.

@@ -11,19 +11,27 @@ namespace {
 
 // What cars see of a second process: each turn freezes the relay that they were using, and the second's last
 // turn ends in the loss of its disk.
-std::vector<Event> as_pauses_and_a_kill(const Event& event) {
-  std::vector<Event> parts;
+void record_second_process(const Event& event, SiteId site, record::Recorder& recorder) {
+  using enum record::RelayProcess;
+  const std::vector<RunTime> turns = event.turns();
   RunTime second_ends = event.until;
-  for (const RunTime turn : event.turns()) {
-    parts.push_back({Fault::kPause, turn, turn + 1us, event.sites});
-    second_ends = event.is_second_turn(turn) ? event.until : turn;
+  for (size_t turn = 0; turn < turns.size(); ++turn) {
+    const RunTime at = turns[turn];
+    recorder.add(
+        record::SiteFault{.at = recorded(at),
+                          .site = site,
+                          .trouble = record::SiteTrouble::kPaused,
+                          .until = recorded(at + 1us),
+                          .process = event.is_second_turn(at) ? kFirst : kSecond,
+                          .frozen_for = (turn + 1 < turns.size() ? turns[turn + 1] : event.until) - at});
+    second_ends = event.is_second_turn(at) ? event.until : at;
   }
-  parts.push_back({.fault = Fault::kKill,
-                   .at = second_ends,
-                   .until = second_ends + 1us,
-                   .sites = event.sites,
-                   .disk = DiskFate::kEmpty});
-  return parts;
+  recorder.add(record::SiteFault{.at = recorded(second_ends),
+                                 .site = site,
+                                 .trouble = record::SiteTrouble::kKilled,
+                                 .until = recorded(second_ends + 1us),
+                                 .disk_lost_from = recorded(event.at),
+                                 .process = kSecond});
 }
 
 }  // namespace
@@ -56,7 +64,7 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
 
 void record_site_fault(const Scenario& scenario, const Event& event, record::Recorder& recorder) {
   if (event.runs_a_second_process()) {
-    for (const Event& part : as_pauses_and_a_kill(event)) record_site_fault(scenario, part, recorder);
+    for (const SiteId site : event.sites) record_second_process(event, site, recorder);
     return;
   }
   if (event.fault == Fault::kRelayClockStep) return;  // it excuses nothing
