@@ -13,6 +13,15 @@ void visit_range(const MemoryDisk& disk, const KeyRange& range, Visitor visit) {
 
 }  // namespace
 
+void MemoryStore::set_sync_extra(Duration extra, Instant now) {
+  sync_extra_ = extra;
+  if (sync_start_ <= now) return;
+  sync_end_ = sync_start_ + sync_time_ + extra;
+  for (Queued& queued : queue_) {
+    if (queued.done > sync_start_) queued.done = sync_end_;
+  }
+}
+
 void MemoryStore::submit(StoreJob job, Instant now) {
   if (job.kind != StoreJob::Kind::kList && now > sync_start_) {
     sync_start_ = std::max(now, sync_end_);

@@ -23,8 +23,9 @@ class MemoryStore final : public Store {
  public:
   explicit MemoryStore(MemoryDisk& disk, Duration sync_time = 10ms) : disk_(disk), sync_time_(sync_time) {}
 
-  void set_sync_extra(Duration extra) { sync_extra_ = extra; }  // slow_disk
-  void set_full(bool full) { full_ = full; }                    // full_disk
+  // slow_disk. Given the time, it also applies to a sync that is still waiting for the one before it.
+  void set_sync_extra(Duration extra, Instant now = kNever);
+  void set_full(bool full) { full_ = full; }  // full_disk
   // Puts unsynced writes on the disk, as the kernel would after the process was killed.
   void flush();
 

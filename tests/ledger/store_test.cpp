@@ -17,6 +17,20 @@ namespace fs = std::filesystem;
 using Kind = StoreJob::Kind;
 using testing::HasSubstr;
 
+TEST(MemoryStore, ASyncIsAsSlowAsTheDiskIsWhenItBegins) {
+  for (const auto& [before, after] : {std::pair(3s, 0s), std::pair(1s, 3s)}) {
+    MemoryDisk disk;
+    MemoryStore store(disk, 10ms);
+    store.set_sync_extra(before, Instant{});
+    store.submit({}, Instant{});
+    store.submit({}, Instant{1ms});
+    store.set_sync_extra(after, Instant{2ms});
+    EXPECT_EQ(store.next_wakeup(), Instant{before + 10ms});
+    ASSERT_TRUE(store.poll(store.next_wakeup()));
+    EXPECT_EQ(store.next_wakeup(), Instant{before + after + 20ms});
+  }
+}
+
 TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
   const ScratchFolder folder;
   SeededEntropy entropy(1);

@@ -79,7 +79,7 @@ void RelayMachine::review(RunTime now) {
   for (const Event* event : faults_) {
     if (event->fault == Fault::kSlowDisk && event->covers(now)) sync_extra_ms += event->ms;
   }
-  host_->store->set_sync_extra(from_ms(sync_extra_ms));
+  host_->store->set_sync_extra(from_ms(sync_extra_ms), read_clock(now));
   host_->store->set_full(suffers(Fault::kFullDisk, now));
   paused_ = suffers(Fault::kPause, now);
   if (paused_) return;
