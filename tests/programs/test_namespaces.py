@@ -9,6 +9,16 @@ from fleet import GENERATED, Member, until, watching
 from namespaces import LOSS_PERCENT, NamespaceTest
 
 
+def end_to_end(traces: list[Path]) -> str:
+    """One direct trace that plays these in turn. The last row of each gives only its length."""
+    rows, start = ["time_ms,loss"], 0.0
+    for trace in traces:
+        *body, (length, _) = (line.split(",") for line in trace.read_text().split()[1:])
+        rows += [f"{start + float(at):.3f},{loss}" for at, loss in body]
+        start += float(length)
+    return "\n".join([*rows, f"{start:.3f},0\n"])
+
+
 class Namespaces(NamespaceTest):
     def check_bill(self, cars: list[Member]) -> None:
         for car in reversed(cars[1:]):
@@ -38,7 +48,12 @@ class Namespaces(NamespaceTest):
         self.check_recording(self.folder / "drive-2")
 
     def check_recording(self, folder: Path) -> None:
-        (direct,), (cellular,) = folder.glob("*-direct-*.csv"), folder.glob("*-cellular.csv")
+        traces, (cellular,) = sorted(folder.glob("*-direct-*.csv")), folder.glob("*-cellular.csv")
+        # A sender that is held up for 200 ms begins a new stream, and each stream has a trace.
+        streams = self.sidelink("ledger", "--format", "csv", "--car", "2", "--by", "stream").splitlines()[1:]
+        self.assertIn(len(traces), range(1, len(streams) + 1))
+        direct = self.folder / "direct.csv"
+        direct.write_text(end_to_end(traces))
         scenario = self.folder / "replay.toml"
         scenario.write_text(
             f"duration_s = 6\n[[convoys]]\ncount = 2\n"
