@@ -34,6 +34,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 ## Security
 
 - [Only the sender can make a frame; recorded joins; video only while watched](frame-tags.md)
+- [Whole frames that were not shown, and the first frame](whole-frames.md)
 - [Sealing datagrams: which GCM](sealing.md)
 - [Revocation and rotation: one signed chain of small records](revocation.md)
 - [Showing that outsiders change nothing, and fuzzing behind the authentication](security-tests.md)

@@ -99,7 +99,7 @@ A search of 100,000 seeds from 1,000,000 found these.
 | 1064256 | a whole frame was dropped because nothing of its reference had arrived. The reference's repair came 4 ms later | passes: it waits until its own deadline |
 | 1088012, 1091033 | a sender woke from a pause and sent two frames. The second overtook the first, and was shown at once | passes: a frame that skips a number holds a place for the one before it |
 | 1044136 | a receiver of a full stream restarted, and lost five offers in a row, 500 ms apart | passes: offers come at the usual rate while a receiver is silent |
-| 1000585, 1008795, 1010364 | a join in a burst is repeated with its first copy's stamp, so the first clock bound is early by the time spent repeating, here about 36 ms. Until feedback and a notice both get through, the receiver takes frames that are in time for late | **not fixed**: each copy needs its own stamp, which takes a new handshake or a change of the wire |
+| 1000585, 1008795, 1010364 | a join in a burst is repeated with its first copy's stamp, so the first clock bound is early by the time spent repeating, here about 36 ms. Until feedback and a notice both get through, the receiver takes frames that are in time for late | passes: [each copy has its own stamp](whole-frames.md). The two rules above were also made general there |
 
 The same search broke `budget.from_start` once, in 1070927. A sender stalled, its only receiver was killed meanwhile, and on waking it paid a
 newcomer's handshakes from the savings of a stream that had ended without its knowing. After a break of over 200 ms in sending, it now

@@ -27,7 +27,7 @@ were run, and passed. `tests/programs/version-1` keeps an old fleet's city file,
 | With two old relays, the new ones named only the last that they had heard, once a minute. An old car could hide behind it | each old relay is named, and cars apart from them |
 | The new `ledger` said of old relays only "Not Found", and `status` blamed the backhaul | both now speak of the release |
 | The changelog did not say that the backup needs the old program, or that relays cannot go one at a time. Three new relays among five never caught up | it has steps in order |
-| A new car under old relays says only that no relay answers | left: an old relay sends nothing that could be recognised |
+| A new car under old relays says only that no relay answers | a car that no relay has ever answered names the old wire as a likely cause. Under three 0.1.0 relays, its attaches only raised their `malformed_total`. They would answer a version 1 knock, but that needs code only for old programs, and bytes that no ledger counts |
 
 ## From the manual
 
