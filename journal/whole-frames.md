@@ -75,9 +75,16 @@ stream has earned nothing to repair with. A resend on the direct link could mend
 The figure also counts three or four waits in each run that are bursts: all offers were lost, so no frame was sent that could be marked. Leaving
 those out lowers it by 0.1 to 2.1 ms on seeds 11 to 16.
 
-## Two verdicts that we think are wrong, and left
+## Two verdicts that were wrong
 
 - **3001824.** A key frame was whole after 48.4 ms, on a link whose least delay is 1.5 ms, so it could not safely be shown. A stock player cannot
   decode without showing, and the source makes no key frame on request. The rule for the healed time counts the 29 frames after it as whole and withheld.
 - **The scenario of pauses, on seed 4,** breaks `budget.from_start`, as it does at f9f2ca3. Two receivers had joined in a burst and shown nothing yet, when a pause
   left 240 ms between frames sent, and exactly 200 between captures. The checker begins a new stream there, because it knows a watcher only by a frame shown.
+
+Both rules now follow the promises' words. A frame is owed in the healed time if it came comfortably early, and its reference was shown or was itself owed.
+That adds frames whose reference was repaired. A receiver that asked to watch before a break, and still waits, keeps the stream going unless the sender took a new name.
+
+The second fault also showed in real time. `street-single` with `request_copy=off`, run twelve times on a quarter of the cores that it needs, broke
+`budget.from_start` once in just this way: 1,467 bytes were set against the one frame after a stall, and not the two that were sent. That is the likely cause of the
+[run that gave no figure](results-0.2.0.md), whose verdict was lost.

@@ -125,6 +125,20 @@ TEST(BudgetRule, LeavingOutAFrameBeforeAnyIsShownBeginsNoNewStream) {
   EXPECT_THAT(drive.broken(), nothing());
 }
 
+TEST(BudgetRule, AReceiverThatWaitsForItsFirstFrameKeepsTheStreamGoing) {
+  Drive drive;
+  for (FrameNumber frame = 0; frame < 3; ++frame) drive.withhold(frame);
+  drive.keep_back(3, 9);
+  drive.spend(capture_of(10), 3000);
+  EXPECT_THAT(drive.broken(), nothing());
+  Drive overspent = drive;
+  overspent.spend(capture_of(10), 200);
+  EXPECT_THAT(overspent.broken(), only(kOverFromStart));
+  drive.add(Watching{capture_of(5), kReceiver, kSender, false});
+  drive.add(Watching{capture_of(6), kReceiver, kSender, true});
+  EXPECT_THAT(drive.broken(), only(kOverFromStart));
+}
+
 TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {
   Drive drive = drive_with_a_break();
   EXPECT_THAT(drive.broken(), only(kOverWindow));

@@ -134,8 +134,11 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
     for (const Frame& frame : stream.frames) {
       if (frame.sent == nullptr) continue;
       const auto watched_across = [&](const Viewing& viewing) {
-        return viewing.first_shown <= last->deadline() && viewing.closed > frame.capture() &&
-               !drove_away(viewing, last->capture());
+        if (viewing.closed <= frame.capture()) return false;
+        if (viewing.first_shown <= last->deadline()) return !drove_away(viewing, last->capture());
+        // It still waits for its first frame. A sender that took a new name may never have heard of it.
+        return last->sent->stream == frame.sent->stream && viewing.from <= last->capture() &&
+               last->capture() - viewing.from < kDroveAwayAfter;
       };
       // A frame or two may be left out as stale, which is no breaking off.
       if (last != nullptr &&

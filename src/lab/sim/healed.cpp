@@ -1,5 +1,7 @@
 #include "lab/sim/healed.h"
 
+#include <set>
+
 #include "lab/check/convoy.h"
 #include "lab/record/archive.h"
 #include "lab/sim/random_scenario.h"
@@ -21,17 +23,17 @@ class HealedViewing {
  public:
   HealedViewing(const check::Convoy& convoy, const check::Viewing& viewing, Instant from)
       : convoy_(convoy), viewing_(viewing), from_(from) {
-    bool key_passed = false;
+    std::set<const check::Frame*> owed;
     for (const check::Frame& frame : viewing.frames) {
       if (frame.capture() < from) continue;
       const check::FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
       in_burst_ = in_burst_ || delivery.in_burst();
-      // Until a key frame has come in the judged time, the receiver may rightly lack a reference.
-      key_passed = key_passed || !frame.captured->reference;
       const bool lacks_reference =
           frame.reference != nullptr && frame.reference->delivery(viewing.receiver).shown == kNever;
-      if (lacks_reference && !key_passed) continue;
-      if (delivery.decodable_direct <= frame.deadline() - kComfortablyEarly) {
+      // A reference that came too close to its own deadline may rightly have been withheld.
+      if (delivery.whole_direct <= frame.deadline() - kComfortablyEarly &&
+          (!lacks_reference || owed.contains(frame.reference))) {
+        owed.insert(&frame);
         ++whole_;
         shown_ += delivery.shown == kNever ? 0 : 1;
       } else if (!lacks_reference && delivery.reception != nullptr &&
