@@ -1,6 +1,6 @@
 #!/bin/bash
 # Shows that the ledger's tests can fail. It plants each of tests/planted/ledger-*.patch in a scratch copy of HEAD,
-# and expects the random model, or for the store the power loss test, to catch it.
+# and expects a random model, or one of the tests written for what the models miss, to catch it. PATCHES names only some.
 set -euo pipefail
 root=$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
 scratch=$(mktemp -d)
@@ -9,14 +9,17 @@ git -C "$root" archive HEAD | tar -x -C "$scratch"
 cd "$scratch"
 cmake --preset release "$@" >/dev/null
 
+directed='SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:WokenProcess.*:*.WhatOneHomeHeldIsStillGiven*'
+passes() { build/release/ledger_tests --gtest_fail_fast --gtest_filter="$1" >log 2>&1; }
+
 missed=0
-for bug in "$root"/tests/planted/ledger-*.patch; do
+for bug in ${PATCHES:-"$root"/tests/planted/ledger-*.patch}; do
   patch -s -p1 <"$bug"
   cmake --build build/release --target ledger_tests -j "${JOBS:-$(nproc)}" >/dev/null
   tests=LedgerModel
   if [[ $bug == *ledger-close-* ]]; then tests=ClosingModel; fi
-  if LEDGER_SEEDS="1 2000" build/release/ledger_tests --gtest_fail_fast \
-    --gtest_filter="SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:WokenProcess.*:$tests.*" >log 2>&1; then
+  # The quick tests go first: a model that finds nothing runs for many minutes.
+  if passes "$directed" && passes "$tests.*" && LEDGER_SEEDS="1 2000" passes "$tests.*"; then
     echo "MISSED $(basename "$bug")"
     missed=1
   else
