@@ -37,6 +37,7 @@ struct Options {
   double sync_extra_ms = 0;
   int first_core = -1;
   bool steady_only = false;
+  bool queries_only = false;
 };
 
 // A stream crosses five sites, and both ends count at each. Gives the month's billed bytes.
@@ -287,6 +288,7 @@ bool run(const Options& options) {
   bench.steady();
   if (!options.steady_only) {
     bench.query();
+    if (options.queries_only) return !bench.missed();
     bench.restart();
     if (options.closed_days > 0) bench.close();
     bench.catch_up();
@@ -318,6 +320,7 @@ int main(int argc, char** argv) {
   app.add_option("--sync-extra-ms", options.sync_extra_ms, "Added to every sync");
   app.add_option("--first-core", options.first_core, "Pin each relay to one core, from this one on");
   app.add_flag("--steady-only", options.steady_only, "Leave out all but the steady load");
+  app.add_flag("--queries-only", options.queries_only, "Stop after the queries");
   CLI11_PARSE(app, argc, argv);
   std::filesystem::create_directories(options.folder);
   const bool met = sidelink::bench::run(options);

@@ -105,10 +105,12 @@ bool exceeds(std::span<const Row> closed, Row& entry) {
 
 Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Shard shard,
                                                        const ClosedDays& days, Day open,
-                                                       std::optional<CarId> car, const AskSite& ask) {
+                                                       std::optional<CarId> car, const AskSite& ask,
+                                                       std::launch launch) {
   const Day last = open - kOneDay;
   const Day first = days.previous_open(last) + kOneDay;
   Question question{layout.fingerprint(), shard, {first, last, car}};
+  question.launch = launch;
   RowsByCar found;
   // Most are repeats, or about to be dropped. Only those that count are written back.
   std::vector<Row> unheld;

@@ -35,6 +35,7 @@ struct LateEntries {
 // What is due as adjustments in `open`, the day after a closed one, for one car or for all of the shard's.
 Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Shard shard,
                                                        const ClosedDays& days, Day open,
-                                                       std::optional<CarId> car, const AskSite& ask);
+                                                       std::optional<CarId> car, const AskSite& ask,
+                                                       std::launch launch = std::launch::deferred);
 
 }  // namespace sidelink::ledger

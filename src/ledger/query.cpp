@@ -33,8 +33,7 @@ void discard_superseded(std::vector<Reply>& replies) {
 }
 
 // The first answer is to the question as given. If that wants lines, the others may be only digests.
-Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask,
-                                         std::launch launch = std::launch::deferred) {
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
   const std::span<const SiteId> homes = layout.homes(question.shard);
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
   const bool wants_lines = question.want == Question::Want::kLines;
@@ -42,7 +41,7 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
   if (wants_lines) lesser.want = Question::Want::kDigests;
   std::vector<std::future<Result<Answer>>> early(layout.majority());
   for (size_t i = 1; i < early.size(); ++i)
-    early[i] = std::async(launch, std::cref(ask), home(i), std::cref(lesser));
+    early[i] = std::async(question.launch, std::cref(ask), home(i), std::cref(lesser));
 
   std::vector<Reply> replies;
   const auto stands = [](const Reply& reply) { return reply.answer.has_value(); };
@@ -130,9 +129,8 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
   return {};
 }
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask,
-                                         std::launch launch) {
-  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask, launch);
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask) {
+  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
   if (!answers) return fail(answers.error());
   const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
   Bill bill(question.grouping, question.filter.site);

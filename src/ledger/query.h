@@ -77,6 +77,8 @@ struct Question {
   enum class Want : uint8_t { kDigests, kLines, kRows, kWrite } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
+  std::launch launch =
+      std::launch::deferred;  // the asker's own choice: whether homes are asked at the same time
 };
 
 struct Answer {
@@ -107,8 +109,7 @@ Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const Filter
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask,
-                                         std::launch launch = std::launch::deferred);
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask);
 
 using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 

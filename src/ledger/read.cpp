@@ -11,27 +11,23 @@ namespace {
 
 constexpr int kTriesMax = 3;
 
-Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const AskSite& ask) {
+Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const AskSite& ask,
+                                      std::launch launch = std::launch::deferred) {
   std::vector<Row> ballots;
   const auto take = [&](const std::vector<Row>& rows) {
     ballots = rows;
     return Result<>{};
   };
-  return merge_rows(layout, {layout.fingerprint(), shard}, std::array{ballots_of(shard).first}, ask, take)
+  return merge_rows(layout, {.layout = layout.fingerprint(), .shard = shard, .launch = launch},
+                    std::array{ballots_of(shard).first}, ask, take)
       .map([&] { return std::move(ballots); });
 }
 
 // One shard's bill, for as long as the same days stay closed.
 class ShardReader {
  public:
-  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const AskSite& ask,
-              std::launch launch)
-      : layout_(layout),
-        question_(std::move(question)),
-        days_(days),
-        ask_(ask),
-        launch_(launch),
-        bill_(question_.grouping) {
+  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const AskSite& ask)
+      : layout_(layout), question_(std::move(question)), days_(days), ask_(ask), bill_(question_.grouping) {
     question_.filter.closed = days.statements(filter().day_first, filter().day_last);
   }
 
@@ -51,7 +47,7 @@ class ShardReader {
 
   Result<> add_lines(Section section) {
     question_.filter.section = section;
-    return read_shard(layout_, question_, ask_, launch_).map([&](const std::vector<BillLine>& lines) {
+    return read_shard(layout_, question_, ask_).map([&](const std::vector<BillLine>& lines) {
       for (const BillLine& line : lines) bill_.add(line);
     });
   }
@@ -102,7 +98,8 @@ class ShardReader {
       const Day next = day + kOneDay;
       if (!days_.closed(day) || days_.closed(next) || next < filter().day_first || next > filter().day_last)
         continue;
-      const auto late = read_late_entries(layout_, question_.shard, days_, next, filter().car, ask_);
+      const auto late =
+          read_late_entries(layout_, question_.shard, days_, next, filter().car, ask_, question_.launch);
       if (!late) return fail(late.error());
       for (const auto& [car, entries] : *late) {
         for (const BillLine& line : entries.adjustments) add(line);
@@ -115,16 +112,15 @@ class ShardReader {
   Question question_;
   const ClosedDays& days_;
   const AskSite& ask_;
-  const std::launch launch_;
   Bill bill_;
 };
 
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
-                                              const AskSite& ask, std::launch launch) {
+                                              const AskSite& ask) {
   const Filter& filter = question.filter;
-  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
+  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask, question.launch);
   std::optional<std::vector<StreamId>> closed_when_read;
   Result<std::vector<BillLine>> lines;
   for (int tries = 0; days; ++tries) {
@@ -139,17 +135,20 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     if (closed == closed_when_read) return lines;
     if (tries == kTriesMax) return fail("the ledger cannot be sure: days were closed while it was read");
     closed_when_read = std::move(closed);
-    lines = ShardReader(layout, question, *days, ask, launch).read();
+    lines = ShardReader(layout, question, *days, ask).read();
     if (!lines) return lines;
-    days = read_closed_days(layout, question.shard, ask);
+    days = read_closed_days(layout, question.shard, ask, question.launch);
   }
   return fail(days.error());
 }
 
 }  // namespace
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask) {
-  return read_ballots(layout, shard, ask).map([](const std::vector<Row>& rows) { return ClosedDays(rows); });
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
+                                    std::launch launch) {
+  return read_ballots(layout, shard, ask, launch).map([](const std::vector<Row>& rows) {
+    return ClosedDays(rows);
+  });
 }
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
@@ -159,11 +158,15 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
   std::mutex mutex;
   Bill bill(grouping);
   const auto read = [&](Shard shard) {
-    return read_shard_bill(layout, {layout.fingerprint(), shard, filter, grouping}, ask, launch)
-        .map([&](const std::vector<BillLine>& lines) {
-          const std::scoped_lock lock(mutex);
-          for (const BillLine& line : lines) bill.add(line);
-        });
+    const Question question{.layout = layout.fingerprint(),
+                            .shard = shard,
+                            .filter = filter,
+                            .grouping = grouping,
+                            .launch = launch};
+    return read_shard_bill(layout, question, ask).map([&](const std::vector<BillLine>& lines) {
+      const std::scoped_lock lock(mutex);
+      for (const BillLine& line : lines) bill.add(line);
+    });
   };
   return for_each_shard(filter, threads, read).map([&] { return bill.take(); });
 }

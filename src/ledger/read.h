@@ -7,7 +7,8 @@
 
 namespace sidelink::ledger {
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
+                                    std::launch launch = std::launch::deferred);
 
 // Every row of the filter's days, from that section on, in batches. `take` is called by one thread at a time.
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
