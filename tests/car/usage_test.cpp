@@ -43,6 +43,10 @@ struct Usage : testing::Test {
     return sent;
   }
 
+  uint64_t reported_up() const {
+    return usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.at(0).up;
+  }
+
   SeededEntropy entropy{1};
   Context context{.entropy = entropy, .wall = WallTime{20s}};
   std::optional<UsageLog> usage{context};
@@ -58,14 +62,31 @@ TEST_F(Usage, ACarWithAWrongClockTakesItsRelaysDateBackToWhenItSent) {
   EXPECT_EQ(context.calendar.error(), WallTime{80s} - (kToday + 30s));
 }
 
-TEST_F(Usage, WhatWasSentWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
+TEST_F(Usage, WhatWasStoredWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
+  for (const bool restarted : {false, true}) {
+    context.calendar = {};
+    usage.emplace(context);
+    send();
+    const std::vector<LedgerEntry> undated = usage->to_store(false);
+    if (restarted) {
+      context.config.held_entries = undated;
+      usage.emplace(context);
+    }
+    attach(kToday + 1h);
+    for (const bool last_stored : {true, false, false}) {
+      usage->to_store(last_stored);
+      pass(60s);
+      EXPECT_LT(reported_up(), 100);
+    }
+    usage->to_store(true);
+    pass(1s);
+    EXPECT_GT(reported_up(), 100);
+  }
+}
+
+TEST_F(Usage, WhatWasDatedBeforeItWasEverStoredIsReportedAtOnce) {
   send();
   attach(kToday + 1h);
-  const auto reported_up = [&] {
-    return usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.at(0).up;
-  };
-  EXPECT_LT(reported_up(), 100);
-  pass(2s);
   EXPECT_GT(reported_up(), 100);
 }
 
@@ -88,7 +109,7 @@ TEST_F(Usage, EachSessionKeepsTheDateThatItsRelayGave) {
 }
 
 TEST_F(Usage, WhatWasNotSentComesOffItsOwnDayThoughTheDateHasChanged) {
-  const CellularSend undated = send();
+  const CellularSend undated = context.output.cellular.emplace_back(send());
   attach(kToday + 1h);
   const CellularSend dated = send();
   attach(kToday + days{40});

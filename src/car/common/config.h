@@ -25,7 +25,7 @@ struct Config {
   wire::Identity identity;
   std::shared_ptr<const wire::City> city;
   Policy policy;
-  std::vector<LedgerEntry> held_entries;  // what Car::held_entries() gave before the last restart
+  std::vector<LedgerEntry> held_entries;  // what Car::entries_to_store() gave before the last restart
 };
 
 using sidelink::Pose;

@@ -12,10 +12,6 @@ constexpr size_t kTotalsKept = 128;
 // What is counted without a date is placed in time to within this.
 constexpr Duration kUndatedSpan = 2s;
 
-// Nor is it reported until the driver has stored it with its date. A crash before then would bring it back
-// without one, and it could be billed under two days.
-constexpr Duration kStoredWithin = 1500ms;
-
 bool is_undated(const EntryKey& key) { return day_of(key.stream) == wire::kNoDay; }
 
 // It grows whenever any of the totals does.
@@ -48,6 +44,7 @@ UsageLog::UsageLog(Context& context) : context_(context) {
       is_undated(entry.key) ? undated_.push_back({kNever, entry}) : file(entry);
     }
   }
+  undated_on_disk_ = undated_being_stored_ = !undated_.empty();
 }
 
 void UsageLog::advance(Instant now) {
@@ -60,13 +57,13 @@ void UsageLog::follow_calendar() {
   const std::optional<WallTime> time = context_.calendar.time();
   if (!time) return;
   if (!std::exchange(today_, day_of(*time))) {
-    dated_at_ = now_;
     for (auto& [from, entry] : undated_) {
       const auto age = std::chrono::floor<std::chrono::seconds>(std::max(now_ - from, 0us));
       entry.key.stream = on_day(entry.key.stream, day_of(std::max(*time - age, WallTime{})));
     }
   }
-  if (now_ - dated_at_ < kStoredWithin) return;
+  // What is still queued may yet be taken back.
+  if (undated_on_disk_ || !context_.output.cellular.empty()) return;
   for (const Undated& each : std::exchange(undated_, {})) file(each.entry);
 }
 
@@ -231,6 +228,13 @@ std::vector<LedgerEntry> UsageLog::held() const {
   for (const auto& [key, entry] : sums) entries.push_back(entry);
   relay_counts_.add_held(entries);
   return entries;
+}
+
+std::vector<LedgerEntry> UsageLog::to_store(bool last_stored) {
+  if (last_stored) undated_on_disk_ = undated_being_stored_;
+  undated_being_stored_ = !today_ && !undated_.empty();
+  undated_on_disk_ = undated_on_disk_ || undated_being_stored_;
+  return held();
 }
 
 }  // namespace sidelink::car

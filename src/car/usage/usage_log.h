@@ -49,6 +49,7 @@ class UsageLog {
   void trim(const std::vector<StreamId>& live);
 
   std::vector<LedgerEntry> held() const;
+  std::vector<LedgerEntry> to_store(bool last_stored);  // see Car::entries_to_store()
 
  private:
   struct Totals {
@@ -78,10 +79,13 @@ class UsageLog {
   Context& context_;
   Instant now_;
   std::optional<Day> today_;
-  Instant dated_at_;
   SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
   std::vector<Undated> undated_;
+  // After a crash, entries that were stored without a date get a new one. They would be billed under both
+  // if they had been reported meanwhile.
+  bool undated_on_disk_ = false;
+  bool undated_being_stored_ = false;
   RelayCounts relay_counts_;
   std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first

@@ -93,7 +93,7 @@ void EmulatedCar::run_camera() {
 }
 
 void EmulatedCar::store_entries(RunTime now) {
-  context_.options.held_entries = car()->held_entries();
+  context_.options.held_entries = process_->entries_to_store(true);
   if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
   store_wake_ = now + kStoreEvery;
 }
