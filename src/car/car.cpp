@@ -227,10 +227,11 @@ void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
   parts.usage.advance(now);
   const std::optional<RelayLink::Delivery> delivery = parts.link.on_datagram(datagram, arrived);
   if (!delivery) return;
-  if (parts.sender && parts.sender->stream() == delivery->stream) parts.sender->on_cellular(*delivery, now);
+  // A car's streams share its sessions, so a relay's answer to one may come with a message of another.
+  if (parts.sender) parts.sender->on_cellular(*delivery, now);
   for (Watch& watch : parts.watches) {
     Receiver* receiver = watch.receiver();
-    if (receiver != nullptr && receiver->stream() == delivery->stream) receiver->on_cellular(*delivery, now);
+    if (receiver != nullptr) receiver->on_cellular(*delivery, now);
   }
 }
 

@@ -13,10 +13,13 @@ namespace sidelink::car {
 // headers: see Context::for_headers().
 inline constexpr int64_t kSearchBytes = 1800;
 
+// Enough to try three relays and then be heard through one. With less, a car asks as little as it can.
+inline constexpr int64_t kReserveBytes = 1300;
+
 // Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
 // cellular messages. Requests for repairs leave this much of it, so that the receiver can still find a relay.
 inline constexpr int64_t kCreditKept = 2600;
-static_assert(kCreditKept > kSearchBytes);
+static_assert(kCreditKept > kSearchBytes && kSearchBytes > kReserveBytes);
 
 // A receiver that has been off the direct link this long is called blind. Its credit is then hard to renew,
 // so it is lent twice kCreditKept, and its requests leave that much.
@@ -32,7 +35,6 @@ class Allowance {
 
   virtual int64_t available(Instant now) const = 0;
   virtual void spend(int64_t bytes) = 0;
-  virtual bool renewable(Instant /*now*/) const { return true; }  // more can come without a relay
 
   // Spends nothing unless `kept` would be left.
   bool try_spend(size_t bytes, Instant now, int64_t kept = 0) {
@@ -55,7 +57,6 @@ class Credit final : public Allowance {
   int64_t available(Instant now) const override {
     return now - heard_ < kCreditLease ? granted_ - spent_ : 0;
   }
-  bool renewable(Instant now) const override { return now - heard_ <= kBlindAfter; }
   void spend(int64_t bytes) override { spent_ += bytes; }
   int64_t spent() const { return spent_; }
 

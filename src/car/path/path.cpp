@@ -4,9 +4,15 @@ namespace sidelink::car {
 
 using enum PathState;
 
+namespace {
+
+constexpr int64_t kProbeBytes = 190;  // up to the relay and down from it
+
+}  // namespace
+
 void Path::begin(Instant now) {
   if (state_ != kIdle || !context_.policy().repair) return;
-  link_.enter(stream_);
+  link_.enter(stream_, now);
   enter(kSearching, now);
   wakeup_ = now;
 }
@@ -19,76 +25,71 @@ bool Path::usable() const {
   return state_ != kIdle && state_ < kSearching && link_.online() && link_.sessions().find(relay_) != nullptr;
 }
 
+const Path::Contact& Path::contact(SiteId site) const {
+  static constexpr Contact kUntried;
+  const auto found = contacts_.find(site);
+  return found == contacts_.end() ? kUntried : found->second;
+}
+
 // A relay that is known to be slow is not taken for a dead one.
-Duration Path::answer_wait() const {
-  return std::clamp(std::max(5 * round_trip().mean() / 2, 5 * last_round_trip_ / 4), kAnswerWait, kMoveWait);
+Duration Path::answer_wait(SiteId site) const {
+  const Duration expected = std::max(5 * round_trip().mean() / 2, 5 * contact(site).last.took / 4);
+  return std::clamp(expected, kAnswerWait, kMoveWait);
 }
 
 PathState Path::judge(Instant now) const {
   if (!link_.online()) return kOffline;
   const RelaySession* session = link_.sessions().find(relay_);
-  if (state_ == kSearching || session == nullptr || session->channel.worn() ||
-      now - asked_at_ >= answer_wait())
+  if (state_ == kSearching || session == nullptr || session->channel.worn() || silent(relay_, now))
     return kSearching;
   if (trips_in_time(now)) return kWorking;
-  if (state_ == kWorking && frugal(now)) return kSearching;  // an attach is the cheaper question
-  return state_ == kWorking || (state_ == kChecking && asked_at_ != kNever) ? kChecking : kWaiting;
+  if (state_ == kWorking) return first_doubt(now);
+  return state_ == kChecking && contact(relay_).asked != kNever ? kChecking : kWaiting;
 }
 
 void Path::enter(PathState state, Instant now) {
-  // A question that was open when the modem went down says nothing against the relay.
-  if (state == kOffline && state_ != kSearching) asked_at_ = kNever;
-  if (state == kSearching && move_ && move_->answered != kNever) {
-    shun(relay_, now);
-    switch_to(move_->to, Counter::kFailovers);
-    state = kWaiting;
+  // A question that was open when the modem went down says nothing against its relay.
+  if (state == kOffline) {
+    for (auto& [site, each] : contacts_) {
+      if (each.asked == kNever || now - each.tried >= answer_wait(site)) continue;
+      each.tried = kLongAgo;
+      if (state_ != kSearching) each.asked = kNever;
+    }
   }
-  if (state == kSearching) asked_at_ = std::min(asked_at_, now);
-  if (state >= kSearching) move_.reset();
-  if (state == kChecking) visit(relay_);
+  if (state == kChecking) visit(relay_, now);
+  if (state == kSearching) try_at_ = now;
   state_ = state;
   since_ = now;
   troubled_since_ = state == kWorking ? kNever : std::min(troubled_since_, now);
-  ask_gap_ = frugal(now) ? call_gap_max() : trip_wait();
-  ask_at_ = now + ask_gap_;
-  tries_ = 0;
-  tried_ = kNoSite;
-  try_at_ = state == kSearching ? now : troubled_since_ + try_gap(0, 1, now);
 }
 
 void Path::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (state_ == kIdle || delivery.kind == wire::Kind::kRepair) return;
-  const SiteId site = delivery.site;
   wakeup_ = now;
-  const bool answers = delivery.asked >= asked_at_;
-  if (state_ == kSearching) {
-    if (!answers) return;
-    // One silence may have been a spike of the car's own. A second so soon is the relay's fault.
-    if (site != relay_ || now - std::exchange(silent_at_, now) < kSessionQuietMax) shun(relay_, now);
-    switch_to(site, Counter::kFailovers);
-    on_relay_found();
-    enter(kWaiting, now);
-    visit(site);
+  Contact& from = contacts_[delivery.site];
+  if (delivery.kind == wire::Kind::kAttached) from.attached = now;
+  from.heard = now;
+  if (delivery.round_trip) from.last = {delivery.asked, *delivery.round_trip};
+  if (delivery.asked >= from.asked) {
+    from.asked = kNever;
+    if (state_ == kSearching) {
+      take(delivery.site, now);
+      if (delivery.kind != wire::Kind::kNoticeDown) visit(delivery.site, now);
+    }
   }
-  // A relay that was starved a moment ago is still better than one that is too slow now.
-  if (delivery.reply.unfit && (site == relay_ || !too_slow(now))) shun(site, now);
-  if (site == relay_ && answers) asked_at_ = kNever;
-  if (delivery.round_trip && site == relay_) last_round_trip_ = *delivery.round_trip;
-  if (delivery.round_trip) on_round_trip(site, *delivery.round_trip, now);
-  const bool moving_there = move_ && move_->to == site;
-  if (delivery.kind == wire::Kind::kAttached && (moving_there || site == tried_)) visit(site, !moving_there);
+  if (state_ != kSearching) on_answer(delivery, now);
+}
+
+void Path::take(SiteId site, Instant now) {
+  on_relay_found(site, now);
+  switch_to(site, Counter::kFailovers);
+  enter(kWaiting, now);
 }
 
 void Path::switch_to(SiteId site, Counter reason) {
   if (relay_ != kNoSite && relay_ != site) context_.counters.add(reason);
-  if (std::exchange(relay_, site) != site) {
-    shunned_.erase(site);
-    troubled_since_ = kNever;
-    silent_at_ = kLongAgo;
-  }
-  last_round_trip_ = {};
-  asked_at_ = kNever;
-  move_.reset();
+  relay_ = site;
+  contacts_[site].asked = kNever;
   wakeup_ = kLongAgo;
 }
 
@@ -97,14 +98,11 @@ Instant Path::next_wakeup() const {
   return address_changes_ == link_.address_changes() ? wakeup_ : kLongAgo;
 }
 
-std::vector<Path::Visit> Path::tick(Instant now) {
+std::vector<SiteId> Path::tick(Instant now) {
   if (now < next_wakeup()) return {};
   const bool new_address =
       std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
-  // A try that the car's own handoff cut short says nothing against that relay.
-  if (new_address && move_ && move_->answered == kNever) move_.reset();
-  const PathState state = judge(now);
-  if (state != state_ || (new_address && state == kSearching)) enter(state, now);
+  if (const PathState state = judge(now); state != state_) enter(state, now);
   wakeup_ = kNever;
   if (state_ >= kSearching) {
     if (state_ == kSearching) wakeup_ = try_next(now);
@@ -112,111 +110,87 @@ std::vector<Path::Visit> Path::tick(Instant now) {
     return {};
   }
 
-  Instant next = std::min(review(now), move(now));
-  if (state_ == kWaiting) next = std::min({next, ask_again(now), try_next(now)});
-  if (state_ == kChecking) next = std::min(next, now + answer_wait());
+  const Instant reviewed = review(now);
+  const Instant next = std::min(reviewed, settled(now) ? kNever : try_next(now));
   // The relay must hear from the car's new address before it sends anything more to the old one. Whether it
   // can still be reached only needs asking if it is not a neighbour.
-  if (new_address && std::ranges::count(visits_, relay_, &Visit::site) == 0)
+  if (new_address && std::ranges::count(visits_, relay_) == 0)
     post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = !in_reach(link_.home(), relay_)}}, 0, now);
-  link_.fetch_revocations({relay_, stream_, allowance_, search_bytes()}, now);
-  wakeup_ = std::min({wakeup_, next, asked_at_ + answer_wait()});
+  link_.fetch_revocations({relay_, stream_, allowance_, context_.for_headers(kSearchBytes)}, now);
+  wakeup_ = std::min({wakeup_, next, contact(relay_).asked + answer_wait(relay_)});
   return std::exchange(visits_, {});
 }
 
-Instant Path::ask_again(Instant now) {
-  if (now < ask_at_) return ask_at_;
-  visit(relay_, true);
-  ask_gap_ = std::min(2 * ask_gap_, call_gap_max());
-  return ask_at_ = now + ask_gap_;
-}
-
-// A search begins with the relay in use, which may only have restarted, or been hidden by a spike.
+// What is due depends on what there is to spend, so it is looked at again every so often.
 Instant Path::try_next(Instant now) {
   if (now < try_at_) return try_at_;
-  std::vector<SiteId> sites = candidates();
-  if (state_ == kWaiting) std::erase(sites, relay_);
-  std::ranges::stable_partition(sites, [&](SiteId site) { return (site == relay_) != shunned(relay_, now); });
-  const auto count = static_cast<int>(sites.size());
-  if (count == 0 || (state_ == kWaiting && !covers_a_search(now))) return try_at_ = now + kCallGap;
-  if (defers(now)) return try_at_ = now + kUnpaidWait;
-  tried_ = sites[tries_ % count];
-  if (!reach(tried_, true, now)) return try_at_ = now + kUnpaidWait;
-  tried_at_ = now;
-  return try_at_ = now + try_gap(++tries_, count, now);
-}
-
-void Path::try_first(SiteId site, Instant now) {
-  tries_ = 0;
-  try_at_ = now + (reach(site, false, now) ? answer_wait() : kUnpaidWait);
-  wakeup_ = now;
-}
-
-Instant Path::move(Instant now) {
-  const auto ends = [&] {
-    if (move_->answered != kNever) return move_->answered + kMoveWait;
-    if (too_slow(now) && sender_ == context_.id()) return move_->began + kAnswerWait;
-    return move_->began + (shunned(relay_, now) ? kCallGap : kMoveWait);
-  };
-  if (move_ && (now >= ends() || shunned(move_->to, now))) {
-    if (move_->answered != kNever && shunned(relay_, now) && !shunned(move_->to, now)) {
-      switch_to(move_->to, Counter::kFailovers);
-    } else {
-      // A single try may just have been lost, so that relay's next turn comes sooner.
-      const bool silent = too_slow(now) && !shunned(move_->to, now);
-      shun(move_->to, silent ? now - (kSearchRound - kCallGap) : now);
-    }
-    move_.reset();
+  SiteId first = kNoSite;
+  Instant first_due = now + kAnswerWait / 2;
+  for (const SiteId site : candidates()) {
+    const Instant at = due(site, now);
+    if (at < first_due) std::tie(first, first_due) = std::pair(site, at);
   }
-  if (!move_) {
-    const SiteId site = preferred(now);
-    if (site == kNoSite) return kNever;
-    shunned_.erase(site);
-    move_ = {site, now, now};
-  }
-  if (now >= move_->try_at)
-    move_->try_at = now + (reach(move_->to, now > move_->began, now) ? kCallGap : kUnpaidWait);
-  return std::min(move_->try_at, ends());
+  if (now < first_due) return first_due;
+  return try_at_ = now + (reach(first, now) ? try_gap(now) : kUnpaidWait);
 }
 
-bool Path::reach(SiteId site, bool insistent, Instant now) {
+Instant Path::backed_off(SiteId site, Instant from, Duration gap_max) const {
+  const Instant tried = contact(site).tried;
+  const Duration gap_min = covers_a_search(tried) ? 3 * answer_wait(site) / 2 : kProbeGap / 2;
+  return tried + std::min(std::max(tried - from, gap_min), gap_max);
+}
+
+// A try that is under way is left to finish.
+void Path::try_soon(SiteId site, Instant now) {
+  Contact& to = contacts_[site];
+  if (to.asked == kNever || now - to.tried >= answer_wait(site)) to.tried = kLongAgo;
+  try_at_ = wakeup_ = now;
+}
+
+bool Path::reach(SiteId site, Instant now) {
+  Contact& to = contacts_[site];
   const RelaySession* session = link_.sessions().find(site);
   // A relay that has restarted knows neither the session nor the car, and can only stay silent.
-  const bool ignored = insistent && session != nullptr && session->ignored(now - trip_wait());
-  if (state_ != kSearching && !ignored && session != nullptr &&
-      now - session->last_heard < kSessionQuietMax) {
-    visit(site, insistent);
+  const bool ignored = silent(site, now);
+  if (state_ != kSearching && session != nullptr &&
+      (site == relay_ || (!ignored && now - session->last_heard < kSessionQuietMax))) {
+    visit(site, now);
     return true;
   }
-  const bool all_well =
-      state_ == kWorking && !ignored && !shunned(relay_, now) && last_round_trip_ < kFrameDeadline;
-  const bool known = all_well && link_.sessions().known_at(site);
-  return link_.attach({site, stream_, allowance_}, !known && affords_credential(site, now), now);
+  // Half of an attach is the credential, which a car with nothing wrong may leave out.
+  const bool known = state_ == kWorking && !ignored && contact(relay_).last.took < kFrameDeadline &&
+                     link_.sessions().known_at(site);
+  // A session is of no use without a message through it, and only a sender is sure to earn that.
+  const int64_t kept = sender_ == context_.id() ? 0 : context_.for_headers(kProbeBytes);
+  if (!link_.attach({site, stream_, allowance_, kept}, !known && !introduced(site, now), now)) return false;
+  to.tried = now;
+  to.asked = std::min(to.asked, now);
+  to.greeted = false;
+  return true;
 }
 
-// Most of an attach is the credential. A receiver whose credit must last leaves it out, except at the
-// likeliest relays: its sender gives it to each relay that it calls through.
-bool Path::affords_credential(SiteId site, Instant now) const {
-  if (sender_ == context_.id() || site == preferred(now)) return true;
-  if (frugal(now)) return false;
-  // While bytes are short, a sender does not call a receiver that the direct link reaches.
-  if (allowance_.renewable(now)) return true;
-  if (!covers_a_search(now)) return relay_ == kNoSite || allowance_.available(now) >= search_bytes() / 2;
-  return tries_ == 1 || allowance_.available(now) >= context_.for_headers(kCreditKept);
+void Path::visit(SiteId site, Instant now) {
+  if (std::ranges::count(visits_, site) == 0) visits_.push_back(site);
+  contacts_[site].tried = now;
+  contacts_[site].greeted = true;
 }
 
-void Path::visit(SiteId site, bool insistent) {
-  if (std::ranges::count(visits_, site, &Visit::site) == 0) visits_.push_back({site, insistent});
+// It goes before any further try.
+void Path::visit_later(SiteId site, Instant now) {
+  visit(site, now);
+  wakeup_ = std::min(wakeup_, now + kUnpaidWait);
+  try_at_ = std::max(try_at_, now + 2 * kUnpaidWait);
 }
 
 bool Path::post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now) {
   message.heartbeat.sending = sender_ == context_.id();
-  const bool asks = message.heartbeat.reply_wanted && site == relay_;
+  // Feedback through a relay that is not in use draws the sender's answer, or word that it is not there.
+  const bool asks = message.heartbeat.reply_wanted || (kind == wire::Kind::kFeedbackUp && site != relay_);
   if (state_ == kIdle || !link_.post({site, stream_, allowance_, kept}, kind, std::move(message), now))
     return false;
   if (asks) {
-    asked_at_ = std::min(asked_at_, now);
-    wakeup_ = std::min(wakeup_, now + answer_wait());
+    contacts_[site].asked = std::min(contacts_[site].asked, now);
+    wakeup_ = std::min(wakeup_, now + answer_wait(site));
   }
   return true;
 }
@@ -229,6 +203,9 @@ std::vector<SiteId> Path::candidates() const {
     sites = home->neighbours;
     sites.push_back(home->id);
   }
+  for (const SiteId site : {named(), usable() ? relay_ : kNoSite}) {
+    if (std::ranges::count(sites, site) == 0) sites.push_back(site);
+  }
   std::erase_if(sites, [&](SiteId site) { return !link_.sessions().trusts(site); });
   std::ranges::sort(sites, std::greater{}, [&](SiteId site) {
     return std::pair(rank(site), mix(uint64_t{raw(sender_)} << 16 | raw(site)));
@@ -239,16 +216,6 @@ std::vector<SiteId> Path::candidates() const {
 bool Path::in_reach(SiteId cell, SiteId relay) const {
   const wire::Site* site = context_.config.city->find(cell);
   return site == nullptr || cell == relay || std::ranges::count(site->neighbours, relay) != 0;
-}
-
-void Path::shun(SiteId site, Instant now, Duration span) {
-  Shunning& shunning = shunned_[site];
-  shunning = {now, std::max(shunning.until, now + span)};
-}
-
-bool Path::shunned(SiteId site, Instant now) const {
-  const auto found = shunned_.find(site);
-  return found != shunned_.end() && now < found->second.until;
 }
 
 }  // namespace sidelink::car

@@ -1,17 +1,9 @@
 // One end of a stream's repair path: the state machine that keeps it on a relay through which messages make
 // the whole trip in time. A stream has one relay. Its sender chooses that, and its receivers follow.
 //
-// It writes no feedback or notice. It gives its owner, the Sender or a Receiver, a list of visits: the relays
-// through which to send one now.
-//
-//   state      the relay in use is asked      other relays are tried
-//   ---------  -----------------------------  -------------------------------------------------------
-//   working    after a change of address      one that is preferred: a move
-//   checking   once                           the same
-//   waiting    ever less often                the same, and each in turn, since a peer may be there
-//   searching  with a new attach              each in turn, and the first to answer is taken
-//
-// The relay in use goes on serving during a move, until the whole trip has been made through the new one.
+// Each end says when each relay in reach is next due for a try, and the relay due first is tried: with an
+// attach, or with a visit if there is a session. A visit is feedback or notices, which the path does not
+// write. It gives its owner, the Sender or a Receiver, the relays through which to send them now.
 #pragma once
 
 #include "car/path/path_state.h"
@@ -22,11 +14,6 @@ namespace sidelink::car {
 
 class Path {
  public:
-  struct Visit {
-    SiteId site{};
-    bool insistent = false;  // the stream's other cars should have come to that relay by now
-  };
-
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
   virtual ~Path() = default;
@@ -35,60 +22,64 @@ class Path {
   void end(Instant now);
 
   void on_delivery(const RelayLink::Delivery& delivery, Instant now);
-  std::vector<Visit> tick(Instant now);
+  std::vector<SiteId> tick(Instant now);  // gives the relays to visit
   Instant next_wakeup() const;
 
   PathState state() const { return state_; }
-  bool covers_a_search(Instant now) const { return allowance_.available(now) >= search_bytes(); }
+  bool covers_a_search(Instant now) const { return holds(kSearchBytes, now); }
   bool usable() const;  // a datagram to the relay has a fair chance
   std::optional<SiteId> site() const { return usable() ? std::optional(relay_) : std::nullopt; }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
  protected:
+  // What this end knows of one relay.
+  struct Contact {
+    Instant tried = kLongAgo;
+    Instant asked = kNever;  // the oldest question that it has not answered
+    Instant attached = kLongAgo;
+    Instant heard = kLongAgo;
+    RoundTripSample last{kLongAgo};
+    bool greeted = false;  // the last try went through a session, which a restart would have ended
+  };
+
   Path(Context& context, RelayLink& link, StreamId stream, CarId sender, Allowance& allowance)
       : context_(context), link_(link), stream_(stream), sender_(sender), allowance_(allowance) {}
 
   // What the two ends do differently.
+  virtual SiteId named() const = 0;  // where the sender wants its receivers
   virtual bool trips_in_time(Instant now) const = 0;
   virtual Instant review(Instant now) = 0;  // its own timers; gives when it is next due
-  virtual void on_relay_found() {}
-  virtual void on_round_trip(SiteId /*site*/, Duration /*took*/, Instant /*now*/) {}
-  virtual int rank(SiteId site) const = 0;  // higher is tried first
-  virtual SiteId preferred(Instant now) const = 0;
-  virtual Duration call_gap_max() const = 0;  // at the relay in use, while waiting
-  // The wait before trying another relay, while searching or waiting, after `tries` tries among `relays`.
-  virtual Duration try_gap(int tries, int relays, Instant now) const = 0;
-  virtual bool defers(Instant /*now*/) const { return false; }  // the next try is better made later
-  virtual bool frugal(Instant /*now*/) const {
-    return false;
-  }  // it has little to spend, and no more is coming
+  virtual void on_relay_found(SiteId site, Instant now) = 0;
+  virtual void on_answer(const RelayLink::Delivery& delivery, Instant now) = 0;
+  virtual int rank(SiteId site) const = 0;      // of relays that are due together, the higher is tried first
+  virtual bool settled(Instant now) const = 0;  // no relay is due
+  virtual Instant due(SiteId site, Instant now) const = 0;  // kNever if there is no reason to try it
+  virtual Duration try_gap(Instant now) const = 0;          // before the next try, at any relay
+  // An attach to that relay may rely on the sender to have handed over this car's credential.
+  virtual bool introduced(SiteId /*site*/, Instant /*now*/) const { return false; }
+  // The state that follows a trip that is overdue.
+  virtual PathState first_doubt(Instant /*now*/) const { return PathState::kChecking; }
 
   // False if it could not be paid for with `kept` to spare.
   bool post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t kept, Instant now);
-  void visit(SiteId site, bool insistent = false);
-  void try_first(SiteId site, Instant now);  // while searching, if the sender is known to use it
-  bool reach(SiteId site, bool insistent, Instant now);
+  bool reach(SiteId site, Instant now);
+  void visit(SiteId site, Instant now);
+  void visit_later(SiteId site, Instant now);  // it could not be paid for
+  void try_soon(SiteId site, Instant now);
+  void take(SiteId site, Instant now);  // ends a search
   void switch_to(SiteId site, Counter reason);
-  std::vector<SiteId> candidates() const;  // the relays in reach, best first
-  bool in_reach(SiteId cell, SiteId relay) const;
-  void shun(SiteId site, Instant now, Duration span = kShunTime);
-  bool shunned(SiteId site, Instant now) const;
-  // The relay in use is to be left, and leaves no time for a repair.
-  bool too_slow(Instant now) const { return shunned(relay_, now) && last_round_trip_ >= kFrameDeadline; }
-  int64_t search_bytes() const { return context_.for_headers(kSearchBytes); }
-  Duration answer_wait() const;
-  Duration trip_wait() const { return 3 * answer_wait() / 2; }  // through the relay to a peer, and back
 
-  struct Shunning {
-    Instant from = kLongAgo;
-    Instant until = kLongAgo;
-  };
-  struct Move {
-    SiteId to{};
-    Instant began;
-    Instant try_at;
-    Instant answered = kNever;
-  };
+  const Contact& contact(SiteId site) const;
+  std::vector<SiteId> candidates() const;  // the relays worth a try, best first
+  bool in_reach(SiteId cell, SiteId relay) const;
+  bool holds(int64_t ipv4_bytes, Instant now) const {
+    return allowance_.available(now) >= context_.for_headers(ipv4_bytes);
+  }
+  Duration answer_wait(SiteId site) const;
+  bool silent(SiteId site, Instant now) const { return now - contact(site).asked >= answer_wait(site); }
+  Duration trip_wait() const { return 3 * answer_wait(relay_) / 2; }  // through the relay to a peer, and back
+  // The next of a series of tries that began at `from`, with gaps that double up to `gap_max`.
+  Instant backed_off(SiteId site, Instant from, Duration gap_max) const;
 
   Context& context_;
   RelayLink& link_;
@@ -96,32 +87,20 @@ class Path {
   const CarId sender_;
   Allowance& allowance_;
   SiteId relay_ = kNoSite;
-  Duration last_round_trip_{};  // to it
-  std::optional<Move> move_;
-  std::map<SiteId, Shunning> shunned_;
   Instant since_;                    // the present state began
-  Instant troubled_since_ = kNever;  // trips last stopped being in time, or the relay was taken
-  Instant tried_at_ = kLongAgo;      // the last relay in turn
+  Instant troubled_since_ = kNever;  // trips last stopped being in time
   Instant wakeup_ = kNever;
 
  private:
   PathState judge(Instant now) const;
   void enter(PathState state, Instant now);
-  Instant ask_again(Instant now);
   Instant try_next(Instant now);
-  Instant move(Instant now);
-  bool affords_credential(SiteId site, Instant now) const;
 
   PathState state_ = PathState::kIdle;
-  Instant asked_at_ = kNever;     // the oldest question that the relay in use has not answered
-  Instant silent_at_ = kLongAgo;  // when it last came back after a silence
-  Instant ask_at_;
-  Duration ask_gap_{};
-  Instant try_at_;
-  int tries_ = 0;
-  SiteId tried_ = kNoSite;
+  std::map<SiteId, Contact> contacts_;
+  Instant try_at_ = kLongAgo;
   uint32_t address_changes_ = 0;
-  std::vector<Visit> visits_;
+  std::vector<SiteId> visits_;
 };
 
 }  // namespace sidelink::car

@@ -1,96 +1,126 @@
 #include "car/path/receiver_path.h"
 
 namespace sidelink::car {
+namespace {
+
+// A receiver that has just joined puts off its first attach for up to this long, to save a reserve.
+constexpr Duration kSavingMax = kProbeGap + kCallGap;
+static_assert(kSavingMax + 2 * kMoveWait < kFailoverMax);
+
+}  // namespace
 
 // A stream's receivers probe out of step, so that their sender soon notices when its relay falls silent.
 ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender,
                            Allowance& credit, Instant now)
     : Path(context, link, stream, sender, credit),
+      named_since_(now),
       named_at_(now),
-      probe_at_(now + kProbeGap * (1 + raw(context.id()) % kReceiversMax) / kReceiversMax),
-      last_word_(now) {}
+      probe_at_(now + kProbeGap * (1 + raw(context.id()) % kReceiversMax) / kReceiversMax) {}
 
 void ReceiverPath::note_named(SiteId site, Instant now) {
-  last_word_ = named_at_ = now;
-  const bool was_shunned = site != relay_ && shunned_.erase(site) != 0;
-  const bool changed = std::exchange(named_, site) != site;
-  if (changed || was_shunned) wakeup_ = now;
-  // However thinly a search is spread, the relay that the sender still names is worth another try.
-  const bool try_due =
-      state() == PathState::kSearching && now - std::max(since_, named_tried_at_) >= kCallGap;
-  if (!changed && site != kNoSite && try_due && reach(site, false, now)) named_tried_at_ = now;
-  if (!changed) return;
-  move_.reset();
-  if (site == relay_ && state() == PathState::kWaiting) visit(site);
-  if (site == kNoSite || state() != PathState::kSearching) return;
-  try_first(site, now);
-  named_tried_at_ = now;
+  named_at_ = now;
+  if (std::exchange(named_, site) == site) return;
+  named_since_ = now;
+  try_soon(site, now);
 }
 
 void ReceiverPath::note_answer(SiteId via, Instant now) {
+  if (state() == PathState::kSearching) take(via, now);
   if (!usable()) return;
-  const bool stranded = state() == PathState::kWaiting && now - since_ >= kCallGap;
-  if (via != relay_ && (via == named_ || stranded)) switch_to(via, Counter::kHandoffs);
+  if (via != relay_ && (via == named_ || state() == PathState::kWaiting)) switch_to(via, Counter::kHandoffs);
   if (via == relay_) unanswered_since_ = kNever;
 }
 
 void ReceiverPath::note_call(SiteId via, Instant now) {
-  if (state() == PathState::kSearching) return try_first(via, now);
+  if (state() == PathState::kSearching) take(via, now);
   const bool working = state() == PathState::kWorking;
-  if (!working || (named_ == relay_ && unanswered_since_ == kNever)) visit(working ? relay_ : via);
+  if (!working || (named_ == relay_ && unanswered_since_ == kNever)) visit(working ? relay_ : via, now);
+}
+
+void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
+  if (delivery.kind != wire::Kind::kAttached || delivery.stream != stream_ || delivery.site == relay_) return;
+  if (delivery.site == named_ || state() == PathState::kWaiting) visit(delivery.site, now);
 }
 
 bool ReceiverPath::searching(Instant now) const {
   return state() == PathState::kSearching || (state() == PathState::kWaiting && now - since_ >= trip_wait());
 }
 
-// Without notices on the direct link, credit and news have no other way, so it probes twice as often.
 Instant ReceiverPath::review(Instant now) {
-  const bool due = now >= std::min(probe_at_, last_word_ + kProbeGap / 2);
-  if (now >= probe_at_) probe_at_ += kProbeGap * (1 + (now - probe_at_) / kProbeGap);
-  if (state() != PathState::kWorking) return probe_at_;
-  if (due) {
-    visit(relay_);
-    unanswered_since_ = std::min(unanswered_since_, now);
-    last_word_ = now;
+  if (now >= probe_at_) {
+    probe_at_ += kProbeGap * (1 + (now - probe_at_) / kProbeGap);
+    if (state() == PathState::kWorking && !awaits_answer()) {
+      visit(relay_, now);
+      unanswered_since_ = now;
+    }
   }
-  return std::min({probe_at_, last_word_ + kProbeGap / 2, unanswered_since_ + trip_wait()});
+  return state() == PathState::kWorking ? std::min(probe_at_, unanswered_since_ + trip_wait()) : probe_at_;
 }
 
-SiteId ReceiverPath::preferred(Instant now) const {
-  return named_ == relay_ || shunned(named_, now) ? kNoSite : named_;
+// A sender sends a notice with every frame to a receiver that has no path, or is short of its first credit.
+bool ReceiverPath::guided(Instant now) const { return now - named_at_ < kTripWait; }
+
+// Credit that cannot be renewed goes straight on a search. A poor receiver that hears its sender says that
+// its probe is overdue, and leaves the asking to it.
+PathState ReceiverPath::first_doubt(Instant now) const {
+  const bool poor = !holds(kReserveBytes, now);
+  if (now - named_at_ > (poor ? kFrameDeadline : kBlindAfter)) return PathState::kSearching;
+  return poor ? PathState::kWaiting : PathState::kChecking;
 }
 
-// A sender tells a receiver with every frame while that is short of its first credit, or has no path.
-bool ReceiverPath::frugal(Instant now) const {
-  return !covers_a_search(now) && now - named_at_ > kFrameDeadline;
+// A first try can come before the sender's call, and is never left to chance.
+bool ReceiverPath::introduced(SiteId site, Instant now) const {
+  return contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound &&
+         !holds(kCreditKept, now);
 }
 
-// Credit that may not be renewed is spread ever thinner, since relays that fail together tend to return
-// together.
-Duration ReceiverPath::thinned_gap(Instant now) const {
-  return kCallGap * search_bytes() / std::max(allowance_.available(now), search_bytes() / 5);
+bool ReceiverPath::settled(Instant /*now*/) const {
+  return state() < PathState::kWaiting && (named_ == relay_ || named_ == kNoSite);
 }
 
-// The last few tries are kept until the sender has had time to find a relay and introduce us there. While it
-// says that it is searching too, the search is left to it.
-bool ReceiverPath::defers(Instant now) const {
-  if (frugal(now)) return now - std::max(since_, tried_at_) < std::min(thinned_gap(now), 3 * kCallGap);
-  return named_ == kNoSite && now - named_at_ < trip_wait() && now - tried_at_ < kProbeGap;
+Instant ReceiverPath::due(SiteId site, Instant now) const {
+  if (state() < PathState::kWaiting)
+    return site == named_ ? backed_off(site, named_since_, kProbeGap) : kNever;
+  return guided(now) ? due_guided(site, now) : due_alone(site);
 }
 
-// It hurries only at first. That round may come before the sender's introduction, so the second is still
-// brisk.
-Duration ReceiverPath::try_gap(int tries, int relays, Instant now) const {
-  if (state() == PathState::kWaiting) return kProbeGap;
-  if (tries < relays) return kAnswerWait;
-  const Duration gap = 3 * kSearchRound / 2 / relays;
-  return std::max(tries < 2 * relays ? std::min(gap, kCallGap) : gap, thinned_gap(now));
+// The search is left to the sender.
+Instant ReceiverPath::due_guided(SiteId site, Instant now) const {
+  // Nothing can be repaired yet, and the first credit is all that there will be if the direct link fails.
+  const bool saving = relay_ == kNoSite && now - since_ < kSavingMax && !holds(kReserveBytes, now);
+  if (saving) return kNever;
+  const Instant tried = contact(site).tried;
+  const Instant from = std::max(troubled_since_, named_since_);
+  if (named_ == kNoSite) return site == this->site() ? backed_off(site, from, kProbeGap) : kNever;
+  if (site == named_)
+    return state() == PathState::kSearching && tried < since_ ? kLongAgo : backed_off(site, from, kProbeGap);
+  // It may be unable to reach the named relay. The sender looks for it at the others.
+  return covers_a_search(now) ? std::max(from + kProbeGap, tried + 3 * kSearchRound) : kNever;
+}
+
+// The sender looks for a blind receiver at every relay, so any that answers will do. The one that has just
+// fallen silent is the least likely to.
+Instant ReceiverPath::due_alone(SiteId site) const {
+  const Instant tried = contact(site).tried;
+  const bool searching = state() == PathState::kSearching;
+  const Instant first = searching ? since_ : since_ + kTripWait;
+  if (site == relay_ && !searching) return std::max(first, tried + kProbeGap);
+  if (site == relay_ && tried < since_) return first + 1us;
+  return tried < troubled_since_ ? first : std::max(first, tried + 2 * kSearchRound);
+}
+
+// After one quick round, credit that cannot be renewed is spread ever thinner, since relays that fail
+// together tend to return together.
+Duration ReceiverPath::try_gap(Instant now) const {
+  const auto untried = [&](SiteId site) { return contact(site).tried < troubled_since_; };
+  if (guided(now) || std::ranges::any_of(candidates(), untried)) return kAnswerWait;
+  const int64_t search_bytes = context_.for_headers(kSearchBytes);
+  return kCallGap * search_bytes / std::max(allowance_.available(now), search_bytes / 5);
 }
 
 // When a probe is overdue, only a reply can tell a dead relay from an absent sender.
 bool ReceiverPath::probe(SiteId via, ByteView feedback, Instant now) {
-  const bool in_doubt = via == relay_ && state() != PathState::kWorking;
+  const bool in_doubt = via == relay_ && state() != PathState::kWorking && contact(via).heard < now;
   const wire::Carried carried{sender_, feedback};
   return (in_doubt && post(via, wire::Kind::kFeedbackUp, {{.reply_wanted = true}, carried}, 0, now)) ||
          post(via, wire::Kind::kFeedbackUp, {{}, carried}, 0, now);

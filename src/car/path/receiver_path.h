@@ -26,22 +26,26 @@ class ReceiverPath final : public Path {
   bool request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now);
 
  private:
+  SiteId named() const override { return named_; }
   bool trips_in_time(Instant now) const override { return now - unanswered_since_ < trip_wait(); }
   Instant review(Instant now) override;
-  void on_relay_found() override { unanswered_since_ = kLongAgo; }
+  void on_relay_found(SiteId /*site*/, Instant /*now*/) override { unanswered_since_ = kLongAgo; }
+  void on_answer(const RelayLink::Delivery& delivery, Instant now) override;
   int rank(SiteId site) const override { return site == named_ ? 2 : site == link_.home() ? 1 : 0; }
-  SiteId preferred(Instant now) const override;
-  Duration call_gap_max() const override { return kProbeGap; }
-  Duration try_gap(int tries, int relays, Instant now) const override;
-  bool defers(Instant now) const override;
-  bool frugal(Instant now) const override;
-  Duration thinned_gap(Instant now) const;
+  bool settled(Instant now) const override;
+  Instant due(SiteId site, Instant now) const override;
+  Duration try_gap(Instant now) const override;
+  bool introduced(SiteId site, Instant now) const override;
+  PathState first_doubt(Instant now) const override;
+
+  bool guided(Instant now) const;  // it hears its sender
+  Instant due_guided(SiteId site, Instant now) const;
+  Instant due_alone(SiteId site) const;
 
   SiteId named_ = kNoSite;
-  Instant named_at_;
-  Instant named_tried_at_ = kLongAgo;  // out of turn, while searching
+  Instant named_since_;  // the name last changed
+  Instant named_at_;     // the last notice
   Instant probe_at_;
-  Instant last_word_;  // a notice on either link, or a probe
   Instant unanswered_since_ = kLongAgo;
 };
 

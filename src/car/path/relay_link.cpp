@@ -15,10 +15,7 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
   std::optional<Bytes> datagram = sessions_.write_attach(route.site, route.stream, with_credential);
   if (!datagram || !online()) return true;
   const size_t cost = datagram->size() + wire::kAttachedBytes + 2 * context_.policy().overhead_bytes;
-  // A session is of no use without a message through it.
-  const size_t first_message =
-      context_.billed_up(kSmallBodyBytes) + context_.billed_down(wire::carried_down_bytes(kSmallBodyBytes));
-  if (!route.allowance.try_spend(cost, now, route.kept + static_cast<int64_t>(first_message))) return false;
+  if (!route.allowance.try_spend(cost, now, route.kept)) return false;
   sessions_.send_attach(route.site, std::move(*datagram), now);
   return true;
 }
@@ -27,8 +24,12 @@ bool RelayLink::post(const Route& route, wire::Kind kind, wire::UpMessage messag
   // An acknowledgement rides on a later downlink, which a car that keeps moving on may never stay for.
   const bool outrunning = reports_unanswered_ > 1 && route.site != reported_to_ &&
                           route.allowance.available(now) >= context_.for_headers(kCreditKept);
+  // While bytes are short a report waits, though not for ever, since finding a relay comes first.
+  Route reporting = route;
+  if (now - std::max(reported_at_, entered_at_) < 3 * kReportGap)
+    reporting.kept += context_.for_headers(kReserveBytes);
   return ((outrunning || now - reported_at_ >= kReportGap) &&
-          send(route, kind, message, wire::kReportEntriesMax, now)) ||
+          send(reporting, kind, message, wire::kReportEntriesMax, now)) ||
          send(route, kind, std::move(message), 0, now);
 }
 
@@ -74,7 +75,8 @@ void RelayLink::fetch_revocations(const Route& route, Instant now) {
     fetched_ = {version, now};
 }
 
-void RelayLink::enter(StreamId stream) {
+void RelayLink::enter(StreamId stream, Instant now) {
+  if (streams_.empty()) entered_at_ = now;
   std::erase_if(last_reports_, [&](const LastReport& report) { return report.stream == stream; });
   streams_.push_back(stream);
 }

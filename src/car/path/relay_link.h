@@ -35,7 +35,7 @@ class RelayLink {
   void fetch_revocations(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
-  void enter(StreamId stream);
+  void enter(StreamId stream, Instant now);
   void leave(const Route& route, Instant now);
   bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
@@ -67,6 +67,7 @@ class RelayLink {
   std::vector<LastReport> last_reports_;
   SiteId reported_to_ = kNoSite;
   uint32_t reports_unanswered_ = 0;
+  Instant entered_at_ = kLongAgo;  // its first stream, after a time with none
   Instant reported_at_ = kLongAgo;
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };

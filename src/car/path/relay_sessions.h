@@ -23,11 +23,6 @@ struct RelaySession {
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
   std::vector<std::pair<uint16_t, Instant>> heartbeats;  // the last few, by counter, with when each was sent
-
-  // Nothing has come since our last message, which was sent before that moment.
-  bool ignored(Instant before) const {
-    return !heartbeats.empty() && last_heard < heartbeats.back().second && heartbeats.back().second < before;
-  }
 };
 
 class RelaySessions {

@@ -26,15 +26,16 @@ class SenderPath final : public Path {
   void set_receivers(std::span<const ReceiverNews> receivers, Instant now);
   void note_heard(CarId car, SiteId via, Instant arrived);
 
-  SiteId named() const;                                  // where receivers should be
+  SiteId named() const override;
   bool hears(CarId car, SiteId via, Instant now) const;  // its probes come that way, and are answered
   bool reaches(CarId car, Instant now) const;            // a repair would get to it
 
-  // Each is false if it could not be paid for. A call is a notice that asks for a probe.
-  bool answer(SiteId via, const wire::Carried& notice, Instant now);
-  bool call(SiteId via, const wire::Carried& notice, const std::optional<wire::Credential>& introduction,
-            Instant now);
+  // A visit is a call to each receiver that should have one, or else a greeting. A call is a notice that asks
+  // for a probe. The last two are false if they could not be paid for.
+  bool should_call(CarId car, SiteId via, Instant now) const;
   void greet(SiteId site, Instant now);
+  bool call(SiteId via, const wire::Carried& notice, const wire::Credential& credential, Instant now);
+  bool answer(SiteId via, const wire::Carried& notice, Instant now);
 
   // For repairs. The path must be usable, and the caller has paid.
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
@@ -43,30 +44,61 @@ class SenderPath final : public Path {
   wire::CellRoom room() const;
 
  private:
+  // When something last happened through each relay, if it did lately.
+  class Lately {
+   public:
+    void note(SiteId site, Instant at);
+    Instant via(SiteId site) const;
+    std::pair<SiteId, Instant> last() const {
+      return times_.empty() ? std::pair(kNoSite, kLongAgo) : times_.back();
+    }
+
+   private:
+    absl::InlinedVector<std::pair<SiteId, Instant>, 2> times_;
+  };
   struct Peer {
     ReceiverNews news;
-    absl::InlinedVector<std::pair<SiteId, Instant>, 2> heard;  // lately, and when last through each relay
-
-    Instant heard_via(SiteId site) const;
+    Lately heard;
+    Lately called;
+  };
+  struct Move {
+    SiteId to{};
+    Instant began;
   };
 
   bool trips_in_time(Instant now) const override;
   Instant review(Instant now) override;
-  void on_round_trip(SiteId site, Duration took, Instant now) override;
+  void on_relay_found(SiteId site, Instant now) override;
+  void on_answer(const RelayLink::Delivery& delivery, Instant now) override;
   int rank(SiteId site) const override;
-  SiteId preferred(Instant now) const override;
-  Duration call_gap_max() const override { return kCallGap; }
-  Duration try_gap(int tries, int relays, Instant now) const override;
+  bool settled(Instant now) const override;
+  Instant due(SiteId site, Instant now) const override;
+  Duration try_gap(Instant now) const override;
 
+  void judge_speed(const RelayLink::Delivery& delivery, Instant now);
   void judge_repairs(Instant now);
+  void pick_quicker(Instant now);
+  void race(Instant now);
+  void begin_move(SiteId to, Instant now);
+  void follow_stray(Instant now);
+  void leave_relay(Instant now);
+  void review_move(Instant now);
+  bool must_leave(Instant now) const;
+  bool better(SiteId site, Instant now) const;
+  void shun(SiteId site, Instant until);
+  Instant shunned_until(SiteId site) const;
   const Peer* find(CarId car) const;
   Instant overdue_at(const Peer& peer, SiteId via) const;
   bool misses(const Peer& peer, Instant now) const;
 
   std::vector<Peer> peers_;
-  Instant slow_since_ = kNever;  // no round trip has left time for a repair since
-  Instant retime_at_ = kNever;
-  bool move_for_speed_ = false;                  // that is all that is wrong with the relay in use
+  std::optional<Move> move_;  // the relay in use serves until the receivers have come to the new one
+  std::map<SiteId, Instant> shunned_;
+  Instant silent_at_ = kLongAgo;  // when the relay in use last came back after a silence
+  Instant slow_since_ = kNever;   // no round trip has left time for a repair since
+  Instant retime_at_ = kNever;    // the relay in use alone
+  Instant race_at_ = kNever;      // it and all the others
+  Instant raced_at_ = kLongAgo;
   absl::InlinedVector<Instant, 3> unconfirmed_;  // the first grants since a receiver last counted a repair
 };
 

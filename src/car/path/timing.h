@@ -12,17 +12,18 @@ inline constexpr Duration kProbeGap = 600ms;
 // For a relay's answer, outside spikes. It is longer on a slower network: see Path::answer_wait().
 inline constexpr Duration kAnswerWait = 80ms;
 
-// Between a sender's calls to a receiver that it misses, and between tries at a relay to move to.
+// For an answer from a peer, through the relay and back. It grows in the same way.
+inline constexpr Duration kTripWait = 3 * kAnswerWait / 2;
+
+// Between a sender's calls to a receiver that it misses. Trouble that is over sooner may have been a spike.
 inline constexpr Duration kCallGap = 3 * kAnswerWait;
 
-// A move is given up if the new relay does not answer in this time, or if the peers have not come in as long
-// again.
+// A move is given up if the receivers have not come to the new relay in this time.
 inline constexpr Duration kMoveWait = 2 * kCallGap;
 
 // However long a search lasts, a sender tries every relay in reach once in this time. A receiver that the
-// direct link does not reach must find the sender's relay by itself. The sender's round then takes half this
-// time, and the receiver's one and a half times it, so that they are sure to meet.
-inline constexpr Duration kSearchRound = 880ms;
+// direct link does not reach takes twice as long.
+inline constexpr Duration kSearchRound = kProbeGap;
 
 // What could not be paid for is tried again after this long, since every frame brings more to spend.
 inline constexpr Duration kUnpaidWait = kAnswerWait / 4;
@@ -39,9 +40,8 @@ inline constexpr Duration kFailoverMax = 2s;  // as promised
 // A fault just after a probe: the next is missed, the relay is asked twice, another answers, and a probe
 // passes.
 static_assert(kProbeGap + 8 * kAnswerWait < kFailoverMax);
-// The last relay in the list returns just after it was tried, and the receivers then follow the sender to it.
-static_assert(kSearchRound + kMoveWait + 4 * kAnswerWait < kFailoverMax);
-static_assert(kSearchRound / 2 + 3 * kSearchRound / 2 + 2 * kAnswerWait < kFailoverMax);
+// A relay returns, and a blind receiver tries it just before its sender has introduced it there.
+static_assert(kSearchRound + 2 * kSearchRound + kTripWait < kFailoverMax);
 // Receivers that have moved ahead of their sender are not yet missed at its relay when it gives the move up.
 static_assert(kMoveWait < kProbeGap);
 

@@ -84,6 +84,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   path_.on_delivery(delivery, now);
+  if (delivery.stream != stream_) return;
   if (delivery.kind == wire::Kind::kNoticeDown)
     on_notice(delivery.payload, delivery.site, delivery.arrived, now);
   if (delivery.kind != wire::Kind::kRepair) return;
@@ -142,12 +143,12 @@ void Receiver::tick(Instant now) {
   const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
   if (fresh || now >= router_.repeat_at()) ask(fresh, now);
 
-  for (const Path::Visit& visit : path_.tick(now)) {
+  for (const SiteId via : path_.tick(now)) {
     wire::Feedback probe = compose(now);
     probe.notice_wanted = true;
     // While the direct link works, it carries this for nothing.
     if (now - last_direct_notice_ > kBlindAfter) probe.delivered = cellular_arrivals_.newest();
-    path_.probe(visit.site, seal(std::move(probe)), now);
+    path_.probe(via, seal(std::move(probe)), now);
   }
 
   const bool searching = path_.searching(now);

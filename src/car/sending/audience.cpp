@@ -20,9 +20,10 @@ constexpr Duration kLeavingLease = 3s;
 constexpr int64_t kCreditWelcome = 1400;                                 // a few attaches and a probe
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
 constexpr int64_t kCreditUsual = kCreditKept + 1200;
-constexpr int64_t kSenderKeeps = 1200;  // for its own failover, and for answering probes
-constexpr double kRenewalShare = 0.16;  // of the stream's income, for each receiver
-constexpr int64_t kRenewalMin = 2600;   // bytes a second: what a search for a relay takes
+constexpr int64_t kSenderKeeps = 1200;    // for its own failover, and for answering probes
+constexpr int64_t kSenderKeepsMin = 250;  // one attach
+constexpr double kRenewalShare = 0.16;    // of the stream's income, for each receiver
+constexpr int64_t kRenewalMin = 2600;     // bytes a second: what a search for a relay takes
 constexpr int64_t kUpkeepBytesPerCar = 600;
 constexpr int64_t kCallBytesPerCar = 3000;  // a second, while it is not heard
 
@@ -233,15 +234,16 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
       watcher.proved ? std::clamp(earned_share, least, usual) : std::min(least, held + left_for_unproved());
   if (held > target - kCreditTopUpMin) return;
   // What goes beyond upkeep buys requests, and those are no use without the means to repair.
-  // The more a receiver holds, the more the sender keeps back: credit that is lent to one that never hears of
-  // it is lost to the search for it. One that still cannot even probe gets half of whatever there is.
+  // The sender goes on earning and a receiver may lose the direct link at any moment, so the sender keeps
+  // little until the receiver holds plenty. But credit that is never heard of is lost to the search for it.
   const int64_t available = budget_.available(now);
   const int64_t keeps = context_.for_headers(kSenderKeeps);
-  const int64_t for_upkeep =
-      std::max({now - watcher.welcomed > kMoveWait ? std::min(keeps / 2, (available + held) / 2) : 0,
-                std::min(least, fair_share(watcher, target, available - keeps)),
-                std::min(kept, fair_share(watcher, target, available - 3 * keeps))}) -
-      held;
+  const int64_t keeps_first = now - watcher.last_heard > kBlindAfter
+                                  ? keeps
+                                  : std::clamp(held * 3 / 10, context_.for_headers(kSenderKeepsMin), keeps);
+  const int64_t for_upkeep = std::max(std::min(least, fair_share(watcher, target, available - keeps_first)),
+                                      std::min(kept, fair_share(watcher, target, available - 3 * keeps))) -
+                             held;
   const int64_t for_requests = budget_.available_for_repairs(upkeep_bytes_per_s(), now);
   const int64_t more =
       std::min({target - held, std::max(for_upkeep, for_requests), static_cast<int64_t>(watcher.renewable)});

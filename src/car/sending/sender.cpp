@@ -96,6 +96,7 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
 
   if (!context_.policy().repair) return;
   update_path(now);
+  answer_probes(now);
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   for (Watcher* watcher : audience_.welcomed(now)) {
     const bool astray = watcher->proved && !path_.hears(watcher->car, named_, now);
@@ -138,7 +139,7 @@ void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Ins
 
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   path_.on_delivery(delivery, now);
-  if (delivery.kind == wire::Kind::kFeedbackDown)
+  if (delivery.stream == stream_ && delivery.kind == wire::Kind::kFeedbackDown)
     on_feedback(delivery.from, delivery.payload, delivery.site, delivery.arrived, now);
 }
 
@@ -169,9 +170,23 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   const wire::Notice answer{.echo = static_cast<uint16_t>(feedback->counter), .answer = true};
   if (direct && (feedback->notice_wanted || misled)) notify(*watcher, answer, now);
   if (!via || !feedback->notice_wanted) return;
-  const uint32_t counter = watcher->channel.counter();
-  if (path_.answer(*via, {car, seal(*watcher, answer, false, now)}, now))
+  std::erase_if(probes_, [&](const Probe& probe) { return probe.car == car; });
+  probes_.push_back({car, *via, answer.echo, arrived});
+  answer_probes(now);
+}
+
+// An answer that cannot be paid for waits for the next frames' earnings, which is cheaper than another probe.
+void Sender::answer_probes(Instant now) {
+  std::erase_if(probes_, [&](const Probe& probe) {
+    Watcher* watcher = audience_.find(probe.car);
+    if (watcher == nullptr || now - probe.arrived > kProbeGap) return true;
+    const uint32_t counter = watcher->channel.counter();
+    if (!path_.answer(probe.via,
+                      {probe.car, seal(*watcher, {.echo = probe.echo, .answer = true}, false, now)}, now))
+      return false;
     granter_.note_cellular_notice(*watcher, counter, now);
+    return true;
+  });
 }
 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
@@ -206,7 +221,7 @@ void Sender::notify(Watcher& watcher, const wire::Notice& notice, Instant now) {
 void Sender::notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now) {
   notify(watcher, notice, now);
   if (watcher.blind(now) && path_.usable() && path_.reaches(watcher.car, now))
-    path_.call(*path_.site(), {watcher.car, seal(watcher, notice, false, now)}, std::nullopt, now);
+    path_.call(*path_.site(), {watcher.car, seal(watcher, notice, false, now)}, watcher.credential, now);
 }
 
 void Sender::update_path(Instant now) {
@@ -219,17 +234,14 @@ void Sender::update_path(Instant now) {
   path_.set_receivers(receivers, now);
 }
 
-// Cellular bytes go only on receivers that the direct link cannot tell, or has told in vain. In a
-// deep burst a receiver's many requests get through where our one notice does not.
-void Sender::call(const Path::Visit& visit, Instant now) {
-  path_.greet(visit.site, now);
+void Sender::call(SiteId via, Instant now) {
+  bool called = false;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    const bool blind = watcher->blind(now);
-    if (path_.hears(watcher->car, path_.named(), now) ||
-        !(blind || (visit.insistent && watcher->state.searching)))
-      continue;
-    path_.call(visit.site, {watcher->car, seal(*watcher, {}, false, now)}, watcher->credential, now);
+    if (!path_.should_call(watcher->car, via, now)) continue;
+    called = true;
+    if (!path_.call(via, {watcher->car, seal(*watcher, {}, false, now)}, watcher->credential, now)) break;
   }
+  if (!called) path_.greet(via, now);
 }
 
 void Sender::end(Instant now) {
@@ -253,7 +265,7 @@ void Sender::drop_invalid(Instant now) {
 void Sender::tick(Instant now) {
   if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
   granter_.decide(now);
-  for (const Path::Visit& visit : path_.tick(now)) call(visit, now);
+  for (const SiteId via : path_.tick(now)) call(via, now);
   if (std::exchange(named_, path_.named()) == path_.named() || named_ == kNoSite) return;
   for (Watcher& watcher : audience_.watchers()) {
     if (!path_.hears(watcher.car, named_, now)) notify_on_every_link(watcher, {}, now);

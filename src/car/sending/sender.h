@@ -42,6 +42,14 @@ class Sender {
   bool below_floor() const { return budget_.below_floor(); }
 
  private:
+  struct Probe {
+    CarId car{};
+    SiteId via{};
+    uint16_t echo = 0;
+    Instant arrived;
+  };
+
+  void advertise(Instant now);
   void transmit(const SourceFrame& frame, Instant now);
   void answer_joins(Instant now);
   void on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);
@@ -49,7 +57,8 @@ class Sender {
   void notify(Watcher& watcher, const wire::Notice& notice, Instant now);  // on the direct link
   void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
   void update_path(Instant now);
-  void call(const Path::Visit& visit, Instant now);
+  void answer_probes(Instant now);
+  void call(SiteId via, Instant now);
 
   Context& context_;
   SourceInfo source_;
@@ -71,7 +80,8 @@ class Sender {
   // would only have held up fresh ones. It goes out if the next refers to it, or a first receiver is in time
   // for it.
   std::optional<SourceFrame> held_;
-  SiteId named_ = kNoSite;  // the relay that receivers were last told of
+  std::vector<Probe> probes_;  // not yet answered
+  SiteId named_ = kNoSite;     // the relay that receivers were last told of
   bool stopped_ = false;
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;
