@@ -57,11 +57,16 @@ TEST_F(LostDownlinks, AreBilledThoughTheCarHasNoService) {
   EXPECT_LE(entered(Side::kCar), sent - lost);
 }
 
+// An account and the ledger's outbox each have a round of 100 ms, and the two need not be in step.
 TEST_F(LostDownlinks, AreSavedWithinMomentsByARelayWithFewCars) {
-  for (int moment = 0; moment < 10; ++moment) {
-    const size_t sent_then = sent;
-    trip->run(150ms);
-    EXPECT_GE(entered(Side::kRelay), sent_then);
+  constexpr size_t kStepsAllowed = 22;
+  std::vector<size_t> sent_then;
+  for (size_t step = 0; step < 200; ++step) {
+    sent_then.push_back(sent);
+    if (step >= kStepsAllowed) {
+      EXPECT_GE(entered(Side::kRelay), sent_then[step - kStepsAllowed]);
+    }
+    trip->run(10ms);
   }
 }
 
