@@ -104,7 +104,8 @@ Instant ReceiverPath::due_alone(SiteId site) const {
   const Instant tried = contact(site).tried;
   const bool searching = state() == PathState::kSearching;
   const Instant first = searching ? since_ : since_ + kTripWait;
-  if (site == relay_ && !searching) return std::max(first, tried + kProbeGap);
+  if (site == relay_ && !searching)
+    return site == named_ ? backed_off(site, since_, kProbeGap) : tried + kProbeGap;
   if (site == relay_ && tried < since_) return first + 1us;
   return tried < troubled_since_ ? first : std::max(first, tried + 2 * kSearchRound);
 }

@@ -224,7 +224,11 @@ void SenderPath::judge_repairs(Instant now) {
 
 Instant SenderPath::review(Instant now) {
   judge_repairs(now);
-  if (now >= retime_at_) {
+  // A blind receiver cannot say that the relay has failed, so the sender must find out in time to meet it.
+  const bool watchful = contact(relay_).asked == kNever &&
+                        std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; });
+  const Instant check_at = watchful ? contact(relay_).heard + kProbeGap / 2 : kNever;
+  if (now >= retime_at_ || (now >= check_at && covers_a_search(now))) {
     retime_at_ = kNever;
     greet(relay_, now);
   }
@@ -232,7 +236,8 @@ Instant SenderPath::review(Instant now) {
   pick_quicker(now);
   follow_stray(now);
   if (move_) review_move(now);
-  Instant next = std::min({move_ ? move_->began + kMoveWait : now + kProbeGap, retime_at_, race_at_});
+  Instant next = std::min({move_ ? move_->began + kMoveWait : now + kProbeGap, retime_at_, race_at_,
+                           check_at > now ? check_at : kNever});
   if (slow_since_ != kNever && contact(relay_).asked != kNever) next = std::min(next, now + kUnpaidWait);
   for (const Peer& peer : peers_) {
     const Instant overdue = std::max(overdue_at(peer, relay_), overdue_at(peer, named()));
