@@ -47,7 +47,7 @@ struct FrameSizerTest : testing::Test {
   }
 
   FrameSizer sizer{kUsualBytes / to_seconds(kInterval)};
-  FrameSizer::Conditions conditions{.room = 100'000, .room_for_repairs = 100'000, .packet_leg_bytes = 1260};
+  FrameSizer::Conditions conditions{.room = 100'000, .worthwhile = true};
   Instant now{1h};
   size_t queue_max = 0;
 };
@@ -67,19 +67,11 @@ TEST_F(FrameSizerTest, NothingShrinksThatWouldTakeAWindowOverTheCap) {
   EXPECT_EQ(frame({0.5}), kUsualBytes);
 }
 
-TEST_F(FrameSizerTest, WhatIsKeptForLaterShrinksNothing) {
-  conditions.kept = conditions.room + 1;
+TEST_F(FrameSizerTest, AFrameThatIsNotWorthShrinkingStillFitsTheRadio) {
+  conditions.worthwhile = false;
   EXPECT_EQ(frame({0.5}), kUsualBytes);
-}
-
-TEST_F(FrameSizerTest, InAHeavyBurstAFrameShrinksOnlyIfItCouldBeRepaired) {
-  EXPECT_EQ(frame({0.9, 0.9}), kSmallestFrameBytes);
-  conditions.repairs_capped = true;
-  EXPECT_EQ(frame({0.6, 0.6}), kUsualBytes);
-  conditions.repairs_capped = false;
-  conditions.room_for_repairs = 3000;
-  EXPECT_EQ(frame({0.9, 0.9}), kUsualBytes);
-  EXPECT_EQ(frame({0.4, 0.4}), kSmallestFrameBytes);
+  conditions.radio_queue_bytes = 10'000;
+  EXPECT_LT(frame({0.5}), kUsualBytes);
 }
 
 TEST_F(FrameSizerTest, OneBadLinkSoftensTheOthersForFiveSecondsAtAStretchAndAQuarterOfAnyMinute) {

@@ -79,10 +79,10 @@ double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) cons
 }
 
 int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
-  return available_for_overdue(upkeep_bytes_per_s, now) - failover_bytes(upkeep_bytes_per_s);
+  return available_for_guarantee(upkeep_bytes_per_s, now) - failover_bytes(upkeep_bytes_per_s);
 }
 
-int64_t Budget::available_for_overdue(double upkeep_bytes_per_s, Instant now) const {
+int64_t Budget::available_for_guarantee(double upkeep_bytes_per_s, Instant now) const {
   return room(future_income(expected_, upkeep_bytes_per_s), now);
 }
 

@@ -38,7 +38,7 @@ class Budget final : public Allowance {
   int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
 
   // As available_for_repairs(), with what that keeps back for a failover. The cap holds all the same.
-  int64_t available_for_overdue(double upkeep_bytes_per_s, Instant now) const;
+  int64_t available_for_guarantee(double upkeep_bytes_per_s, Instant now) const;
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.

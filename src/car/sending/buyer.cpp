@@ -9,25 +9,25 @@ constexpr double kChanceMin = 0.1;  // of being in time
 // them, and only half of what is left of that on any one frame.
 constexpr double kWasteShare = 0.19;
 
-// A stream's income is the budget that its video earns. The market sees only the demand of the moment, so the
-// income of this long is hidden from it, and saved for the next burst. Small frames make a burst cheap, so
-// then more is kept, the more receivers there are to meet one.
-constexpr Duration kKeptForBursts = 400ms;
+// A stream's income is the budget that its video earns. A burst that is under way is expected to take the
+// income of this long, by small frames that earn nothing or by large repairs.
+constexpr Duration kBurstTakes = 2 * kFreeze;
 
 // A burst's frames of fixed size may each cost only this long's income, to leave some against a freeze. But
 // most outages are short, so in one a frame that is wholly lost may cost more, until little is left.
 constexpr Duration kBurstPriceMax = kFreeze;
 constexpr double kOutageLoss = 0.9;
 constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;
-constexpr Duration kPlenty = 2 * kBurstPriceMax;
+constexpr Duration kPlenty = 3 * kBurstPriceMax;
 
 // Repairing a one-packet frame costs a datagram up and one down, and shrinking it forgoes about one more in
 // income. A source that can shrink never pays more than that for a full-size frame in a burst.
 constexpr double kSmallFrameCost = 3 * wire::kDatagramBytesMax;
 
-// The income of this long is kept for the small frames that would prevent a freeze.
-constexpr Duration kKeptAgainstFreezes = kKeptForBursts / 3;
-static_assert(kKeptAgainstFreezes < kKeptForBursts && kKeptForBursts < kPlenty);
+// A small frame also spares the receivers outside the burst a fade, about this often.
+constexpr double kFadeChance = 0.1;
+
+bool in_burst(const Buyer::Link& link) { return link.burst_loss > 0; }
 
 }  // namespace
 
@@ -60,13 +60,11 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
       deal.chance += singles[i].chance / std::popcount(set);
     }
     deal.bytes = frame.cost(deal.asks, context_);
-    double gain = deal.value * frame_price - static_cast<double>(deal.bytes);
-    if (std::ranges::all_of(deal.asks, &Ask::owed)) gain = std::max(gain, deal.value);
+    const bool guaranteed = std::ranges::all_of(deal.asks, &Ask::guaranteed);
+    const double gain =
+        std::max(deal.value * frame_price - static_cast<double>(deal.bytes), guaranteed ? deal.value : 0);
     if (gain <= gain_best) continue;
-    // In a thin stream, upkeep and the reserve for a failover can leave nothing for repairs, for good.
-    const int64_t limit = std::ranges::all_of(deal.asks, &Ask::overdue)
-                              ? budget_.available_for_overdue(upkeep_bytes_per_s, now)
-                              : available;
+    const int64_t limit = guaranteed ? budget_.available_for_guarantee(upkeep_bytes_per_s, now) : available;
     if (const std::optional<Counter> against = objection(frame, deal, limit)) {
       reason = *against;
     } else {
@@ -82,34 +80,56 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
   return best.asks;
 }
 
+bool Buyer::worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instant now) {
+  const auto troubled = static_cast<double>(std::ranges::count_if(links_, in_burst));
+  if (troubled == 0) return false;
+  const double frame_price = market_price(upkeep_bytes_per_s, now) * market_.usual_value();
+  const double repair_bytes = (1 + troubled) * leg_bytes();
+  const bool repairable =
+      static_cast<double>(budget_.available_for_repairs(upkeep_bytes_per_s, now)) > repair_bytes;
+  double gain = 0;
+  for (const Link& link : links_) {
+    const double arrived = worth(link.since_shown) * frame_price;
+    const double repaired = repairable ? std::max(0.0, arrived - repair_bytes / troubled) : 0;
+    gain += in_burst(link) ? std::lerp(arrived, repaired, link.burst_loss) : kFadeChance * frame_price;
+  }
+  return gain > income(interval);
+}
+
+double Buyer::market_price(double upkeep_bytes_per_s, Instant now) {
+  const Duration taken = std::ranges::any_of(links_, in_burst) ? kBurstTakes : 0us;
+  Market::Supply supply{};
+  for (size_t i = 0; i < supply.size(); ++i) {
+    const Duration horizon = Market::kHorizons[i];
+    supply[i] = static_cast<double>(budget_.available_within(horizon, upkeep_bytes_per_s, now)) -
+                kept_against_freezes() - income(std::min(horizon, taken));
+  }
+  return market_.price(supply, now);
+}
+
 // The most to pay for each frame rescued.
 double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now) {
-  Market::Supply supply{};
-  for (size_t i = 0; i < supply.size(); ++i)
-    supply[i] = static_cast<double>(budget_.available_within(Market::kHorizons[i], upkeep_bytes_per_s, now)) -
-                income(kKeptForBursts) * (can_shrink_ ? static_cast<double>(1 + receivers_) / 2 : 1);
-  const double market = market_.price(supply, now);
+  const double market = market_price(upkeep_bytes_per_s, now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
   const Ask& first = *asks.front();
   const bool outage = first.burst_loss > kOutageLoss && first.wanted.size() == frame.packets.size();
-  if (outage && supply.front() > income(kPlenty)) return income(kOutagePriceMax);
+  if (outage &&
+      static_cast<double>(budget_.available_within(kPlenty, upkeep_bytes_per_s, now)) > income(kPlenty))
+    return income(kOutagePriceMax);
   return std::min(market, income(kBurstPriceMax));
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
-  const bool urgent =
-      std::ranges::any_of(deal.asks, [](const Ask* ask) { return ask->since_shown > kFreezeNear; });
-  if (deal.bytes > available - (frame.small && !urgent ? kept_against_freezes() : 0))
-    return Counter::kRefusedBudget;
+  if (deal.bytes > available) return Counter::kRefusedBudget;
   if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
-  const bool in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
+  const bool all_in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
   const wire::CellRoom room = path_.room();
   const double uploads =
       static_cast<double>(frame.upload_count(deal.asks)) / static_cast<double>(deal.asks.size());
-  const bool crowded =
-      (in_burst && draw(frame) >= wire::burst_share(room)) || uploads > wire::uploads_max(room) + draw(frame);
+  const bool crowded = (all_in_burst && draw(frame) >= wire::burst_share(room)) ||
+                       uploads > wire::uploads_max(room) + draw(frame);
   if (uploads > 0 && crowded) return Counter::kRefusedCrowded;
   return {};
 }
@@ -132,16 +152,22 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
       const auto leg = static_cast<double>(context_.billed_down(frame.packets[index].bytes.size()));
       bytes += leg + leg / static_cast<double>(sharers);
     }
-    if (bytes > 0 && ask.value > 0) market_.observe(bytes, ask.value, ask.in_burst, now);
+    // A burst says little of the demand beyond its own end.
+    if (bytes > 0 && ask.value > 0 && !ask.in_burst) market_.observe(bytes, ask.value, now);
   }
 }
 
-int64_t Buyer::kept_against_freezes() const { return static_cast<int64_t>(income(kKeptAgainstFreezes)); }
+double Buyer::leg_bytes() const {
+  return static_cast<double>(wire::kDatagramBytesMax + context_.policy().overhead_bytes);
+}
+
+// One packet's repair for every receiver. It is hidden from the market, so only frames of great worth get it.
+double Buyer::kept_against_freezes() const { return static_cast<double>(1 + links_.size()) * leg_bytes(); }
 
 bool Buyer::large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s,
                           Instant now) const {
   const auto whole = static_cast<int64_t>(2 * frame.packets.size() * wire::kDatagramBytesMax);
-  const int64_t bytes = !can_shrink_ ? whole : shrinking ? kept_against_freezes() : 0;
+  const int64_t bytes = !can_shrink_ ? whole : shrinking ? std::llround(kept_against_freezes()) : 0;
   return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(path_.room()) ||
          budget_.available_for_repairs(upkeep_bytes_per_s, now) < bytes;
 }

@@ -1,4 +1,5 @@
-// Chooses which requests are worth their bytes. It grants and spends nothing.
+// Chooses which requests are worth their bytes, and whether a small frame is worth the budget that it does
+// not earn. It grants and spends nothing.
 //
 // Of the receivers that miss parts of a frame, it picks the set that gains most at the market's price. They
 // share the uploads, so a frame too dear for one may be worth it for three; and what is already granted is
@@ -15,10 +16,20 @@ namespace sidelink::car {
 
 class Buyer {
  public:
+  // How one receiver is faring.
+  struct Link {
+    double burst_loss = 0;  // the share of packets that a burst is taking, or 0
+    Duration since_shown{};
+  };
+  using Links = absl::InlinedVector<Link, kReceiversMax>;
+
   Buyer(Context& context, const Budget& budget, const SenderPath& path, bool can_shrink)
       : context_(context), budget_(budget), path_(path), can_shrink_(can_shrink) {}
 
-  void set_receivers(size_t count) { receivers_ = count; }
+  void set_links(Links links) { links_ = std::move(links); }
+
+  // Whether the frames that would be seen, unaided or repaired, are worth the income of that interval.
+  bool worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instant now);
 
   // The others are refused, each with its reason.
   Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
@@ -28,9 +39,6 @@ class Buyer {
 
   // Whether a request for a whole frame like this one would be refused, and so is not worth paying for.
   bool large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const;
-
-  // Small frames, and their repairs, may use this last part of the budget only when a freeze is near.
-  int64_t kept_against_freezes() const;
 
  private:
   struct Deal {
@@ -42,16 +50,19 @@ class Buyer {
     double waste() const { return static_cast<double>(bytes) * (1 - chance); }  // expected
   };
 
+  double market_price(double upkeep_bytes_per_s, Instant now);
   double price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
   std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, int64_t available) const;
   double draw(const SentFrame& frame) const;
+  double leg_bytes() const;  // what one leg of a full packet's repair is billed
+  double kept_against_freezes() const;
   double income(Duration span) const { return budget_.income_per_s() * to_seconds(span); }
 
   Context& context_;
   const Budget& budget_;
   const SenderPath& path_;
   bool can_shrink_;
-  size_t receivers_ = 1;
+  Links links_;
   Market market_;
   double waste_left_ = 0;  // how many bytes may still be expected to come late
 };

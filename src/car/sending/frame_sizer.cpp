@@ -1,19 +1,15 @@
 #include "car/sending/frame_sizer.h"
 
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "base/frame.h"
+
 namespace sidelink::car {
 namespace {
 
 // In a mild burst a frame may have more than one packet, so long as it is expected to lose only this many.
 constexpr double kPacketsLostPerFrame = 0.3;
-
-// In a heavier burst than this, a small frame that cannot be repaired is not worth the income that it gives
-// up.
-constexpr double kLossUnaidedMax = 0.7;
 
 // For how long one receiver's bad link may soften the picture of the others. A pause ends a stretch.
 constexpr Duration kStretchMax = 4800ms;
@@ -72,11 +68,7 @@ void FrameSizer::gauge_radio(size_t queue_bytes, Instant capture, Duration inter
 size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Conditions& conditions) {
   const std::span<const double> losses = conditions.burst_losses;
   const auto troubled = std::ranges::count_if(losses, [](double loss) { return loss > 0; });
-  if (troubled == 0 || conditions.repairs_capped || conditions.room < conditions.kept) return 0;
-  const double loss_mean = std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(troubled);
-  const bool repairable =
-      conditions.room_for_repairs - conditions.kept >= (1 + troubled) * conditions.packet_leg_bytes;
-  if (loss_mean > kLossUnaidedMax && !repairable) return 0;
+  if (troubled == 0 || !conditions.worthwhile) return 0;
   if (troubled < std::ssize(losses)) {
     if (!may_soften(capture)) return 0;
     softened_.push_back({capture, interval});

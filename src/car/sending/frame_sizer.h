@@ -2,8 +2,8 @@
 //
 // In a collision burst a frame of many packets never arrives whole, and costs far more to repair than the cap
 // allows. A frame of one packet often arrives, and is cheap when it does not. But a small frame also earns
-// little budget, so frames shrink only while the budget can bear both that and their repair. They also shrink
-// to what the radio can carry, when its queue has not emptied since the last frame.
+// little budget, so frames shrink only while the budget can bear that, and has no better use. They also
+// shrink to what the radio can carry, when its queue has not emptied since the last frame.
 #pragma once
 
 #include <deque>
@@ -20,10 +20,7 @@ class FrameSizer {
     std::span<const double> burst_losses;  // for each receiver, the share that a burst is taking, or 0
     size_t radio_queue_bytes = 0;
     int64_t room = 0;  // what the budget would have left in every window, were the frame to earn nothing
-    int64_t room_for_repairs = 0;
-    int64_t kept = 0;              // of both, saved for when a display is about to go blank
-    int64_t packet_leg_bytes = 0;  // what one leg of a full packet's repair is billed
-    bool repairs_capped = false;   // a receiver in a burst has had all the repairs that it may this second
+    bool worthwhile = false;  // what a small frame would save of a burst is worth that loss of income
   };
 
   explicit FrameSizer(double nominal_bytes_per_s) : nominal_(nominal_bytes_per_s) {}

@@ -9,37 +9,47 @@ constexpr Duration kFirstPacketSeen = 6ms;
 // A receiver that has not been heard for this long cannot ask for a repair either.
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
-// However dear repairs are, a receiver is owed a cheap one this often. Only repairs show that a path carries
-// them.
-constexpr Duration kRepairGapMax = kFailoverMax;
+// Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
+// price, even from the reserve for a failover. Only repairs show that a path carries them, and in a thin
+// stream upkeep and that reserve can leave nothing else, for good.
+constexpr Duration kWaitMax = kFailoverMax;
 constexpr size_t kCheapPacketsMax = 2;
 
+double burst_loss(const Watcher& watcher, Instant now) {
+  return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
+}
+
 }  // namespace
+
+Buyer::Links Granter::links(Instant now) {
+  Buyer::Links links;
+  for (const Watcher& watcher : audience_.watchers())
+    links.push_back({burst_loss(watcher, now), now - shown_[watcher.car]});
+  return links;
+}
 
 size_t Granter::size_wanted(Instant capture) {
   if (!sizer_.can_shrink()) return 0;
   absl::InlinedVector<double, kReceiversMax> losses;
   bool capped = false;
-  bool urgent = false;
   bool trouble = context_.radio_queue_bytes > 0 || sizer_.radio_bytes_per_s();
   for (const Watcher& watcher : audience_.watchers()) {
-    losses.push_back(capture - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0);
+    losses.push_back(burst_loss(watcher, capture));
     capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + kFrameDeadline / 5) == 0);
-    urgent = urgent || (losses.back() > 0 && capture - shown_[watcher.car] > kFreezeNear);
     trouble = trouble || losses.back() > 0;
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
   if (!trouble || (context_.policy().repair && !(funded && path_.covers_a_search(capture)))) return 0;
-  const size_t bytes = sizer_.choose(
-      capture,
-      {.burst_losses = losses,
-       .radio_queue_bytes = context_.radio_queue_bytes,
-       .room = budget_.available_for_shrinking(audience_.upkeep_bytes_per_s(), capture),
-       .room_for_repairs = budget_.available_for_repairs(audience_.upkeep_bytes_per_s(), capture),
-       .kept = urgent ? 0 : buyer_.kept_against_freezes(),
-       .packet_leg_bytes = static_cast<int64_t>(wire::kDatagramBytesMax + context_.policy().overhead_bytes),
-       .repairs_capped = capped && !context_.policy().direct_resend});
+  const double upkeep = audience_.upkeep_bytes_per_s();
+  const Duration interval = std::min(capture - last_capture_, kCaptureGapMax);
+  buyer_.set_links(links(capture));
+  const size_t bytes =
+      sizer_.choose(capture, {.burst_losses = losses,
+                              .radio_queue_bytes = context_.radio_queue_bytes,
+                              .room = budget_.available_for_shrinking(upkeep, capture),
+                              .worthwhile = (!capped || context_.policy().direct_resend) &&
+                                            buyer_.worth_shrinking(interval, upkeep, capture)});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;
 }
@@ -52,7 +62,6 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
   };
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
-  std::erase_if(granted_at_, gone);
   std::erase_if(waiting_since_, gone);
   quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
@@ -79,7 +88,6 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
     const double usual_bytes = budget_.stream_bytes_per_s() * to_seconds(std::min(gap, kCaptureGapMax));
     frames_.back().airtime_spare = usual_bytes - static_cast<double>(frame.bytes.size());
   }
-  buyer_.set_receivers(audience_.watchers().size());
   resender_.earn(frame.bytes.size(), budget_.stream_bytes_per_s());
 }
 
@@ -120,16 +128,16 @@ void Granter::decide(Instant now) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
-        ask.owed = !ask.in_burst && ask.wanted.size() <= kCheapPacketsMax &&
-                   now - granted_at_[ask.car] > kRepairGapMax;
         const Instant waiting_since = waiting_since_.try_emplace(ask.car, now).first->second;
-        ask.overdue = ask.owed && now - waiting_since > kRepairGapMax;
+        ask.guaranteed =
+            !ask.in_burst && ask.wanted.size() <= kCheapPacketsMax && now - waiting_since > kWaitMax;
         asks.push_back(&ask);
       }
     }
     // After a move, the stream's relay has nothing that was uploaded before.
     for (SentPacket& packet : frame.packets)
       if (packet.uploaded_to != path_.site()) packet.uploaded_to = kNoSite;
+    buyer_.set_links(links(now));
     const Asks chosen = buyer_.choose(frame, asks, audience_.upkeep_bytes_per_s(), now);
     if (!chosen.empty()) grant(frame, chosen, now);
   }
@@ -206,7 +214,6 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   }
   for (Ask* ask : asks) {
     quota_.note_granted(ask->car, ask->wanted.size(), now);
-    granted_at_[ask->car] = now;
     waiting_since_.erase(ask->car);
     ask->wanted.clear();
   }

@@ -48,6 +48,7 @@ class Granter {
   bool large_refused(Instant now) const;
 
  private:
+  Buyer::Links links(Instant now);
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
   void grant(SentFrame& frame, const Asks& asks, Instant now);
@@ -61,8 +62,7 @@ class Granter {
   RepairQuota quota_;
   std::map<CarId, JourneyHistory> journeys_;
   std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
-  std::map<CarId, Instant> granted_at_;     // each receiver's last repair
-  std::map<CarId, Instant> waiting_since_;  // each receiver's first request since then
+  std::map<CarId, Instant> waiting_since_;  // each receiver's first request since its last repair
   Buyer buyer_;
   Resender resender_;
   std::deque<SentFrame> frames_;

@@ -2,7 +2,8 @@
 //
 // The budget cannot buy every frame, so it should buy the cheapest. The market remembers at what prices
 // frames have been on offer, and names the highest at which buying them all is not too likely to run the
-// budget dry, either soon or within the window. Nothing in it depends on the bit rate or the cap.
+// budget dry, at once, soon or within the window. A dry budget must refuse even the cheapest frames, so the
+// dearer a frame is, the less of that risk it is worth.
 #pragma once
 
 #include <array>
@@ -13,14 +14,17 @@ namespace sidelink::car {
 
 class Market {
  public:
-  static constexpr std::array<Duration, 2> kHorizons{1500ms, 8s};
+  static constexpr std::array<Duration, 4> kHorizons{0ms, 500ms, 1500ms, 8s};
   using Supply = std::array<double, kHorizons.size()>;  // the bytes that can be spent within each
 
   // A frame worth `value` could have been rescued for one receiver with `bytes`, whether or not it was.
-  void observe(double bytes, double value, bool in_burst, Instant now);
+  void observe(double bytes, double value, Instant now);
 
-  // The most to pay for a frame.
+  // The most to pay for each unit of value.
   double price(const Supply& supply, Instant now);
+
+  // What the frames on offer are worth on average: more than 1 where later frames refer to them.
+  double usual_value() const;
 
  private:
   static constexpr size_t kBins = 48;
@@ -29,20 +33,15 @@ class Market {
   struct Demand {
     double bytes = 0;
     double squares = 0;  // of each offer's bytes, which gives the variance of their sum
-
-    void add(const Demand& other, double times = 1);
-    void fade(double kept);
   };
 
   void age(Instant now);
 
-  // Fades come steadily, but a burst says little beyond its own end.
-  std::array<Demand, kBins> steady_{};
-  std::array<Demand, kBins> burst_{};
+  std::array<Demand, kBins> demand_{};
+  double offers_ = 0;  // their count and their total value, fading too
+  double values_ = 0;
   Instant began_ = kNever;
   Instant aged_at_;
-  Instant burst_began_ = kLongAgo;
-  Instant burst_seen_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

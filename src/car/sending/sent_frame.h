@@ -30,10 +30,9 @@ struct Ask {
   Duration decode_time{};
   Duration since_shown{};
 
-  double chance = 0;     // of a repair being in time, as last judged
-  double value = 0;      // in frames, when it was first priced
-  bool owed = false;     // it is cheap, and its receiver has had no repair for long
-  bool overdue = false;  // it is owed, and its receiver has been asking in vain for as long
+  double chance = 0;        // of a repair being in time, as last judged
+  double value = 0;         // in frames, when it was first priced
+  bool guaranteed = false;  // it is cheap, and its receiver has long been asking in vain
   bool refused = false;
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
