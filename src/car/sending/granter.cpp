@@ -129,8 +129,7 @@ void Granter::decide(Instant now) {
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
         const Instant waiting_since = waiting_since_.try_emplace(ask.car, now).first->second;
-        ask.guaranteed =
-            !ask.in_burst && ask.wanted.size() <= kCheapPacketsMax && now - waiting_since > kWaitMax;
+        ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting_since > kWaitMax;
         asks.push_back(&ask);
       }
     }

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kTimeLeftMin = 3ms;
 constexpr double kSavedSeconds = 12;  // of airtime, for a burst
 
+// A full frame in a burst needs round after round of resends. One that would take more than this share of the
+// saved airtime gets none, which leaves it to milder bursts, and to fades.
+constexpr double kFrameShareMax = 0.1;
+
 // On a crowded channel resends cause more loss than they mend. A burst passes, so it counts for less.
 constexpr double kDamagedShareMax = 0.3;
 constexpr double kDamageMemoryFrames = 150;
@@ -51,6 +55,8 @@ bool Resender::try_first(SentFrame& frame, const Ask& ask, Instant now) {
     due.push_back(&packet);
     bytes += static_cast<double>(packet.bytes.size());
   }
+  if (ask.in_burst && !frame.small && bytes > (1 - ask.burst_loss) * kFrameShareMax * bytes_left_)
+    return false;
   const auto copies = frame.small ? std::lround(1 / std::max(1 - ask.burst_loss, 1 / kCopiesMax)) : 1;
   bytes *= static_cast<double>(copies);
   double& allowance = bytes <= frame.airtime_spare ? frame.airtime_spare : bytes_left_;
