@@ -16,6 +16,20 @@ struct BuyerTest : testing::Test {
     return ask.value;
   }
 
+  // Ten seconds of video, and of its income this share spent.
+  void stream(double spent) {
+    for (int frame = 0; frame < 250; ++frame) {
+      now += 40ms;
+      budget.on_frame(now, 20'000, now);
+      budget.spend(std::llround(1600 * spent));
+    }
+  }
+
+  bool shrinks(Buyer::Links links) {
+    buyer.set_links(std::move(links));
+    return buyer.worth_shrinking(40ms, 0, now);
+  }
+
   SeededEntropy entropy{1};
   wire::Fleet fleet{entropy};
   Context context{.config = {.city = std::make_shared<wire::City>(wire::City{1, wire::grid_sites(1)})},
@@ -38,6 +52,20 @@ TEST_F(BuyerTest, AFrameIsWorthMoreTheMoreFramesNeedIt) {
 TEST_F(BuyerTest, InABurstTheFramesThatNeedItCountForLittle) {
   EXPECT_GT(value(29, true), value(0, true));
   EXPECT_LT(value(29, true), value(29, false) / 2);
+}
+
+TEST_F(BuyerTest, WithBudgetToSpareAnyBurstIsWorthASmallFrame) {
+  stream(0);
+  EXPECT_TRUE(shrinks({{0.98}}));
+  EXPECT_FALSE(shrinks({{0}, {0}, {0}}));
+}
+
+TEST_F(BuyerTest, WithNoneToSpareOnlyABurstThatSmallFramesGetThroughIs) {
+  stream(0.98);
+  EXPECT_TRUE(shrinks({{0.2}, {0.2}, {0.2}}));
+  EXPECT_FALSE(shrinks({{0.9}, {0.9}, {0.9}}));
+  EXPECT_FALSE(shrinks({{0.7}}));
+  EXPECT_TRUE(shrinks({{0.7, kFreeze}}));
 }
 
 }  // namespace

@@ -215,21 +215,17 @@ TEST(Pricing, AChainedFrameIsWorthTheFramesUntilTheNextKeyOnceKeysKeepARhythm) {
 struct MarketTest : testing::Test {
   MarketTest() {
     for (; now < kBegin + 1min; now += 100ms) {
-      market.observe(2000, 1, false, now);
-      market.observe(30'000, 1, false, now);
+      market.observe(2000, 1, now);
+      market.observe(30'000, 1, now);
     }
   }
 
   // With this many times what the cheap frames take.
-  double price(double supply, Duration later = 0s) {
+  double price(double supply) {
     Market::Supply bytes{};
     for (size_t i = 0; i < bytes.size(); ++i)
-      bytes[i] = supply * 10 * 2000 * to_seconds(Market::kHorizons[i]);
-    return market.price(bytes, now + later);
-  }
-
-  void burst(int frames) {
-    for (int frame = 0; frame < frames; ++frame) market.observe(15'000, 1, true, now += 33ms);
+      bytes[i] = supply * 10 * 2000 * to_seconds(Market::kHorizons[i] + kCaptureGapMax);
+    return market.price(bytes, now);
   }
 
   Market market;
@@ -238,9 +234,9 @@ struct MarketTest : testing::Test {
 
 TEST_F(MarketTest, TheCheapestFramesAreBoughtFirst) {
   EXPECT_LT(price(-1), 2000);
-  EXPECT_NEAR(price(0.5), 2000, 400);
+  EXPECT_NEAR(price(1), 2000, 600);
   EXPECT_NEAR(price(8), 30'000, 6000);
-  EXPECT_GT(price(30), 100'000);
+  EXPECT_GT(price(60), 100'000);
 }
 
 TEST_F(MarketTest, MoreSupplyNeverLowersThePrice) {
@@ -250,14 +246,26 @@ TEST_F(MarketTest, MoreSupplyNeverLowersThePrice) {
 }
 
 TEST_F(MarketTest, AShortageSoonLowersThePriceHoweverMuchComesLater) {
-  EXPECT_LT(market.price({10'000, 1e9}, now), 3000);
+  EXPECT_LT(market.price({0, 10'000, 1e9, 1e9}, now), 3000);
 }
 
-TEST_F(MarketTest, ABurstLowersThePriceOnlyWhileItLasts) {
-  const double usual = price(8);
-  burst(30);
-  EXPECT_LT(price(8), usual * 2 / 3);
-  EXPECT_GT(price(8, 3s), usual * 0.9);
+TEST_F(MarketTest, ADearFrameIsWorthLessRiskThanACheapOne) {
+  // Nothing is on offer between the two prices, so the risk is the same for any price between them.
+  const double tight = price(1.5);
+  const double easier = price(2.5);
+  EXPECT_GT(tight, 3000);
+  EXPECT_GT(easier, 1.5 * tight);
+  EXPECT_LT(easier, 25'000);
+}
+
+TEST_F(MarketTest, FramesThatAreAllWorthMoreGetTheSameBytes) {
+  Market chained;
+  for (Instant at = kBegin; at < now; at += 100ms) {
+    chained.observe(2000, 10, at);
+    chained.observe(30'000, 10, at);
+  }
+  const Market::Supply supply{8000, 28'000, 68'000, 328'000};
+  EXPECT_NEAR(10 * chained.price(supply, now) / market.price(supply, now), 1, 0.1);
 }
 
 }  // namespace

@@ -371,7 +371,7 @@ TEST_F(Resend, KeepsToItsAirtimeCap) {
 
 TEST_F(Resend, StopsWhileMostFramesAreDamagedAndThenResumes) {
   lose_a_packet_of_every(1);
-  trip->run(10s);
+  trip->run(15s);
   const auto before = trip->sent[Kind::kResend];
   trip->run(3s);
   EXPECT_EQ(trip->sent[Kind::kResend], before);

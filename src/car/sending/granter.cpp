@@ -66,9 +66,11 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
   quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
+  const size_t in_burst = std::ranges::count_if(
+      audience_.watchers(), [&](const Watcher& watcher) { return burst_loss(watcher, now) > 0; });
   for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
     buyer_.learn_from(frames_.front(), now);
-    resender_.learn_from(frames_.front(), audience_.watchers().size());
+    resender_.learn_from(frames_.front(), audience_.watchers().size(), in_burst);
   }
   const Duration took = now - frame.capture;
   const Duration usual = encode_time_.value_or(took);

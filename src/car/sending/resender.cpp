@@ -14,10 +14,12 @@ constexpr double kSavedSeconds = 12;  // of airtime, for a burst
 // saved airtime gets none, which leaves it to milder bursts, and to fades.
 constexpr double kFrameShareMax = 0.1;
 
-// On a crowded channel resends cause more loss than they mend. A burst passes, so it counts for less.
+// On a crowded channel resends cause more loss than they mend. A burst passes, so its frames count for less,
+// whatever their size. One that goes on is crowding too.
 constexpr double kDamagedShareMax = 0.3;
-constexpr double kDamageMemoryFrames = 150;
+constexpr double kDamageMemoryFrames = 300;
 constexpr double kBurstDamage = 0.4;
+static_assert(kBurstDamage > kDamagedShareMax);
 
 // A small frame leaves the air free, so it is sent as often as should get one copy through, up to this.
 constexpr double kCopiesMax = 4;
@@ -30,13 +32,14 @@ void Resender::earn(size_t frame_bytes, double stream_bytes_per_s) {
                          share * kSavedSeconds * stream_bytes_per_s);
 }
 
-void Resender::learn_from(const SentFrame& frame, size_t receivers) {
-  double damaged = 0;
+void Resender::learn_from(const SentFrame& frame, size_t receivers, size_t in_burst) {
+  double damaged = kBurstDamage * static_cast<double>(in_burst);
   for (const Ask& ask : frame.asks) {
-    if (std::count(ask.lost.begin(), ask.lost.end(), true) > 0) damaged += ask.in_burst ? kBurstDamage : 1;
+    if (!ask.in_burst && std::count(ask.lost.begin(), ask.lost.end(), true) > 0) ++damaged;
   }
+  frames_seen_ = std::min(frames_seen_ + 1, kDamageMemoryFrames);
   damaged_share_ +=
-      (damaged / static_cast<double>(std::max<size_t>(receivers, 1)) - damaged_share_) / kDamageMemoryFrames;
+      (damaged / static_cast<double>(std::max<size_t>(receivers, 1)) - damaged_share_) / frames_seen_;
 }
 
 bool Resender::try_first(SentFrame& frame, const Ask& ask, Instant now) {
