@@ -121,11 +121,16 @@ The checker was wrong about three, and is corrected.
 - Seeds 1058386 and 1093047: nobody joined for the first 1.8 and 2.7 s, so no frame was sent. The meter counts those frames as due, but
   they are in no stream, and no car reports them. So the ledger's missed share leaves out that wait, and `frames.missed_share` includes it.
 
-Four still fail.
+The lab was wrong about three more, which were mended later.
 
 - Seed 9203983: a relay is replaced 0.15 s after five lost repairs, and killed while still frozen. That is its last second of running, but the
-  records give the freeze as 1 µs. A longer pause would also excuse the replacement, so the records must first tell the two processes apart.
-- Seeds 1041289 and 1064964: slow-disk faults overlap at one site of three, for syncs of 3.7 and 4.2 s, and another site loses its disk. The
-  emulator fixes a sync's length when it is queued, so two such syncs run on through the healed time. Without the overlap, acknowledgements
-  resume 4 and 6 s sooner.
+  records gave the freeze as 1 µs. A longer pause alone would have excused too much: the records also gave the replacement's end as the
+  site's death, so whatever was lost just before any replacement would have passed. Since d2ab43c they say which process a fault strikes. That
+  also ends two wrong excuses, for a replacement that lasts under a second, and for what the first process had on its own disk.
+- Seeds 1041289 and 1064964, and later 3000517: slow-disk faults overlap at one site of three, for syncs of 3 to 4 s, and another site loses its
+  disk. The simulator fixed a sync's length when it was queued. So in 3000517 a second sync of 3.2 s began 2.9 s after the fault had ended, and no
+  acknowledgement came in the healed time. Since 67512d1 a sync is as slow as the disk is when it begins, as in a real run. The product did not change.
+
+One was left as it was, and later changes have moved its timing.
+
 - Seed 1041996: two reports in a row are lost on the uplink, and the run ends 0.5 s after the third.

@@ -68,6 +68,9 @@ asks every home, and fails if any majority lacks the entry. It passed on its fir
 | a vote counted after its disk was lost | seed 37 |
 | SQLite's sync turned off | by the power loss test, with a real process killed |
 
+There are twelve patches now, and the script catches all. It had not been run whole since the later ones came, and its filter lacked the directed test for a query
+that does not write back. A model that finds nothing takes a quarter of an hour, so the directed tests now go first. They catch eight, and the closing model four.
+
 ## What the model found after all
 
 After a change that only altered timing, seed 4000006 lost an acknowledged entry. The rule that a home may catch up from "all the other homes", in any state, was wrong,

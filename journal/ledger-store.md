@@ -56,6 +56,15 @@ the car-days that differ.
 One car with no dates first meant seeking in all 65,536 possible days, which we judged cheap enough. The simulator's audit asks just that, and it took 60% of the simulator's time. It now lists
 the days that exist (f53c009).
 
+A query of the whole fleet costs six relays about 0.55 s of processor time, and the command 0.35 s, even if the ledger is empty. Each of 256 shards is asked for its closed days,
+its entries and its closed days again, at three homes: 2,304 HTTPS requests of about 0.25 ms. Nearly half of a relay's share is the kernel, and an eighth SQLite. Only a request
+that covers many shards would mend that. We did not build one, since a real fleet's month takes 5 s and this is a small part of it.
+
+One car's query spent about half its processor time in TLS handshakes, and made them one after another. Our machine's OpenSSL settings prefer P-384, which is slow; we left that choice to the host.
+Since 2bd354c the homes are asked at the same time at every step. At 18 months' size (`ledger_bench DIR --closed-days 548 --homes 3 --seconds 2 --queries-only`) the median fell from
+42 to 27 ms. The worst of 100 was 66 ms before and 75 after, so it follows the machine's load (30 to 44, on 32 cores) more than the code. That is one run of each. Most of the rest is decoding the log of recent
+writes, which every question about entries reads whole.
+
 ## Damage
 
 SQLite does not checksum its pages. Here one flipped bit would be worse than usual: merging takes the larger total, so a total that grew by accident would spread to all five homes and never

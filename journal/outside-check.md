@@ -135,8 +135,8 @@ judges each receiver alone, and sends one kind of convoy through the car's own e
 | a relay that restarted 3 days behind overruled a car whose clock was right | 24 kB billed twice and under a wrong day, in 1 of 5 short runs | mended in ab7bd43 |
 | a dark camera's sender went silent on cellular | no repair path for 3.0 s in one run, and 4.2 s in another | mended in 129e84e; the second run's seed then passed |
 | a camera that stays 2.5 s behind | 188 frames shown 2.5 s old | **left**, and stated in docs/video.md. It is against promise 1 |
-| a relay 3 days behind and a car 40 days ahead, at once | 32 kB billed twice | **left**, and stated in docs/ledger.md. It is against promise 4 |
-| a query of an almost empty ledger takes about 0.6 s of processor time, and a close 5 s | queries took 2 to 5 s for 9 s after the last fault, on six busy cores | **left**. No total was wrong |
+| a relay 3 days behind and a car 40 days ahead, at once | 32 kB billed twice | mended in 13e8462; see [the dates](usage-dates.md#two-wrong-clocks) |
+| a query of an almost empty ledger takes about 0.6 s of processor time, and a close 5 s | queries took 2 to 5 s for 9 s after the last fault, on six busy cores | **left**; [the cause](ledger-store.md#queries) is known. No total was wrong |
 
 The 2.5 s lag and the two wrong clocks were single trials. They are not in the standing plan, so a pass says nothing about them.
 

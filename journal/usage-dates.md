@@ -1,7 +1,8 @@
 # Whose clock dates a byte
 
-**Decision.** Bytes belong to the day on which they were sent. Whoever sends a datagram decides its day, and says so in two bits of
-the header. A relay takes the time from its own clock unless its cars outvote it, and cars follow their relay. Built in 6a24323.
+**Decision.** Bytes belong to the day on which they were sent. Whoever sends a datagram decides its day, and names it in
+the header. A relay takes the time from its own clock unless its cars outvote it, and cars follow their relay. Built in 6a24323, and made proof against any
+number of wrong clocks in 13e8462.
 
 ## The problem
 
@@ -13,7 +14,7 @@ If they do not, the larger of their two counts is taken twice, once in each day.
 
 ## The same day at both ends
 
-Only the last of these was built. The others fell to an argument, not a measurement.
+Only the last of these was built at first. The others fell to an argument, not a measurement.
 
 | option | why not, or why |
 | --- | --- |
@@ -22,9 +23,31 @@ Only the last of these was built. The others fell to an argument, not a measurem
 | a session has one day, and cars attach anew at midnight | 40,000 handshakes in one second, and a lost answer is still filed twice |
 | the receiving end does not count near midnight | it needs clocks that agree to within the guard, and removes the second copy just then |
 | bill the difference of running totals over days | a day's total could fall when an earlier one grows |
-| **the day modulo 3 in each datagram** | exact, costs no byte, and holds while the two ends are within a day of each other |
+| the day modulo 3 in each datagram | costs no byte, but holds only while the two ends are within a day of each other |
 
 The ledger's key did not change: a row is filed under the stream's id with the day of its bytes in the top 16 bits.
+
+### Two wrong clocks
+
+The outside check ran a relay 3 days behind with its only car 40 days ahead, and saw 32 kB billed twice. We had taken that for a corner. But when
+most clocks of a small city jumped about (`ManyWrongClocks`), 7 of 12 seeds billed bytes twice, and the worst bill was 26% too high.
+
+| option | why not, or why |
+| --- | --- |
+| a date for each site in the car, and a relay ends its sessions when its date jumps | not built. Datagrams in flight at the jump still split, and a change of date would cost a failover |
+| both ends carry the handshake's time forward, and keep the two bits | not built. It still rests on clocks: a suspended machine's monotonic one loses days |
+| two more bytes in every datagram | not built. An upload is already 1,232 bytes, so every packet would shrink |
+| **the whole day in the top 16 bits of the datagram's stream** | those bits held the day on which the stream began, which nothing needed. Each end files under the very key that the datagram carries, so no clock comes into it. The attach lost a byte |
+
+It also removed a rule at both ends. A date could not change while datagrams were queued, since one that is taken back must come off its own day.
+Now that day is read from the datagram.
+
+A whole day would let altered software put its uplinks in any year. So a car dates each session by the time that its handshake gave, and the
+relay drops what is over a day from that, as `misdated`. The test is against the session's time and not the relay's present date, so an honest
+car's repairs never stop because a clock jumped.
+
+All 12 seeds now pass. So did the ledger in 1,500 search seeds from 13000000, with the search altered to give every seed many wrong clocks on top of its faults.
+The search as it stands does that in some seeds.
 
 ## Which clock
 
@@ -43,7 +66,8 @@ to do the same. 5 of 300 seeds then billed one twice: with many wrong clocks two
 only the car counts those bytes.
 
 Seed 7502793 found its relative. A car stored a handshake without a date, learnt the date, reported it, and was killed before its next store.
-The next run dated the stored copy after midnight. Such bytes now wait 1.5 s before they are reported.
+The next run dated the stored copy after midnight. Such bytes then waited 1.5 s before they were reported, which a slow or failing disk could outlast.
+Since 725a0cf they wait until the driver says that the dated copy is on the disk, and not at all if no undated one was ever stored.
 
 The outside check found another. A car's peer had had a wrong clock when they met, and the car then came alone to a relay that had restarted three days behind. Three
 clocks disagreed, so the relay's stood, and 24 kB were billed twice. A car whose own clock has been confirmed, by a relay too, now brings that as its witness. A wrong relay
@@ -59,7 +83,5 @@ its age is logged with both dates, and counted apart.
 
 - A car whose clock disagrees with its peer's, and which stops before any relay answers, files its unanswered handshakes under its next drive.
 - Two cars that are wrong in the same way outvote a relay that has no others. So does one with altered software, until a second car attaches.
-- A relay 3 days behind and its only car 40 days ahead: no two clocks agree, the car takes the relay's date to its next relay, and the
-  day mark cannot span that gap. The outside check saw 32 kB billed twice. A date for each site in the car would mend this case, but
-  not a relay that is outvoted in mid-session; that also needs the relay to end its sessions when its date jumps. Neither is built.
+- With two or more wrong clocks, bytes can be under a wrong day. A session keeps a wrong date for its uplinks until the next handshake.
 - A clock that is under 5 s off is believed.

@@ -89,7 +89,7 @@ The price in trust: a car with altered software can raise the relays' count of i
 
 Seeds 9,100,000 to 9,101,199, 9,200,000 to 9,205,999 and 9,300,000 to 9,309,999, on this change as it was being finished, had one ledger finding. In 9203983 a relay sent five
 repairs that were lost, was frozen by a `replace` 150 ms later, and was killed before it woke. That is its last second of running, which the promise leaves aside, but the records
-give a replaced process's freeze as one microsecond. We left the checker as it is, so that seed still fails.
+give a replaced process's freeze as one microsecond. [That is now mended](ledger-completeness.md#seven-seeds-from-later-searches).
 
 Entries that come after their car's day has been rolled up used to be dropped in silence. Each home now counts and logs those that no details cover. It cannot tell a repeat
 from a new count by then, so a restored old backup raises the alert too.
