@@ -67,6 +67,8 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   follow_modem();
   Result<> outcome = core_.send_frame(frame, now());
   transmit();
+  links_.cellular.look_at_network();
+  follow_modem();
   wake(clock_.deadline_to_system(core_.next_wakeup()));
   return outcome;
 }
@@ -96,6 +98,8 @@ Instant CarProcess::cycle() {
   for (ReceivedFrame& frame : frames_) on_frame_(std::move(frame));
   frames_.clear();
   if (on_key_wanted_ && key_wanted()) on_key_wanted_();
+  links_.cellular.look_at_network();
+  follow_modem();
 
   if (!drained) return kLongAgo;
   return clock_.deadline_to_system(std::min(core_.next_wakeup(), now_ + (modem_up_ ? kIdleMax : kModemPoll)));

@@ -8,6 +8,8 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kLookGap = 20ms;
+// Longer than the time between frames, so that a look's tenth of a millisecond delays none of them.
+constexpr Duration kLookAgeMax = 100ms;
 constexpr size_t kRelaysTriedAtOnce = 4;
 
 }  // namespace
@@ -33,19 +35,24 @@ Modem::Modem(const UdpOptions& options, std::unique_ptr<UdpSocket> socket, Route
 
 // One that would go nowhere is reported as unsent, and so is not billed.
 void Modem::send(const Address& to, ByteView bytes, Instant send_by) {
+  look_at_network();
   socket_->send(to, bytes, is_up() && reaches(to) ? send_by : kLongAgo);
 }
 
 bool Modem::is_up() {
-  if (const Instant now = system_now(); now >= look_due_) {
-    look_due_ = now + kLookGap;
-    reached_.reset();
-    if (std::string trouble = find_trouble(); trouble != trouble_) {
-      trouble_ = std::move(trouble);
-      trouble_.empty() ? spdlog::info("cellular is back") : spdlog::warn("no repairs: {}", trouble_);
-    }
-  }
+  if (system_now() - looked_at_ >= kLookAgeMax) look_at_network();
   return trouble_.empty();
+}
+
+void Modem::look_at_network() {
+  const Instant now = system_now();
+  if (now - looked_at_ < kLookGap) return;
+  looked_at_ = now;
+  reached_.reset();
+  if (std::string trouble = find_trouble(); trouble != trouble_) {
+    trouble_ = std::move(trouble);
+    trouble_.empty() ? spdlog::info("cellular is back") : spdlog::warn("no repairs: {}", trouble_);
+  }
 }
 
 std::string Modem::find_trouble() {

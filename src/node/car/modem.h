@@ -15,7 +15,7 @@ class Modem final : public Port {
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
   void set_service(bool available) {
     service_ = available;
-    look_due_ = kLongAgo;
+    looked_at_ = kLongAgo;
   }
 
   int descriptor() const override { return socket_->descriptor(); }
@@ -24,6 +24,7 @@ class Modem final : public Port {
   void flush() override { socket_->flush(); }
   std::span<const size_t> unsent() const override { return socket_->unsent(); }
   bool is_up() override;
+  void look_at_network() override;
   PortCounters counters() const override { return socket_->counters(); }
 
   // The handler is told when IPv4 begins or ceases to leave the car as IPv6, and at once how it is now.
@@ -52,7 +53,7 @@ class Modem final : public Port {
   bool translated_ = false;
   std::function<void(bool)> on_translation_ = [](bool) {};
   std::string trouble_;
-  Instant look_due_ = kLongAgo;
+  Instant looked_at_ = kLongAgo;
 };
 
 }  // namespace sidelink::node

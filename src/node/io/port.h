@@ -50,6 +50,8 @@ class Port {
 
   // False while the interface has no carrier, or sends fail for want of a network.
   virtual bool is_up() { return true; }
+  // Brings is_up() up to date, if that takes time. Call it when no frame is waiting.
+  virtual void look_at_network() {}
   virtual PortCounters counters() const { return {}; }
 };
 
