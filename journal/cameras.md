@@ -54,11 +54,13 @@ every 5 s, which works, would look the same.
 
 ## Lag, drift and counted timestamps
 
+This is how it stood at f9f2ca3. The next section has today's rules.
+
 An encoder that falls behind and a camera that slows down while adding a fixed step to its timestamps send the very same packets. The first
 must be withheld for ever, and the second forgiven. No rule can be right for both, so ours goes by what is likely, and errs toward withholding.
 
 The released rule let the offset slip by 0.2% always, which swallowed 80 ms in 18 s, and forgave any lag after a silence of 200 ms. Now slip is
-followed only while frames are on time, or as a small change in a steady lag. `capture_clock.h` has the table. What it gets wrong:
+followed only while frames are on time, or as a small change in a steady lag. What it got wrong:
 
 - An encoder that stays over 400 ms behind, or over 150 ms after falling back slowly, is forgiven, and its frames are stale.
 - A counting camera that drops a few frames, or pauses for less than 400 ms, is withheld from then on. The log names `counted_timestamps`.
@@ -68,6 +70,48 @@ the setting, so a jump is now forgiven only past 2 s. A slow fall of over 150 ms
 
 Taking the quickest frame as the standard failed on GStreamer's RTSP server, which sends its very first packet 51 ms ahead of its pace: nothing was ever shown. The standard is now
 set once two frames have come at their own pace. Decoded pictures are withheld until then, which also hides the burst of old frames that some servers send to a new client.
+
+## No lag is forgiven for its size
+
+The rules above left two holes in promise 1, and six unit tests failed on them before f12fb0f. A camera that stayed over 2 s behind was taken for one that
+had paused. A lag that crept past 150 ms at 10% or more was taken for a lower frame rate, and one that crept at under 0.2% for drift, without end.
+
+| evidence | what we found | so |
+| --- | --- | --- |
+| RTCP sender reports | We fed ffmpeg 5.1 (`-r 30 -f h264 -i - -c copy`) and GStreamer's `rtpbin` fresh frames with counted timestamps, and one second at 15 a second. In both, the reports' RTP time ran on with the wall clock, to the millisecond, and ended 500 ms further ahead of the frames. A real lag would give the same reports | not used: they would convict the very camera that must be forgiven |
+| a new RTSP session | it empties the session's queue, but not that of an encoder which all sessions share. Reopening after 3 s of silence was itself a hole, as it took a new standard | the clock is kept across sessions, and starts afresh only if the timestamps do. We ask for a session once, when even timestamps stand over 500 ms behind |
+| steps that differ | a skipped step, or jitter of two ticks, with no packet lost | such a camera is never forgiven anything but drift |
+| the shape of the fall | a sensor's lower rate is far lower, and lasts. An encoder with a backlog drains it, or skips | forgiven only after 450 ms at under 71% of the rate, if the lag then stands at just what those frames lost |
+| drift is steady from the start | a queue begins later | the allowance closes in on the measured rate: 8 ms over the time measured, plus 100 ppm |
+| a key frame request as a probe | not built: a quick answer says nothing of a queue ahead of the encoder | |
+
+Milliseconds of a growing lag that went unseen on frames young enough to send, in virtual time. The lag stops at 300.
+
+| it begins after | 0.03% | 0.05% | 0.1% | 0.2% | 0.3% | 1% | 10% and 20% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| any time, before | 300 | 300 | 300 | 300 | 13 | 3 | 300 |
+| 2 s | 300 | 300 | 300 | 300 | 13 | 3 | 1 |
+| 10 s | 300 | 300 | 70 | 6 | 3 | 1 | 0 |
+| 60 s | 20 | 5 | 2 | 1 | 1 | 0 | 0 |
+| 600 s | 4 | 2 | 1 | 0 | 0 | 0 | 0 |
+
+**The price.** Where nothing tells the two apart we now withhold. A counting camera on plain RTP stays withheld after a pause of under 30 s, after a spell
+at 25 frames a second, and for as long as a lower rate lasts. The log names `counted_timestamps`. The manual's own ffmpeg command was such a camera: stopped for
+3 s, `realtime` resets its pace and stays behind. With `limit=3600` it catches up, as `-re` and GStreamer do.
+
+**What is left.** An encoder with exact steps that runs at half speed for a second, and then neither catches up nor skips, sends the same packets as a camera
+in an underpass. One of them must be misjudged, and the underpass is the likelier.
+
+Wrong guesses that the tests found:
+
+- Shrinking the measured drift toward zero by its doubt left tens of milliseconds of error after a long creep. Slip is now on trial until the lag is seen to hold, and
+  is given back if the lag moves instead.
+- The time lost in a spell was first a sum of median gaps. One lost frame, or one stall near either end, put that out by more than the margin, and video
+  stayed away. Gaps are now taken as rates, and a stall is counted together with the frames on its heels.
+
+There was one more hole. Reading a pipe, ffmpeg holds the first 5 s while it probes, and then sends them at once. Passed through, each was the quickest so
+far, and so fresh. They are withheld once they have gained 50 ms on their timestamps. The first two still pass, as withholding them would cost every camera its
+first key frame.
 
 ## The CAVLC walk stays
 

@@ -153,7 +153,7 @@ TEST(CaptureClock, CountedTimestampsStillShowABacklog) {
 }
 
 TEST(CaptureClock, AJumpOfTheCamerasClockChangesNoAge) {
-  for (const double jump : {-1e6, -100.0, 5000.0, 1e7})
+  for (const double jump : {-1e6, -100.0, 500.0, 5000.0, 1e7})
     for (const double lag : {0, 80}) {
       const auto all = ages(
           300, [&](int n) { return nominal(n) + (n < 30 ? 0 : lag); },

@@ -128,11 +128,11 @@ class Rtsp(CameraTest):
         camera = RtspCamera(shoot())
         screen = self.start_rtsp(camera)
         camera.behind_s = 4.5  # so long a silence ends the session too
-        until("a third session has begun", lambda: camera.methods.count("PLAY") >= 3)
+        until("a second session has begun", lambda: camera.methods.count("PLAY") >= 2)
         shown, sent = len(screen.seen), len(camera.last_packets)
-        until("the camera has sent more", lambda: len(camera.last_packets) > sent + 60)
-        self.expect_trouble("ms old when they arrive")
+        until("the camera has sent more", lambda: len(camera.last_packets) > sent + 150)
         self.assertEqual(len(screen.seen), shown)
+        self.expect_trouble("ms old when they arrive")
         camera.behind_s = 0
         self.assertLess(max(screen.ages_ms(10)), 300)
 
