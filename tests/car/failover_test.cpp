@@ -211,6 +211,9 @@ TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
+// Of site 0, in a city of five.
+constexpr std::array kNeighbours{SiteId{1}, SiteId{3}, SiteId{4}};
+
 // Such a stream has little to lend in its first seconds.
 Plan thin_stream() {
   Plan plan = Trip::plan();
@@ -245,6 +248,56 @@ TEST_F(Failover, ASearchingReceiverKeepsTryingTheRelayThatItsSenderNames) {
     };
     EXPECT_TRUE(answered_within(800ms).contains(kFar)) << "outage " << to_ms(outage);
   }
+}
+
+// The video so far has paid for a search, but only if the receivers hold those bytes.
+TEST_F(Failover, AYoungThinStreamThatLosesItsRelayAndItsDirectLinkTogetherFindsAnother) {
+  for (Duration age = 600ms; age < 1500ms; age += 100ms) {
+    trip.emplace(thin_stream());
+    trip->run(age);
+    black_out();
+    trip->stop_relay(SiteId{0});
+    EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar)) << "age " << to_ms(age);
+  }
+}
+
+TEST_F(Failover, ABlindReceiverSoonFindsTheOnlyRelayLeft) {
+  for (const SiteId left : kNeighbours) {
+    trip.emplace(thin_stream());
+    trip->run(1s);
+    black_out();
+    for (const wire::Site& site : trip->city.sites) {
+      if (site.id != left) trip->stop_relay(site.id);
+    }
+    EXPECT_THAT(answered_within(1500ms), ElementsAre(kNear, kFar)) << "relay " << raw(left);
+  }
+}
+
+struct SlowRelays : Failover {
+  void slow_all_but(SiteId quick) {
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return wire::is_uplink(datagram.kind()) && datagram.to != Street::address_of(quick) ? 50ms : 0ms;
+    };
+  }
+};
+
+TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
+  for (const SiteId quick : kNeighbours) {
+    Plan plan = Trip::plan();
+    plan.relays = 5;
+    begin(plan);
+    slow_all_but(quick);
+    trip->run(750ms);
+    for (const CarId car : {kSender, kNear, kFar}) EXPECT_EQ(trip->car(car).relay(), quick);
+  }
+}
+
+TEST_F(SlowRelays, AreNotMovedToForBeingTheSendersOwn) {
+  begin();
+  slow_all_but(SiteId{0});
+  trip->hand_off(kSender, SiteId{1});
+  trip->run(4s);
+  EXPECT_EQ(trip->car(kSender).counters()[car::Counter::kHandoffs], 0);
 }
 
 TEST_F(Failover, AGapInCaptureThatOnlyClockDriftMakesTooLongEndsNoStream) {

@@ -228,6 +228,17 @@ const std::array kOrdeals = {
       city.sites = 1
       convoys = [{count = 1, chain = true, cars = 5}]
       events = [{at_s = 2, do = "pause", site = 0, for_s = 5.5}])"},
+    Ordeal{"from_a_lag_that_only_another_stream_of_the_chain_has_timed", 2000, R"(
+      cellular.leg_delay_ms = [3, 40]
+      convoys = [{count = 6, chain = true, cars = 3, receivers = 1, sites = [0]}]
+      events = [{at_s = 3, do = "lag", site = 0, ms = 55, for_s = 6}])"},
+    Ordeal{"when_a_thin_stream_cannot_pay_for_every_answer_at_once", 2000, R"(
+      video.bitrate_mbps = 1
+      cellular.overhead_bytes = 100
+      city.sites = 5
+      convoys = [{count = 20, sites = [0], start_s = [0, 1.5]}]
+      events = [{at_s = 1.6, do = "kill", site = [0, 1], for_s = 6},
+                {at_s = 2.4, do = "kill", site = [2, 3], for_s = 0.02}])"},
     Ordeal{"and_bills_handshakes_whose_answers_are_cut", 1000, R"(
       direct.fade_loss = 0
       convoys = [{count = 2, sites = [0]}]

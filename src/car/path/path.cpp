@@ -56,8 +56,13 @@ void Path::enter(PathState state, Instant now) {
       if (state_ != kSearching) each.asked = kNever;
     }
   }
-  if (state == kChecking) visit(relay_, now);
-  if (state == kSearching) try_at_ = now;
+  if (state == kChecking && post(relay_, wire::Kind::kHeartbeat, {{.reply_wanted = true}}, 0, now))
+    contacts_[relay_].tried = now;
+  if (state == kSearching) {
+    // Whatever went unanswered, the session with that relay is no longer to be trusted.
+    if (relay_ != kNoSite) contacts_[relay_].asked = std::min(contacts_[relay_].asked, now);
+    try_at_ = now;
+  }
   state_ = state;
   since_ = now;
   troubled_since_ = state == kWorking ? kNever : std::min(troubled_since_, now);
@@ -188,6 +193,7 @@ bool Path::post(SiteId site, wire::Kind kind, wire::UpMessage message, int64_t k
   const bool asks = message.heartbeat.reply_wanted || (kind == wire::Kind::kFeedbackUp && site != relay_);
   if (state_ == kIdle || !link_.post({site, stream_, allowance_, kept}, kind, std::move(message), now))
     return false;
+  contacts_[site].posted = now;
   if (asks) {
     contacts_[site].asked = std::min(contacts_[site].asked, now);
     wakeup_ = std::min(wakeup_, now + answer_wait(site));

@@ -37,6 +37,7 @@ class Path {
     Instant tried = kLongAgo;
     Instant asked = kNever;  // the oldest question that it has not answered
     Instant attached = kLongAgo;
+    Instant posted = kLongAgo;  // a message, which binds the session to the stream
     Instant heard = kLongAgo;
     RoundTripSample last{kLongAgo};
     bool greeted = false;  // the last try went through a session, which a restart would have ended

@@ -7,15 +7,16 @@ namespace {
 constexpr Duration kSavingMax = kProbeGap + kCallGap;
 static_assert(kSavingMax + 2 * kMoveWait < kFailoverMax);
 
+constexpr int64_t kLastTryBytes = 480;  // an attach with the credential, and a probe
+
 }  // namespace
 
-// A stream's receivers probe out of step, so that their sender soon notices when its relay falls silent.
 ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender,
                            Allowance& credit, Instant now)
     : Path(context, link, stream, sender, credit),
       named_since_(now),
       named_at_(now),
-      probe_at_(now + kProbeGap * (1 + raw(context.id()) % kReceiversMax) / kReceiversMax) {}
+      probe_at_(now + kProbeGap * (1 + turn()) / kReceiversMax) {}
 
 void ReceiverPath::note_named(SiteId site, Instant now) {
   named_at_ = now;
@@ -27,8 +28,13 @@ void ReceiverPath::note_named(SiteId site, Instant now) {
 void ReceiverPath::note_answer(SiteId via, Instant now) {
   if (state() == PathState::kSearching) take(via, now);
   if (!usable()) return;
-  if (via != relay_ && (via == named_ || state() == PathState::kWaiting)) switch_to(via, Counter::kHandoffs);
-  if (via == relay_) unanswered_since_ = kNever;
+  const bool moves = via != relay_ && (via == named_ || state() == PathState::kWaiting);
+  if (moves) switch_to(via, Counter::kHandoffs);
+  if (via != relay_) return;
+  unanswered_since_ = kNever;
+  // A probe that was sent out of turn stands for the next one.
+  if (moves || state() == PathState::kWaiting)
+    probe_at_ = std::max(now, contact(via).tried + kProbeGap - turn() * kProbeGap / 4);
 }
 
 void ReceiverPath::note_call(SiteId via, Instant now) {
@@ -68,10 +74,11 @@ PathState ReceiverPath::first_doubt(Instant now) const {
   return poor ? PathState::kWaiting : PathState::kChecking;
 }
 
-// A first try can come before the sender's call, and is never left to chance.
+// A first try can come before the sender's call, so it is left to chance only for want of credit.
 bool ReceiverPath::introduced(SiteId site, Instant now) const {
-  return contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound &&
-         !holds(kCreditKept, now);
+  if (guided(now) || now - troubled_since_ < kSearchRound || holds(kCreditKept, now)) return false;
+  return (contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound) ||
+         !holds(kLastTryBytes, now);
 }
 
 bool ReceiverPath::settled(Instant /*now*/) const {

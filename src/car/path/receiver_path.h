@@ -38,6 +38,8 @@ class ReceiverPath final : public Path {
   bool introduced(SiteId site, Instant now) const override;
   PathState first_doubt(Instant now) const override;
 
+  // A stream's receivers probe out of step, so that their sender soon notices when its relay falls silent.
+  int turn() const { return static_cast<int>(raw(context_.id()) % kReceiversMax); }
   bool guided(Instant now) const;  // it hears its sender
   Instant due_guided(SiteId site, Instant now) const;
   Instant due_alone(SiteId site) const;

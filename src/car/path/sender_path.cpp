@@ -116,7 +116,8 @@ void SenderPath::on_relay_found(SiteId site, Instant now) {
 
 void SenderPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.site;
-  if (delivery.reply.unfit) shun(site, now + kShunTime);
+  // A relay that was starved a moment ago is still better than one that is too slow now.
+  if (delivery.reply.unfit && (site == relay_ || slow_since_ == kNever)) shun(site, now + kShunTime);
   if (!delivery.round_trip) return;
   if (site == relay_) judge_speed(delivery, now);
   pick_quicker(now);
@@ -314,6 +315,7 @@ bool SenderPath::call(SiteId via, const wire::Carried& notice, const wire::Crede
   wire::Heartbeat heartbeat{.reply_wanted = contact(via).heard < now && contact(via).asked == kNever};
   if (missing && peer->called.via(via) <= contact(via).attached) heartbeat.introduction = credential;
   if (!post(via, wire::Kind::kNoticeUp, {heartbeat, notice}, 0, now)) {
+    if (contact(via).posted < contact(via).attached) greet(via, now);  // which costs less
     visit_later(via, now);
     return false;
   }
