@@ -37,9 +37,9 @@ void add_jumps(Scenario& scenario, Event step, Dice dice, double trouble_s) {
 
 void add_many_wrong_clocks(Scenario& scenario, double trouble_s) {
   const Dice dice = Dice(scenario.seed).of("many wrong clocks");
-  for (uint16_t site = 0; site < scenario.city.sites; ++site)
-    add_jumps(scenario, {.fault = Fault::kRelayClockStep, .sites = {SiteId{site}}}, dice.of("relay")[site],
-              trouble_s);
+  for (uint32_t site = 0; site < scenario.city.sites; ++site)
+    add_jumps(scenario, {.fault = Fault::kRelayClockStep, .sites = {static_cast<SiteId>(site)}},
+              dice.of("relay")[site], trouble_s);
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     for (uint32_t car = 0; car < scenario.groups[group_of(scenario, convoy)].cars; ++car)
       add_jumps(scenario, {.fault = Fault::kClockStep, .convoy = convoy, .car = car}, dice[convoy][car],
