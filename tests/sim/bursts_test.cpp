@@ -36,6 +36,16 @@ TEST(SmallFrames, KeepTheViewThroughABurst) {
   EXPECT_LT(small["small_share"], 0.15);
 }
 
+TEST(SmallFrames, AreAskedForThroughoutAnOutage) {
+  const std::string outage = R"(seed = 2
+    direct = { burst_loss = 0, fade_loss = 0 }
+    cellular = { leg_delay_ms = [4, 6], spike_share = 0 }
+    convoys = [{ count = 18, receivers = 1 }]
+    events = [{ at_s = 11, do = "blackout", site = [0, 1, 2], for_s = 1 }])";
+  const nlohmann::json frames = frames_of(outage, true);
+  EXPECT_LT(frames["causes_in_burst"].value("request_lost", 0), frames["due_in_burst"].get<int>() / 20);
+}
+
 TEST(SmallFrames, AreNextToNoneOnALinkWithoutBursts) {
   EXPECT_LT(frames_of("direct.burst_loss = 0\nconvoys = [{ count = 4 }]", true)["small_share"], 0.005);
 }

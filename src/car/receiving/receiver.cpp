@@ -198,9 +198,12 @@ void Receiver::ask(bool fresh, Instant now) {
     // While probes go unanswered, the credit is better kept for finding the sender.
     if (path_.usable() && !path_.searching(now) && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
-      const int64_t kept = context_.for_headers(kCreditKept) * (now - last_direct_ > kBlindAfter ? 2 : 1);
-      paid.notice_wanted = credit_.available(now) < kept + 600 && !path_.awaits_answer();
-      if (path_.request(seal(paid), paid.notice_wanted, kept, now))
+      // A blind receiver keeps twice as much, once its sender has had the chance to lend that.
+      const auto kept = [&](Instant at) {
+        return context_.for_headers(kCreditKept) * (at - last_direct_ > kBlindAfter ? 2 : 1);
+      };
+      paid.notice_wanted = credit_.available(now) < kept(now) + 600 && !path_.awaits_answer();
+      if (path_.request(seal(paid), paid.notice_wanted, kept(std::max(last_notice_, last_direct_)), now))
         context_.counters.add(Counter::kRequestsOverCellular);
     }
   }
