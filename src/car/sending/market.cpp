@@ -60,8 +60,7 @@ double Market::price(const Supply& supply, Instant now) {
       // A window's last video cannot be counted on, so each supply must last that much longer.
       const double seconds = to_seconds(kHorizons[i] + kCaptureGapMax);
       const double spread = kRiskDeviations * std::sqrt(each_second.squares * seconds);
-      const double age = to_seconds(now - began_ + 1s);
-      risk += age / (age + seconds) / (1 + std::exp((supply[i] - each_second.bytes * seconds) / spread));
+      risk += 1 / (1 + std::exp((supply[i] - each_second.bytes * seconds) / spread));
     }
     const auto top = static_cast<double>(bin + 1);
     const double excess = risk * std::sqrt(price_at(top) * usual_value() / kPriceAtFullRisk) - 1;
