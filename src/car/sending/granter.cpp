@@ -12,7 +12,7 @@ constexpr Duration kBurstNewsLife = 2 * kFreeze;
 // Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
 // price, even from the reserve for a failover. Only repairs show that a path carries them, and in a thin
 // stream upkeep and that reserve can leave nothing else, for good.
-constexpr Duration kWaitMax = kFailoverMax / 2;
+constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
 constexpr size_t kCheapPacketsMax = 2;
 
 double burst_loss(const Watcher& watcher, Instant now) {
@@ -132,9 +132,6 @@ void Granter::decide(Instant now) {
         ask.chance = chance(frame, ask, now);
         const Instant waiting_since = waiting_since_.try_emplace(ask.car, now).first->second;
         ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting_since > kWaitMax;
-        ask.guaranteed = ask.guaranteed && std::ranges::none_of(waiting_since_, [&](const auto& each) {
-                           return each.second < waiting_since;
-                         });
         asks.push_back(&ask);
       }
     }
