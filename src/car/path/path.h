@@ -90,6 +90,7 @@ class Path {
   SiteId relay_ = kNoSite;
   Instant since_;                    // the present state began
   Instant troubled_since_ = kNever;  // trips last stopped being in time
+  Instant try_at_ = kLongAgo;        // no relay is tried before
   Instant wakeup_ = kNever;
 
  private:
@@ -99,7 +100,6 @@ class Path {
 
   PathState state_ = PathState::kIdle;
   std::map<SiteId, Contact> contacts_;
-  Instant try_at_ = kLongAgo;
   uint32_t address_changes_ = 0;
   std::vector<SiteId> visits_;
 };

@@ -20,6 +20,8 @@ ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, C
 
 void ReceiverPath::note_named(SiteId site, Instant now) {
   named_at_ = now;
+  try_at_ = std::min(try_at_, now + kAnswerWait);
+  if (state() >= PathState::kWaiting) wakeup_ = now;
   if (std::exchange(named_, site) == site) return;
   named_since_ = now;
   try_soon(site, now);
@@ -114,16 +116,18 @@ Instant ReceiverPath::due_alone(SiteId site) const {
   if (site == relay_ && !searching)
     return site == named_ ? backed_off(site, since_, kProbeGap) : tried + kProbeGap;
   if (site == relay_ && tried < since_) return first + 1us;
-  return tried < troubled_since_ ? first : std::max(first, tried + 2 * kSearchRound);
+  return tried < troubled_since_ ? first : std::max(first, tried + kSearchRound);
 }
 
-// After one quick round, credit that cannot be renewed is spread ever thinner, since relays that fail
-// together tend to return together.
+// After one quick round the tries are evenly spaced, since relays that fail together tend to return together.
+// Credit that cannot be renewed is spread ever thinner.
 Duration ReceiverPath::try_gap(Instant now) const {
+  const std::vector<SiteId> sites = candidates();
   const auto untried = [&](SiteId site) { return contact(site).tried < troubled_since_; };
-  if (guided(now) || std::ranges::any_of(candidates(), untried)) return kAnswerWait;
+  if (guided(now) || std::ranges::any_of(sites, untried)) return kAnswerWait;
   const int64_t search_bytes = context_.for_headers(kSearchBytes);
-  return kCallGap * search_bytes / std::max(allowance_.available(now), search_bytes / 5);
+  return std::max(2 * kSearchRound / std::ssize(sites),
+                  kCallGap * search_bytes / std::max(allowance_.available(now), search_bytes / 5));
 }
 
 // When a probe is overdue, only a reply can tell a dead relay from an absent sender.

@@ -223,12 +223,19 @@ void SenderPath::judge_repairs(Instant now) {
   unconfirmed_.clear();
 }
 
+// When a silent relay is asked whether it is there, before any probe is overdue. A blind receiver cannot
+// report its loss, and several receivers may have fallen into step.
+Instant SenderPath::silence_ends() const {
+  const Contact& relay = contact(relay_);
+  if (relay.asked != kNever) return kNever;
+  if (std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; }))
+    return relay.heard + kProbeGap / 2;
+  return peers_.size() > 1 ? relay.heard + kMoveWait : kNever;
+}
+
 Instant SenderPath::review(Instant now) {
   judge_repairs(now);
-  // A blind receiver cannot say that the relay has failed, so the sender must find out in time to meet it.
-  const bool watchful = contact(relay_).asked == kNever &&
-                        std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; });
-  const Instant check_at = watchful ? contact(relay_).heard + kProbeGap / 2 : kNever;
+  const Instant check_at = silence_ends();
   if (now >= retime_at_ || (now >= check_at && covers_a_search(now))) {
     retime_at_ = kNever;
     greet(relay_, now);
@@ -277,9 +284,11 @@ Instant SenderPath::due(SiteId site, Instant now) const {
   Instant at = kNever;
   if (!move_ && better(site, now) && (rich || must_leave(now)))
     at = must_leave(now) ? next_round : next_round + kSearchRound;
-  // Receivers get a moment to come when told. One that is blind may be at any relay.
+  // Receivers get a moment to come when told. One that is blind may be at any relay, and those that were down
+  // during the search may have come back with the one that ended it.
+  const bool stale = relay.tried < since_ && relay.asked != kNever;
   if (waiting && (blind || rich))
-    at = std::min(at, std::max(since_ + (blind ? kTripWait : kMoveWait), next_round));
+    at = std::min(at, std::max(since_ + (blind ? kTripWait : kCallGap), stale ? kLongAgo : next_round));
   // A greeting that is ignored is followed by an attach.
   if (at != kNever && relay.greeted && relay.asked != kNever)
     at = std::min(at, relay.tried + answer_wait(site));

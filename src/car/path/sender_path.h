@@ -83,6 +83,7 @@ class SenderPath final : public Path {
   void follow_stray(Instant now);
   void leave_relay(Instant now);
   void review_move(Instant now);
+  Instant silence_ends() const;
   bool must_leave(Instant now) const;
   bool better(SiteId site, Instant now) const;
   void shun(SiteId site, Instant until);
