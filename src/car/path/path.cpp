@@ -4,6 +4,12 @@ namespace sidelink::car {
 
 using enum PathState;
 
+namespace {
+
+constexpr int64_t kProbeBytes = 190;  // up to the relay and down from it
+
+}  // namespace
+
 void Path::begin(Instant now) {
   if (state_ != kIdle || !context_.policy().repair) return;
   link_.enter(stream_, now);

@@ -12,8 +12,6 @@
 
 namespace sidelink::car {
 
-inline constexpr int64_t kProbeBytes = 190;  // up to the relay and down from it
-
 class Path {
  public:
   Path(const Path&) = delete;

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kSavingMax = kProbeGap + kCallGap;
 static_assert(kSavingMax + 2 * kMoveWait < kFailoverMax);
 
-constexpr int64_t kShortAttachBytes = 150;  // without the credential, and its answer
+constexpr int64_t kLastTryBytes = 480;  // an attach with the credential, and a probe
 
 }  // namespace
 
@@ -76,20 +76,11 @@ PathState ReceiverPath::first_doubt(Instant now) const {
   return poor ? PathState::kWaiting : PathState::kChecking;
 }
 
-int ReceiverPath::untried() const {
-  return static_cast<int>(std::ranges::count_if(
-      candidates(), [&](SiteId site) { return site != relay_ && contact(site).tried < troubled_since_; }));
-}
-
-// One more attach with the credential would leave too little to try every other relay and then probe.
-bool ReceiverPath::stretched(Instant now) const {
-  return !holds(kProbeBytes + (1 + std::max(1, untried())) * kShortAttachBytes - 60, now);
-}
-
 // A first try can come before the sender's call, so it is left to chance only for want of credit.
 bool ReceiverPath::introduced(SiteId site, Instant now) const {
   if (guided(now) || now - troubled_since_ < kSearchRound || holds(kCreditKept, now)) return false;
-  return stretched(now) || (contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound);
+  return (contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound) ||
+         !holds(kLastTryBytes, now);
 }
 
 bool ReceiverPath::settled(Instant /*now*/) const {
@@ -99,7 +90,7 @@ bool ReceiverPath::settled(Instant /*now*/) const {
 Instant ReceiverPath::due(SiteId site, Instant now) const {
   if (state() < PathState::kWaiting)
     return site == named_ ? backed_off(site, named_since_, kProbeGap) : kNever;
-  return guided(now) ? due_guided(site, now) : due_alone(site, now);
+  return guided(now) ? due_guided(site, now) : due_alone(site);
 }
 
 // The search is left to the sender.
@@ -118,11 +109,10 @@ Instant ReceiverPath::due_guided(SiteId site, Instant now) const {
 
 // The sender looks for a blind receiver at every relay, so any that answers will do. The one that has just
 // fallen silent is the least likely to.
-Instant ReceiverPath::due_alone(SiteId site, Instant now) const {
+Instant ReceiverPath::due_alone(SiteId site) const {
   const Instant tried = contact(site).tried;
   const bool searching = state() == PathState::kSearching;
-  const Instant first = std::max(searching ? since_ : since_ + kTripWait,
-                                 stretched(now) ? troubled_since_ + kSearchRound : kLongAgo);
+  const Instant first = searching ? since_ : since_ + kTripWait;
   if (site == relay_ && !searching)
     return site == named_ ? backed_off(site, since_, kProbeGap) : tried + kProbeGap;
   if (site == relay_ && tried < since_) return first + 1us;

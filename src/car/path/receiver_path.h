@@ -42,9 +42,7 @@ class ReceiverPath final : public Path {
   int turn() const { return static_cast<int>(raw(context_.id()) % kReceiversMax); }
   bool guided(Instant now) const;  // it hears its sender
   Instant due_guided(SiteId site, Instant now) const;
-  Instant due_alone(SiteId site, Instant now) const;
-  int untried() const;  // other relays, since the trouble began
-  bool stretched(Instant now) const;
+  Instant due_alone(SiteId site) const;
 
   SiteId named_ = kNoSite;
   Instant named_since_;  // the name last changed
