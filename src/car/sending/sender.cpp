@@ -100,7 +100,8 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   for (Watcher* watcher : audience_.welcomed(now)) {
     const bool astray = watcher->proved && !path_.hears(watcher->car, named_, now);
-    if (watcher->lacks_first_credit() || watcher->blind(now) || astray) notify(*watcher, {}, now);
+    const bool poor = watcher->held() < context_.for_headers(kSearchBytes);
+    if (watcher->lacks_first_credit() || poor || watcher->blind(now) || astray) notify(*watcher, {}, now);
   }
 }
 
