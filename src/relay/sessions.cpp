@@ -57,6 +57,7 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
                                 .address = waiting.from,
                                 .last_heard = now,
                                 .wall = {answer.time, now},
+                                .outvoted = !clocks_agree(answer.time, context_.wall),
                                 .echo = UINT16_MAX,
                                 .revocation_version = attach->revocation_version,
                                 .writer = attach->writer,
@@ -101,7 +102,10 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     context_.counters.add(Counter::kUnauthentic);
     return nullptr;
   }
-  if (!may_name(parsed.day, session->wall.read(now))) {
+  // A car that is alone here can outvote our clock. Its date must not outlast that vote, or it could go on
+  // filing its bytes under a day that is never billed.
+  const bool overruled = session->proved && session->outvoted && !may_name(parsed.day, accounts_.today());
+  if (overruled || !may_name(parsed.day, session->wall.read(now))) {
     context_.counters.add(Counter::kMisdated);
     return nullptr;
   }

@@ -29,7 +29,8 @@ struct Session {
   wire::Channel channel;
   Address address;
   Instant last_heard;
-  RemoteClock wall;  // the time that the handshake gave, by which the car dates what it sends
+  RemoteClock wall;       // the time that the handshake gave, by which the car dates what it sends
+  bool outvoted = false;  // our own clock disagreed with that time
   absl::InlinedVector<Binding, 2> bindings;  // oldest first
 
   // For the next reply.
