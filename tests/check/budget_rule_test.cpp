@@ -134,9 +134,21 @@ TEST(BudgetRule, AReceiverThatWaitsForItsFirstFrameKeepsTheStreamGoing) {
   Drive overspent = drive;
   overspent.spend(capture_of(10), 200);
   EXPECT_THAT(overspent.broken(), only(kOverFromStart));
+  Drive renamed = drive;
+  for (FrameNumber frame = 10; frame <= 100; ++frame) renamed.of<DirectFrame>(frame).stream = StreamId{78};
+  EXPECT_EQ(renamed.judge().summary["cellular"]["streams"], 2);
   drive.add(Watching{capture_of(5), kReceiver, kSender, false});
   drive.add(Watching{capture_of(6), kReceiver, kSender, true});
   EXPECT_THAT(drive.broken(), only(kOverFromStart));
+}
+
+TEST(BudgetRule, AReceiverThatHasWaitedLongInVainKeepsNoStreamGoing) {
+  for (const FrameNumber last : {349, 350}) {
+    Drive drive(16s);
+    for (FrameNumber frame = 0; frame <= last; ++frame) drive.withhold(frame);
+    drive.keep_back(last + 1, 370);
+    EXPECT_EQ(drive.judge().summary["cellular"]["streams"], capture_of(last) < at(14s) ? 1 : 2);
+  }
 }
 
 TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {

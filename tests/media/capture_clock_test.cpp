@@ -80,9 +80,11 @@ TEST(CaptureClock, AnEncoderThatStaysBehindStaysStale) {
         };
         const auto all = ages(9900, [&](int n) { return std::max(arrival(n), arrival(std::min(n, 8999))); });
         SCOPED_TRACE(testing::Message() << lag << " ms in " << fall << " frames, drift " << drift);
-        const double unknown = 6 + std::abs(drift) * nominal(1) * fall;  // its drift has yet to be measured
-        EXPECT_GT(*std::min_element(all.begin() + 470, all.begin() + 9000), lag - unknown) << "for minutes";
-        EXPECT_LT(most_from(all, 9800), unknown) << "once it has caught up";
+        const double unknown = std::abs(drift) * nominal(1) * fall;  // its drift has yet to be measured
+        const int fallen = 60 + static_cast<int>(std::ceil(fall));
+        const int caught_up = 9005 + static_cast<int>(lag / nominal(1));
+        EXPECT_GT(*std::min_element(all.begin() + fallen, all.begin() + 9000), lag - 6 - unknown);
+        EXPECT_LT(most_from(all, caught_up), 3 + unknown);
       }
 }
 

@@ -13,17 +13,6 @@ constexpr Duration kDecodeWithin = 5ms;
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
 
-// How long before its deadline a frame must be whole to be "in time". No receiver can know the sender's clock
-// better than to the link's least delay, and it must resolve that doubt against showing.
-Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
-  Duration doubt = kFrameDeadline;
-  for (const DirectTotals& totals : convoy.all<DirectTotals>()) doubt = std::min(doubt, totals.delay_min);
-  const bool encoded =
-      !viewing.stream->chained &&
-      std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
-  return doubt + kWakeWithin + (encoded ? kDecodeWithin : 0us);
-}
-
 bool showable(const Frame& frame, CarId receiver, Duration margin) {
   return frame.delivery(receiver).whole_first_sent + margin <= frame.deadline() &&
          (!frame.captured->reference ||
@@ -67,6 +56,17 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
 }
 
 }  // namespace
+
+// No receiver can know the sender's clock better than to the link's least delay, and it must resolve that
+// doubt against showing.
+Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
+  Duration doubt = kFrameDeadline;
+  for (const DirectTotals& totals : convoy.all<DirectTotals>()) doubt = std::min(doubt, totals.delay_min);
+  const bool encoded =
+      !viewing.stream->chained &&
+      std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
+  return doubt + kWakeWithin + (encoded ? kDecodeWithin : 0us);
+}
 
 // With no video on the air, the sender's last offer shows the state of the link.
 bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {

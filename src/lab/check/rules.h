@@ -82,6 +82,9 @@ void conclude_rescues(const record::RunInfo& run, Findings& findings);
 // Whether the stream's last `span` fell short of its declared floor, by more than a stall of the camera can.
 bool below_floor(const Stream& stream, Instant at, Duration span);
 
+// How long before its deadline a frame must be whole to be "in time".
+Duration time_to_show(const Convoy& convoy, const Viewing& viewing);
+
 // Whether the direct link to that receiver was working when the frame was captured.
 bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver);
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "lab/check/convoy.h"
+#include "lab/check/rules.h"
 #include "lab/record/archive.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/world/interfaces.h"
@@ -23,7 +23,8 @@ class HealedViewing {
  public:
   HealedViewing(const check::Convoy& convoy, const check::Viewing& viewing, Instant from)
       : convoy_(convoy), viewing_(viewing), from_(from) {
-    std::set<const check::Frame*> owed;
+    const Duration margin = check::time_to_show(convoy, viewing);
+    std::set<const check::Frame*> showable;
     for (const check::Frame& frame : viewing.frames) {
       if (frame.capture() < from) continue;
       const check::FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
@@ -31,9 +32,9 @@ class HealedViewing {
       const bool lacks_reference =
           frame.reference != nullptr && frame.reference->delivery(viewing.receiver).shown == kNever;
       // A reference that came too close to its own deadline may rightly have been withheld.
-      if (delivery.whole_direct <= frame.deadline() - kComfortablyEarly &&
-          (!lacks_reference || owed.contains(frame.reference))) {
-        owed.insert(&frame);
+      const bool decodable = !lacks_reference || showable.contains(frame.reference);
+      if (decodable && delivery.whole_direct <= frame.deadline() - margin) showable.insert(&frame);
+      if (decodable && delivery.whole_direct <= frame.deadline() - kComfortablyEarly) {
         ++whole_;
         shown_ += delivery.shown == kNever ? 0 : 1;
       } else if (!lacks_reference && delivery.reception != nullptr &&
