@@ -95,3 +95,48 @@ Another model that had written none of them read the changes made after that aud
 | a camera test waits for its log line (c6f6a9e) | right: the same words are demanded |
 
 The narrower rule fails none of 1,500 seeds from 1058000. Three of them fail promise 5's `no_repair_path`, and were not traced: 1058608 (3.7 s), 1058638 (2.2 s) and 1059117 (2.7 s).
+
+## A third reading
+
+A third model, which had written none of them, read the changes after f9f2ca3. "Pinned" means that the rule was mutated and a test failed.
+
+### The changed tests and rules
+
+| change | verdict |
+| --- | --- |
+| a replaced relay's freeze is not running, and its replacement's end is not its death (d2ab43c) | right: the promise says "last second of running", and a paused relay was already judged so. Of three mutations one survived, the loss of the replacement's disk. It is pinned now |
+| a simulated sync takes the disk's speed when it begins (67512d1) | right: `run` reads the delay as each sync begins, and a waiting sync can now become slow too |
+| a receiver that waits for its first frame keeps a stream going (28df9c1) | right: only the camera ends a watched stream. The windows across the break are now judged. Its limits, a new name and 14 s, had no test, and are pinned now |
+| the healed time owes no frame whose reference came too late (28df9c1) | the old rule was wrong, but **the new one was too wide.** It excused a whole chain behind a key frame that was withheld with 10 ms to spare, where promise 5's own check allows 3.5. It now takes that margin. The clause had no test: `AChainIsOwedIfItsKeyFrameCouldSafelyBeShown` |
+| a quiet relay saves within 220 ms, not 150 (04f9ff7) | right: two rounds of 100 ms need not be in step. It fails with a round of 150 ms |
+| a pause, a lasting lower rate and a spell at 25 fps are withheld (f12fb0f) | right, and stricter on promise 1: each looks just like a lag |
+| `AnEncoderThatStaysBehindStaysStale` judged from frame 470, and 27 s after catching up (f12fb0f) | **looser than it need be.** It is now judged from the end of each fall, and five frames after catching up, within 3 ms plus the drift. The product passes |
+| undated bytes wait for the disk, not for 1.5 s (725a0cf); the day mark's test deleted (13e8462) | stricter; and gone with its mechanism |
+| many wrong clocks in the search (13e8462) | more faults, and the other draws are unchanged. But `wrong_day` is off in those seeds, about one in six, where it was on |
+| joins told apart by their handshake (03f4718); the reply's flags (8cb8382) | as strict |
+| one trace for each stream in the ledger, not exactly one (acaa7ad) | right: a real stall of 200 ms ends a stream. This test no longer notices a needless restart |
+| a car that starts late under `run` keeps its camera's pictures (c09809e) | right: more frames are due, and none fewer |
+| the memory test left out under the sanitizers; a camera test waits for its log line | right: the first measures an allocator that they replace, and still runs on the shipped build |
+| resends must stop in 15 s, not 10; the market's bounds (931dc35) | looser, but they pin tuned values and no promise |
+| `planted.sh` runs the directed tests first (0de662f) | as strict. It no longer shows what the models catch alone |
+
+No unlisted change weakened a test.
+
+### The product
+
+**A car could lower its own bill (13e8462).** A car that is alone at a relay outvotes its clock. That was a known limit, and it ended when a second car came,
+because the relay filed uplinks within a day of its own date. Once datagrams named their whole day, the session kept its first date for good. Thirty days back is
+settled, and eleven years ahead is never billed. `ACarThatMisledARelayKeepsItsDateOnlyWhileItIsAloneThere` failed first.
+
+| option | verdict |
+| --- | --- |
+| file such uplinks under the relay's date | not built: an honest car would file them under its own, and be billed twice |
+| hold every session to the relay's present date | not built: a relay whose clock jumped, with no witness to outvote it, would drop honest sessions and then misdate their successors |
+| **hold to it only a session whose time outvoted the relay's clock** | chosen. With one wrong clock that time is the true one, and the vote keeps it. With more, a car may have to attach again |
+
+A car that stays alone can still misdate its bytes, and the manual now says what that costs. A closed day itself never changes: what comes late is an adjustment, or is dropped with an alert.
+
+**The stamp on joins** is sound by reading. Its key is drawn from both static keys and the ephemeral one, and differs from the session's. Its nonce is its message.
+A join is named by its ephemeral key, so a copy with a new stamp is still one join. A replayed older copy only makes the clock bound earlier, which withholds frames and shows no stale one.
+
+**Stored data.** The ledger's keys and the car's state file are unchanged. A site fault has two more fields, which version 1 records leave at their defaults; `docs/records.md` lacked them.

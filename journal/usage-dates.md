@@ -44,7 +44,8 @@ Now that day is read from the datagram.
 
 A whole day would let altered software put its uplinks in any year. So a car dates each session by the time that its handshake gave, and the
 relay drops what is over a day from that, as `misdated`. The test is against the session's time and not the relay's present date, so an honest
-car's repairs never stop because a clock jumped.
+car's repairs never stop because a clock jumped. That left [a hole](independent-audit.md#a-third-reading), so a session whose time
+outvoted the relay's clock is now held to the present date too.
 
 All 12 seeds now pass. So did the ledger in 1,500 search seeds from 13000000, with the search altered to give every seed many wrong clocks on top of its faults.
 The search as it stands does that in some seeds.
@@ -83,5 +84,5 @@ its age is logged with both dates, and counted apart.
 
 - A car whose clock disagrees with its peer's, and which stops before any relay answers, files its unanswered handshakes under its next drive.
 - Two cars that are wrong in the same way outvote a relay that has no others. So does one with altered software, until a second car attaches.
-- With two or more wrong clocks, bytes can be under a wrong day. A session keeps a wrong date for its uplinks until the next handshake.
+- With two or more wrong clocks, bytes can be under a wrong day. A session keeps a wrong relay's date for its uplinks until the next handshake.
 - A clock that is under 5 s off is believed.

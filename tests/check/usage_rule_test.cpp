@@ -121,6 +121,13 @@ TEST_F(LostDownlink, IsNotExcusedByTheFreezeOfTheProcessThatItsSenderReplaced) {
   EXPECT_TRUE(incomplete());
 }
 
+TEST_F(LostDownlink, IsNotExcusedByTheLossOfAReplacementsDisk) {
+  cut_until(at(4s));
+  replace(at(1600ms), at(3300ms));
+  kill(kNever);
+  EXPECT_TRUE(incomplete());
+}
+
 TEST_F(LostDownlink, IsInTheLastSecondOfAReplacement) {
   replace(at(500ms), at(2s));
   EXPECT_FALSE(incomplete());
