@@ -134,6 +134,7 @@ settled, and eleven years ahead is never billed. `ACarThatMisledARelayKeepsItsDa
 | hold every session to the relay's present date | not built: a relay whose clock jumped, with no witness to outvote it, would drop honest sessions and then misdate their successors |
 | **hold to it only a session whose time outvoted the relay's clock** | chosen. With one wrong clock that time is the true one, and the vote keeps it. With more, a car may have to attach again |
 
+With that rule, 1,200 search seeds from 17000000 pass, and so do 1,500 from 17100000 with many wrong clocks in each.
 A car that stays alone can still misdate its bytes, and the manual now says what that costs. A closed day itself never changes: what comes late is an adjustment, or is dropped with an alert.
 
 **The stamp on joins** is sound by reading. Its key is drawn from both static keys and the ephemeral one, and differs from the session's. Its nonce is its message.
