@@ -12,6 +12,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Which frames to buy](pricing.md)
 - [Pricing by the risk of running dry](market.md)
 - [Frames that shrink to what can be repaired](small-frames.md)
+- [One price for repairs and for small frames](one-price.md)
 - [Learning from what became of repairs](journeys.md)
 - [Staying attached: heartbeats, probes, the search for a relay, and credit](staying-attached.md)
 - [One relay for each stream, and one state machine](repair-path.md)

@@ -28,3 +28,17 @@ no resend for six losses stops repeating its requests. Missed frames with the re
 | 1 | 23% | 84% | 43% | 33% |
 
 With 30%, as kept, those are 2.7%, 2.9%, 22% and 41%. No threshold can make it harmless: a crowding of 0.1 with resends, where they help most, looks to one car like 0.5 without them.
+
+**Small frames defeated that guard.** At a crowding of 0.5 the loss looks like a burst, so frames shrank, few were damaged, and resends went on and kept the channel crowded.
+Some receivers then had no rescue for seconds, which breaks promise 5. Now every frame of a burst counts, at 0.4 whatever its size, so a burst that goes on stops the resends (858d50f).
+The guard also remembers 300 frames and not 150, so that chance trips it less often, and takes a plain mean at first, so that it learns quickly.
+And a full frame in a burst gets no resend if it would need over a tenth of the saved airtime (74cbade).
+
+| adaptive frames, missed | before | lasting bursts count | and a quick start | and twice the memory, **as kept** | 150 frames, but stop at 34% |
+| --- | --- | --- | --- | --- | --- |
+| crowding 0.1, 30 convoys, three seeds | 1.09% | 1.03% | 1.05% | 0.96% | 0.89% |
+| crowding 0.3, two seeds | 13.9% | | 13.2% | 12.7% | 14.0% |
+| crowding 0.5, six seeds | 22.8% | 20.6% | 19.5% | 17.9% | 21.7% |
+
+The middle columns counted a burst at 0.33, and started less quickly. Without resends, 0.3 and 0.5 miss 7.7% and 11.1%, so the option still does harm there. One of the six seeds at 0.5 broke
+promise 5 in its first seconds under every design but the one that we kept, so that margin is thin. More copies of a full frame's last packets, and more saved airtime, gained nothing.

@@ -68,3 +68,5 @@ We ran those scenarios and 50 thin ones that had failed over too slowly, with 8 
 The reserve is there for a reason: of the 19 seeds, 17 now pass, one fails over in 2,084 ms, and 1005972, whose sessions last 4 s at most, still
 has no rescues. At 0.9 Mbps with 10% loss, 12 s had 11 rescues on average and not 15. Over 30 s, `street`, `street-single`, `scattered` and
 `slowing-cell` kept their missed share, late share and bytes. The other designs were switches in a scratch build, and were not committed.
+
+Both overrides were later replaced by [one guaranteed share](one-price.md#one-guaranteed-share).

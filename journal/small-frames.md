@@ -93,3 +93,5 @@ The deleted ones are all in 6ff8630.
 | a new link's prior for reordering | 0 | deleted |
 | asking over cellular after seven missing packets | 0 | deleted |
 | a burst counting less toward the resend's guard | +0.15 | kept |
+
+A later [single price](one-price.md) replaced the cushions and limits above.
