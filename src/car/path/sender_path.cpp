@@ -270,7 +270,7 @@ Instant SenderPath::due(SiteId site, Instant now) const {
   const Instant next_round = relay.tried + kSearchRound;
   // A search begins with the relay in use, which may only have restarted, or been hidden by a spike.
   if (state() == PathState::kSearching) {
-    if (relay.tried >= since_) return next_round;
+    if (relay.tried >= since_) return holds(kCreditKept, now) ? relay.tried + kSearchRound / 2 : next_round;
     if (site != relay_) return since_;
     return now < shunned_until(site) ? since_ + 1us : kLongAgo;
   }

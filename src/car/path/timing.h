@@ -21,8 +21,8 @@ inline constexpr Duration kCallGap = 3 * kAnswerWait;
 // A move is given up if the receivers have not come to the new relay in this time.
 inline constexpr Duration kMoveWait = 2 * kCallGap;
 
-// However long a search lasts, a sender tries every relay in reach once in this time. A receiver that the
-// direct link does not reach takes twice as long.
+// However long a search lasts, a sender tries every relay in reach once in this time, or twice if it has
+// bytes to spare. A receiver that the direct link does not reach takes twice as long.
 inline constexpr Duration kSearchRound = kProbeGap;
 
 // What could not be paid for is tried again after this long, since every frame brings more to spend.
