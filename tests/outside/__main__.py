@@ -26,7 +26,7 @@ def _arguments() -> argparse.Namespace:
             command.add_argument("--sidelink", default="sidelink", help="the program; by default, from PATH")
         if name in ("run", "prepare"):
             command.add_argument("--seed", type=int, default=1)
-            command.add_argument("--long", action="store_true", help="three rounds of faults, ten convoys")
+            command.add_argument("--long", action="store_true", help="the long form, with ten convoys")
             command.add_argument("--rounds", type=int, help="this many rounds of 88 s instead")
         if name in ("relays", "cars"):
             command.add_argument("--only", type=_numbers, required=True, help="sites or convoys, such as 0,1")

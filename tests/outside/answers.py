@@ -1,4 +1,4 @@
-"""Promise 4, by the ledger's answers alone: totals never fall, days are true, and a closed day is fixed."""
+"""Promise 4, by the ledger's answers alone: totals never fall, and a closed day is fixed."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -56,14 +56,6 @@ def _check_closed_day(day: str, closes: list[Answer], sure: list[Answer], verdic
                 verdict.fail("ledger.closed_day_changed", at, f"{total}: {size}, and {fixed[total]} before")
 
 
-def _check_days(days: set[str], sure: list[Answer], verdict: Verdict) -> None:
-    """An adjustment belongs to a later day than its bytes."""
-    wrong = {row[:4]: (answer.asked, row) for answer in reversed(sure) if answer.question == IN_FULL
-             for row in answer.rows if row.day not in days and row.up + row.down > row.adjustment}
-    for at, row in sorted(wrong.values()):
-        verdict.fail("ledger.wrong_day", at, str(row))
-
-
 def check(record: Record, verdict: Verdict) -> None:
     """Each machine's answers are ordered by its own clock."""
     for answers in record.answers.values():
@@ -71,7 +63,6 @@ def check(record: Record, verdict: Verdict) -> None:
         _check_never_falls(sure, verdict)
         _check_closed_day(day_of(record.start), [one for one in answers if one.question == CLOSE], sure,
                           verdict)
-        _check_days({day_of(record.start), day_of(record.start + record.plan.end)}, sure, verdict)
         for answer in answers:
             verdict.figures["ledger.answers_unsure" if answer.code else "ledger.answers_sure"] += 1
             if answer.code != 0 and (answer.code != 1 or answer.rows or not answer.complaint):

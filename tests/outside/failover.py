@@ -1,7 +1,5 @@
 """Promise 5: direct video goes on whatever the relays do, and a repair path is back within 2 s."""
 
-from math import inf
-
 from .plan import DIRECT_DELAY, FPS
 from .record import LIFE, Drive, Frame, Record
 from .verdict import TIMER_TOLERANCE, Verdict, stall_note
@@ -43,8 +41,7 @@ def _check_direct_video(viewer: Viewer, frames: list[Frame], verdict: Verdict) -
             clause = "frame_not_aired" if _must_be_sent(drive, frame) else None
         elif viewer.lost(frame, _in_time(frame)) == 0 and viewer.has_reference(frame):
             verdict.figures["failover.frames_whole_on_direct"] += 1
-            overtaken = viewer.shown.get(frame.number + 1, inf)
-            if frame.number not in viewer.shown and viewer.lost(frame, overtaken) == 0:
+            if frame.number not in viewer.shown:
                 clause = "direct_video_interrupted"
         if clause:
             verdict.fail(f"failover.{clause}", frame.captured, f"car {viewer.car}, frame {frame.number}"

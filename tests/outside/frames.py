@@ -45,7 +45,9 @@ def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[
             verdict.fail("frames.stale", output.at, f"{case}, {age:.2f} ms old"
                          + (f", of which {frame.lag * 1000:.0f} in the camera" if frame.lag else "")
                          + stall_note(drive.stalls, frame.captured, output.finished))
-    verdict.figures["frames.lagging_withheld"] += sum(one.lag > 0 and not one.count for one in drive.frames)
+    withheld = [frame.lag for frame in drive.frames if not frame.count]
+    verdict.figures["frames.lagging_withheld"] += sum(lag > 0 for lag in withheld)
+    verdict.figures["frames.far_behind_withheld"] += sum(lag > 2 for lag in withheld)
     verdict.figures["frames.due"] += len(drive.frames)
     verdict.figures["frames.shown"] += len(fresh)
 

@@ -1,6 +1,6 @@
 """Applies every rule to a record, and words the result."""
 
-from . import answers, budget, failover, frames, ledger, relay_side, repairs, rescues
+from . import answers, budget, days, failover, frames, ledger, relay_side, repairs, rescues
 from .plan import ENCODED
 from .record import Record
 from .verdict import Verdict
@@ -14,13 +14,17 @@ _EVIDENCE = ("frames.shown", "frames.blankings", "once.packets_granted", "once.p
 
 def judge(record: Record) -> Verdict:
     record, verdict = relay_side.joined(record), Verdict()
-    for promise in (frames, repairs, budget, ledger, answers, failover, rescues):
+    for promise in (frames, repairs, budget, ledger, answers, days, failover, rescues):
         promise.check(record, verdict)
     for who, code in record.exits:
         if code != 0:
             verdict.fail("process.bad_exit", 0, f"{who} exited with {code}")
-    encoded = any(drive.convoy.kind == ENCODED for drive in record.drives)
-    for figure in _EVIDENCE + (("budget.frames_shrunk",) if encoded else ()):
+    evidence = list(_EVIDENCE)
+    if any(drive.convoy.kind == ENCODED for drive in record.drives):
+        evidence.append("budget.frames_shrunk")
+    if record.plan.two_wrong_dates:
+        evidence += ["ledger.bytes_between_two_wrong_clocks", "frames.far_behind_withheld"]
+    for figure in evidence:
         if not verdict.figures[figure]:
             verdict.fail("run.nothing_to_judge", 0, f"{figure} is 0")
     stalls = [stop - start for drive in record.drives for start, stop in drive.stalls]

@@ -30,6 +30,9 @@ _CELL_TROUBLES = (("slow", 1, 4, 0.060), ("no service", 1, 1.5, 0), ("slow", 0, 
 _CAMERA_TROUBLES = (("lag", 3, 0.020), ("dark", 4, 0), ("lag", 3, 0.040), ("stall", 0.1, 0),
                     ("backlog", 0.6, 0), ("lag", 3, 0.100), ("stall", 1, 0), ("lag", 3, 0.250),
                     ("stall", 3.5, 0), ("backlog", 0.15, 0), ("lag", 3, 0.600), ("creep", 5, 0.120))
+_LASTING_LAG, _LASTING_LAG_LENGTH = 2.5, 15
+_LONE_CONVOY = len(_KINDS) + FAILING_CARS
+_DAY = 86400
 
 Address = tuple[str, int]
 
@@ -125,13 +128,19 @@ class Convoy:
 
 
 class Plan:
-    """Rounds of faults under traffic, a quiet time, and then every relay killed and two disks lost."""
+    """Rounds of faults under traffic, a quiet time, and then every relay killed and two disks lost.
 
-    def __init__(self, seed: int, rounds: int, convoys: int, addresses: list[str]) -> None:
+    An `epilogue` of that many seconds may follow the rounds. In it some cameras stay far behind. The last
+    site is left to one convoy, and its relay and one of those cars have wrong dates at once.
+    """
+
+    def __init__(self, seed: int, rounds: int, convoys: int, epilogue: int, addresses: list[str]) -> None:
         self.seed = seed
         self.addresses: list[Address] = [(a.split(":")[0], int(a.split(":")[1])) for a in addresses]
         self.sites = range(len(addresses))
-        self.cameras_stop = 3 + rounds * _ROUND
+        self._epilogue = epilogue
+        self._rounds_stop = 3 + rounds * _ROUND
+        self.cameras_stop = self._rounds_stop + epilogue
         self.closing = 0.6 * self.cameras_stop
         self.cars_stop = self.cameras_stop + 2
         self.settled = self.cars_stop + 4
@@ -144,11 +153,14 @@ class Plan:
         self.faults: list[Fault] = []
         for number in range(rounds):
             self._add_round(draw, 3 + number * _ROUND)
+        self.two_wrong_dates: list[Trouble] = []
+        if epilogue:
+            self._add_two_wrong_dates(draw)
         disks = {self.faults[0].site: "old"}
         disks[draw.choice([site for site in self.sites if site not in disks])] = "empty"
         self.faults += [Fault("kill", site, self.blackout, self.blackout + 0.5, disks.get(site, "kept"))
                         for site in self.sites]
-        self.wrong_dates = self._wrong_dates()
+        self.wrong_dates = self._single_wrong_dates() + self.two_wrong_dates
 
     @staticmethod
     def load(folder: Path) -> "Plan":
@@ -157,26 +169,45 @@ class Plan:
     def wrong_date(self, kind: str, who: int) -> Trouble | None:
         return next((one for one in self.wrong_dates if (one.kind, one.who) == (kind, who)), None)
 
-    def _wrong_dates(self) -> list[Trouble]:
+    def _single_wrong_dates(self) -> list[Trouble]:
         """One clock at a time, and never so far ahead that credentials expire. The first starts wrong."""
         parked = self.convoys[PARKED].site(1, 0)
         turns = [("car", self.convoys[CHAINED].cars[1], 40), ("relay", parked, -3),
                  ("car", self.convoys[SHORT_SESSIONS].cars[0], -400), ("relay", int(parked == 0), 2)]
-        length = self.cameras_stop / len(turns)
-        return [Trouble(kind, who, turn * length if turn else -60, (turn + 1) * length - 4, days * 86400)
+        length = self._rounds_stop / len(turns)
+        return [Trouble(kind, who, turn * length if turn else -60, (turn + 1) * length - 4, days * _DAY)
                 for turn, (kind, who, days) in enumerate(turns)]
 
-    def _busy_site(self, draw: random.Random) -> int:
-        return draw.choices(self.sites, [1 / (1 + site) for site in self.sites])[0]
+    def _add_two_wrong_dates(self, draw: random.Random) -> None:
+        """The relay restarts, so it has heard no other car's clock, and at first the car's peer is offline.
+
+        Both clocks are put right under load.
+        """
+        at, site, convoy = self._rounds_stop, self.sites[-1], self.convoys[_LONE_CONVOY]
+        car, peer = draw.sample(convoy.cars, 2)
+        self.faults.append(Fault("kill", site, at, at + FAULT_LENGTH))
+        convoy.cell.append(Trouble("no service", peer, at + FAULT_LENGTH - 1, at + self._epilogue / 2))
+        self.two_wrong_dates = [
+            Trouble(kind, who, at + 1, self.cameras_stop - draw.uniform(3, 8), days * _DAY)
+            for kind, who, days in (("relay", site, -3), ("car", car, 40))]
+
+    def _next_site(self, draw: random.Random, until: float) -> int:
+        """For the convoy that is being drawn, which may stay there until then."""
+        sites = self.sites
+        if self._epilogue and until > self._rounds_stop:
+            if len(self.convoys) == _LONE_CONVOY and draw.random() < 0.75:
+                return sites[-1]
+            sites = sites[:-1]
+        return draw.choices(sites, [1 / (1 + site) for site in sites])[0]
 
     def _convoy(self, draw: random.Random, kind: int) -> Convoy:
         first = 1 + sum(len(convoy.cars) for convoy in self.convoys)
         cars = list(range(first, first + (4, 3, 2, 2, 3)[kind]))
-        site = self._busy_site(draw)
+        site = self._next_site(draw, self.cameras_stop if kind == PARKED else 0)
         moves = {car: [(0.0, site)] for car in cars}
         at = 0.0
         while kind != PARKED and (at := at + draw.uniform(2, 5)) < self.cameras_stop:
-            site = self._busy_site(draw)
+            site = self._next_site(draw, at + 6)
             for car in cars:
                 moves[car].append((at + draw.uniform(0, 1), site))
         filming = [(0.0, self.cameras_stop)]
@@ -200,10 +231,13 @@ class Plan:
         camera = [Trouble(what, first, at, at + length, delay) for at, (what, length, delay)
                   in zip(self._every(draw, 11 if kind == CHAINED else 22), itertools.cycle(_CAMERA_TROUBLES))
                   if kind == CHAINED or kind == ENCODED and what != "dark"]
+        if self._epilogue and camera:
+            at = self._rounds_stop + draw.uniform(2, 5)
+            camera.append(Trouble("lag", first, at, at + _LASTING_LAG_LENGTH, _LASTING_LAG))
         return Convoy(kind, cars, filming, thin[1::4], moves, bursts, absences, cell, camera)
 
     def _every(self, draw: random.Random, period: int) -> list[float]:
-        return [at + draw.uniform(0, 5) for at in range(6, int(self.cameras_stop) - 10, period)]
+        return [at + draw.uniform(0, 5) for at in range(6, int(self._rounds_stop) - 10, period)]
 
     def _absences(self, cars: list[int]) -> list[Absence]:
         draw = random.Random(f"{self.seed} absences {cars}")
@@ -226,6 +260,6 @@ class Plan:
                 "empty": [Fault("kill", site, at, until, "empty")],
                 "pair": [Fault("kill", site, at, until), Fault("pause", other, at, until)],
                 "grey pair": [Fault("stutter", site, at, until), Fault("lag", other, at, until)],
-                "lossy": [Fault("lossy", site, at, min(until + FAULT_SPACING, self.cameras_stop))],
+                "lossy": [Fault("lossy", site, at, min(until + FAULT_SPACING, self._rounds_stop))],
                 "replaced": [Fault("replaced", site, at, at + 3), Fault("woken", site, at + 3, at + 5)],
             }.get(kind, [Fault(kind, site, at, until)])

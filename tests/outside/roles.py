@@ -12,7 +12,8 @@ from . import cars, dates, machine, relays
 from .plan import Plan
 
 LEAD_TIME = 4
-SHORT, LONG = {"rounds": 1, "convoys": 4}, {"rounds": 3, "convoys": 10}
+SHORT = {"rounds": 1, "convoys": 4, "epilogue": 0}
+LONG = {"rounds": 3, "convoys": 10, "epilogue": 30}
 _SITES = 6
 
 

@@ -1,9 +1,11 @@
 """Doctors the ledger's answers, to show that each check of them can fail."""
 
+from copy import copy
 from dataclasses import replace
 
-from . import answers, ledger
+from . import answers, days, ledger
 from .doctoring import Doctored
+from .plan import Trouble
 from .queries import CLOSE, IN_FULL
 from .record import Answer, Row
 
@@ -26,6 +28,11 @@ class Ledger(Doctored):
         self.drive.answers = [replace(self.last, rows=self.last.rows + self.last.rows[:1])]
         self.assert_broken("ledger.double_counted")
 
+    def test_a_line_under_two_days(self) -> None:
+        again = self.last.rows[0]._replace(day="2001-01-01")
+        self.drive.answers = [replace(self.last, rows=[*self.last.rows, again])]
+        self.assert_broken("ledger.double_counted")
+
     def test_incomplete(self) -> None:
         total = sum(sent.size for sent in self.drive.up + self.drive.down)
         self.drive.up = self.drive.up + [replace(self.drive.up[0], size=int(total * 0.006))]
@@ -39,6 +46,43 @@ class Ledger(Doctored):
         arrived = {seen.mark for seen in self.drive.delivered}
         self.drive.down = self.drive.down + [sent for sent in self.drive.down if sent.mark not in arrived] * 2
         self.assert_broken("ledger.undelivered_not_billed")
+
+
+class Days(Doctored):
+    """One uplink of 1,000 bytes names 2 January 1970."""
+
+    check = days.check
+
+    def setUp(self) -> None:
+        super().setUp()
+        sent = self.drive.up[100]
+        self.sent = replace(sent, size=1000, message=replace(sent.message, day=1))
+        self.drive.up = [self.sent]
+
+    def broken(self, day: str, size: int) -> list[str]:
+        row = Row(self.sent.car, self.sent.message.stream, self.sent.site, day, size, 0, 0)
+        self.record.answers = {self.drive.machine: [Answer(IN_FULL, 1000, 1001, 0, [row], "")]}
+        return list(self.judged().violations)
+
+    def two_wrong_dates(self, site: int, at: float) -> None:
+        self.record.plan = copy(self.record.plan)
+        self.record.plan.two_wrong_dates = [Trouble("relay", site, 0, 1000),
+                                            Trouble("car", self.sent.car, at, 1000)]
+
+    def test_one_wrong_clock_may_misdate_nothing(self) -> None:
+        self.assertEqual(self.broken("1970-01-02", 1), ["ledger.wrong_day"])
+
+    def test_two_may_misdate_only_the_bytes_that_name_that_day(self) -> None:
+        self.two_wrong_dates(self.sent.site, 0)
+        self.assertEqual(self.broken("1970-01-02", 1000), [])
+        self.assertEqual(self.broken("1970-01-02", 1101), ["ledger.wrong_day"])
+        self.assertEqual(self.broken("1970-01-03", 1), ["ledger.wrong_day"])
+
+    def test_two_excuse_nothing_earlier_or_in_a_convoy_that_was_elsewhere(self) -> None:
+        self.two_wrong_dates(self.sent.site, self.sent.at + 0.001)
+        self.assertEqual(self.broken("1970-01-02", 1), ["ledger.wrong_day"])
+        self.two_wrong_dates(len(self.record.sites), 0)
+        self.assertEqual(self.broken("1970-01-02", 1), ["ledger.wrong_day"])
 
 
 class Answers(Doctored):
@@ -77,11 +121,6 @@ class Answers(Doctored):
     def test_a_day_that_never_closed(self) -> None:
         self.answers[:] = [one for one in self.answers if one.question != CLOSE]
         self.assert_broken("ledger.not_closed")
-
-    def test_bytes_under_a_wrong_clocks_day(self) -> None:
-        rows = self.again(IN_FULL).rows
-        rows.append(rows[0]._replace(day="2001-01-01", adjustment=0))
-        self.assertEqual(list(self.judged().violations), ["ledger.wrong_day"])
 
     def test_figures_from_an_unsure_query(self) -> None:
         self.again(IN_FULL).code = 1

@@ -221,6 +221,12 @@ class Failover(Doctored):
         self.change(self.fresh()[0])
         self.assert_broken("failover.direct_video_interrupted")
 
+    def test_a_whole_frame_not_shown_because_the_next_overtook_it(self) -> None:
+        output, frame = self.fresh()
+        following = self.outputs.pop(self.outputs.index(output) + 1)
+        self.change(output, replace(following, at=frame.captured))
+        self.assert_broken("failover.direct_video_interrupted")
+
     def test_a_frame_not_aired(self) -> None:
         _, frame = self.fresh()
         self.drive.frames = [replace(one, count=0) if one is frame else one for one in self.drive.frames]

@@ -6,6 +6,7 @@ VIDEO, DIRECT_FEEDBACK = 4, 6
 ATTACH, HEARTBEAT, UPLOAD, RELEASE, FEEDBACK_UP, NOTICE_UP = 8, 9, 10, 11, 12, 13
 ATTACHED, REPLY, REPAIR, FEEDBACK_DOWN, NOTICE_DOWN = 16, 17, 18, 19, 20
 WHOLE_FRAME = -1
+NO_DAY = 65535
 PACKET_VIDEO_BYTES = 1156
 RECEIVER_TAG_BYTES = 36
 _VERSION = 2
@@ -29,7 +30,8 @@ class Entry:
 class Message:
     """`packets` are the (frame, index) carried, granted or asked for. `number` ties answer to question.
 
-    `stream` is without its day. `report` numbers a car's `entries`, or names those that a relay has saved.
+    `stream` is without its `day`, under which the datagram is billed. `report` numbers a car's `entries`, or
+    names those that a relay has saved.
     """
 
     kind: int
@@ -46,7 +48,7 @@ class Message:
 
 
 def split_day(stream: int) -> tuple[int, int]:
-    """A stream's UTC day, and the rest of its name."""
+    """The UTC day in a `stream` field, and the stream's name."""
     return divmod(stream, 1 << 48)
 
 
