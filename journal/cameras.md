@@ -79,7 +79,7 @@ had paused. A lag that crept past 150 ms at 10% or more was taken for a lower fr
 | evidence | what we found | so |
 | --- | --- | --- |
 | RTCP sender reports | We fed ffmpeg 5.1 (`-r 30 -f h264 -i - -c copy`) and GStreamer's `rtpbin` fresh frames with counted timestamps, and one second at 15 a second. In both, the reports' RTP time ran on with the wall clock, to the millisecond, and ended 500 ms further ahead of the frames. A real lag would give the same reports | not used: they would convict the very camera that must be forgiven |
-| a new RTSP session | it empties the session's queue, but not that of an encoder which all sessions share. Reopening after 3 s of silence was itself a hole, as it took a new standard | the clock is kept across sessions, and starts afresh only if the timestamps do. We ask for a session once, when even timestamps stand over 500 ms behind |
+| a new RTSP session | it empties the session's queue, but not that of an encoder which all sessions share. Reopening after 3 s of silence was itself a hole, as it took a new standard | the clock is kept across sessions, and starts afresh only if the timestamps do. Asking for a session when even timestamps stood over 500 ms behind (f12fb0f) [showed stale pictures](independent-audit.md#a-third-reading), and went |
 | steps that differ | a skipped step, or jitter of two ticks, with no packet lost | such a camera is never forgiven anything but drift |
 | the shape of the fall | a sensor's lower rate is far lower, and lasts. An encoder with a backlog drains it, or skips | forgiven only after 450 ms at under 71% of the rate, if the lag then stands at just what those frames lost |
 | drift is steady from the start | a queue begins later | the allowance closes in on the measured rate: 8 ms over the time measured, plus 100 ppm |
@@ -95,7 +95,7 @@ Milliseconds of a growing lag that went unseen on frames young enough to send, i
 | 60 s | 20 | 5 | 2 | 1 | 1 | 0 | 0 |
 | 600 s | 4 | 2 | 1 | 0 | 0 | 0 | 0 |
 
-**The price.** Where nothing tells the two apart we now withhold. A counting camera on plain RTP stays withheld after a pause of under 30 s, after a spell
+**The price.** Where nothing tells the two apart we now withhold. A counting camera stays withheld after a pause of under 30 s, unless a new RTSP session brings new timestamps, and after a spell
 at 25 frames a second, and for as long as a lower rate lasts. The log names `counted_timestamps`. The manual's own ffmpeg command was such a camera: stopped for
 3 s, `realtime` resets its pace and stays behind. With `limit=3600` it catches up, as `-re` and GStreamer do.
 

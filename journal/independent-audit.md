@@ -137,6 +137,11 @@ settled, and eleven years ahead is never billed. `ACarThatMisledARelayKeepsItsDa
 With that rule, 1,200 search seeds from 17000000 pass, and so do 1,500 from 17100000 with many wrong clocks in each.
 A car that stays alone can still misdate its bytes, and the manual now says what that costs. A closed day itself never changes: what comes late is an adjustment, or is dropped with an alert.
 
+**The car threw away a lag that it had measured (f12fb0f).** When an RTSP camera with even timestamps stood over 500 ms behind, the car started a new session, in case
+the camera had only paused. A server may give each session new timestamps, and the lag was then forgotten. With an encoder 0.7 s behind, two real cars showed 158 of 158 pictures
+stale. The test of that restart passed only because its lag, 2 s, was a whole cycle of its film. The restart is gone. The price is the one that plain RTP already pays:
+a counting camera that pauses for under 3 s is withheld, and the log names `counted_timestamps`. A lag that begins with a longer silence, and outlasts the session, is still taken for a restart if the timestamps are new.
+
 **The stamp on joins** is sound by reading. Its key is drawn from both static keys and the ephemeral one, and differs from the session's. Its nonce is its message.
 A join is named by its ephemeral key, so a copy with a new stamp is still one join. A replayed older copy only makes the clock bound earlier, which withholds frames and shows no stale one.
 

@@ -15,14 +15,13 @@ constexpr Duration kSpan = 500ms;
 constexpr Duration kJitter = 6ms;  // of a span's least lag
 // A lag that has stood for this long is not growing faster than a clock can drift.
 constexpr Duration kStood = from_ms(to_ms(kJitter) / ClockDrift::kMax);
-constexpr Duration kRounding = 20us;      // a tick of the timestamps, but not two
-constexpr Duration kSpellError = 20ms;    // of the time lost in one, from the jitter at its ends
-constexpr Duration kJumpMin = 100ms;      // of a timestamp, ahead of the time that has passed
-constexpr Duration kSilenceMax = 30s;     // after a longer one, as over a suspend, the stream is a new one
-constexpr Duration kSettlingMax = 5s;     // frames that outrun their timestamps for longer are no backlog
-constexpr Duration kPipelineMax = 500ms;  // a sensor and its encoder have buffers for only a few pictures
-constexpr Duration kReplayMax =
-    2s;  // some servers begin a session with the frames since their last key frame
+constexpr Duration kRounding = 20us;    // a tick of the timestamps, but not two
+constexpr Duration kSpellError = 20ms;  // of the time lost in one, from the jitter at its ends
+constexpr Duration kJumpMin = 100ms;    // of a timestamp, ahead of the time that has passed
+constexpr Duration kSilenceMax = 30s;   // after a longer one, as over a suspend, the stream is a new one
+constexpr Duration kSettlingMax = 5s;   // frames that outrun their timestamps for longer are no backlog
+// Some servers begin a session with the frames since their last key frame.
+constexpr Duration kReplayMax = 2s;
 constexpr int kPacedRun = 2;
 
 Duration part(Duration whole, double share) { return from_ms(to_ms(whole) * share); }
@@ -34,11 +33,6 @@ bool CaptureClock::is_behind_last(uint32_t timestamp) const {
 }
 
 bool CaptureClock::in_first_backlog() const { return !settled_ && gained_ > kFrameDeadline; }
-
-bool CaptureClock::take_wish_for_new_session() {
-  const bool stands = level_ > kPipelineMax && arrived_ - level_since_ > 2 * kSpan && spell_lost_ == 0us;
-  return stands && !follows_clock_ && !std::exchange(session_renewed_, true);
-}
 
 Instant CaptureClock::capture(uint32_t timestamp, Instant arrived) {
   const auto step = std::chrono::round<Duration>(RtpTicks{static_cast<int32_t>(timestamp - timestamp_)});
@@ -69,11 +63,12 @@ Instant CaptureClock::capture(uint32_t timestamp, Instant arrived) {
 }
 
 bool CaptureClock::starts_afresh(Duration step, Duration gap) const {
-  return gap > kSilenceMax || (broken_ && (gap > kCaptureGapMax || session_renewed_) && is_jump(step, gap));
+  return gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap));
 }
 
 bool CaptureClock::is_jump(Duration step, Duration gap) const {
-  return step <= (broken_ && session_renewed_ ? -kReplayMax : 0us) || step > gap + lag() + kJumpMin;
+  const bool may_hide_lag = broken_ && gap > kCaptureGapMax && level_ > 0us;
+  return step <= (may_hide_lag ? -kReplayMax : 0us) || step > gap + lag() + kJumpMin;
 }
 
 // Gives the time from the last capture to this one.
@@ -113,7 +108,6 @@ void CaptureClock::judge_span() {
   if (steady) judge_spell(growth);
   follow_drift(span);
   if (steady && spell_lost_ == 0us) level_steady_ = level_;
-  if (level_ == 0us) session_renewed_ = false;
 }
 
 // While frames are on time, due_ slips as fast as drift allows, since the quickest of them hold it back.

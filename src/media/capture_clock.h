@@ -40,10 +40,6 @@ class CaptureClock {
   // Whether, before that, they have shown themselves to be one.
   bool in_first_backlog() const;
 
-  // Whether the camera may have paused while its timestamps stood still, or else has a queue that a new
-  // session would empty. It is true once for each lag, so a lag that outlasts the session stays one.
-  bool take_wish_for_new_session();
-
  private:
   // How far due_ has moved against the timestamps, while they went on by `passed`.
   struct Slip {
@@ -95,7 +91,6 @@ class CaptureClock {
   ClockDrift drift_;
   Slip trial_;  // which has yet to prove to be drift
   double slip_rate_ = ClockDrift::kMax;
-  bool session_renewed_ = false;
 };
 
 // For the log, of frames that are too old by their timestamps.

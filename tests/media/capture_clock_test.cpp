@@ -205,23 +205,14 @@ TEST_F(Behind, ItsRestartEndsTheLag) {
 }
 
 TEST_F(Behind, ANewSessionThatSkipsTheQueueEndsTheLag) {
-  ASSERT_TRUE(clock_.take_wish_for_new_session());
   interrupt(500ms, 315'000);
   EXPECT_LT(film(3), 6);
 }
 
-TEST_F(Behind, ALagThatOutlastsTheSessionStaysOneAndAsksForNoOther) {
-  ASSERT_TRUE(clock_.take_wish_for_new_session());
+TEST_F(Behind, ALagThatOutlastsTheSessionStaysOne) {
   interrupt(500ms, -45'000);  // the server begins with the last second's frames, all at once
   for (int n = 0; n < 30; ++n) clock_.capture(timestamp_ += 3000, now_);
   EXPECT_NEAR(film(300), 3000, 6);
-  EXPECT_FALSE(clock_.take_wish_for_new_session());
-}
-
-TEST_F(Behind, ANewSessionCannotClearTimestampsThatFollowAClock) {
-  timestamp_ += 3000;
-  film(30);
-  EXPECT_FALSE(clock_.take_wish_for_new_session());
 }
 
 TEST_F(Behind, ABacklogAfterALongSilenceIsWithheldFromItsFirstFrame) {

@@ -136,12 +136,24 @@ class Rtsp(CameraTest):
         camera.behind_s = 0
         self.assertLess(max(screen.ages_ms(10)), 300)
 
-    def test_timestamps_that_stood_still_are_left_behind_with_the_session(self) -> None:
+    def test_a_lag_is_not_lost_with_the_timestamps_of_a_session(self) -> None:
         camera = RtspCamera(shoot())
         screen = self.start_rtsp(camera)
         camera.ticks_between_sessions = 10**8
-        camera.behind_s = 2  # a whole cycle of the film, so this is also a pause
-        until("the session is ended", lambda: "TEARDOWN" in camera.methods)
+        camera.behind_s = 0.7
+        self.expect_trouble("ms old when they arrive")
+        sent = len(camera.last_packets)
+        until("the camera has sent more", lambda: len(camera.last_packets) > sent + 30)
+        shown = len(screen.seen)
+        until("and more", lambda: len(camera.last_packets) > sent + 180)
+        self.assertEqual(len(screen.seen), shown)
+
+    def test_a_camera_that_restarts_with_new_timestamps_is_shown_again(self) -> None:
+        camera = RtspCamera(shoot())
+        screen = self.start_rtsp(camera)
+        camera.ticks_between_sessions = 10**8
+        camera.behind_s = 4  # two whole cycles of the film, so this is also a pause
+        until("a second session has begun", lambda: camera.methods.count("PLAY") >= 2)
         self.assertLess(statistics.median(screen.ages_ms(10)), 50)
 
     def test_h265_over_udp_with_a_digest_password(self) -> None:

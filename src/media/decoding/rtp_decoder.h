@@ -20,7 +20,6 @@ class RtpDecoder : RtpSequence::Reader {
   // Goes on with the clock of an earlier session with this camera. If the timestamps carry on, so does a lag.
   void resume(const CaptureClock& clock);
   const CaptureClock& clock() const { return clock_; }
-  bool take_wish_for_new_session() { return clock_.take_wish_for_new_session(); }
 
   void on_datagram(ByteView datagram, Instant arrived) { sequence_.on_datagram(datagram, arrived); }
   void tick(Instant now) { sequence_.tick(now); }

@@ -32,8 +32,6 @@ Result<Reading> RtpCamera::read() {
       heard_ = now;
       return fail("no RTP has come for {} s", to_seconds(kSilenceMax));
     }
-    if (transport_->is_session() && decoder_.take_wish_for_new_session())
-      return fail("its frames stay behind their timestamps, so a new session is started");
     if (reading.picture || !reading.problem.empty() || now >= until) return reading;
     wait_for(transport_->descriptor(), POLLIN, std::min(until, decoder_.next_wakeup()));
   }

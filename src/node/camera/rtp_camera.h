@@ -14,7 +14,6 @@ class RtpTransport {
   virtual Result<Batch> receive() = 0;
   virtual void send_rtcp(ByteView datagram) = 0;
   virtual PortCounters counters() const { return {}; }
-  virtual bool is_session() const { return false; }  // which the camera starts anew when it is opened again
 };
 
 class RtpCamera final : public LiveCamera {

@@ -71,7 +71,6 @@ class RtspSession final : public RtpTransport {
   }
 
   PortCounters counters() const override { return rtp_ ? rtp_->counters() : PortCounters{}; }
-  bool is_session() const override { return true; }
 
  private:
   // RTP has an even port, and RTCP the next. What comes to that one is not needed.
