@@ -116,6 +116,55 @@ Of 4,000 fresh seeds from 2,300,000, 3 failed before and 2 after, which is too f
 more. In 1025071 (5.0 s) it spent its first 1,352 bytes on two attaches and two probes, and went blind with 244. Both had no path until the direct
 link returned. Of the 44, 15 begin with a lagging relay. It takes a probe and 360 ms more to judge one, and as long again if the next lags too (1065752).
 
+## A turn for each relay
+
+Of 100,000 seeds from 3,000,000, 66 still had a failover of 2.0 to 4.5 s. We traced 17 message by message, with each car's bytes beside
+every send, and some forty more on the way. Ordinary seeds fail too seldom to compare two rules. So we drew harsher ones in a copy of the
+search, with thin young streams, early blackouts and clustered faults, and kept the few hundred that took over 1.2 s.
+
+The path had five timers for asking, trying, moving and retrying, each with its own exceptions. Now each end says when each relay is next
+due, and the one due first is tried (b5bd515, 48dae28, 991f66e, 04bb368).
+
+| cause | seeds | rule |
+| --- | --- | --- |
+| a young stream's sender kept 2,300 bytes while its receivers went blind with 600 | 3039964, 1089367 | the sender goes on earning, so it keeps one attach until they hold plenty |
+| receivers spent their first bytes on attaching and on probes in quick succession | 3047720 | the first attach waits up to 840 ms for a reserve; a probe out of turn stands for the next; reports wait |
+| a poor sender dropped answers and greetings, and the receiver paid to ask again | 3032182, 3044217 | what cannot be paid for waits for the next frame |
+| a blind receiver waited 360 ms or more between tries, left its credential out, and got there before the introduction | 3023196, 3044456 | one quick round with the credential, then even spacing; the sender is at every relay within a round |
+| slow relays were judged one after another, or moved to for being the sender's own | 3044163, 3034914 | a slow relay is raced against all the others at once, which cancels the car's own delay |
+| in a chain, another stream's message carried the relay's answer, so this one never timed it | 3040637 | every path of a car sees every delivery |
+
+| | before | after |
+| --- | --- | --- |
+| the 66 and two older seeds, failing | 68 | 3 |
+| fresh seeds with a failover over 2 s | 5 of 8,000 from 4,000,000 | 2 of 27,000 from 4,500,000 |
+| upkeep on `handoff`, plain and with small frames | 0.587 and 0.624% in 30 s | 0.550% in 30 s; 0.535 and 0.567% in 120 s |
+| missed on `street`, 30 s of seed 7001 | 6.13% | 6.12% |
+| worst failover on `faults` | 698 to 938 ms | 745 to 956 ms, seeds 8761 to 8776 |
+
+The choices, by how many of 260 harsh seeds took over 2 s and over 1.4 s. Each was a constant changed in a working copy, and has no commit. The
+set was picked for being slow under the first row, which flatters the others.
+
+| choice | over 2 s | over 1.4 s |
+| --- | --- | --- |
+| a poor receiver waits for its introduction | 22 | 128 |
+| **its first tries carry the credential** | 15 | 84 |
+| **that, and a blind receiver probes no more often than others** | 11 | 83 |
+| that, with no wait before the first attach | 19 | 87 |
+| that, with the sender keeping 1,200 bytes as before | 14 | 87 |
+| **that, with the sender keeping 250** | 7 | 68 |
+
+We meant to drop introductions altogether, but a blind receiver's credit then did not outlast six seconds with no relay, so later rounds still use
+them. Holding back enough credit to try every relay without the credential (23bfdad) failed 9 of 398 against 7, and was removed.
+
+Two of our savings cost time on `faults`. Without a blind receiver's extra probes its sender noticed a dead relay 300 ms later, so the sender
+now asks a silent relay itself. And a quick first round left a blind receiver's later tries in a bunch, with 900 ms of silence after it. On the way,
+three of 47 seeds of `faults` took 1.0 to 1.4 s, each just after all relays had returned. We mended what each showed, but the margin is thin.
+
+**Not mended.** A receiver that goes blind with three tries' worth of credit, while most relays are down for longer than those last, has no path
+until the direct link returns (3006371, 3074445, 3087390). Nor has one that hears only a welcome, which lends a third of one frame's earnings in case
+others join (4510239). The promise excuses these only below 2,600 bytes a receiver, whatever the headers, and we have no proof that the cap forbids more.
+
 ## How often to probe
 
 | probe every | worst failover on `faults` | seeds over 1 s | upkeep on `handoff` |
@@ -146,5 +195,6 @@ Three receivers proving their path within a second of any fault cannot cost less
 
 **A worst failover of 600 ms.** A fault that the stream does not feel is only over, by the promise's measure, at the next probe.
 
-**900 lines.** The path and its allowance have about 1,380 where they had 1,565, and 22 named constants where they had about 48. The relay lost its
+**900 lines.** The first redesign left about 1,380 where there had been 1,565, and 22 named constants where there had been about 48. The
+mending since has brought `src/car/path` to about 1,580, of which 500 are sessions, reports and round trips. The relay lost its
 directory, 280 lines, and most of its forwarding.
