@@ -136,3 +136,11 @@ credit to attach, and a lagging relay that takes a probe and 360 ms to judge.
 | a vote counted after its disk was lost | 574 | 1 of 600 |
 
 The last is too rare for the 200 seeds that run with the tests. The ledger's own model test covers it.
+
+## A dark camera, again
+
+The check from outside found a sender that was silent on cellular for 1.5 s after a failover (seed 21 at 78288e7), so a receiver had no path for 2.185 s. Its camera had
+just darkened. The first mend let a window fall back on what the floor alone would have earned in it. That helps only windows that are dark from their start. One
+that began in the light had spent its room on repairs, counting on the floor for the rest, and lost the failover's reserve within half a second. The rule is now
+general: for upkeep, a window keeps the most that the floor promised it at any of its frames. That is just what both checkers excuse. A window that holds
+a frame which we made small has no such excuse, and nor has the stream's life, so there the cap can still starve the path.

@@ -211,5 +211,21 @@ TEST(Budget, ADarkCameraLeavesUpkeepItsBytesUnlessFramesWereSmallByChoice) {
   }
 }
 
+// Repairs have left the windows that began in the light with only a failover's bytes.
+TEST(Budget, ACameraThatDarkensTakesNothingFromAFailover) {
+  Budget budget(0.08, 125'000);
+  Instant now{1h};
+  for (int frame = 0; frame < 900; ++frame, now += 33ms) {
+    budget.on_frame(now, 16'000, now);
+    if (frame >= 450) budget.spend(std::max<int64_t>(0, budget.available_for_repairs(600, now)));
+  }
+  const int64_t kept = budget.available(now - 33ms);
+  for (int frame = 0; frame < 300; ++frame, now += 33ms) {
+    budget.on_frame(now, 500, now);
+    EXPECT_TRUE(!budget.below_floor() || budget.available(now) >= kept) << frame;
+  }
+  EXPECT_TRUE(budget.below_floor());
+}
+
 }  // namespace
 }  // namespace sidelink::car

@@ -50,26 +50,30 @@ int64_t Budget::room(double future_bytes_per_s, Instant now) const {
   return std::min(room_in_life(), room_in_windows(future_bytes_per_s, now));
 }
 
-int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, double excused_bytes) const {
+int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool excusing) const {
   double least = INT32_MAX;
   const double future_bytes_per_us = future_bytes_per_s / 1e6;
-  auto open = marks_.begin();
-  while (marks_.end() - open > 1 && (open + 1)->capture + kBudgetWindow < now) ++open;
-  for (const Mark& mark : std::ranges::subrange(open, marks_.end())) {
-    const Duration ahead = std::max(mark.capture + kBudgetWindow - kCaptureGapMax - now, 0us);
-    double allowed = share_ * static_cast<double>(streamed_ - mark.streamed) +
-                     future_bytes_per_us * static_cast<double>(ahead.count());
-    if (mark.capture > short_by_choice_at_) allowed = std::max(allowed, excused_bytes);
-    least = std::min(least, allowed + static_cast<double>(mark.spent_and_gone - kInFlightBytes));
+  double promised = 0;  // the most that would be streamed by now, had the floor held from any later mark
+  for (auto mark = marks_.rbegin(); mark != marks_.rend(); ++mark) {
+    const Duration left = mark->capture + kBudgetWindow - kCaptureGapMax - now;
+    double allowed = share_ * static_cast<double>(streamed_ - mark->streamed) +
+                     future_bytes_per_us * static_cast<double>(std::max(left, 0us).count());
+    if (excusing && mark->capture > short_by_choice_at_) {
+      promised =
+          std::max(promised, static_cast<double>(mark->streamed) + floor_ * to_seconds(now - mark->capture));
+      allowed = std::max(
+          allowed, share_ * (promised - static_cast<double>(mark->streamed) + floor_ * to_seconds(left)));
+    }
+    least = std::min(least, allowed + static_cast<double>(mark->spent_and_gone - kInFlightBytes));
+    if (mark->capture + kBudgetWindow < now) break;
   }
   return static_cast<int64_t>(least) - spent_ - lent_;
 }
 
 int64_t Budget::available(Instant now) const {
-  // A window that the source left short of its floor is excused up to what the floor would have earned,
-  // unless we had a hand in that. Only upkeep uses this, so that a dark camera keeps its repair path.
-  const double excused = share_ * floor_ * to_seconds(kBudgetWindow - kCaptureGapMax);
-  return std::min(room_in_life(), room_in_windows(share_ * floor_, now, excused));
+  // A window keeps whatever the floor promised it if the source then falls short, unless we had a hand in
+  // that. Only upkeep uses this, so that a dark camera keeps its repair path.
+  return std::min(room_in_life(), room_in_windows(share_ * floor_, now, below_floor()));
 }
 
 double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) const {

@@ -74,7 +74,7 @@ class Budget final : public Allowance {
     double usual_seconds = 0;
   };
 
-  int64_t room_in_windows(double future_bytes_per_s, Instant now, double excused_bytes = 0) const;
+  int64_t room_in_windows(double future_bytes_per_s, Instant now, bool excusing = false) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
   double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
