@@ -165,6 +165,27 @@ three of 47 seeds of `faults` took 1.0 to 1.4 s, each just after all relays had 
 until the direct link returns (3006371, 3074445, 3087390). Nor has one that hears only a welcome, which lends a third of one frame's earnings in case
 others join (4510239). The promise excuses these only below 2,600 bytes a receiver, whatever the headers, and we have no proof that the cap forbids more.
 
+## The last few tries
+
+We traced six seeds in which a blind receiver ran dry although its stream had earned enough.
+
+| cause | seeds | rule | failover, before and after |
+| --- | --- | --- | --- |
+| a repeated welcome carried the credit of the first, and the notices that had lent more came before their key | 4510239, 14003407 | a joining car keeps the newest notice | 3.5 and 6.0 s; 0.6 s |
+| a lone receiver was lent a seventh of the earnings, as if there were three | 3087390 | the share follows their number | 4.0 s; 1.3 s |
+| with 100-byte headers we overrated a try's cost, and spent one on the relay that the sender had just left | 4519576 | costs count the real headers, and that relay is tried after the others | 5.4 s; 1.6 s |
+| the quick round took the last try while every relay was down | 3006371 | it stops one try short | 3.1 s; 1.3 s |
+
+**The gain elsewhere is small.** Of 12,000 fresh harsh seeds, 28 took over 2 s before and 24 after, which is within chance. Most of those that we traced
+have 1 Mbps and 100-byte headers, where 2,600 bytes buy five tries and the sender needs some too. 3074445 is not mended (2.7 s). Stopping one try short
+has a price: of 207 slow harsh seeds, 21 took over 2 s with it or without, but 174 took over 1.4 s against 162.
+
+These were tried in a working copy, and have no commit. A welcome of up to 2,600 bytes changed nothing, since a young stream has not earned that.
+Stopping the quick round at 1,000 bytes mended 3074445, but failed 25 of the 207 against 21. Ending a last try with a heartbeat, which is cheaper than a probe,
+failed 29 against 25. A notice straight after each welcome failed 17 against 21. We left it out: the set flatters any change, and a replayed join would draw a notice.
+
+`faults` takes 748 to 956 ms on seeds 8761 to 8776. Of 8801 to 8808, 8805 takes 1,035 ms with or without these rules, because a spike of 242 ms falls in its failover.
+
 ## How often to probe
 
 | probe every | worst failover on `faults` | seeds over 1 s | upkeep on `handoff` |

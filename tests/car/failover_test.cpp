@@ -5,6 +5,8 @@
 namespace sidelink::test {
 namespace {
 
+constexpr std::array kNeighbours{SiteId{1}, SiteId{3}, SiteId{4}};
+
 struct Failover : TripTest {
   void black_out() {
     trip->drops = [](const Datagram& datagram) { return datagram.path == Datagram::Path::kDirect; };
@@ -46,6 +48,50 @@ TEST_F(Failover, AReceiverThatHeardNothingAfterItsWelcomeFindsARelay) {
   };
   while (!welcomed) trip->run(1ms);
   EXPECT_TRUE(answered_within(2s).contains(late));
+}
+
+TEST_F(Failover, AReceiverThatHeardOnlyARepeatedWelcomeHasWhatWasLentSince) {
+  trip.emplace();
+  trip->stop_relay(SiteId{0});
+  trip->stop_relay(SiteId{1});
+  trip->drops = [](const Datagram& datagram) { return datagram.kind() == Kind::kWelcome; };
+  trip->run(600ms);
+  std::set<CarId> welcomed;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Datagram::Path::kDirect || datagram.kind() == Kind::kJoin) return false;
+    if (datagram.kind() != Kind::kWelcome) return true;
+    welcomed.insert(wire::parse_direct(datagram.bytes).value().receiver);
+    return false;
+  };
+  trip->run(1500ms);
+  ASSERT_THAT(welcomed, ElementsAre(kNear, kFar));
+  trip->start_relay(SiteId{1});
+  EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
+}
+
+TEST_F(Failover, ABlindReceiverTriesTheRelayThatItsSenderLeftAfterTheOthers) {
+  Plan plan = Trip::plan();
+  plan.relays = 5;
+  begin(plan);
+  trip->stop_relay(SiteId{0});
+  trip->run(1500ms);
+  const SiteId second = trip->car(kNear).relay().value();
+  ASSERT_NE(second, SiteId{0});
+  for (const SiteId site : kNeighbours) trip->stop_relay(site);
+  std::vector<Address> tried;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() == Kind::kAttach && Street::car_at(datagram.from) == kNear)
+      tried.push_back(datagram.to);
+    return datagram.path == Datagram::Path::kDirect;
+  };
+  trip->run(1500ms);
+  const auto turn_of = [&](SiteId site) {
+    return std::ranges::find(tried, Street::address_of(site)) - tried.begin();
+  };
+  for (const SiteId site : kNeighbours) {
+    if (site == second) continue;
+    EXPECT_LT(turn_of(site), turn_of(SiteId{0})) << "relay " << raw(site);
+  }
 }
 
 TEST_F(Failover, ReplayedJoinsCannotBorrowTheBudgetAway) {
@@ -212,8 +258,6 @@ TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
 }
 
 // Of site 0, in a city of five.
-constexpr std::array kNeighbours{SiteId{1}, SiteId{3}, SiteId{4}};
-
 // Such a stream has little to lend in its first seconds.
 Plan thin_stream() {
   Plan plan = Trip::plan();

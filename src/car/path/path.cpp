@@ -4,12 +4,6 @@ namespace sidelink::car {
 
 using enum PathState;
 
-namespace {
-
-constexpr int64_t kProbeBytes = 190;  // up to the relay and down from it
-
-}  // namespace
-
 void Path::begin(Instant now) {
   if (state_ != kIdle || !context_.policy().repair) return;
   link_.enter(stream_, now);
@@ -166,7 +160,7 @@ bool Path::reach(SiteId site, Instant now) {
   const bool known = state_ == kWorking && !ignored && contact(relay_).last.took < kFrameDeadline &&
                      link_.sessions().known_at(site);
   // A session is of no use without a message through it, and only a sender is sure to earn that.
-  const int64_t kept = sender_ == context_.id() ? 0 : context_.for_headers(kProbeBytes);
+  const int64_t kept = sender_ == context_.id() ? 0 : exchange_cost(kProbeBytes);
   if (!link_.attach({site, stream_, allowance_, kept}, !known && !introduced(site, now), now)) return false;
   to.tried = now;
   to.asked = std::min(to.asked, now);

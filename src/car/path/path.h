@@ -32,6 +32,10 @@ class Path {
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
  protected:
+  // Both legs, without their IP and UDP headers.
+  static constexpr int64_t kProbeBytes = 140;
+  static constexpr int64_t kAttachBytes = 235;  // with the credential
+
   // What this end knows of one relay.
   struct Contact {
     Instant tried = kLongAgo;
@@ -75,6 +79,10 @@ class Path {
   bool in_reach(SiteId cell, SiteId relay) const;
   bool holds(int64_t ipv4_bytes, Instant now) const {
     return allowance_.available(now) >= context_.for_headers(ipv4_bytes);
+  }
+  // Context::for_headers() errs high for large messages, which would leave a last try unspent.
+  int64_t exchange_cost(int64_t bytes) const {
+    return bytes + 2 * static_cast<int64_t>(context_.policy().overhead_bytes);
   }
   Duration answer_wait(SiteId site) const;
   bool silent(SiteId site, Instant now) const { return now - contact(site).asked >= answer_wait(site); }

@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kSavingMax = kProbeGap + kCallGap;
 static_assert(kSavingMax + 2 * kMoveWait < kFailoverMax);
 
-constexpr int64_t kLastTryBytes = 480;  // an attach with the credential, and a probe
-
 }  // namespace
 
 ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender,
@@ -22,7 +20,9 @@ void ReceiverPath::note_named(SiteId site, Instant now) {
   named_at_ = now;
   try_at_ = std::min(try_at_, now + kAnswerWait);
   if (state() >= PathState::kWaiting) wakeup_ = now;
-  if (std::exchange(named_, site) == site) return;
+  if (site == named_) return;
+  if (named_ != kNoSite) left_ = named_;
+  named_ = site;
   named_since_ = now;
   try_soon(site, now);
 }
@@ -80,7 +80,18 @@ PathState ReceiverPath::first_doubt(Instant now) const {
 bool ReceiverPath::introduced(SiteId site, Instant now) const {
   if (guided(now) || now - troubled_since_ < kSearchRound || holds(kCreditKept, now)) return false;
   return (contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound) ||
-         !holds(kLastTryBytes, now);
+         !affords_tries(1, now);
+}
+
+bool ReceiverPath::affords_tries(int64_t count, Instant now) const {
+  return allowance_.available(now) >= count * exchange_cost(kAttachBytes) + exchange_cost(kProbeBytes);
+}
+
+// A relay that the sender has left has probably failed.
+int ReceiverPath::rank(SiteId site) const {
+  if (site == named_) return 2;
+  if (site == left_) return -1;
+  return site == link_.home() ? 1 : 0;
 }
 
 bool ReceiverPath::settled(Instant /*now*/) const {
@@ -120,11 +131,11 @@ Instant ReceiverPath::due_alone(SiteId site) const {
 }
 
 // After one quick round the tries are evenly spaced, since relays that fail together tend to return together.
-// Credit that cannot be renewed is spread ever thinner.
+// Credit that cannot be renewed is spread ever thinner, and the quick round does not take the last of it.
 Duration ReceiverPath::try_gap(Instant now) const {
   const std::vector<SiteId> sites = candidates();
   const auto untried = [&](SiteId site) { return contact(site).tried < troubled_since_; };
-  if (guided(now) || std::ranges::any_of(sites, untried)) return kAnswerWait;
+  if (guided(now) || (affords_tries(2, now) && std::ranges::any_of(sites, untried))) return kAnswerWait;
   const int64_t search_bytes = context_.for_headers(kSearchBytes);
   return std::max(2 * kSearchRound / std::ssize(sites),
                   kCallGap * search_bytes / std::max(allowance_.available(now), search_bytes / 5));

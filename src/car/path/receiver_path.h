@@ -31,7 +31,7 @@ class ReceiverPath final : public Path {
   Instant review(Instant now) override;
   void on_relay_found(SiteId /*site*/, Instant /*now*/) override { unanswered_since_ = kLongAgo; }
   void on_answer(const RelayLink::Delivery& delivery, Instant now) override;
-  int rank(SiteId site) const override { return site == named_ ? 2 : site == link_.home() ? 1 : 0; }
+  int rank(SiteId site) const override;
   bool settled(Instant now) const override;
   Instant due(SiteId site, Instant now) const override;
   Duration try_gap(Instant now) const override;
@@ -40,13 +40,15 @@ class ReceiverPath final : public Path {
 
   // A stream's receivers probe out of step, so that their sender soon notices when its relay falls silent.
   int turn() const { return static_cast<int>(raw(context_.id()) % kReceiversMax); }
-  bool guided(Instant now) const;  // it hears its sender
+  bool guided(Instant now) const;                        // it hears its sender
+  bool affords_tries(int64_t count, Instant now) const;  // each with the credential, and then one probe
   Instant due_guided(SiteId site, Instant now) const;
   Instant due_alone(SiteId site) const;
 
   SiteId named_ = kNoSite;
-  Instant named_since_;  // the name last changed
-  Instant named_at_;     // the last notice
+  SiteId left_ = kNoSite;  // the relay that the sender named before
+  Instant named_since_;    // the name last changed
+  Instant named_at_;       // the last notice
   Instant probe_at_;
   Instant unanswered_since_ = kLongAgo;
 };

@@ -126,6 +126,14 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
 }
 
+void Receiver::on_early_notice(ByteView sealed, Instant arrived, Instant now) {
+  const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
+  // It may be for an earlier join, which is no sign of forgery.
+  if (!notice || !channel_.open(sealed, notice->counter)) return;
+  credit_.renew(notice->credit, arrived);
+  path_.note_named(notice->site, now);
+}
+
 void Receiver::note_decode_time(Duration spent) { decode_time_ += (spent - decode_time_) / 8; }
 
 void Receiver::note_decode_failed() {

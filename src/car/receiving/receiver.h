@@ -22,6 +22,8 @@ class Receiver {
 
   void on_packet(wire::Kind kind, ByteView packet, Instant arrived);
   void on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);  // none: direct
+  // A repeated welcome still has its first credit. A notice that came before it has what was lent since.
+  void on_early_notice(ByteView sealed, Instant arrived, Instant now);
   void on_cellular(const RelayLink::Delivery& delivery, Instant now);
   void note_decode_time(Duration spent);
   void note_decode_failed();

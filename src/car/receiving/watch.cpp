@@ -30,6 +30,8 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
     if (joining) on_welcome(datagram.body, arrived, now);
   } else if (datagram.kind == wire::Kind::kNotice) {
     if (watching) receiver_->on_notice(datagram.body, std::nullopt, arrived, now);
+    if (joining && !watching)
+      early_notice_ = {datagram.stream, arrived, Bytes(datagram.body.begin(), datagram.body.end())};
     if (watching && receiver_->last_notice() == kLongAgo) wakeup_ = now;
   } else if (watching) {
     // After a long pause the clock bound is too old to trust, and tick() is about to drop the receiver.
@@ -63,6 +65,8 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   stop(now);
   receiver_ =
       std::make_unique<Receiver>(context_, link_, sender_, join.stream, finished->keys, *welcome, now);
+  if (const std::optional<Early> notice = std::exchange(early_notice_, std::nullopt))
+    receiver_->on_early_notice(notice->packet, notice->arrived, now);
   for (const Early& each : std::exchange(early_, {})) {
     if (each.stream == join.stream) receiver_->on_packet(wire::Kind::kVideo, each.packet, each.arrived);
   }

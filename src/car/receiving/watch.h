@@ -37,7 +37,8 @@ class Watch {
     Instant began;
     Instant due;
   };
-  // Video that came before its key, or even before its offer. A stream's first frame nearly always does.
+  // Video or a notice that came before its key. A stream's first frame nearly always does, and may even come
+  // before its offer.
   struct Early {
     StreamId stream{};
     Instant arrived;
@@ -54,6 +55,7 @@ class Watch {
   CarId sender_;
   std::optional<Join> join_;
   std::deque<Early> early_;
+  std::optional<Early> early_notice_;  // the newest
   std::unique_ptr<Receiver> receiver_;
   wire::Credential credential_;  // of the receiver's sender
   std::optional<StreamId> ended_;

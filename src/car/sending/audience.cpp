@@ -227,8 +227,10 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
   const int64_t least = context_.for_headers(kCreditKept);
   const int64_t kept = least * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
   const int64_t usual = kept + kCreditUsual - kCreditKept;
-  // A young stream has earned little, and repairs need their part of that.
-  const int64_t earned_share = budget_.earned() / (watcher.blind(now) ? 4 : 7);
+  // A young stream has earned little. Its receivers share that, and repairs need their part too.
+  const auto sharers =
+      static_cast<int64_t>(std::min<size_t>(watchers_.size() + pending_.size(), kReceiversMax));
+  const int64_t earned_share = budget_.earned() / (1 + (watcher.blind(now) ? sharers : 2 * sharers));
   const int64_t held = watcher.held();
   const int64_t target =
       watcher.proved ? std::clamp(earned_share, least, usual) : std::min(least, held + left_for_unproved());
