@@ -186,6 +186,13 @@ failed 29 against 25. A notice straight after each welcome failed 17 against 21.
 
 `faults` takes 748 to 956 ms on seeds 8761 to 8776. Of 8801 to 8808, 8805 takes 1,035 ms with or without these rules, because a spike of 242 ms falls in its failover.
 
+## Acknowledgements that a car never stayed for
+
+An acknowledgement rides on the session's next downlink, so a car with two reports unanswered reports at once to a new relay. Two seeds showed gaps in that.
+In 8001322 the rule asked for more credit than a 1 Mbps receiver holds. In 7003813 the car attached to the same relay again, which loses the acknowledgement
+just as a move does. The rule now applies to any new session, and keeps only the reserve that every report keeps. Both seeds pass, and upkeep on `handoff`
+stays at 0.551% (30 s of seed 7001). Of 6,000 seeds from 7,000,000, one still fails: 7002573 takes 2,030 ms to fail over, as it did before these two changes.
+
 ## How often to probe
 
 | probe every | worst failover on `faults` | seeds over 1 s | upkeep on `handoff` |

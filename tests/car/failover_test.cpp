@@ -94,6 +94,33 @@ TEST_F(Failover, ABlindReceiverTriesTheRelayThatItsSenderLeftAfterTheOthers) {
   }
 }
 
+TEST_F(Failover, ReportsThatWentUnacknowledgedAreRepeatedAtOnceInANewSession) {
+  for (Duration phase{}; phase < 1200ms; phase += 200ms) {
+    Plan plan = Trip::plan();
+    plan.relays = 1;
+    begin(plan);
+    std::optional<bool> first_has_report;
+    bool attached = false;
+    trip->drops = [&](const Datagram& datagram) {
+      if (datagram.path == Datagram::Path::kDirect) return false;
+      if (datagram.kind() == Kind::kAttached && Street::car_at(datagram.to) == kNear) attached = true;
+      if (datagram.kind() != Kind::kFeedbackUp && datagram.kind() != Kind::kNoticeDown) return false;
+      const auto cellular = wire::parse_cellular(datagram.bytes).value();
+      if (datagram.kind() == Kind::kNoticeDown)
+        return wire::parse_down_message(cellular).value().reply.saved_report.has_value();
+      if (attached && !first_has_report && Street::car_at(datagram.from) == kNear)
+        first_has_report = wire::parse_up_message(cellular).value().heartbeat.report.has_value();
+      return false;
+    };
+    trip->run(4s + phase);
+    ASSERT_FALSE(attached);
+    trip->stop_relay(SiteId{0});
+    trip->start_relay(SiteId{0});
+    trip->run(2s);
+    EXPECT_EQ(first_has_report, true) << "phase " << to_ms(phase);
+  }
+}
+
 TEST_F(Failover, ReplayedJoinsCannotBorrowTheBudgetAway) {
   begin();
   // A car that hears no welcome makes a new join every second, and proves none.

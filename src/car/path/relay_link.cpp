@@ -21,9 +21,10 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
 }
 
 bool RelayLink::post(const Route& route, wire::Kind kind, wire::UpMessage message, Instant now) {
-  // An acknowledgement rides on a later downlink, which a car that keeps moving on may never stay for.
-  const bool outrunning = reports_unanswered_ > 1 && route.site != reported_to_ &&
-                          route.allowance.available(now) >= context_.for_headers(kCreditKept);
+  // An acknowledgement rides on a later downlink of the same session, which a car that keeps moving on, or
+  // attaching again, may never stay for.
+  const RelaySession* session = sessions_.find(route.site);
+  const bool outrunning = reports_unanswered_ > 1 && session != nullptr && session->name != reported_in_;
   // While bytes are short a report waits, though not for ever, since finding a relay comes first.
   Route reporting = route;
   if (now - std::max(reported_at_, entered_at_) < 3 * kReportGap)
@@ -59,7 +60,7 @@ bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage messag
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
     reported_at_ = now;
-    reported_to_ = route.site;
+    reported_in_ = session->name;
     ++reports_unanswered_;
   }
   sessions_.send(route.site, kind, route.stream, body, now, kNever);

@@ -65,7 +65,7 @@ class RelayLink {
   uint32_t address_changes_ = 0;
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
-  SiteId reported_to_ = kNoSite;
+  WriterId reported_in_{};  // the session of the last report
   uint32_t reports_unanswered_ = 0;
   Instant entered_at_ = kLongAgo;  // its first stream, after a time with none
   Instant reported_at_ = kLongAgo;
