@@ -134,11 +134,11 @@ judges each receiver alone, and sends one kind of convoy through the car's own e
 | a VP8 player's regular key frame request dropped decodable frames | 12 whole frames not shown in 180 s; those traced came just over 60 frames after a key frame | mended in f469913 |
 | a relay that restarted 3 days behind overruled a car whose clock was right | 24 kB billed twice and under a wrong day, in 1 of 5 short runs | mended in ab7bd43 |
 | a dark camera's sender went silent on cellular | no repair path for 3.0 s in one run, and 4.2 s in another | mended in 129e84e; the second run's seed then passed |
-| a camera that stays 2.5 s behind | 188 frames shown 2.5 s old | **left**, and stated in docs/video.md. It is against promise 1 |
+| a camera that stays 2.5 s behind | 188 frames shown 2.5 s old | mended in f12fb0f |
 | a relay 3 days behind and a car 40 days ahead, at once | 32 kB billed twice | mended in 13e8462; see [the dates](usage-dates.md#two-wrong-clocks) |
 | a query of an almost empty ledger takes about 0.6 s of processor time, and a close 5 s | queries took 2 to 5 s for 9 s after the last fault, on six busy cores | **left**; [the cause](ledger-store.md#queries) is known. No total was wrong |
 
-The 2.5 s lag and the two wrong clocks were single trials. They are not in the standing plan, so a pass says nothing about them.
+The 2.5 s lag and the two wrong clocks were single trials then. They joined the long form [later](#a-lasting-lag-and-two-wrong-clocks).
 
 One long run, at a load of 70 on 32 cores, also had two displays blank after 206 ms. The probe saw their processor stall for 13.5 ms across
 that timer. The rule still excuses no stall.
@@ -187,6 +187,43 @@ Seed 51, the long form, with six relays on two machines of 4 cores and 28 cars o
    sight of a wake-up 12 to 14 ms late, so the margin was wrong. The timer is now 184 ms (32b881a); two unit tests that pin it moved with it.
 4. At 32b881a **every promise held**: 77,498 frames shown, the oldest 49.02 ms; slowest blank 196.4 ms; 18,306 packets repaired; 404 sure and
    40 unsure answers, 100 of them on a closed day; 14 power losses; a gap of 0.012%; the slowest of 499 repair paths 1,321 ms.
+
+## A lasting lag, and two wrong clocks
+
+Once the manual said that both hold, e6917c0 put them in the long form. The check was again brought up to date from the documents alone. Its reader
+needed no change for the day in each cellular datagram.
+
+| where to put them | outcome |
+| --- | --- |
+| in the short form | no. They need 30 s more, and CI runs it on a host that stalls |
+| in the rounds, on top of a single wrong clock's turn | no. Two wrong clocks may misdate bytes, so `wrong_day` would have been looser for that turn |
+| **in 30 s after the rounds** | chosen. No rule is looser where it applied before. The price is that they meet only one relay fault |
+
+Even there, a wrong day may hold only the bytes whose datagrams name it. One rule became stricter: a whole frame must be shown even if the next overtook it.
+
+**A wrong guess:** that one convoy alone at the relay would do. Its two cars outvoted the relay at their first handshakes, and no byte was misdated. Now the
+car's peer is offline at first, and 1 to 4 kB are misdated and billed once.
+
+Both trials can fail. On d9eaf9f, from before the two fixes, seed 21 gave 2,743 stale frames and 33 cases of `double_counted`, even without the offline peer.
+
+### What it found
+
+**A dark camera's sender still went silent** (78288e7, one round, seed 21). Its relay stuttered, and it changed its address and then sent nothing for 1.5 s,
+so a receiver had no repair path for 2.19 s. Commit 6600948 mended it. That seed proves nothing about the fix, because the old program passed it when it ran
+again on more cores. So we ran a single trial with ten chained convoys, each dark for 4 s in about every 22 (two rounds, seed 31):
+
+| program | `no_repair_path` | slowest path, and paths judged | budget violations |
+| --- | --- | --- | --- |
+| 78288e7 | 23 | 5,328 ms of 811 | 0 |
+| 6600948 | 0 | 853 ms of 829 | 0 |
+
+The standing plan darkens a camera only four times in a long run, so it would usually miss this fault.
+
+**A fault of the harness.** The first two runs had six cores, and four convoys shared one of them. That made their emulated radio slow, which the rules do not allow for.
+Seed 21 had 7 whole frames not shown in its first 0.5 s, when packets took 30 to 45 ms to cross. In seed 22 a receiver had no rescue for 13 s. On 20 cores, with the same
+program, neither seed broke a promise, and that convoy went from 286 rescues and 309 wasted chances to 708 and 96. No rule changed; the README now asks for 20 processors.
+
+## What it cannot check
 
 It cannot check decoded pixels, V4L2 and RTSP cameras, damaged pictures, generated frames, clocks that drift, a receiver that leaves for good, slow or full disks,
 security, or more than 28 cars. Only the long form has frames that shrink. `tests/outside/CHECKLIST.md` has the whole list.
