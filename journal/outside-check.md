@@ -223,6 +223,22 @@ The standing plan darkens a camera only four times in a long run, so it would us
 Seed 21 had 7 whole frames not shown in its first 0.5 s, when packets took 30 to 45 ms to cross. In seed 22 a receiver had no rescue for 13 s. On 20 cores, with the same
 program, neither seed broke a promise, and that convoy went from 286 rescues and 309 wasted chances to 708 and 96. No rule changed; the README now asks for 20 processors.
 
+### On f387fd8
+
+The long form ran once, with the new seed 61, on 20 cores of a shared machine at a load of over 30. The short form then ran once on six, with its doctored records,
+in 139 s. **Every promise held in both, with no repair excused by a stall.** The long form's figures:
+
+| figure | value |
+| --- | --- |
+| frames shown, of 155,752 filmed for a receiver | 125,706 |
+| oldest frame; slowest blank | 48.08; 188.6 ms |
+| pictures over 2 s behind that were withheld, once for each receiver | 1,858 |
+| packets repaired; least time left for a downlink | 29,028; 3.5 ms |
+| worst share from the start; most that a dark camera pushed a window over | 7.79%; 15 kB |
+| bytes between the two wrong clocks; bytes misdated | 86,574; 2,640 |
+| sure and unsure answers; ledger's gap; power losses | 313 and 5; 0.015%; 19 |
+| slowest repair path, and paths judged | 1,122 ms of 869 |
+
 ## What it cannot check
 
 It cannot check decoded pixels, V4L2 and RTSP cameras, damaged pictures, generated frames, clocks that drift, a receiver that leaves for good, slow or full disks,
