@@ -146,3 +146,16 @@ a counting camera that pauses for under 3 s is withheld, and the log names `coun
 A join is named by its ephemeral key, so a copy with a new stamp is still one join. A replayed older copy only makes the clock bound earlier, which withholds frames and shows no stale one.
 
 **Stored data.** The ledger's keys and the car's state file are unchanged. A site fault has two more fields, which version 1 records leave at their defaults; `docs/records.md` lacked them.
+
+### What came later, up to f387fd8
+
+These were only read, beside their own tests. No wrong answer was found.
+
+| change | verdict |
+| --- | --- |
+| outside: a frame that the next one overtook must be shown (e6917c0) | stricter |
+| outside: `wrong_day` under two wrong clocks (e6917c0) | as strict with one. The new allowance is only for the new fault, and only for bytes whose datagrams name that day |
+| upkeep keeps what the floor promised a window (6600948) | within what the checker excuses. Repairs and shrinking do not use it, and the rule for a stream's life is untouched |
+| credit from a notice that came before the welcome (7923158) | it is opened under that join's keys, and its lease runs from its arrival |
+
+The reader's own changes to tests, which only tighten them or went with the RTSP restart, were read by no one else.

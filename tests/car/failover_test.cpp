@@ -5,6 +5,7 @@
 namespace sidelink::test {
 namespace {
 
+// Of site 0, in a city of five.
 constexpr std::array kNeighbours{SiteId{1}, SiteId{3}, SiteId{4}};
 
 struct Failover : TripTest {
@@ -284,7 +285,6 @@ TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
-// Of site 0, in a city of five.
 // Such a stream has little to lend in its first seconds.
 Plan thin_stream() {
   Plan plan = Trip::plan();
