@@ -243,3 +243,11 @@ in 139 s. **Every promise held in both, with no repair excused by a stall.** The
 
 It cannot check decoded pixels, V4L2 and RTSP cameras, damaged pictures, generated frames, clocks that drift, a receiver that leaves for good, slow or full disks,
 security, or more than 28 cars. Only the long form has frames that shrink. `tests/outside/CHECKLIST.md` has the whole list.
+
+### The final program on five machines
+
+At f387fd8, seed 62, two rounds and the epilogue, with six relays on two machines of 4 cores and the cars on three of 8. **Every promise held** on the first run: 87,949 frames shown,
+the oldest 48.14 ms; slowest blank 193.4 ms; 20,280 packets repaired; 514 sure and 61 unsure answers; 15 power losses; a gap of 0.043%; the slowest of 459 repair paths 1,192 ms.
+
+Someone who had not written them read the epilogue's allowance for wrong days, and the tests that went with the RTSP restart. The allowance is bounded by the bytes that name that day,
+and applies only once two wrong clocks have met. The new RTSP test demands that nothing is shown, where the old one passed on stale pictures. Both stand.

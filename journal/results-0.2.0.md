@@ -80,3 +80,29 @@ and it had not billed those datagrams. The emulator was wrong.
 - The baseline ff90620 was not run again. [Its entry](baseline.md) compares it with the first release.
 - sidelink was not run again at other caps, so the plot of missed frames against the cap is gone from the manual.
 - We guessed that the relay would hold repairs for less with nothing beside it. The host's other tenants mattered more than our own jobs.
+
+## After the last mends
+
+At f387fd8, on the same seeds, under `sim`. These were not run in turn with 6ff8630, whose simulated figures cannot have changed. The seeds are no longer fresh:
+the resend's limits were tuned on shortened runs of them. Timings, the peers' rows and the city were not run again.
+
+| what | target | before | now |
+| --- | --- | --- | --- |
+| adaptive `street`, missed and frozen | 4.9, 0.55 | 5.11, 0.27 | **5.02**, 0.22 |
+| adaptive `street-single` | 2.3, 0.22 | 2.23, 0.11 | 2.21 (2.05 to 2.33), 0.03 |
+| adaptive `measured`, missed | 4.0 | 3.88 | 3.77 (3.47 to 3.94) |
+| adaptive clip, missed and frozen | 5.7, 0.6 | 5.92, 0.12 | **5.83**, 0.04 |
+| adaptive `flood`, frozen | 6.5 | 5.83 | 5.43 |
+| adaptive resend, crowding 0 and 0.1 | 1 | 0.69, 1.06 | 0.65, 0.86 |
+| fixed `street`, `street-single`, `short-sessions` | 6.46, 4.17, 6.11 | 6.38, 4.08, 6.21 | 6.39, 4.09, **6.23** |
+| first frame at p99, ms | 100 | 82, 102, 96 | 82, **102, 102** |
+| `thin-uplink`, late share | 18 | 26.8 | **26.7** |
+| `handoff`, bytes that are not repairs, fixed and adaptive | 0.59 | 0.57, 0.61 | 0.54, 0.57 |
+| `faults`, worst failover, ms | 1,000 | 698 to 938 | 712 to 970; **1,035** on seed 8805, and **1,094** on one adaptive run of three |
+| seeds that fail, of 100,000 fresh ones | 0 | 72 | **9** |
+
+The nine, from 20000000 on, are not traced. 20011578, 20014550 and 20064397 took 2.3 to 3.2 s to fail over. 20059269 and 20081413 broke a rule on rescues. In the healed time,
+20029771 and 20093489 had no repair, and 20009498 and 20057920 no acknowledgement. The checker set aside `cap_wins` in 18 seeds, `last_second` in 9,088, `still_held` in 2,798 and
+`reached_no_disk` in 299.
+
+The run that gave no figure has [a likely cause](whole-frames.md) now: a rule of the checker's that a stall at a stream's start could set off.
