@@ -1,24 +1,16 @@
 // What small frames gain and cost, with the whole product in virtual time.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "lab/check/check.h"
-#include "lab/scenario/file.h"
-#include "lab/sim/simulate.h"
-#include "support/scratch_folder.h"
+#include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
 namespace {
 
 // The summary's figures for frames. Every promise must hold.
 nlohmann::json frames_of(const std::string& text, bool adaptive) {
-  const ScratchFolder folder;
-  std::ofstream(folder / "s.toml") << "duration_s = 16\nvideo.adaptive = " << std::boolalpha << adaptive
-                                   << "\n"
-                                   << text;
-  EXPECT_TRUE(simulate(load_scenario(folder / "s.toml").value(), {folder / "out", 1}));
-  const check::Judgement judgement = check::judge(folder / "out", 1).value();
+  const check::Judgement judgement =
+      judged_run(scenario_from(fmt::format("duration_s = 16\nvideo.adaptive = {}\n{}", adaptive, text)), 1);
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
   return judgement.summary["frames"];
 }

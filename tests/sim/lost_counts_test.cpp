@@ -2,12 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <fstream>
-
-#include "lab/check/check.h"
-#include "lab/scenario/file.h"
-#include "lab/sim/simulate.h"
-#include "support/scratch_folder.h"
+#include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -16,16 +11,14 @@ using LostCounts = testing::TestWithParam<const char*>;
 
 TEST_P(LostCounts, HideNoLostDownlinkAndNoneIsBilledTwice) {
   for (int seed = 1; seed <= 3; ++seed) {
-    const ScratchFolder folder;
-    std::ofstream(folder / "s.toml") << fmt::format(R"(
+    const std::string text = fmt::format(R"(
       seed = {}
       duration_s = 14
       city.sites = 1
       convoys = [{{count = 1, cars = 2, receivers = 1, cellular.loss = 0.1}}]
       events = [{}])",
-                                                    seed, GetParam());
-    ASSERT_TRUE(simulate(load_scenario(folder / "s.toml").value(), {folder / "out"}));
-    const check::Judgement judgement = check::judge(folder / "out", 1).value();
+                                         seed, GetParam());
+    const check::Judgement judgement = judged_run(scenario_from(text));
     EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
     EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0) << "seed " << seed;
     EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0) << "seed " << seed;

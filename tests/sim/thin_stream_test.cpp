@@ -2,20 +2,14 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "lab/check/check.h"
-#include "lab/scenario/file.h"
-#include "lab/sim/simulate.h"
-#include "support/scratch_folder.h"
+#include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
 namespace {
 
 TEST(ThinStream, IsStillRescuedWithinTheCap) {
   for (int seed = 1; seed <= 5; ++seed) {
-    const ScratchFolder folder;
-    std::ofstream(folder / "s.toml") << fmt::format(R"(
+    const std::string text = fmt::format(R"(
       seed = {}
       duration_s = 12
       city.sites = 4
@@ -27,9 +21,8 @@ TEST(ThinStream, IsStillRescuedWithinTheCap) {
       video.bitrate_mbps = 0.7
       direct = {{fade_loss = 0.05, burst_loss = 0}}
       cellular = {{overhead_bytes = 100, leg_delay_ms = [1, 5]}})",
-                                                    seed);
-    ASSERT_TRUE(simulate(load_scenario(folder / "s.toml").value(), {folder / "out"}));
-    const check::Judgement judgement = check::judge(folder / "out", 1).value();
+                                         seed);
+    const check::Judgement judgement = judged_run(scenario_from(text));
     EXPECT_EQ(judgement.summary["violations"]["budget"], 0) << judgement.verdict;
     EXPECT_EQ(judgement.summary["violations"]["failover"], 0) << judgement.verdict;
     EXPECT_GE(judgement.summary["frames"]["rescued"], 1) << "seed " << seed;
