@@ -106,3 +106,6 @@ The nine, from 20000000 on, are not traced. 20011578, 20014550 and 20064397 took
 `reached_no_disk` in 299.
 
 The run that gave no figure has [a likely cause](whole-frames.md) now: a rule of the checker's that a stall at a stream's start could set off.
+
+The manual's figures are from seeds 93001 to 93003, which nothing was tuned on. They confirm the resend (0.64 and 0.89) and the missed shares (`street` 5.03, `street-single` 2.21).
+Frozen time is a little higher there, 0.26 and 0.07, so `street` just misses its aim of 0.25. The table of requirements was run again too, and only adaptive `scattered` moved by over 0.1: 23.4 to 22.7.
