@@ -7,7 +7,7 @@
 #include <map>
 
 #include "car/car.h"
-#include "media/frame_generator.h"
+#include "media/sources/frame_generator.h"
 #include "relay/relay.h"
 #include "wire/fleet.h"
 

@@ -8,8 +8,8 @@
 
 #include "base/random.h"
 #include "media/audience.h"
-#include "media/vp8_decoder.h"
-#include "media/vp8_encoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/codec/vp8_encoder.h"
 #include "quantile.h"
 
 namespace sidelink::media {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "media/frame_generator.h"
+#include "media/sources/frame_generator.h"
 #include "node/io/clock.h"
 
 namespace sidelink::bench {

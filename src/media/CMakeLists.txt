@@ -5,5 +5,7 @@ find_library(YUV_LIBRARY yuv REQUIRED)
 
 sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfig::turbojpeg ${YUV_LIBRARY}
   absl::strings Threads::Threads)
+file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
+target_sources(sidelink_media PRIVATE ${parts})
 
 add_subdirectory(decoding)

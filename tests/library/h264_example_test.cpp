@@ -4,7 +4,7 @@
 #include "h264_decoder.h"
 #include "h264_encoder.h"
 #include "media/audience.h"
-#include "media/road.h"
+#include "media/sources/road.h"
 
 namespace sidelink::media {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/random.h"
-#include "media/capture_clock.h"
+#include "media/rtp/capture_clock.h"
 
 namespace sidelink::media {
 namespace {

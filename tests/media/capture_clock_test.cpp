@@ -1,4 +1,4 @@
-#include "media/capture_clock.h"
+#include "media/rtp/capture_clock.h"
 
 #include <gtest/gtest.h>
 

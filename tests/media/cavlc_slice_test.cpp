@@ -1,4 +1,4 @@
-#include "media/cavlc_slice.h"
+#include "media/syntax/cavlc_slice.h"
 
 #include <gmock/gmock.h>
 

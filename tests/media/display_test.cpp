@@ -1,4 +1,4 @@
-#include "media/display.h"
+#include "media/display/display.h"
 
 #include <gtest/gtest.h>
 

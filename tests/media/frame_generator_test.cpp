@@ -1,4 +1,4 @@
-#include "media/frame_generator.h"
+#include "media/sources/frame_generator.h"
 
 #include <gtest/gtest.h>
 

@@ -4,9 +4,9 @@
 #include <absl/strings/escaping.h>
 
 #include "base/hash.h"
-#include "media/h264.h"
-#include "media/rtp.h"
+#include "media/rtp/rtp.h"
 #include "media/scratch.h"
+#include "media/syntax/h264.h"
 
 namespace sidelink::media {
 

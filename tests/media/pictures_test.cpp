@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "media/jpeg.h"
-#include "media/movie_writer.h"
-#include "media/picture_source.h"
+#include "media/display/side_by_side.h"
+#include "media/picture/jpeg.h"
 #include "media/scratch.h"
-#include "media/side_by_side.h"
+#include "media/sources/movie_writer.h"
+#include "media/sources/picture_source.h"
 
 namespace sidelink::media {
 namespace {

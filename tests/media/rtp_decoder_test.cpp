@@ -6,8 +6,8 @@
 
 #include "base/random.h"
 #include "media/h264_camera.h"
-#include "media/h265.h"
-#include "media/jpeg.h"
+#include "media/picture/jpeg.h"
+#include "media/syntax/h265.h"
 
 namespace sidelink::media {
 namespace {

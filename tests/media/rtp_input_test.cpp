@@ -1,10 +1,10 @@
-#include "media/rtp_input.h"
+#include "media/rtp/rtp_input.h"
 
 #include <gmock/gmock.h>
 
 #include "base/random.h"
 #include "media/h264_camera.h"
-#include "media/sdp.h"
+#include "media/rtp/sdp.h"
 
 namespace sidelink::media {
 namespace {

@@ -1,13 +1,13 @@
-#include "media/rtp_output.h"
+#include "media/rtp/rtp_output.h"
 
 #include <gmock/gmock.h>
 
-#include "media/depacketiser.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/codec/vp8_encoder.h"
+#include "media/display/side_by_side.h"
 #include "media/h264_camera.h"
-#include "media/lost_view.h"
-#include "media/side_by_side.h"
-#include "media/vp8_decoder.h"
-#include "media/vp8_encoder.h"
+#include "media/rtp/depacketiser.h"
+#include "media/rtp/lost_view.h"
 
 namespace sidelink::media {
 namespace {

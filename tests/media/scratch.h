@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "media/ffmpeg.h"
+#include "media/sources/ffmpeg.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::media {

@@ -2,9 +2,9 @@
 
 #include "base/random.h"
 #include "media/audience.h"
-#include "media/encoded_source.h"
-#include "media/reference_planner.h"
-#include "media/vp8_decoder.h"
+#include "media/codec/encoded_source.h"
+#include "media/codec/reference_planner.h"
+#include "media/codec/vp8_decoder.h"
 
 namespace sidelink::media {
 namespace {

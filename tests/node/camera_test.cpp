@@ -2,8 +2,8 @@
 #include <linux/videodev2.h>
 
 #include "base/random.h"
+#include "media/rtp/sdp.h"
 #include "media/scratch.h"
-#include "media/sdp.h"
 #include "node/camera/live_camera.h"
 #include "node/camera/rtsp_message.h"
 #include "node/camera/v4l2_format.h"

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "media/frame_generator.h"
+#include "media/sources/frame_generator.h"
 #include "wire/fleet.h"
 
 namespace sidelink::node {

@@ -1,6 +1,6 @@
 #include "lab/demo/comparison.h"
 
-#include "media/display.h"
+#include "media/display/display.h"
 
 namespace sidelink::lab::demo {
 

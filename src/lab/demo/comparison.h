@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "media/side_by_side.h"
+#include "media/display/side_by_side.h"
 
 namespace sidelink::lab::demo {
 

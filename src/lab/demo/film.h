@@ -8,7 +8,7 @@
 #include "lab/demo/comparison.h"
 #include "lab/demo/live_page.h"
 #include "lab/run/picture_tap.h"
-#include "media/movie_writer.h"
+#include "media/sources/movie_writer.h"
 
 namespace sidelink::lab::demo {
 

@@ -1,8 +1,8 @@
 #include "lab/demo/live_page.h"
 
 #include "lab/report/report.h"
-#include "media/display.h"
-#include "media/jpeg.h"
+#include "media/display/display.h"
+#include "media/picture/jpeg.h"
 #include "node/io/clock.h"
 
 namespace sidelink::lab::demo {

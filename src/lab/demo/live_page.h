@@ -11,7 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
-#include "media/picture.h"
+#include "media/picture/picture.h"
 #include "node/service/http_server.h"
 
 namespace sidelink::lab::demo {

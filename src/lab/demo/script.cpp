@@ -1,6 +1,6 @@
 #include "lab/demo/script.h"
 
-#include "media/picture_source.h"
+#include "media/sources/picture_source.h"
 
 namespace sidelink::lab::demo {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/frame.h"
 #include "lab/run/shared_memory.h"
-#include "media/picture.h"
+#include "media/picture/picture.h"
 
 namespace sidelink::lab::run {
 

@@ -1,7 +1,7 @@
 #include "lab/world/camera.h"
 
-#include "media/encoded_source.h"
-#include "media/frame_generator.h"
+#include "media/codec/encoded_source.h"
+#include "media/sources/frame_generator.h"
 
 namespace sidelink::lab {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "lab/world/emulated_ports.h"
 #include "lab/world/picture_scorer.h"
-#include "media/frame_source.h"
-#include "media/vp8_decoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/sources/frame_source.h"
 #include "node/car/car_process.h"
 
 namespace sidelink::lab {

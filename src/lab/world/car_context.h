@@ -9,7 +9,7 @@
 #include "lab/scenario/plan.h"
 #include "lab/scenario/wall_clocks.h"
 #include "lab/world/interfaces.h"
-#include "media/picture.h"
+#include "media/picture/picture.h"
 
 namespace sidelink::lab {
 

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "media/display.h"
-#include "media/side_by_side.h"
+#include "media/display/display.h"
+#include "media/display/side_by_side.h"
 
 namespace sidelink::lab {
 

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "lab/record/events.h"
-#include "media/picture.h"
+#include "media/picture/picture.h"
 
 namespace sidelink::lab {
 

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "lab/world/car_context.h"
-#include "media/display.h"
-#include "media/player_chain.h"
-#include "media/vp8_decoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/display/display.h"
+#include "media/display/player_chain.h"
 #include "node/car/car_process.h"
 
 namespace sidelink::lab {

@@ -9,8 +9,8 @@
 
 #include "base/number.h"
 #include "media/decoding/slice_decoder.h"
-#include "media/ffmpeg.h"
-#include "media/h264.h"
+#include "media/sources/ffmpeg.h"
+#include "media/syntax/h264.h"
 
 namespace sidelink::media {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "media/raw_picture.h"
+#include "media/picture/raw_picture.h"
 
 namespace sidelink::media {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/result.h"
-#include "media/rtp.h"
+#include "media/rtp/rtp.h"
 
 namespace sidelink::media {
 

@@ -1,7 +1,7 @@
 #include "media/decoding/mpeg4_decoder.h"
 
 #include "base/frame.h"
-#include "media/h264.h"
+#include "media/syntax/h264.h"
 
 namespace sidelink::media {
 namespace {

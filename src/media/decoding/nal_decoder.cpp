@@ -1,8 +1,8 @@
 #include "media/decoding/nal_decoder.h"
 
-#include "media/h264.h"
-#include "media/h264_format.h"
-#include "media/h265.h"
+#include "media/syntax/h264.h"
+#include "media/syntax/h264_format.h"
+#include "media/syntax/h265.h"
 
 namespace sidelink::media {
 namespace {

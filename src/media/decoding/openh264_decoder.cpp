@@ -1,7 +1,7 @@
 #include <wels/codec_api.h>
 
 #include "media/decoding/slice_decoder.h"
-#include "media/h264.h"
+#include "media/syntax/h264.h"
 
 namespace sidelink::media {
 namespace {

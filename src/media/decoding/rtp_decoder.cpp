@@ -1,6 +1,6 @@
 #include "media/decoding/rtp_decoder.h"
 
-#include "media/frame_source.h"
+#include "media/sources/frame_source.h"
 
 namespace sidelink::media {
 

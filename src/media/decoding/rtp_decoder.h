@@ -1,14 +1,14 @@
 // A camera's RTP, as whole pictures with their capture times. It has no sockets or clock.
 #pragma once
 
-#include "media/capture_clock.h"
 #include "media/decoding/jpeg_decoder.h"
 #include "media/decoding/jpeg_depacketiser.h"
 #include "media/decoding/mpeg4_decoder.h"
 #include "media/decoding/nal_decoder.h"
-#include "media/depacketiser.h"
-#include "media/rtp_sequence.h"
-#include "media/sdp.h"
+#include "media/rtp/capture_clock.h"
+#include "media/rtp/depacketiser.h"
+#include "media/rtp/rtp_sequence.h"
+#include "media/rtp/sdp.h"
 
 namespace sidelink::media {
 

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/time.h"
-#include "media/raw_picture.h"
-#include "media/rtp.h"
+#include "media/picture/raw_picture.h"
+#include "media/rtp/rtp.h"
 
 namespace sidelink::media {
 

@@ -6,9 +6,9 @@
 #include <stop_token>
 #include <string>
 
-#include "media/capture_clock.h"
 #include "media/decoding/slice_decoder.h"
-#include "media/picture_source.h"
+#include "media/rtp/capture_clock.h"
+#include "media/sources/picture_source.h"
 #include "node/io/port.h"
 
 namespace sidelink::node {

@@ -5,7 +5,7 @@
 
 #include "media/decoding/jpeg_decoder.h"
 #include "media/decoding/nal_decoder.h"
-#include "media/h264.h"
+#include "media/syntax/h264.h"
 #include "node/camera/v4l2_device.h"
 #include "node/io/clock.h"
 

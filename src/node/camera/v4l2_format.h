@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "media/picture_source.h"
-#include "media/raw_picture.h"
+#include "media/picture/raw_picture.h"
+#include "media/sources/picture_source.h"
 
 namespace sidelink::node {
 

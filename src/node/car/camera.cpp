@@ -1,6 +1,6 @@
 #include "node/car/camera.h"
 
-#include "media/frame_generator.h"
+#include "media/sources/frame_generator.h"
 #include "node/car/thread_feed.h"
 
 namespace sidelink::node {

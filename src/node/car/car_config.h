@@ -2,8 +2,8 @@
 #pragma once
 
 #include "car/common/config.h"
-#include "media/capture_clock.h"
-#include "media/vp8_encoder.h"
+#include "media/codec/vp8_encoder.h"
+#include "media/rtp/capture_clock.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
 

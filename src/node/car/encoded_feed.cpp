@@ -1,6 +1,6 @@
 #include "node/car/encoded_feed.h"
 
-#include "media/frame_source.h"
+#include "media/sources/frame_source.h"
 
 namespace sidelink::node {
 

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "media/vp8_encoder.h"
+#include "media/codec/vp8_encoder.h"
 #include "node/car/car_process.h"
 #include "node/car/source_health.h"
 #include "node/io/clock.h"

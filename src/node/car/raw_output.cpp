@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "base/descriptor.h"
-#include "media/side_by_side.h"
+#include "media/display/side_by_side.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {

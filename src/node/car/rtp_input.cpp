@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "media/rtp_input.h"
+#include "media/rtp/rtp_input.h"
 #include "node/camera/rtp_camera.h"
 #include "node/car/thread_feed.h"
 #include "node/io/ask.h"

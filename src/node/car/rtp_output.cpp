@@ -4,7 +4,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
-#include "media/rtp_output.h"
+#include "media/rtp/rtp_output.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {

@@ -6,8 +6,8 @@
 #include <atomic>
 #include <functional>
 
-#include "media/display.h"
-#include "media/vp8_decoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/display/display.h"
 #include "node/car/view_health.h"
 #include "node/io/clock.h"
 #include "node/io/loop_thread.h"

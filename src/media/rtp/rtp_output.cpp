@@ -1,0 +1,117 @@
+#include "media/rtp/rtp_output.h"
+
+#include "media/rtp/lost_view.h"
+#include "media/rtp/rtp.h"
+#include "media/syntax/h264.h"
+
+namespace sidelink::media {
+namespace {
+
+// Repeated, because a player may hold a few frames in its decoder.
+constexpr Duration kLostViewEvery = 50ms;
+constexpr uint8_t kVp8First = 0x10;
+constexpr uint8_t kVp8ShowFrame = 0x10;  // in a frame's first byte (RFC 6386, 9.1)
+
+std::string_view name_of(Codec codec) {
+  return codec == Codec::kH264 ? "H264" : codec == Codec::kVp8 ? "VP8" : "generated";
+}
+
+bool others_may_need(ByteView h264_frame) {
+  return std::ranges::any_of(h264::split_units(h264_frame),
+                             [](ByteView unit) { return h264::is_reference(unit[0]); });
+}
+
+}  // namespace
+
+std::string write_sdp(Codec codec, const std::string& host, uint16_t port) {
+  // The parameter sets come with each key frame, so one file serves whichever car is watched.
+  return fmt::format(
+      "v=0\r\no=- 0 0 IN {0} {1}\r\ns=sidelink\r\nc=IN {0} {1}\r\nt=0 0\r\n"
+      "m=video {2} RTP/AVP {3}\r\na=rtpmap:{3} {4}/90000\r\n{5}",
+      host.find(':') == std::string::npos ? "IP4" : "IP6", host, port, RtpOutput::kPayloadType,
+      name_of(codec),
+      codec == Codec::kH264 ? fmt::format("a=fmtp:{} packetization-mode=1\r\n", RtpOutput::kPayloadType)
+                            : "");
+}
+
+Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
+  if (frame.codec != codec_)
+    return fail("car {} sends {} frames, but this output's SDP says {}", raw(frame.sender),
+                name_of(frame.codec), name_of(codec_));
+  if (!chain_.admit(frame)) return false;
+  if (display_.offer(frame, now) != Showing::kShown) {
+    pass_late(frame, now);
+    return false;
+  }
+  send(frame.bytes, frame.deadline);
+  lost_view_at_ = kNever;
+  return true;
+}
+
+// VP8 can tell a decoder not to show a frame. H.264 has no such means that players honour.
+void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
+  if (codec_ == Codec::kH264) {
+    if (others_may_need(frame.bytes)) chain_.note_withheld();
+  } else if (!frame.bytes.empty()) {
+    Bytes hidden = frame.bytes;
+    hidden[0] &= ~kVp8ShowFrame;
+    send(hidden, frame.deadline);
+    // The lost view stays on the screen, and repeating it now would undo this frame.
+    if (lost_view_at_ != kNever) lost_view_at_ = now + kLostViewEvery;
+  }
+}
+
+void RtpOutput::tick(Instant now) {
+  if (!display_.tick(now) && now < lost_view_at_) return;
+  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_), now + kFrameDeadline / 2);
+  lost_view_at_ = now + kLostViewEvery;
+  chain_.note_view_lost();
+}
+
+void RtpOutput::send(ByteView frame, Instant stamp) {
+  stamp_ = std::max(stamp, stamp_ + 1ms);
+  if (codec_ == Codec::kH264)
+    send_h264(frame);
+  else
+    send_pieces(frame, true, {0}, kVp8First, 0);
+}
+
+void RtpOutput::send_h264(ByteView frame) {
+  const std::vector<ByteView> units = h264::split_units(frame);
+  for (const ByteView& unit : units) {
+    const bool last = &unit == &units.back();
+    if (unit.size() <= kPayloadBytesMax) {
+      send_packet(unit, last);
+      continue;
+    }
+    const auto indicator =
+        static_cast<uint8_t>((unit[0] & ~h264::kTypeMask) | static_cast<uint8_t>(h264::UnitType::kFragment));
+    send_pieces(unit.subspan(1), last, {indicator, static_cast<uint8_t>(unit[0] & h264::kTypeMask)},
+                h264::kFragmentFirst, h264::kFragmentLast);
+  }
+}
+
+// Each piece goes behind the header, whose last byte flags the first piece and the last.
+void RtpOutput::send_pieces(ByteView bytes, bool ends_frame, const Bytes& header, uint8_t flag_first,
+                            uint8_t flag_last) {
+  Bytes payload;
+  for (ByteReader in(bytes); in.remaining() > 0; flag_first = 0) {
+    const ByteView piece = in.get_bytes(std::min(in.remaining(), kPayloadBytesMax - header.size()));
+    payload = header;
+    payload.back() |= flag_first | (in.finished() ? flag_last : 0);
+    ByteWriter(payload).put_bytes(piece);
+    send_packet(payload, ends_frame && in.finished());
+  }
+}
+
+void RtpOutput::send_packet(ByteView payload, bool marker) {
+  const auto ticks = std::chrono::round<RtpTicks>(stamp_.time_since_epoch());
+  datagrams_.push_back(write_rtp({.marker = marker,
+                                  .payload_type = kPayloadType,
+                                  .sequence = sequence_++,
+                                  .timestamp = static_cast<uint32_t>(ticks.count()),
+                                  .ssrc = ssrc_,
+                                  .payload = payload}));
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,59 @@
+// Received frames as RTP for a player such as ffplay or GStreamer: H.264 (RFC 6184) or VP8 (RFC 7741). It has
+// no sockets or clock. A player shows whatever it decodes and freezes when nothing comes, so a late
+// frame is hidden or withheld, and this covers a lost view with a picture that says so.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/frame.h"
+#include "base/result.h"
+#include "media/display/display.h"
+#include "media/display/player_chain.h"
+
+namespace sidelink::media {
+
+// What to give the player. `host` is a numeric address.
+std::string write_sdp(Codec codec, const std::string& host, uint16_t port);
+
+class RtpOutput {
+ public:
+  static constexpr size_t kPayloadBytesMax = 1188;
+  static constexpr uint8_t kPayloadType = 96;
+
+  // The codec is the SDP's: Codec::kH264 or Codec::kVp8.
+  RtpOutput(Codec codec, uint32_t ssrc) : codec_(codec), ssrc_(ssrc) {}
+
+  // Give it every frame that the transport hands over, with a fresh clock reading. True if it went out as
+  // fresh.
+  Result<bool> on_frame(const ReceivedFrame& frame, Instant now);
+
+  void tick(Instant now);
+  Instant next_wakeup() const { return std::min(display_.next_wakeup(), lost_view_at_); }
+
+  std::vector<Bytes> take_datagrams() { return std::exchange(datagrams_, {}); }
+
+  // True once whenever the sender should be asked for a key frame (Car::note_decode_failed).
+  bool take_key_wanted() { return chain_.take_key_wanted(); }
+
+ private:
+  void pass_late(const ReceivedFrame& frame, Instant now);
+  void send(ByteView frame, Instant stamp);
+  void send_h264(ByteView frame);
+  void send_pieces(ByteView bytes, bool ends_frame, const Bytes& header, uint8_t flag_first,
+                   uint8_t flag_last);
+  void send_packet(ByteView payload, bool marker);
+
+  Codec codec_;
+  uint32_t ssrc_;
+  Display display_;
+  PlayerChain chain_;
+  Instant lost_view_at_ = kNever;
+  bool lost_view_odd_ = false;
+
+  uint16_t sequence_ = 0;
+  Instant stamp_ = kLongAgo;
+  std::vector<Bytes> datagrams_;
+};
+
+}  // namespace sidelink::media

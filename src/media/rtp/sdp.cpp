@@ -1,0 +1,94 @@
+#include "media/rtp/sdp.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/number.h"
+#include "media/syntax/h264.h"
+
+namespace sidelink::media {
+namespace {
+
+using Text = absl::string_view;
+
+struct Media {
+  size_t line = 0;
+  std::string payload_type;
+  std::string encoding;
+  VideoDescription description;
+};
+
+// Of the payload types that the line lists, the first is the camera's choice.
+Media begin_video(Text line, size_t number) {
+  const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+  Media video{number, fields.size() > 3 ? fields[3] : "", "H264"};
+  const int type = parse_number<int>(video.payload_type).value_or(kFreePayloadTypeMin);
+  if (type < kFreePayloadTypeMin)
+    video.encoding = type == kJpegPayloadType ? "JPEG" : "of payload type " + video.payload_type;
+  return video;
+}
+
+Result<> read_parameter_sets(Text parameters, size_t line, std::vector<Bytes>& sets) {
+  for (const Text parameter : absl::StrSplit(parameters, absl::ByAnyChar("; \t"))) {
+    const std::pair<std::string, Text> pair = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    const std::string& key = pair.first;
+    if (key == "config" && pair.second.size() % 2 == 0 &&
+        std::ranges::all_of(pair.second, absl::ascii_isxdigit)) {
+      const std::string headers = absl::HexStringToBytes(pair.second);
+      if (!headers.empty()) sets.emplace_back(headers.begin(), headers.end());
+    }
+    if (key != "sprop-parameter-sets" && key != "sprop-vps" && key != "sprop-sps" && key != "sprop-pps")
+      continue;
+    for (const Text word : absl::StrSplit(pair.second, ',', absl::SkipEmpty())) {
+      std::string bytes;
+      if (!absl::Base64Unescape(word, &bytes))
+        return fail("{}: \"{}\" in {} is not a parameter set in base64", line, std::string(word), key);
+      for (const ByteView unit : h264::split_units(bytes_of(bytes), true))
+        sets.emplace_back(unit.begin(), unit.end());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<VideoDescription> parse_sdp(std::string_view text) {
+  std::vector<Media> videos;
+  std::string session_control;
+  bool in_session = true;
+  bool in_video = false;
+  size_t number = 0;
+  for (Text line : absl::StrSplit(Text(text.data(), text.size()), '\n')) {
+    ++number;
+    line = absl::StripAsciiWhitespace(line);
+    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" /"), absl::SkipEmpty());
+    if (absl::StartsWith(line, "m=")) {
+      in_session = false;
+      in_video = words[0] == "m=video";
+      if (in_video) videos.push_back(begin_video(line, number));
+    } else if (absl::ConsumePrefix(&line, "a=control:")) {
+      if (in_session) session_control = std::string(line);
+      if (in_video) videos.back().description.control = std::string(line);
+    } else if (in_video && words.size() > 1 && words[0] == "a=rtpmap:" + videos.back().payload_type) {
+      videos.back().encoding = absl::AsciiStrToUpper(words[1]);
+    } else if (in_video && absl::StartsWith(line, "a=fmtp:")) {
+      const Result<> read = read_parameter_sets(line, number, videos.back().description.parameter_sets);
+      if (!read) return fail(read.error());
+    }
+  }
+  if (videos.empty()) return fail("1: not an SDP with video: it has no m=video line");
+  for (Media& video : videos) {
+    video.description.session_control = session_control;
+    if (video.encoding == "H265" || video.encoding == "HEVC") video.description.codec = CameraCodec::kH265;
+    if (video.encoding == "MP4V-ES") video.description.codec = CameraCodec::kMpeg4;
+    if (video.encoding == "JPEG") video.description.codec = CameraCodec::kJpeg;
+    if (video.encoding == "H264" || video.description.codec != CameraCodec::kH264) return video.description;
+  }
+  return fail("{}: the video is {}: set the camera to H.264, H.265 or MJPEG", videos[0].line,
+              videos[0].encoding);
+}
+
+}  // namespace sidelink::media

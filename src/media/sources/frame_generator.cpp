@@ -1,0 +1,82 @@
+#include "media/sources/frame_generator.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+
+#include "base/random.h"
+
+namespace sidelink::media {
+namespace {
+
+// Small enough to stay in a core's cache, whatever the number of cars.
+constexpr size_t kNoiseBytes = 24 * 1024;
+constexpr size_t kNoiseStarts = 4096;
+
+// Well under a packet, so that one packet in the place of any other changes the frame's hash.
+constexpr size_t kStampEvery = 256;
+
+ByteView noise() {
+  static const auto bytes = [] {
+    std::array<uint8_t, kNoiseBytes> drawn{};
+    SeededEntropy(0).fill(drawn);
+    return drawn;
+  }();
+  return bytes;
+}
+
+Bytes content(uint64_t draw, size_t size) {
+  const ByteView run = noise().subspan(draw % kNoiseStarts);
+  Bytes bytes;
+  bytes.reserve(size);
+  while (bytes.size() < size)
+    ByteWriter(bytes).put_bytes(run.first(std::min(run.size(), size - bytes.size())));
+  for (size_t at = 0; at + sizeof draw <= size; at += kStampEvery) {
+    const uint64_t stamp = draw + at;
+    std::memcpy(&bytes[at], &stamp, sizeof stamp);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+FrameGenerator::FrameGenerator(const GeneratorSettings& settings, uint64_t seed, CarId car, FrameNumber first)
+    : settings_(settings), identity_(mix(mix(seed) + raw(car))), number_(first) {}
+
+SourceInfo FrameGenerator::info() const {
+  return {.codec = Codec::kGenerated,
+          .floor_bytes_per_s = settings_.floor_share * nominal_bytes_per_s(),
+          .chained = settings_.keyframe_every > 1,
+          .nominal_bytes_per_s = nominal_bytes_per_s()};
+}
+
+Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& receivers) {
+  if (capture - capture_last_ > kCaptureGapMax) place_in_group_ = 0;
+  capture_last_ = capture;
+  const bool requested =
+      settings_.keyframe_on_request && receivers.key_wanted && capture - key_last_ >= kKeyRequestGap - 1ms;
+  const bool key = place_in_group_ == 0 || requested;
+  if (key) key_last_ = capture;
+  if (++place_in_group_ >= settings_.keyframe_every) place_in_group_ = 0;
+
+  const uint64_t draw = mix(identity_ + number_);
+  const double size = size_of(mix(draw), key, receivers.bytes_wanted);
+  const size_t least = receivers.bytes_wanted > 0 ? kSmallestFrameBytes : 1;
+  const size_t bytes = std::clamp<size_t>(std::llround(size), least, kFrameBytesMax);
+  SourceFrame frame{.number = number_, .capture = capture, .bytes = content(draw, bytes)};
+  if (!key) frame.reference = number_ - 1;
+  ++number_;
+  return frame;
+}
+
+double FrameGenerator::size_of(uint64_t draw, bool key, size_t wanted) const {
+  double size = nominal_bytes_per_s() / settings_.fps;
+  if (wanted > 0) size = std::min(size, static_cast<double>(wanted));
+  if (const double group = settings_.keyframe_every; group > 0)
+    size *= group / (group - 1 + settings_.keyframe_ratio) * (key ? settings_.keyframe_ratio : 1);
+  const double either_way = static_cast<double>(draw >> 11) * 0x1p-52 - 1;
+  return wanted > 0 ? size : size * (1 + settings_.size_spread * either_way);
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,41 @@
+// Stand-in frames for load: the sizes and references of video, at the cost of a memory copy.
+// A frame's content is a function of the seed, the car and its number. So is its size, requested key frames
+// and sizes aside.
+#pragma once
+
+#include "media/sources/frame_source.h"
+
+namespace sidelink::media {
+
+struct GeneratorSettings {
+  double bitrate_mbps = 4.0;
+  double fps = 30;
+  double size_spread = 0.10;    // each size varies by this share either way
+  uint32_t keyframe_every = 0;  // 0: frames stand alone. N: each needs the one before, but for every Nth
+  double keyframe_ratio = 3.0;  // a key frame's size over the others', at the same mean rate
+  // Whether a chained source adds a key frame when receivers want one, as often as a camera would be asked.
+  // Its first frame, and the first of any stream, is one in any case.
+  bool keyframe_on_request = false;
+  double floor_share = 0.9;  // of the nominal rate
+};
+
+class FrameGenerator final : public FrameSource {
+ public:
+  FrameGenerator(const GeneratorSettings& settings, uint64_t seed, CarId car, FrameNumber first = 0);
+
+  SourceInfo info() const override;
+  Result<SourceFrame> next(Instant capture, const ReferenceState& receivers) override;  // never fails
+
+ private:
+  double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }
+  double size_of(uint64_t draw, bool key, size_t wanted) const;
+
+  GeneratorSettings settings_;
+  uint64_t identity_;
+  FrameNumber number_;
+  uint32_t place_in_group_ = 0;
+  Instant capture_last_ = kLongAgo;
+  Instant key_last_ = kLongAgo;
+};
+
+}  // namespace sidelink::media

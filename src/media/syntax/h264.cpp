@@ -1,0 +1,97 @@
+#include "media/syntax/h264.h"
+
+#include <cstring>
+
+#include "media/syntax/h264_bits.h"
+
+namespace sidelink::media::h264 {
+namespace {
+
+constexpr std::array<uint8_t, 4> kStartCode{0, 0, 0, 1};
+constexpr uint32_t kSpsIdMax = 31;
+constexpr uint32_t kPpsIdMax = 255;
+constexpr size_t kSetBytesMax = 1024;
+constexpr size_t kSliceStartBytesMax = 40;  // three of the longest codes, escaped
+
+}  // namespace
+
+std::optional<SliceStart> parse_slice(ByteView unit) {
+  BitReader in(unit.first(std::min(unit.size(), kSliceStartBytesMax)));
+  const SliceStart slice{
+      .first_macroblock = in.get_golomb(), .bidirectional = in.get_golomb() % 5 == 1, .pps = in.get_golomb()};
+  return in.ok() ? std::optional(slice) : std::nullopt;
+}
+
+// 7.3.2.3 and D.1.8
+std::optional<uint32_t> parse_recovery_point(ByteView sei) {
+  constexpr uint32_t kRecoveryPoint = 6;
+  BitReader in(sei);
+  const auto get_sum = [&in] {
+    uint32_t sum = 0;
+    for (uint32_t byte = 255; byte == 255; sum += byte) byte = in.get(8);
+    return sum;
+  };
+  while (in.has_more()) {
+    const uint32_t type = get_sum();
+    uint32_t size = get_sum();
+    if (type == kRecoveryPoint) return in.get_golomb(UINT16_MAX);
+    for (; size > 0 && in.ok(); --size) in.skip(8);
+  }
+  return std::nullopt;
+}
+
+void append_unit(Bytes& frame, ByteView unit) {
+  ByteWriter out(frame);
+  out.put_bytes(kStartCode);
+  out.put_bytes(unit);
+}
+
+std::vector<ByteView> split_units(ByteView frame, bool begun) {
+  constexpr ByteView kShortCode = ByteView(kStartCode).subspan(1);
+  std::vector<ByteView> units;
+  for (bool inside = begun; !frame.empty(); inside = true) {
+    const auto* code =
+        static_cast<const uint8_t*>(memmem(frame.data(), frame.size(), kShortCode.data(), kShortCode.size()));
+    ByteView unit = frame.first(code == nullptr ? frame.size() : code - frame.data());
+    frame = frame.subspan(std::min(frame.size(), unit.size() + kShortCode.size()));
+    while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);
+    if (inside && !unit.empty()) units.push_back(unit);
+  }
+  return units;
+}
+
+ParameterSets::Change ParameterSets::add(ByteView unit) {
+  if (unit.empty() || unit.size() > kSetBytesMax) return Change::kInvalid;
+  const bool sps = type_of(unit[0]) == UnitType::kSps;
+  if (!sps && type_of(unit[0]) != UnitType::kPps) return Change::kInvalid;
+  BitReader in(unit);
+  if (sps) in.get(24);  // profile, constraints and level
+  const uint32_t id = in.get_golomb();
+  if (!in.ok() || id > (sps ? kSpsIdMax : kPpsIdMax)) return Change::kInvalid;
+  Bytes& held = (sps ? sps_ : pps_)[id];
+  if (std::ranges::equal(held, unit)) return Change::kNone;
+  held.assign(unit.begin(), unit.end());
+  return Change::kChanged;
+}
+
+std::optional<uint32_t> ParameterSets::sps_of(uint32_t pps) const {
+  const auto found = pps_.find(pps);
+  if (found == pps_.end()) return std::nullopt;
+  BitReader in(found->second);
+  in.get_golomb();  // its own id
+  const uint32_t sps = in.get_golomb();
+  return in.ok() && sps_.contains(sps) ? std::optional(sps) : std::nullopt;
+}
+
+bool ParameterSets::cover(uint32_t pps) const { return sps_of(pps).has_value(); }
+
+ParameterSets::Pair ParameterSets::pair_for(uint32_t pps) const {
+  return {sps_.at(sps_of(pps).value()), pps_.at(pps)};
+}
+
+void ParameterSets::append_to(Bytes& frame) const {
+  for (const auto* sets : {&sps_, &pps_})
+    for (const auto& [id, unit] : *sets) append_unit(frame, unit);
+}
+
+}  // namespace sidelink::media::h264

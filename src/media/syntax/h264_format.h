@@ -1,0 +1,48 @@
+// What it takes from H.264's parameter sets to step through a slice, and the way over a slice's header.
+#pragma once
+
+#include <optional>
+
+#include "media/syntax/h264_bits.h"
+#include "media/syntax/video_signal.h"
+
+namespace sidelink::media::h264 {
+
+struct SliceFormat {
+  uint32_t width = 0;  // in macroblocks
+  uint32_t macroblocks = 0;
+  int frame_number_bits = 0;
+  bool frame_number_gaps = false;
+  int order_bits = 0;         // of a picture's order count, if slices give it so
+  bool order_deltas = false;  // or they give it so
+  bool bottom_field_order = false;
+  uint32_t references = 0;  // unless a slice says otherwise
+  bool weighted = false;
+  bool deblocking_control = false;
+  bool redundant_pictures = false;
+  bool transform_8x8 = false;
+};
+
+// None unless the SPS describes progressive 8-bit 4:2:0 video, which is all that OpenH264 reads.
+std::optional<VideoSignal> parse_plain_signal(ByteView sps);
+
+// A slice's frame_num, which goes up by one after each reference frame. None unless the SPS is plain.
+struct FrameCount {
+  uint32_t value = 0;
+  uint32_t modulus = 0;
+  bool gaps_allowed = false;
+};
+std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps);
+
+// None unless the sets describe progressive 8-bit 4:2:0 video in CAVLC, with one slice group.
+std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps);
+
+struct SliceHeader {
+  uint32_t first_macroblock = 0;
+  uint32_t references = 0;  // none in an I slice
+};
+
+// Leaves `in` at the slice's data. It rejects all but the I and P slices of a primary picture.
+SliceHeader read_slice_header(BitReader& in, uint8_t unit_header, const SliceFormat& format);
+
+}  // namespace sidelink::media::h264

@@ -1,0 +1,94 @@
+// Clause numbers are those of ITU-T H.265.
+#include "media/syntax/h265.h"
+
+#include "media/syntax/h264_bits.h"
+
+namespace sidelink::media::h265 {
+namespace {
+
+using h264::BitReader;
+
+// 7.3.3
+void skip_profiles(BitReader& in, uint32_t sub_layers) {
+  const auto skip_bytes = [&in](uint32_t count) {
+    while (count-- > 0) in.skip(8);
+  };
+  skip_bytes(12);
+  uint32_t more = 0;
+  for (uint32_t i = 0; i < 8 && sub_layers > 0; ++i) {
+    const uint32_t present = in.get(2);
+    if (i < sub_layers) more += 11 * (present >> 1) + (present & 1);
+  }
+  skip_bytes(more);
+}
+
+// 7.3.4
+void skip_scaling_lists(BitReader& in) {
+  for (int size = 0; size < 4; ++size)
+    for (int matrix = 0; matrix < (size == 3 ? 2 : 6); ++matrix)
+      in.skip_golombs(in.get_flag() ? (size == 0 ? 16 : 64) + (size > 1 ? 1 : 0) : 1);
+}
+
+// 7.3.7
+void skip_reference_sets(BitReader& in) {
+  uint32_t pictures = 0;
+  for (uint32_t set = 0, sets = in.get_golomb(64); set < sets; ++set) {
+    if (set > 0 && in.get_flag()) {  // built on the set before
+      in.skip(1);
+      in.skip_golombs(1);
+      uint32_t kept = 0;
+      for (uint32_t i = 0; i <= pictures; ++i) kept += in.get_flag() || in.get_flag() ? 1 : 0;
+      pictures = kept;
+      continue;
+    }
+    pictures = in.get_golomb(16);
+    pictures += in.get_golomb(16);
+    for (uint32_t i = 0; i < pictures; ++i) {
+      in.skip_golombs(1);
+      in.skip(1);
+    }
+  }
+}
+
+}  // namespace
+
+// 7.3.6.1
+SliceStart parse_slice(ByteView unit) {
+  BitReader in(unit.first(std::min<size_t>(unit.size(), 16)));
+  in.skip(8);  // the header's second byte
+  if (!in.get_flag()) return {};
+  if (is_key(unit[0])) return {.first = true};
+  in.skip_golombs(1);  // PPS
+  return {.first = true, .bidirectional = in.get_golomb() == 0};
+}
+
+// 7.3.2.2
+std::optional<VideoSignal> parse_plain_signal(ByteView sps) {
+  BitReader in(sps);
+  in.skip(12);  // the header's second byte, and the VPS
+  const uint32_t sub_layers = in.get(3);
+  in.skip(1);
+  skip_profiles(in, sub_layers);
+  in.skip_golombs(1);                                                     // id
+  if (in.get_golomb() != 1) return std::nullopt;                          // chroma
+  in.skip_golombs(2);                                                     // size
+  if (in.get_flag()) in.skip_golombs(4);                                  // cropping
+  if (in.get_golomb() != 0 || in.get_golomb() != 0) return std::nullopt;  // depths
+  const int order_bits = static_cast<int>(in.get_golomb(12)) + 4;
+  in.skip_golombs(3 * (in.get_flag() ? sub_layers + 1 : 1));  // buffering
+  in.skip_golombs(6);                                         // block sizes
+  if (in.get_flag() && in.get_flag()) skip_scaling_lists(in);
+  in.skip(2);
+  if (in.get_flag()) {  // raw samples
+    in.skip(8);
+    in.skip_golombs(2);
+    in.skip(1);
+  }
+  skip_reference_sets(in);
+  for (uint32_t long_term = in.get_flag() ? in.get_golomb(32) : 0; long_term > 0; --long_term)
+    in.skip(order_bits + 1);
+  in.skip(2);
+  return read_video_signal(in);
+}
+
+}  // namespace sidelink::media::h265
