@@ -4,8 +4,10 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/coverage.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -37,11 +39,16 @@ struct SourceInfo {
   double nominal_bytes_per_s = 0;
 };
 
+// A frame, or one piece of a frame that is sent while the rest is still being encoded. The pieces of a frame
+// come in order, and have the same number, reference and capture.
 struct SourceFrame {
   FrameNumber number = 0;
   std::optional<FrameNumber> reference;  // none: it stands alone
   Instant capture;
   Bytes bytes;
+  bool more = false;          // another piece of this frame follows
+  size_t bytes_expected = 0;  // with `more`: the source's guess at the whole frame's size, or 0
+  Coverage coverage;          // only the last piece's counts, so a source may narrow a frame as it goes
 };
 
 // What a source may know of its receivers when it encodes the next frame.
@@ -53,6 +60,7 @@ struct ReferenceState {
   // from one packet, up to the usual size.
   size_t bytes_wanted = 0;
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
+  Narrowing cause = Narrowing::kNone;  // why it is
 };
 
 // A whole frame whose reference was handed over before it. Frames of a stream come in capture order.
@@ -67,6 +75,21 @@ struct ReceivedFrame {
   Instant deadline;
   Bytes bytes;
   bool repaired = false;  // a packet of it came as a repair
+  Coverage coverage;
+  std::vector<uint32_t> piece_ends;  // where each of the sender's pieces ends in `bytes`; empty if only one
+};
+
+// A piece that has come whole from the sender while its frame has not, so that decoding can begin. The frame
+// may never follow, and nothing of it may be shown until it does. Its reference was handed over before it. A
+// frame's pieces come in any order, each at most once, and none comes after a later frame or a piece of one.
+struct ReceivedPiece {
+  CarId sender{};
+  StreamId stream{};
+  Codec codec = Codec::kGenerated;
+  FrameNumber number = 0;
+  std::optional<FrameNumber> reference;
+  uint8_t index = 0;  // among its frame's pieces
+  Bytes bytes;
 };
 
 }  // namespace sidelink

@@ -193,8 +193,8 @@ void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
   parts.usage.advance(now);
   const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
   if (!parsed)
-    return parts.context.counters.add(wire::is_version_1(datagram) ? Counter::kOldVersion
-                                                                   : Counter::kMalformed);
+    return parts.context.counters.add(wire::is_old_version(datagram) ? Counter::kOldVersion
+                                                                     : Counter::kMalformed);
   const bool ours = parts.sender && parts.sender->stream() == parsed->stream;
   switch (parsed->kind) {
     case wire::Kind::kOffer: {

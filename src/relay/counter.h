@@ -29,7 +29,7 @@
   X(kMisdated, "misdated", "Datagrams dropped for naming a day far from their session's") \
   X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
-  X(kOldVersion, "old_version", "Datagrams in version 1 of the wire") \
+  X(kOldVersion, "old_version", "Datagrams in an older version of the wire") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")
 // clang-format on

@@ -160,7 +160,7 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   parts_->context.backlog.observe(now - arrived, now);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
-  if (wire::is_version_1(datagram)) {
+  if (wire::is_old_version(datagram)) {
     std::vector<Address>& senders = parts_->old_version_senders;
     if (senders.size() < kOldVersionSendersMax && std::ranges::find(senders, from) == senders.end())
       senders.push_back(from);

@@ -52,7 +52,7 @@ class Relay {
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;
-  // Who has spoken version 1 of the wire since the last call; of a crowd, only the first few.
+  // Who has spoken an older version of the wire since the last call; of a crowd, only the first few.
   std::vector<Address> take_old_version_senders();
   const Counters<Counter>& counters() const;
 

@@ -9,7 +9,7 @@
 
 namespace sidelink::wire {
 
-inline constexpr uint8_t kVersion = 2;
+inline constexpr uint8_t kVersion = 3;
 inline constexpr size_t kDatagramBytesMax = 1232;
 
 // The first byte holds the version in its top three bits and the kind in the rest. A kind that a release
@@ -51,8 +51,10 @@ constexpr std::optional<Kind> kind_of(ByteView datagram) {
   return static_cast<Kind>(datagram[0] & 0x1f);
 }
 
-// Whether it begins as a datagram of the first release does. Such a party has to be upgraded.
-constexpr bool is_version_1(ByteView datagram) { return !datagram.empty() && datagram[0] >> 5 == 1; }
+// Whether it begins as a datagram of an earlier release does. Such a party has to be upgraded.
+constexpr bool is_old_version(ByteView datagram) {
+  return !datagram.empty() && datagram[0] >> 5 > 0 && datagram[0] >> 5 < kVersion;
+}
 
 constexpr bool is_direct(Kind kind) {
   return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords;

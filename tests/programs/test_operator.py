@@ -72,7 +72,7 @@ class Operator(FleetTest):
         host, port = tomllib.loads((self.folder / "city.toml").read_text())["sites"][0]["address"].split(":")
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as old:
             old.sendto(bytes([0x28]) + bytes(226), (host, int(port)))
-            named = f"a car at {host}:{old.getsockname()[1]} speaks version 1 of the wire"
+            named = f"a car at {host}:{old.getsockname()[1]} speaks an older version of the wire"
         until("the relay names it", lambda: named in relay.log.read_text())
 
     def test_a_reload_takes_a_good_city_and_survives_a_bad_one(self) -> None:

@@ -49,14 +49,14 @@ class Upgrade(FleetTest):
                 old.bind(("127.0.0.1", port))
                 old.sendto(bytes([0x28]) + bytes(226), ("127.0.0.1", ports[0]))
         for who, port in parties.items():
-            named = f"{who} at 127.0.0.1:{port} speaks version 1"
+            named = f"{who} at 127.0.0.1:{port} speaks an older version"
             until(f"{who} is named", lambda: named in relay.log.read_text())
 
     def test_a_car_that_no_relay_has_ever_answered_suspects_the_old_wire(self) -> None:
         # A relay of 0.1.0 answers nothing of version 2, so to a car it is the same as none.
         self.sidelink("renew", ".", expect=2)
         sender, _ = (self.start("car", number) for number in (1, 2))
-        until("it names the likely cause", lambda: "may still speak version 1" in sender.log.read_text())
+        until("it names the likely cause", lambda: "may still speak an older version" in sender.log.read_text())
 
     def test_rotations_that_were_begun_can_be_finished(self) -> None:
         self.sidelink("rotate", "relay", "1", "--finish")

@@ -107,8 +107,8 @@ TEST(Layout, TheFirstByteHoldsVersionAndKind) {
   EXPECT_EQ(bytes, hex("41 42 43 44 45 46 47 4e  48 49 4a 4b 4c 4d  50 51 52 53 54  58 59 5a"));
   EXPECT_FALSE(kind_of({}));
   EXPECT_FALSE(kind_of(hex("24")));
-  EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, 0x44)));
-  EXPECT_FALSE(kind_of(Bytes(kDatagramBytesMax + 1, 0x44)));
+  EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, first_byte(Kind::kVideo))));
+  EXPECT_FALSE(kind_of(Bytes(kDatagramBytesMax + 1, first_byte(Kind::kVideo))));
 }
 
 TEST(Layout, Headers) {

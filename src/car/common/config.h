@@ -62,6 +62,7 @@ struct Output {
   std::vector<Bytes> direct;  // each to all cars in range, in this order
   std::vector<CellularSend> cellular;
   std::vector<ReceivedFrame> frames;
+  std::vector<ReceivedPiece> pieces;  // of frames later than all of those
 };
 
 }  // namespace sidelink::car

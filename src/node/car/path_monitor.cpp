@@ -12,7 +12,7 @@ std::string reason_for(car::PathState state, std::optional<SiteId> relay, bool a
   // A relay of the first release drops what it cannot read, so its silence is the only sign of it.
   if (!any_answered) {
     return "no relay answers, and none has since this car started. If they are up and in reach, they may "
-           "still speak version 1 of the wire (release 0.1.0), and ignore this car until they are upgraded";
+           "still speak an older version of the wire, and ignore this car until they are upgraded";
   }
   if (!relay) return "no relay answers";
   return fmt::format("relay {} answers, but another car of the stream is not heard through it", raw(*relay));
