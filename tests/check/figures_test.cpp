@@ -25,6 +25,22 @@ TEST(Figures, FramesAreDueFromAskingToWatchUntilStopping) {
   EXPECT_EQ(frames["causes"], (Json{{"never_asked", 2}, {"not_joined", 2}}));
 }
 
+TEST(Figures, TheStagesAddUpToTheAgeOfWholeAndRepairedFrames) {
+  Drive drive;
+  drive.run.groups[0].capture_time = 1ms;
+  drive.rescue(30);
+  const Json stages = drive.judge().summary["frames"]["stages_ms"];
+  EXPECT_EQ(stages["whole"], (Json{{"camera", 1}, {"encoding", 3}, {"radio", 6}, {"decoding", 2}}));
+  EXPECT_EQ(stages["repaired"], (Json{{"camera", 1},
+                                      {"encoding", 3},
+                                      {"noticing", 10},
+                                      {"request", 2},
+                                      {"granting", 0},
+                                      {"uplink", 6},
+                                      {"downlink", 5},
+                                      {"decoding", 3}}));
+}
+
 TEST(Figures, OnlyGapsOfOverHalfASecondAreFrozenTime) {
   Drive drive;
   for (FrameNumber frame = 11; frame < 22; ++frame) drive.lose(frame);

@@ -27,8 +27,8 @@ void FrameCounter::count(Progress& progress, FrameNumber through, Video video) {
 
 void FrameCounter::note_handed_over(const ReceivedFrame& frame, Instant now) {
   Progress& progress = progress_of(frame.sender, frame.stream, frame.number - 1);
-  // Our encoder follows acknowledgements, and would have chosen another reference. Other sources cannot.
-  const bool chained = frame.reference && frame.codec != Codec::kVp8;
+  // An encoder that follows acknowledgements would have chosen another reference. Other sources cannot.
+  const bool chained = frame.reference && !is_acknowledged(frame.codec);
   progress.chain_repaired = frame.repaired || (chained && progress.chain_repaired);
   bool shown = now <= frame.deadline;
   if (shown && progress.not_shown > 0) {

@@ -65,7 +65,7 @@ Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
   const bool encoded =
       !viewing.stream->chained &&
       std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
-  return doubt + kWakeWithin + (encoded ? kDecodeWithin : 0us);
+  return doubt + kWakeWithin + std::max(convoy.group().decode_time, encoded ? kDecodeWithin : 0us);
 }
 
 // With no video on the air, the sender's last offer shows the state of the link.

@@ -41,6 +41,13 @@ struct ReceiverCount {
   SIDELINK_FIELDS(due, missed)
 };
 
+// Where the time between capture and display went, summed over shown frames.
+struct StageSums {
+  uint64_t frames = 0;
+  Counts us_by_stage;
+  SIDELINK_FIELDS(frames, us_by_stage)
+};
+
 struct FrameSums {
   uint64_t due = 0;
   uint64_t shown = 0;
@@ -56,6 +63,8 @@ struct FrameSums {
   Peak softened_share;                  // and the most of any minute
   std::map<uint32_t, uint64_t> picture_scores;  // frames due, by PSNR in hundredths of a dB
   ExactHistogram ages;
+  StageSums stages_whole;
+  StageSums stages_repaired;
   ExactHistogram first;
   ExactHistogram first_outside_bursts;
   Counts causes_in_burst;
@@ -66,9 +75,10 @@ struct FrameSums {
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
   SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small,
-                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, first,
-                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
-                  missed_on_direct, missed_with_foresight, missed_with_foresight_no_window, receivers)
+                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, stages_whole,
+                  stages_repaired, first, first_outside_bursts, causes_in_burst, causes_outside_bursts,
+                  missed_by_packets_lost, missed_on_direct, missed_with_foresight,
+                  missed_with_foresight_no_window, receivers)
 };
 
 struct CellularSums {

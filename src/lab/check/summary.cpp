@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/check/rules.h"
+#include "lab/check/stages.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -46,6 +47,14 @@ std::pair<Json, Json> describe_pictures(const std::map<uint32_t, uint64_t>& scor
   return {};
 }
 
+// The mean time of each stage, in order.
+Json describe(const StageSums& sums, std::span<const char* const> stages) {
+  Json out = Json::object();
+  if (sums.frames == 0) return out;
+  for (const char* stage : stages) out[stage] = share_of(sums.us_by_stage.at(stage), 1000 * sums.frames);
+  return out;
+}
+
 Json describe(const FrameSums& frames) {
   const auto [psnr_mean, psnr_p1] = describe_pictures(frames.picture_scores);
   Counts causes = frames.causes_outside_bursts;
@@ -68,6 +77,9 @@ Json describe(const FrameSums& frames) {
            {{"p50", frames.ages.quantile_ms(0.5)},
             {"p99", frames.ages.quantile_ms(0.99)},
             {"max", frames.ages.max_ms.value}}},
+          {"stages_ms",
+           {{"whole", describe(frames.stages_whole, kWholeStages)},
+            {"repaired", describe(frames.stages_repaired, kRepairedStages)}}},
           {"first_ms_p50", frames.first.quantile_ms(0.5)},
           {"first_ms_p99", frames.first.quantile_ms(0.99)},
           {"first_ms_p99_outside_bursts", frames.first_outside_bursts.quantile_ms(0.99)},

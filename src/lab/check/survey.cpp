@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/check/figures.h"
+#include "lab/check/stages.h"
 #include "lab/record/archive.h"
 
 namespace sidelink::lab::check {
@@ -25,6 +26,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
   measure_frames(convoy, findings);
+  measure_stages(convoy, findings);
   measure_pictures(convoy, findings);
   measure_small_frames(convoy, findings);
   measure_spend(convoy, faults, findings);

@@ -26,6 +26,8 @@ struct GroupInfo {
   double fps = 0;
   bool generated = true;
   bool adaptive = false;
+  Duration capture_time{};  // from the sensor until the picture is in memory
+  Duration decode_time{};   // of a whole picture
 
   double frame_bytes() const { return fps > 0 ? video_bytes_per_s / fps : 0; }
 };

@@ -20,6 +20,17 @@ const faultWords = {
   stall_uplink: "car's uplink held up",
   slow_leg: "car's cellular slowed",
 };
+const stageLooks = {
+  camera: ["camera", colours.grey],
+  encoding: ["encoding, until the first packet", "#7a4fb0"],
+  radio: ["the rest, and the radio", colours.blue],
+  noticing: ["the radio, and noticing the loss", "#7fb2e5"],
+  request: ["request", "#d9b926"],
+  granting: ["granting", "#1c2430"],
+  uplink: ["cellular, up to the relay", colours.orange],
+  downlink: ["cellular, down", colours.red],
+  decoding: ["decoding after the last packet", colours.green],
+};
 const useWords = {
   uploads: "repairs, sent up",
   repairs: "repairs, sent down",
@@ -242,6 +253,25 @@ function drawAges() {
   });
 }
 
+function drawStages() {
+  const rows = Object.entries({ "came whole": video.stages_ms.whole, "was repaired": video.stages_ms.repaired })
+    .filter(([, stages]) => Object.keys(stages).length > 0);
+  const total = (stages) => Object.values(stages).reduce((sum, ms) => sum + ms, 0).toFixed(1);
+  byId("stage-note").textContent = rows.map(([name, stages]) => `A frame that ${name} took ${total(stages)} ms on average.`).join(" ");
+  const datasets = Object.entries(stageLooks)
+    .filter(([stage]) => rows.some(([, stages]) => stages[stage] > 0))
+    .map(([stage, [label, backgroundColor]]) => ({ label, backgroundColor, data: rows.map(([, stages]) => stages[stage] ?? 0) }));
+  new Chart("stages", {
+    type: "bar",
+    data: { labels: rows.map(([name]) => name), datasets },
+    options: {
+      indexAxis: "y",
+      maxBarThickness: 48,
+      scales: { x: { stacked: true, max: 50, ticks: { callback: (ms) => `${ms} ms` } }, y: { stacked: true, grid: { display: false } } },
+    },
+  });
+}
+
 showHeader();
 showTiles();
 showPromises();
@@ -251,4 +281,5 @@ drawTimelines();
 drawFaults();
 drawBreakdowns();
 drawAges();
+drawStages();
 document.body.dataset.charts = Object.keys(Chart.instances).length;

@@ -20,6 +20,7 @@ struct Limits {
 inline constexpr Limits kShare{0, 1};
 inline constexpr Limits kSeconds{0, kSecondsMax};
 inline constexpr Limits kMs{0, kMsMax};
+inline constexpr Limits kCodecMs{0, 1000};
 inline constexpr Limits kMbps{0.001, 1e9};
 inline constexpr Limits kDuration{0.001, kSecondsMax};
 
@@ -37,7 +38,9 @@ void visit_video(auto& video, auto&& key) {
   key("bitrate_mbps", video.bitrate_mbps, Limits{0.001, 1000});
   key("fps", video.fps, Limits{1, 1000});
   key("size_spread", video.size_spread, kShare);
-  key("encode_ms", video.encode_ms, Limits{0, 1000});
+  key("capture_ms", video.capture_ms, kCodecMs);
+  key("encode_ms", video.encode_ms, kCodecMs);
+  key("built_in", video.built_in);
   key("keyframe_every", video.keyframe_every, Limits{0, 1e6});
   key("keyframe_on_request", video.keyframe_on_request);
   key("stock_player", video.stock_player);

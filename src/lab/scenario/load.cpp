@@ -60,6 +60,12 @@ void reject_any(const TomlTable& table, std::initializer_list<const char*> keys,
 void read_video(const TomlTable& table, VideoSpec& video) {
   visit_video(video, KeyReader(table));
   if (table.has("adaptive")) video.adaptive = table.boolean("adaptive", false);
+  if (table.has("decode_ms")) video.decode_ms = table.number("decode_ms", 0, kCodecMs.min, kCodecMs.max);
+  if (video.built_in && (video.keyframe_every > 0 || video.stock_player)) {
+    reject_any(
+        table, {"built_in", "keyframe_every", "stock_player"},
+        "our own encoder chooses its key frames, so built_in excludes keyframe_every and stock_player");
+  }
   if (video.width % 2 != 0 || video.height % 2 != 0)
     reject_any(table, {video.width % 2 != 0 ? "width" : "height"}, "must be even");
   if (table.text("file", "") == kDrawnRoad) {

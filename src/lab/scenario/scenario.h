@@ -46,11 +46,17 @@ using Traces = std::vector<std::shared_ptr<const Trace>>;
 // In place of a clip's file: the road that the product draws itself.
 inline constexpr const char* kDrawnRoad = "road";
 
+// What the simulator charges for decoding a clip's frame, unless the scenario says otherwise.
+inline constexpr double kClipDecodeMs = 3;
+
 struct VideoSpec {
   double bitrate_mbps = 4.0;
   double fps = 30;
   double size_spread = 0.10;
+  double capture_ms = 0;
   double encode_ms = 4.0;
+  std::optional<double> decode_ms;
+  bool built_in = false;
   uint32_t keyframe_every = 0;
   double keyframe_ratio = 3.0;
   bool keyframe_on_request = false;
@@ -61,6 +67,7 @@ struct VideoSpec {
   std::optional<bool> adaptive;
 
   bool adapts() const { return adaptive.value_or(!file.empty()); }  // whether frames may shrink
+  Duration decode_time() const { return from_ms(decode_ms.value_or(file.empty() ? 0 : kClipDecodeMs)); }
   double bytes_per_s() const { return bitrate_mbps * 1e6 / 8; }
 };
 

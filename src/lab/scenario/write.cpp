@@ -54,6 +54,7 @@ void write_group(const Group& group, const KeyWriter& key) {
   key.heading("[convoys.video]");
   visit_video(group.video, key);
   if (group.video.adaptive) key("adaptive", *group.video.adaptive);
+  if (group.video.decode_ms) key("decode_ms", *group.video.decode_ms);
   if (!group.video.file.empty()) key.text("file", group.video.file.string());
   key.heading("[convoys.direct]");
   visit_direct(group.direct, key);

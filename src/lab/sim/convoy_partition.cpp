@@ -1,11 +1,6 @@
 #include "lab/sim/convoy_partition.h"
 
 namespace sidelink::lab::sim {
-namespace {
-
-constexpr Duration kDecodeTime = 3ms;  // of one 720p frame
-
-}  // namespace
 
 ConvoyPartition::ConvoyPartition(uint32_t number, World& world, record::Recorder& recorder, uint32_t first,
                                  uint32_t stride)
@@ -16,11 +11,11 @@ ConvoyPartition::ConvoyPartition(uint32_t number, World& world, record::Recorder
     for (uint32_t position = 0; position < convoy.plan().cars.size(); ++position) {
       const CarPlan& car = convoy.plan().cars[position];
       world.cars[raw(car.id)] = {&car, this};
-      convoy.seat(position,
-                  emulated_.emplace_back(world.scenario, convoy.plan(), position, world.product,
-                                         convoy.host(position), recorder,
-                                         EmulatedCarOptions{.wall_at_start = simulated_start(world.scenario),
-                                                            .decode_time = kDecodeTime}));
+      convoy.seat(
+          position,
+          emulated_.emplace_back(
+              world.scenario, convoy.plan(), position, world.product, convoy.host(position), recorder,
+              EmulatedCarOptions{.wall_at_start = simulated_start(world.scenario), .virtual_time = true}));
     }
     floors_.emplace_back();
     needed_.emplace_back();

@@ -19,9 +19,11 @@ Result<std::unique_ptr<media::FrameSource>> open_source(const CarContext& contex
     return media::open_encoded(video.file, {.format = {size, video.fps}, .bitrate_mbps = video.bitrate_mbps},
                                first, &original);
   }
-  const media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
-                                          video.size_spread,    video.keyframe_every,
-                                          video.keyframe_ratio, video.keyframe_on_request};
+  media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
+                                    video.size_spread,    video.keyframe_every,
+                                    video.keyframe_ratio, video.keyframe_on_request};
+  settings.built_in = video.built_in;
+  if (video.built_in) settings.floor_share = media::EncoderSettings{}.floor_share;
   return std::make_unique<media::FrameGenerator>(settings, context.scenario.seed, context.plan.id, first);
 }
 
@@ -48,6 +50,11 @@ RunTime Camera::next_capture() const {
   return time < span.until ? time : kEndOfTime;
 }
 
+RunTime Camera::next_picture() const {
+  const RunTime time = next_capture();
+  return time == kEndOfTime ? time : time + from_ms(context_.video.capture_ms);
+}
+
 void Camera::skip_to(RunTime time) {
   const auto& sessions = context_.plan.sessions;
   while (session_ < sessions.size() && sessions[session_].span.until <= time) ++session_;
@@ -56,20 +63,19 @@ void Camera::skip_to(RunTime time) {
 
 RunTime Camera::next_wakeup() const {
   if (session_ == context_.plan.sessions.size()) return kEndOfTime;
-  if (!encoded_.empty())
-    return std::min(next_capture(), encoded_.front().capture + from_ms(context_.video.encode_ms));
-  return std::min(next_capture(), context_.plan.sessions[session_].span.until);
+  if (!encoded_.empty()) return std::min(next_picture(), encoded_.front().ready);
+  return next_picture() != kEndOfTime ? next_picture() : context_.plan.sessions[session_].span.until;
 }
 
 Result<> Camera::step(RunTime now) {
-  if (!encoded_.empty() && encoded_.front().capture + from_ms(context_.video.encode_ms) <= now) {
+  if (!encoded_.empty() && encoded_.front().ready <= now) {
     Encoded& oldest = encoded_.front();
     if (!std::exchange(oldest.sent, true)) return car_.send_frame(oldest.frame);
     Result<> recorded = record(oldest);
     encoded_.pop_front();
     return recorded;
   }
-  if (next_capture() <= now) return capture(now);
+  if (next_picture() <= now) return capture(now);
   if (std::exchange(streaming_, false)) car_.change().stop_streaming(car_.now());
   ++session_;
   tick_ = 0;
@@ -78,8 +84,9 @@ Result<> Camera::step(RunTime now) {
 
 Result<> Camera::capture(RunTime now) {
   const RunTime time = next_capture();
+  const RunTime in_memory = next_picture();
   ++tick_;
-  if (time < now - kBuffered) return {};
+  if (in_memory < now - kBuffered) return {};
   if (!std::exchange(streaming_, true)) {
     const SourceInfo info = source_->info();
     car_.change().start_streaming(info);
@@ -94,7 +101,8 @@ Result<> Camera::capture(RunTime now) {
     context_.recorder.add(record::SizeAsked{recorded(time), context_.plan.id, frame->number,
                                             static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
                                             radio_.queue_time()});
-  encoded_.push_back({time, std::move(*frame), std::exchange(original_, {})});
+  const Duration charge = context_.charges_codec() ? from_ms(context_.video.encode_ms) : 0us;
+  encoded_.push_back({time, in_memory + charge, std::move(*frame), std::exchange(original_, {})});
   return {};
 }
 

@@ -24,6 +24,7 @@ class Camera {
  private:
   struct Encoded {
     RunTime capture;
+    RunTime ready;
     SourceFrame frame;
     media::Picture original;  // of a real clip
     bool sent = false;
@@ -32,6 +33,7 @@ class Camera {
   Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio);
 
   RunTime next_capture() const;  // kEndOfTime if this session has no more
+  RunTime next_picture() const;  // when that capture is in memory
   void skip_to(RunTime time);
   Result<> capture(RunTime now);
   Result<> record(const Encoded& encoded);

@@ -16,7 +16,7 @@ namespace sidelink::lab {
 struct EmulatedCarOptions {
   WallTime wall_at_start = kSimulatedMidnight;
   Entropy* entropy = nullptr;  // none: seeded
-  Duration decode_time{};      // added for each real frame, where the clock does not run while it is decoded
+  bool virtual_time = false;   // the clock stands still while a real clip is encoded and decoded
 
   // For a car whose process may be killed: what it last stored, and how to store it.
   std::vector<LedgerEntry> held_entries;
@@ -34,6 +34,8 @@ struct CarContext {
   record::Recorder& recorder;
   EmulatedCarOptions options;
 
+  // Whether the codec takes the scenario's times. Otherwise it takes what it really does.
+  bool charges_codec() const { return video.file.empty() || options.virtual_time; }
   Instant clock_now() const { return plan.clock.read(host.now()); }
 };
 

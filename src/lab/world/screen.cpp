@@ -15,10 +15,9 @@ void EmulatedScreen::take(const ReceivedFrame& frame) {
 
 bool EmulatedScreen::show(const ReceivedFrame& frame) {
   const media::Picture* picture = nullptr;
-  RunTime shown = context_.host.now();
+  const RunTime began = context_.host.now();
   if (frame.codec == Codec::kVp8) {
     if (!decoder_) decoder_.emplace();
-    const RunTime began = shown;
     if (display_.tick_before(decode_time_, context_.plan.clock.read(began))) blank(began);
     const Result<const media::Picture*> decoded = decoder_->decode(frame.bytes);
     if (!decoded) {
@@ -26,12 +25,17 @@ bool EmulatedScreen::show(const ReceivedFrame& frame) {
       return false;
     }
     picture = *decoded;
-    shown = context_.host.now() + context_.options.decode_time;
-    decode_time_ = shown - began;
-    car_.note_decode_time(sender_, decode_time_);
   }
+  busy_until_ = context_.charges_codec() ? std::max(began, busy_until_) + context_.video.decode_time()
+                                         : context_.host.now();
+  const RunTime shown = busy_until_;
+  decode_time_ = shown - began;
+  car_.note_decode_time(sender_, decode_time_);
+
   const Instant reading = context_.plan.clock.read(shown);
-  if (display_.tick(reading)) blank(shown);
+  // The display's own timer goes on while a charge is served.
+  const RunTime blank_at = std::max(context_.host.now(), context_.plan.clock.when(display_.next_wakeup()));
+  if (display_.tick(reading)) blank(std::min(blank_at, shown));
   if (chain_ && !chain_->admit(frame)) return false;
   if (display_.offer(frame, reading) != media::Showing::kShown) {
     if (chain_) chain_->note_withheld();

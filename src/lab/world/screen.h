@@ -30,6 +30,7 @@ class EmulatedScreen {
   size_t span_ = 0;
   bool watching_ = false;
   Duration decode_time_{};  // of the last frame
+  RunTime busy_until_{};    // when the decoder is next free
   media::Display display_;
   std::optional<media::PlayerChain> chain_;
   std::optional<media::Vp8Decoder> decoder_;

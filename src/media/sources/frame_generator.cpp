@@ -45,13 +45,16 @@ FrameGenerator::FrameGenerator(const GeneratorSettings& settings, uint64_t seed,
     : settings_(settings), identity_(mix(mix(seed) + raw(car))), number_(first) {}
 
 SourceInfo FrameGenerator::info() const {
-  return {.codec = Codec::kGenerated,
+  // No decoder knows these bytes, and receivers acknowledge the frames of such a codec.
+  return {.codec = settings_.built_in ? Codec::kOther : Codec::kGenerated,
           .floor_bytes_per_s = settings_.floor_share * nominal_bytes_per_s(),
           .chained = settings_.keyframe_every > 1,
           .nominal_bytes_per_s = nominal_bytes_per_s()};
 }
 
-Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& receivers) {
+std::optional<FrameNumber> FrameGenerator::choose_reference(Instant capture,
+                                                            const ReferenceState& receivers) {
+  if (settings_.built_in) return planner_.plan(number_, receivers).reference;
   if (capture - capture_last_ > kCaptureGapMax) place_in_group_ = 0;
   capture_last_ = capture;
   const bool requested =
@@ -59,15 +62,16 @@ Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& 
   const bool key = place_in_group_ == 0 || requested;
   if (key) key_last_ = capture;
   if (++place_in_group_ >= settings_.keyframe_every) place_in_group_ = 0;
+  return key ? std::nullopt : std::optional(number_ - 1);
+}
 
+Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& receivers) {
+  const std::optional<FrameNumber> reference = choose_reference(capture, receivers);
   const uint64_t draw = mix(identity_ + number_);
-  const double size = size_of(mix(draw), key, receivers.bytes_wanted);
+  const double size = size_of(mix(draw), !reference, receivers.bytes_wanted);
   const size_t least = receivers.bytes_wanted > 0 ? kSmallestFrameBytes : 1;
   const size_t bytes = std::clamp<size_t>(std::llround(size), least, kFrameBytesMax);
-  SourceFrame frame{.number = number_, .capture = capture, .bytes = content(draw, bytes)};
-  if (!key) frame.reference = number_ - 1;
-  ++number_;
-  return frame;
+  return SourceFrame{number_++, reference, capture, content(draw, bytes)};
 }
 
 double FrameGenerator::size_of(uint64_t draw, bool key, size_t wanted) const {

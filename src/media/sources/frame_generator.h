@@ -3,6 +3,7 @@
 // and sizes aside.
 #pragma once
 
+#include "media/codec/reference_planner.h"
 #include "media/sources/frame_source.h"
 
 namespace sidelink::media {
@@ -17,6 +18,8 @@ struct GeneratorSettings {
   // Its first frame, and the first of any stream, is one in any case.
   bool keyframe_on_request = false;
   double floor_share = 0.9;  // of the nominal rate
+  // Whether the frames stand in for our own encoder's, with its choice of references.
+  bool built_in = false;
 };
 
 class FrameGenerator final : public FrameSource {
@@ -28,11 +31,13 @@ class FrameGenerator final : public FrameSource {
 
  private:
   double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }
+  std::optional<FrameNumber> choose_reference(Instant capture, const ReferenceState& receivers);
   double size_of(uint64_t draw, bool key, size_t wanted) const;
 
   GeneratorSettings settings_;
   uint64_t identity_;
   FrameNumber number_;
+  ReferencePlanner planner_;
   uint32_t place_in_group_ = 0;
   Instant capture_last_ = kLongAgo;
   Instant key_last_ = kLongAgo;
