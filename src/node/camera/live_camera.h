@@ -2,7 +2,7 @@
 // system clock. Everything here belongs to one thread.
 #pragma once
 
-#include <functional>
+#include <memory>
 #include <stop_token>
 #include <string>
 
@@ -13,11 +13,18 @@
 
 namespace sidelink::node {
 
+// What outlasts one opening of a camera.
+struct CameraMemory {
+  std::optional<media::CaptureClock> clock;  // as it was when the camera was last open
+  int refusals = 0;                          // of the password, since it was last accepted
+  Instant login_at = kLongAgo;               // before this, the camera is not asked again
+};
+
 struct CameraSettings {
   media::PictureFormat format;  // pictures are shrunk to fit its size
   media::CaptureTiming timing;
-  std::stop_token stop;                      // ends any wait
-  std::optional<media::CaptureClock> clock;  // as it was when this camera was last open
+  std::stop_token stop;  // ends any wait
+  std::shared_ptr<CameraMemory> memory = std::make_shared<CameraMemory>();
 };
 
 struct Reading {
@@ -37,8 +44,10 @@ class LiveCamera {
   // silence of kSilenceMax, the camera must be opened again.
   virtual Result<Reading> read() = 0;
 
+  // Whether its pictures were compressed on their way to us. Such a camera may repeat a picture exactly when
+  // nothing moves, whereas the noise of a working sensor makes every uncompressed picture differ.
+  virtual bool compresses() const = 0;
   virtual PortCounters counters() const { return {}; }
-  virtual std::optional<media::CaptureClock> clock() const { return std::nullopt; }
 };
 
 // Whether `source` is a device or an rtsp:// address.

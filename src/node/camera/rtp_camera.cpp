@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/random.h"
+#include "node/io/busy.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -10,12 +11,14 @@ namespace sidelink::node {
 RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::VideoDescription& video,
                      const CameraSettings& settings)
     : transport_(std::move(transport)),
+      memory_(settings.memory),
       decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
       heard_(system_now() + kStartAllowance) {
-  if (settings.clock) decoder_.resume(*settings.clock);
+  if (memory_->clock) decoder_.resume(*memory_->clock);
 }
 
 Result<Reading> RtpCamera::read() {
+  const Busy busy("reading the camera");
   for (const Instant until = system_now() + kWaitMax;;) {
     const Instant now = system_now();
     const Result<Batch> batch = transport_->receive();

@@ -20,13 +20,15 @@ class RtpCamera final : public LiveCamera {
  public:
   RtpCamera(std::shared_ptr<RtpTransport> transport, const media::VideoDescription& video,
             const CameraSettings& settings);
+  ~RtpCamera() override { memory_->clock = decoder_.clock(); }
 
   Result<Reading> read() override;
   PortCounters counters() const override { return transport_->counters(); }
-  std::optional<media::CaptureClock> clock() const override { return decoder_.clock(); }
+  bool compresses() const override { return true; }
 
  private:
   std::shared_ptr<RtpTransport> transport_;
+  std::shared_ptr<CameraMemory> memory_;
   media::RtpDecoder decoder_;
   Instant heard_;
 };

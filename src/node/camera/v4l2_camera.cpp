@@ -7,6 +7,7 @@
 #include "media/decoding/nal_decoder.h"
 #include "media/syntax/h264.h"
 #include "node/camera/v4l2_device.h"
+#include "node/io/busy.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -26,7 +27,10 @@ class V4l2Camera final : public LiveCamera {
     if (format == V4L2_PIX_FMT_HEVC) nal_.emplace(media::CameraCodec::kH265, settings.format.size);
   }
 
+  bool compresses() const override { return nal_ || is_jpeg(); }
+
   Result<Reading> read() override {
+    const Busy busy("reading the camera");
     Reading reading;
     if (!wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax)) return silence();
     for (int skipped = 0;; ++skipped) {
@@ -52,6 +56,11 @@ class V4l2Camera final : public LiveCamera {
   }
 
  private:
+  bool is_jpeg() const {
+    const uint32_t format = device_->mode().pixel_format;
+    return format == V4L2_PIX_FMT_MJPEG || format == V4L2_PIX_FMT_JPEG;
+  }
+
   Result<Reading> silence() const {
     if (system_now() - heard_ < kSilenceMax) return Reading{};
     return fail("the driver has given no picture for {} s", to_seconds(kSilenceMax));
@@ -66,10 +75,8 @@ class V4l2Camera final : public LiveCamera {
     const auto timed = [capture](const media::Picture* picture) {
       return std::optional<media::TimedPicture>({picture, capture});
     };
-    const V4l2Mode& mode = device_->mode();
-    if (mode.pixel_format == V4L2_PIX_FMT_MJPEG || mode.pixel_format == V4L2_PIX_FMT_JPEG)
-      return jpeg_.decode(buffer.memory[0].bytes).map(timed);
-    Result<media::RawPicture> raw = lay_out(mode, buffer.memory, scratch_);
+    if (is_jpeg()) return jpeg_.decode(buffer.memory[0].bytes).map(timed);
+    Result<media::RawPicture> raw = lay_out(device_->mode(), buffer.memory, scratch_);
     if (!raw) return fail(raw.error());
     raw->signal = device_->signal();
     if (raw->planes[0].samples == scratch_.data()) raw->signal.full_range = false;

@@ -53,7 +53,7 @@ class LiveStep {
     if (!camera_) return open();
     Result<> outcome = named(feed_.forward(*camera_, *stream_));
     feed_.set_counters(camera_->counters());
-    if (!outcome) settings_.clock = std::exchange(camera_, nullptr)->clock();
+    if (!outcome) camera_.reset();
     return outcome;
   }
 

@@ -1,7 +1,9 @@
 #include "node/service/watchdog.h"
 
+#include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
+#include "node/io/busy.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -11,7 +13,10 @@ void run_under_watchdog(EventLoop& loop, const std::function<void()>& check) {
     uint64_t patience_us = 0;
     if (sd_watchdog_enabled(0, &patience_us) <= 0) return kNever;
     check();
-    sd_notify(0, "WATCHDOG=1");
+    if (const std::optional<std::string_view> work = Busy::stuck_for(Duration(patience_us / 2)))
+      spdlog::error("{} is stuck, so the watchdog is not fed, and systemd will restart the service", *work);
+    else
+      sd_notify(0, "WATCHDOG=1");
     return system_now() + Duration(patience_us / 4);
   });
   sd_notify(0, "READY=1");

@@ -9,7 +9,7 @@
 namespace sidelink::node {
 
 // Runs the loop until it is stopped. `check` runs before each sign of life, and returns only if the process's
-// other threads are alive too.
+// other loops are alive too. No sign is given while some Busy work is stuck.
 void run_under_watchdog(
     EventLoop& loop, const std::function<void()>& check = [] {});
 
