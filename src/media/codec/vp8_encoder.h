@@ -6,16 +6,9 @@
 #include <memory>
 
 #include "base/frame.h"
-#include "media/sources/picture_source.h"
+#include "media/codec/settings.h"
 
 namespace sidelink::media {
-
-struct EncoderSettings {
-  PictureFormat format;
-  double bitrate_mbps = 4.0;
-  double floor_share = 0.25;  // of the nominal rate
-  int speed = 16;             // libvpx's, from 4 (slow and sharp) to 16
-};
 
 class Vp8Encoder {
  public:

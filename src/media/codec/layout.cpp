@@ -1,0 +1,139 @@
+#include "media/codec/layout.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace sidelink::media {
+namespace {
+
+// Sizes are given for a picture of 1280 by 720, and are scaled to others.
+constexpr PictureSize kModel{1280, 720};
+constexpr int kBandHeight = 96;
+constexpr std::array<PictureSize, 9> kNarrowWindows{
+    {{192, 48}, {256, 64}, {384, 64}, {512, 64}, {640, 80}, {768, 80}, {896, 96}, {1088, 96}, {1280, 96}}};
+// How far the wider windows reach above and below the band. The road is worth more than the sky.
+struct Reach {
+  int above;
+  int below;
+};
+constexpr std::array<Reach, 7> kReaches{
+    {{0, 48}, {48, 48}, {48, 144}, {144, 144}, {144, 288}, {288, 288}, {288, 720}}};
+constexpr int kTileHeight = 144;
+
+// What a hard picture needs. A narrow window has only the busiest part, and often an old reference.
+constexpr double kBandBytesShare = 0.2;     // of a frame at the full rate
+constexpr double kNarrowBytesShare = 0.27;  // the same for a band's worth of narrower windows
+constexpr double kWholeBytesShare = 0.9;
+// A tile's bytes for its area, against those of the road.
+constexpr double kBandWeight = 2;
+constexpr double kSkyWeight = 0.8;
+constexpr Horizon kTypicalHorizon{0.5, 0.55};
+
+int whole_blocks(double pixels) { return kBlockSide * static_cast<int>(std::lround(pixels / kBlockSide)); }
+
+int scaled(int length, int side, int model_side) { return whole_blocks(1.0 * length * side / model_side); }
+
+// A stretch of rows or columns.
+struct Span {
+  int first;
+  int end;
+};
+
+// One that lies against the far edge also takes any part of a macroblock that is left there.
+Span centred(double share, int length, int side) {
+  const int aligned_side = side / kBlockSide * kBlockSide;
+  const int kept = std::clamp(length, kBlockSide, aligned_side);
+  const int first = std::clamp(whole_blocks(share * side - kept / 2.0), 0, aligned_side - kept);
+  return {first, first + kept == aligned_side ? side : first + kept};
+}
+
+Span band_rows(PictureSize size, Horizon horizon) {
+  return centred(horizon.y, scaled(kBandHeight, size.height, kModel.height), size.height);
+}
+
+Window window_of(Span columns, Span rows) {
+  return {static_cast<uint16_t>(columns.first), static_cast<uint16_t>(rows.first),
+          static_cast<uint16_t>(columns.end - columns.first), static_cast<uint16_t>(rows.end - rows.first)};
+}
+
+double area_of(Window window) { return 1.0 * window.width * window.height; }
+
+}  // namespace
+
+std::vector<Window> window_ladder(PictureSize size, Horizon horizon) {
+  std::vector<Window> ladder;
+  const auto add = [&](Span columns, Span rows) {
+    if (ladder.empty() || ladder.back() != window_of(columns, rows))
+      ladder.push_back(window_of(columns, rows));
+  };
+  const auto rows_for = [&](int height) { return scaled(height, size.height, kModel.height); };
+  for (const PictureSize narrow : kNarrowWindows)
+    add(centred(horizon.x, scaled(narrow.width, size.width, kModel.width), size.width),
+        centred(horizon.y, rows_for(narrow.height), size.height));
+  const Span band = band_rows(size, horizon);
+  for (const Reach reach : kReaches) {
+    const int end = band.end + rows_for(reach.below);
+    add({0, size.width}, {std::max(0, band.first - rows_for(reach.above)),
+                          end + kBlockSide > size.height ? size.height : end});
+  }
+  add({0, size.width}, {0, size.height});
+  return ladder;
+}
+
+std::vector<Window> cut_into_tiles(Window window, PictureSize size, Horizon horizon) {
+  if (window.width < size.width) return {window};
+  const Span columns{0, size.width};
+  const Span band = band_rows(size, horizon);
+  const Span rows{window.y, window.y + window.height};
+  // A small picture is quick to encode, so it gains nothing from tiles that are lower than the model's.
+  const int height = std::max(kTileHeight, scaled(kTileHeight, size.height, kModel.height));
+  // What would be left over as a sliver goes with its neighbour.
+  const auto next_height = [&](int left) { return left <= height + height / 3 ? left : height; };
+
+  std::vector<Window> tiles{
+      window_of(columns, {std::max(band.first, rows.first), std::min(band.end, rows.end)})};
+  for (int y = band.end; y < rows.end; y += tiles.back().height)
+    tiles.push_back(window_of(columns, {y, y + next_height(rows.end - y)}));
+  for (int y = band.first; y > rows.first; y -= tiles.back().height)
+    tiles.push_back(window_of(columns, {y - next_height(y - rows.first), y}));
+  return tiles;
+}
+
+Coverage coverage_of(Window window, PictureSize size, Narrowing cause) {
+  Coverage coverage{static_cast<uint16_t>(size.width), static_cast<uint16_t>(size.height), window};
+  if (!coverage.whole()) coverage.cause = cause;
+  return coverage;
+}
+
+Window typical_window(PictureSize size, Horizon horizon, double bytes, double usual_bytes) {
+  const std::vector<Window> ladder = window_ladder(size, horizon);
+  const Span band = band_rows(size, horizon);
+  const double band_area = 1.0 * size.width * (band.end - band.first);
+  const auto share_needed = [&](Window window) {
+    const double area = area_of(window);
+    if (area < band_area) return std::min(kBandBytesShare, kNarrowBytesShare * area / band_area);
+    return std::lerp(kBandBytesShare, kWholeBytesShare,
+                     (area - band_area) / std::max(1.0, area_of(ladder.back()) - band_area));
+  };
+  size_t rung = 0;
+  while (rung + 1 < ladder.size() && share_needed(ladder[rung + 1]) * usual_bytes <= bytes) ++rung;
+  return ladder[rung];
+}
+
+TypicalCut typical_cut(double bytes, double usual_bytes, Narrowing cause) {
+  const Window window = typical_window(kModel, kTypicalHorizon, bytes, usual_bytes);
+  const std::vector<Window> tiles = cut_into_tiles(window, kModel, kTypicalHorizon);
+  TypicalCut cut{.coverage = coverage_of(window, kModel, cause)};
+  double total = 0;
+  for (const Window tile : tiles) {
+    const double area = area_of(tile) / kModel.width / kModel.height;
+    const double weight = tile == tiles.front() ? kBandWeight : tile.y < tiles.front().y ? kSkyWeight : 1;
+    cut.pieces.push_back({area, weight * area});
+    total += weight * area;
+  }
+  for (PieceShare& piece : cut.pieces) piece.bytes /= total;
+  return cut;
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,38 @@
+// Decodes one stream of the built-in encoder's frames, which come in order but with gaps. A frame's pieces
+// may be given as they arrive, in any order. Whatever was lost or left half done, a whole frame gives exactly
+// the pixels that a loss-free decoder would.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/frame.h"
+#include "media/picture/picture.h"
+
+namespace sidelink::media {
+
+struct DecodedFrame {
+  const Picture* picture = nullptr;  // valid until the next call; black outside the window
+  Window window;                     // what the frame's tiles cover
+};
+
+class TileDecoder {
+ public:
+  TileDecoder();
+  ~TileDecoder();
+  TileDecoder(TileDecoder&&) noexcept;
+  TileDecoder& operator=(TileDecoder&&) noexcept;
+
+  // Does the work for one piece of a frame that may never be whole. It only saves time later.
+  Result<> decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece);
+
+  // Give it every frame that the transport hands over, late ones too. `frame` is all its pieces, one after
+  // another, and those that were given before are passed over.
+  Result<DecodedFrame> decode(FrameNumber number, std::optional<FrameNumber> reference, ByteView frame);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sidelink::media

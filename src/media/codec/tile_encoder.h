@@ -1,0 +1,56 @@
+// The built-in encoder. It cuts a picture into tiles that are coded apart, and hands each over as soon as it
+// is made, so that the radio works while the rest is being encoded.
+//
+// A frame refers only to one that every live receiver has decoded, so a lost frame costs exactly that frame.
+// A frame that must be small covers a window around the horizon, and is never coarser. It reads no clock: the
+// same pictures and requests give the same bytes, however busy the machine.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/frame.h"
+#include "media/codec/layout.h"
+#include "media/codec/settings.h"
+
+namespace sidelink::media {
+
+struct EncodeRequest {
+  Instant capture;
+  ReferenceState receivers;
+  std::optional<Horizon> horizon;  // none: it is found from the pictures
+  double area_max = 1;             // the share of the picture that there is time for; see EncodingPace
+};
+
+struct EncodedFrame {
+  // The picture is so empty that its sharpest key frame is under the floor, so it shows no road. No piece was
+  // handed over, and no number was used.
+  bool empty = false;
+  Coverage coverage;
+  size_t bytes = 0;
+};
+
+// Gets a frame's pieces in order. All but the last have `more` set.
+using PieceSink = std::function<void(SourceFrame)>;
+
+class TileEncoder {
+ public:
+  static Result<std::unique_ptr<TileEncoder>> create(const EncoderSettings& settings, FrameNumber first = 0);
+  ~TileEncoder();
+
+  SourceInfo info() const;
+
+  // Numbers go up by one with each frame. An error can follow some of a frame's pieces.
+  Result<EncodedFrame> encode(const Picture& picture, const EncodeRequest& request, const PieceSink& sink);
+
+  // The one that the next frame will be centred on, unless its request gives another.
+  Horizon horizon() const;
+
+ private:
+  struct State;
+  explicit TileEncoder(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sidelink::media
