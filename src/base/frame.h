@@ -22,10 +22,11 @@ inline constexpr size_t kReceiversMax = 3;
 // Counts a source's frames, one by one, and wraps.
 using FrameNumber = uint32_t;
 
-// kH264 is a chain that any player can decode. Those after it come only from a car's own encoder.
-enum class Codec : uint8_t { kGenerated, kVp8, kH264, kH264LongTerm, kH265, kVp9, kAv1, kOther };
-inline constexpr std::array kCodecNames{"generated", "vp8", "h264", "h264-long-term",
-                                        "h265",      "vp9", "av1",  "other"};
+// kH264 is a chain that any player can decode. kVp8Tiles is the built-in encoder's. The others
+// after kGenerated come only from a car's own encoder.
+enum class Codec : uint8_t { kGenerated, kVp8, kH264, kH264LongTerm, kH265, kVp9, kAv1, kOther, kVp8Tiles };
+inline constexpr std::array kCodecNames{"generated", "vp8",   "h264", "h264-long-term", "h265", "vp9",
+                                        "av1",       "other", "vp8"};
 
 // Whether receivers say which frames they have decoded, so that the encoder can refer only to those.
 constexpr bool is_acknowledged(Codec codec) { return codec != Codec::kGenerated && codec != Codec::kH264; }

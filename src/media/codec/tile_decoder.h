@@ -12,8 +12,9 @@
 namespace sidelink::media {
 
 struct DecodedFrame {
-  const Picture* picture = nullptr;  // valid until the next call; black outside the window
-  Window window;                     // what the frame's tiles cover
+  // Black outside the window. It is a copy on which the caller may draw, and is valid until the next frame.
+  Picture* picture = nullptr;
+  Window window;  // what the frame's tiles cover
 };
 
 class TileDecoder {
