@@ -13,7 +13,12 @@ enum class SenderTrouble : uint8_t {
   kTooOld,
   kNoKeyFrames,
   kKeyFramesTooLarge,
-  kRadio
+  kRadio,
+  kFrozenCamera,
+  kRepeatedPictures,
+  kEmptyPicture,
+  kChannelFull,
+  kYielding
 };
 enum class ViewTrouble : uint8_t {
   kNone,
@@ -41,6 +46,16 @@ constexpr std::string_view describe(SenderTrouble trouble) {
       return "its key frames are too large to cross the radio in time";
     case SenderTrouble::kRadio:
       return "its radio is too slow for the stream";
+    case SenderTrouble::kFrozenCamera:
+      return "its camera has frozen";
+    case SenderTrouble::kRepeatedPictures:
+      return "its camera repeats one picture, and may have frozen";
+    case SenderTrouble::kEmptyPicture:
+      return "its camera's picture is empty, and shows no road";
+    case SenderTrouble::kChannelFull:
+      return "the radio channel is full, and its stream waits for a place";
+    case SenderTrouble::kYielding:
+      return "its stream is about to give up its place on a full radio channel";
   }
   return "it has a trouble that this version does not know";
 }
