@@ -46,6 +46,9 @@ struct Coverage {
   Narrowing cause = Narrowing::kNone;
 
   constexpr bool whole() const { return window.width == picture_width && window.height == picture_height; }
+  constexpr bool fits() const {
+    return window.x + window.width <= picture_width && window.y + window.height <= picture_height;
+  }
   constexpr double share() const {
     return whole() ? 1 : 1.0 * window.width * window.height / picture_width / picture_height;
   }

@@ -16,7 +16,8 @@ namespace sidelink {
 inline constexpr Duration kFrameDeadline = 50ms;   // capture to display
 inline constexpr Duration kCaptureGapMax = 200ms;  // a longer gap in capture ends the stream
 inline constexpr size_t kFrameBytesMax = 1'000'000;
-inline constexpr size_t kSmallestFrameBytes = 1120;  // the most video that a frame of one packet holds
+inline constexpr size_t kSmallestFrameBytes = 1100;  // the video that a frame of one packet is sure to hold
+inline constexpr size_t kPiecesMax = 256;
 inline constexpr size_t kReceiversMax = 3;
 
 // Counts a source's frames, one by one, and wraps.

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "car/receiving/watch.h"
+#include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
 #include "car/usage/frame_counter.h"
 
@@ -15,6 +16,7 @@ struct Car::Parts {
   RelayLink link{context, usage};
   OfferBoard offers{context};
   std::optional<SourceInfo> source;
+  PieceOrder piece_order;
   std::optional<Sender> sender;
   std::list<Watch> watches;
   uint64_t stream_bytes_counted = 0;
@@ -113,6 +115,7 @@ void Car::note_clock_broken(Instant now) {
   parts_->end_stream(now);
   for (Watch& watch : parts_->watches) watch.start_over(now);
   parts_->context.output.frames.clear();
+  parts_->context.output.pieces.clear();
 }
 
 void Car::start_streaming(const SourceInfo& source) { parts_->source = source; }
@@ -132,22 +135,15 @@ ReferenceState Car::references(Instant capture) const {
 }
 
 Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
-  if (!parts_->source) return fail("frame {} was given before streaming began", frame.number);
-  if (frame.bytes.empty() || frame.bytes.size() > kFrameBytesMax) {
-    return fail("frame {} has {} bytes, and a frame must have 1 to {}", frame.number, frame.bytes.size(),
-                kFrameBytesMax);
-  }
-  if (frame.reference && (*frame.reference == frame.number || frame.number - *frame.reference > UINT16_MAX)) {
-    return fail("frame {} refers to frame {}, which is not among the {} before it", frame.number,
-                *frame.reference, UINT16_MAX);
-  }
-  if (frame.capture > now) return fail("frame {} was captured in the future", frame.number);
+  const Result<uint8_t> index = parts_->piece_order.admit(frame, parts_->source.has_value(), now);
+  if (!index) return fail(index.error());
 
   std::optional<Sender>& sender = parts_->sender;
-  if (sender && !(sender->continues(frame.capture) && sender->follows(frame.number))) parts_->end_stream(now);
+  if (*index == 0 && sender && !(sender->continues(frame.capture) && sender->follows(frame.number)))
+    parts_->end_stream(now);
   if (!sender) sender.emplace(parts_->context, parts_->link, *parts_->source);
   parts_->usage.advance(now);
-  sender->send_frame(frame, now);
+  sender->send_piece(frame, *index, now);
   parts_->count_stream_bytes();
   return {};
 }

@@ -22,11 +22,12 @@ void put_span(ByteWriter& out, Duration span, Duration unit) {
 Request get_request(ByteReader& in) {
   Request request{.frame = in.get<FrameNumber>()};
   bool has_doubtful = false;
-  get_flags(in, has_doubtful);
+  get_flags(in, has_doubtful, request.rest);
   request.packets = get_indexes(in, kPacketsMax);
   request.whole = request.packets.empty();
   if (has_doubtful) request.doubtful = get_indexes(in, kPacketsMax);
-  if (!std::ranges::includes(request.packets, request.doubtful)) in.reject();
+  if (!std::ranges::includes(request.packets, request.doubtful) || (request.whole && request.rest))
+    in.reject();
   return request;
 }
 
@@ -36,7 +37,7 @@ void put_requests(ByteWriter& out, const Feedback& feedback) {
   out.put(static_cast<uint8_t>(feedback.requests.size()));
   for (const Request& request : feedback.requests) {
     out.put(request.frame);
-    put_flags(out, !request.doubtful.empty());
+    put_flags(out, !request.doubtful.empty(), request.rest);
     put_indexes(out, request.packets);
     if (!request.doubtful.empty()) put_indexes(out, request.doubtful);
   }
@@ -82,26 +83,6 @@ Bytes begin_direct(Kind kind, StreamId stream, CarId receiver) {
   out.put(stream);
   if (names_receiver(kind)) out.put(receiver);
   return bytes;
-}
-
-std::optional<PacketHeader> parse_packet(ByteView packet) {
-  if (packet.size() <= kPacketHeaderBytes + kTagBytes) return {};
-  ByteReader in(packet);
-  const PacketHeader header{in.get<FrameNumber>(), in.get<uint16_t>(), in.get<uint16_t>(), in.get<Stamp>(),
-                            in.get<uint16_t>()};
-  const size_t payload_bytes = in.remaining() - kTagBytes;
-  const bool last = header.index + 1 == header.count;
-  if (header.index >= header.count || header.count > kPacketsMax) return {};
-  if (last ? payload_bytes > kPayloadBytesMax : payload_bytes != kPayloadBytesMax) return {};
-  return header;
-}
-
-void put_packet_header(ByteWriter& out, const PacketHeader& header) {
-  out.put(header.frame);
-  out.put(header.index);
-  out.put(header.count);
-  out.put(header.capture);
-  out.put(header.reference_distance);
 }
 
 std::optional<Feedback> parse_feedback(ByteView sealed) {

@@ -8,7 +8,7 @@
 #include "base/frame.h"
 #include "base/trouble.h"
 #include "wire/clock_bound.h"
-#include "wire/frame_tags.h"
+#include "wire/packet.h"
 
 namespace sidelink::wire {
 
@@ -24,31 +24,6 @@ struct DirectDatagram {
 std::optional<DirectDatagram> parse_direct(ByteView datagram);
 Bytes begin_direct(Kind kind, StreamId stream, CarId receiver = {});
 
-// A packet is this header, encrypted video and a tag. It is the same bytes on either link.
-struct PacketHeader {
-  FrameNumber frame = 0;
-  uint16_t index = 0;
-  uint16_t count = 0;
-  Stamp capture{};                  // on the sender's clock
-  uint16_t reference_distance = 0;  // frames back; 0 if the frame stands alone
-};
-inline constexpr size_t kPacketHeaderBytes = 14;
-inline constexpr size_t kPayloadBytesMax = 1156;  // leaves room to wrap a packet in an upload
-inline constexpr size_t kOnePacketFrameBytes = kPayloadBytesMax - kFrameTagsBytes;
-static_assert(kOnePacketFrameBytes == kSmallestFrameBytes);
-
-// A frame's packets carry its video and then its receivers' tags.
-constexpr size_t packet_count(size_t video_bytes) {
-  return (video_bytes + kFrameTagsBytes + kPayloadBytesMax - 1) / kPayloadBytesMax;
-}
-inline constexpr size_t kPacketsMax = packet_count(kFrameBytesMax);
-
-std::optional<PacketHeader> parse_packet(ByteView packet);
-void put_packet_header(ByteWriter& out, const PacketHeader& header);
-constexpr uint64_t nonce_of(const PacketHeader& header) {
-  return uint64_t{header.frame} << 16 | header.index;
-}
-
 // Everything that a receiver misses of one frame and has given up on. A later request replaces it.
 struct Request {
   FrameNumber frame = 0;
@@ -56,6 +31,7 @@ struct Request {
   std::vector<uint16_t> packets;  // ascending; empty if `whole`
   // Those of `packets` that may only be late. They are wanted if every other receiver misses them too.
   std::vector<uint16_t> doubtful;
+  bool rest = false;  // the frame's count is unknown, and the last of `packets` stands for all from it on
 };
 inline constexpr size_t kRequestsMax = 3;
 

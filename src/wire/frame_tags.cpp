@@ -2,33 +2,24 @@
 
 #include <openssl/crypto.h>
 
-#include <algorithm>
-
 namespace sidelink::wire {
 
-FrameTag FrameTagger::tag(const FrameLabel& label, Bytes& video) {
-  const size_t size = video.size();
-  ByteWriter out(video);
-  out.put(label.capture);
-  out.put(label.reference_distance);
-  key_.seal(video, 0, video.size(), label.number);
-  const FrameTag made = ByteReader(ByteView(video).last(kTagBytes)).get_array<kTagBytes>();
-  video.resize(size);
+FrameTag FrameTagger::tag(const FrameLabel& label, ByteView bytes) {
+  const uint64_t place =
+      uint64_t{label.number} << 32 | uint32_t{label.piece} << 16 | label.reference_distance;
+  Gcm::Iv iv{};
+  for (size_t i = 0; i < 8; ++i) iv[i] = static_cast<uint8_t>(place >> (56 - 8 * i));
+  for (size_t i = 0; i < 4; ++i) iv[8 + i] = static_cast<uint8_t>(raw(label.capture) >> (24 - 8 * i));
+  FrameTag made{};
+  gcm_->encrypt(iv, bytes, {}, made.data());
   return made;
 }
 
-bool FrameTagger::open(const FrameLabel& label, Bytes& frame, std::span<const FrameTag> others) {
-  if (frame.size() <= kFrameTagsBytes) return false;
-  std::array<FrameTag, kReceiversMax> carried{};
-  ByteReader in(ByteView(frame).last(kFrameTagsBytes));
-  for (FrameTag& each : carried) each = in.get_array<kTagBytes>();
-  frame.resize(frame.size() - kFrameTagsBytes);
-
-  const FrameTag ours = tag(label, frame);
-  const auto matches = [&](const FrameTag& each) {
-    return CRYPTO_memcmp(each.data(), ours.data(), ours.size()) == 0;
-  };
-  return std::ranges::any_of(carried, matches) || std::ranges::any_of(others, matches);
+bool FrameTagger::accepts(const FrameLabel& label, ByteView bytes, ByteView tags) {
+  const FrameTag ours = tag(label, bytes);
+  for (; tags.size() >= ours.size(); tags = tags.subspan(ours.size()))
+    if (CRYPTO_memcmp(tags.data(), ours.data(), ours.size()) == 0) return true;
+  return false;
 }
 
 }  // namespace sidelink::wire

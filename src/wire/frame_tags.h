@@ -1,38 +1,38 @@
-// Every receiver knows its stream's key, so that key cannot show who made a frame. Each frame therefore ends
+// Every receiver knows its stream's key, so that key cannot show who made a frame. Each piece therefore ends
 // with one tag for each receiver, under a key that only the sender and that receiver know.
 #pragma once
 
 #include "base/frame.h"
 #include "wire/format.h"
-#include "wire/seal.h"
+#include "wire/gcm.h"
 
 namespace sidelink::wire {
 
 using FrameTag = std::array<uint8_t, kTagBytes>;
 
-// There is always room for all, so that a frame's size in packets does not depend on who watches.
-inline constexpr size_t kFrameTagsBytes = kReceiversMax * sizeof(FrameTag);
-
-// What a tag covers besides the video.
+// What a tag covers besides the bytes. It is the nonce, so no two different byte strings may share one.
 struct FrameLabel {
+  // In place of a piece's index: the tag is of all the frame's pieces, with their own tags.
+  static constexpr uint16_t kWholeFrame = 0xffff;
+
   FrameNumber number = 0;
   Stamp capture{};
   uint16_t reference_distance = 0;
+  uint16_t piece = kWholeFrame;
 };
 
 // One receiver's key for one stream.
 class FrameTagger {
  public:
-  explicit FrameTagger(const Key& key) : key_(key) {}
+  explicit FrameTagger(const Key& key) : gcm_(make_fastest_gcm(key)) {}
 
-  // `video` is used as scratch space, and is as it was on return.
-  FrameTag tag(const FrameLabel& label, Bytes& video);
+  FrameTag tag(const FrameLabel& label, ByteView bytes);
 
-  // Cuts the tags off a frame that has been put together. True if one of them, or of `others`, is ours.
-  [[nodiscard]] bool open(const FrameLabel& label, Bytes& frame, std::span<const FrameTag> others);
+  // Whether one of `tags`, which lie end to end, is ours for those bytes.
+  [[nodiscard]] bool accepts(const FrameLabel& label, ByteView bytes, ByteView tags);
 
  private:
-  Sealer key_;
+  std::unique_ptr<Gcm> gcm_;
 };
 
 }  // namespace sidelink::wire

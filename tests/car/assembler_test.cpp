@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "car/sending/packetizer.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -11,6 +15,12 @@ using Outcome = Assembler::Outcome;
 
 constexpr FrameNumber kFirst = UINT32_MAX - 20;
 constexpr Instant kBegin{Duration{UINT32_MAX} - 1s};
+constexpr CarId kReceiver{2};
+
+Bytes bytes_in(ByteView video, size_t begin, size_t end) {
+  const ByteView part = video.subspan(begin, end - begin);
+  return {part.begin(), part.end()};
+}
 
 // Frames are named by their place after the first, and are captured 20 ms apart.
 class AssemblerTest : public testing::Test {
@@ -25,24 +35,46 @@ class AssemblerTest : public testing::Test {
   static Instant capture(uint32_t place) { return kBegin + place * 20ms; }
 
   static Bytes content(uint32_t place, uint16_t count) {
-    Bytes bytes(count * wire::kPayloadBytesMax - wire::kFrameTagsBytes -
-                place % 3 * (wire::kOnePacketFrameBytes - 1) / 2);
+    Bytes bytes((count - 1) * wire::kPayloadBytesMax + kSmallestFrameBytes -
+                place % 3 * (kSmallestFrameBytes - 1) / 2);
     SeededEntropy(place).fill(bytes);
     return bytes;
   }
 
-  Packet packet(uint32_t place, uint16_t index, uint16_t count, uint16_t reference_distance = 0) {
-    Packet made{{kFirst + place, index, count, wire::stamp(capture(place)), reference_distance}};
-    Bytes whole = content(place, count);
-    const wire::FrameTag tag =
-        tagger.tag({made.header.frame, made.header.capture, reference_distance}, whole);
-    for (size_t copy = 0; copy < kReceiversMax; ++copy) ByteWriter(whole).put_bytes(tag);
-    const ByteView rest = ByteView(whole).subspan(index * wire::kPayloadBytesMax);
-    ByteWriter out(made.bytes);
-    wire::put_packet_header(out, made.header);
-    out.put_bytes(rest.first(std::min(rest.size(), wire::kPayloadBytesMax)));
-    key.seal(made.bytes, 0, wire::kPacketHeaderBytes, wire::nonce_of(made.header));
+  // The packets of a frame that is cut at those offsets.
+  std::vector<Packet> packets(uint32_t place, const Bytes& video, std::vector<size_t> cuts = {},
+                              uint16_t reference_distance = 0, CarId receiver = kReceiver) {
+    SourceFrame piece{.number = kFirst + place, .capture = capture(place), .coverage = coverage};
+    if (reference_distance > 0) piece.reference = piece.number - reference_distance;
+    packetizer.begin(piece, std::array{receiver});
+    cuts.insert(cuts.begin(), 0);
+    cuts.push_back(video.size());
+    std::vector<Packet> made;
+    for (size_t i = 1; i < cuts.size(); ++i) {
+      piece.bytes = bytes_in(video, cuts[i - 1], cuts[i]);
+      piece.more = i + 1 < cuts.size();
+      const SealedPackets sealed = packetizer.add(piece);
+      for (const ByteView bytes : sealed.packets)
+        made.push_back({wire::parse_packet(bytes).value(), Bytes(bytes.begin(), bytes.end())});
+    }
     return made;
+  }
+
+  Packet packet(uint32_t place, uint16_t index, uint16_t count, uint16_t reference_distance = 0) {
+    return packets(place, content(place, count), {}, reference_distance).at(index);
+  }
+
+  wire::Welcome welcome() {
+    wire::Welcome made;
+    packetizer.add_keys(kReceiver, made);
+    return made;
+  }
+
+  std::vector<int> pieces_handed_over() {
+    std::vector<int> indexes;
+    for (const ReceivedPiece& piece : std::exchange(context.output.pieces, {}))
+      indexes.push_back(piece.index);
+    return indexes;
   }
 
   Outcome add(const Packet& made) { return assembler.add(made.header, made.bytes, key, false); }
@@ -60,9 +92,10 @@ class AssemblerTest : public testing::Test {
   SeededEntropy entropy{1};
   Context context{.entropy = entropy};
   wire::ClockBound clock;
-  wire::Sealer key{wire::Key{7}};
-  wire::FrameTagger tagger{wire::Key{8}};
-  Assembler assembler{context, CarId{1}, StreamId{1}, {.tag_key = {8}}, kFirst, clock};
+  Coverage coverage;
+  Packetizer packetizer{entropy};
+  wire::Sealer key{welcome().stream_key};
+  Assembler assembler{context, CarId{1}, StreamId{1}, welcome(), kFirst, clock};
   std::vector<ReceivedFrame> frames;
   Instant look_again_at;
 };
@@ -155,6 +188,57 @@ TEST_F(AssemblerTest, ItHoldsABoundedNumberOfFrames) {
   EXPECT_NE(assembler.find(kFirst + 999), nullptr);
 }
 
+TEST_F(AssemblerTest, PiecesBeyondALostPacketAreHandedOverWhileItIsAwaited) {
+  coverage = {1280, 720, {0, 320, 1280, 96}, Narrowing::kLoss};
+  const std::vector<Packet> all = packets(0, content(0, 9), {2500, 5000, 7500});
+  for (const Packet& each : all)
+    if (each.header.index != 3) add(each);
+  EXPECT_THAT(deliver(capture(0)), IsEmpty());
+  EXPECT_THAT(pieces_handed_over(), ElementsAre(0, 2, 3));
+  add(all[3]);
+  ASSERT_THAT(deliver(capture(0)), ElementsAre(0));
+  EXPECT_THAT(pieces_handed_over(), IsEmpty());
+  EXPECT_EQ(frames[0].bytes, content(0, 9));
+  EXPECT_THAT(frames[0].piece_ends, ElementsAre(2500, 5000, 7500, frames[0].bytes.size()));
+  EXPECT_EQ(frames[0].coverage, coverage);
+}
+
+TEST_F(AssemblerTest, AFrameWhoseLastPieceNeverCameIsNotWhole) {
+  for (const Packet& each : packets(0, content(0, 6), {2500, 5000}))
+    if (each.header.more) add(each);
+  EXPECT_THAT(deliver(capture(0)), IsEmpty());
+  EXPECT_THAT(deliver(capture(20)), IsEmpty());
+}
+
+TEST_F(AssemblerTest, PiecesWaitForAnEarlierFrameThatMayYetBeShown) {
+  add(packet(0, 0, 2));
+  const std::vector<Packet> next = packets(1, content(1, 4), {1000});
+  add(next[0]);
+  deliver(capture(1));
+  EXPECT_THAT(pieces_handed_over(), IsEmpty());
+  deliver(look_again_at);
+  EXPECT_THAT(pieces_handed_over(), ElementsAre(0));
+  EXPECT_EQ(add(packet(0, 1, 2)), Outcome::kUnwanted);
+}
+
+// Another receiver has the stream's key, and makes good tags only for itself.
+TEST_F(AssemblerTest, APieceWithoutOurTagReachesNoDecoder) {
+  const std::vector<Packet> forged = packets(0, content(0, 6), {2500, 5000}, 0, CarId{9});
+  for (const Packet& each : forged) {
+    EXPECT_EQ(add(each), each.header.is_last() ? Outcome::kForged : Outcome::kNew);
+    EXPECT_THAT(deliver(capture(0)), IsEmpty());
+    EXPECT_THAT(pieces_handed_over(), IsEmpty());
+  }
+}
+
+TEST_F(AssemblerTest, AWelcomeVouchesForAFrameThatWentOutJustBeforeIt) {
+  const std::vector<Packet> all = packets(0, content(0, 6), {2500, 5000}, 0, CarId{9});
+  Assembler joiner{context, CarId{1}, StreamId{1}, welcome(), kFirst, clock};
+  for (const Packet& each : all) EXPECT_EQ(joiner.add(each.header, each.bytes, key, false), Outcome::kNew);
+  joiner.deliver(0us, 0us, capture(0));
+  EXPECT_EQ(context.output.frames.at(0).bytes, content(0, 6));
+}
+
 struct Shuffled : AssemblerTest, testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seed, Shuffled, testing::Range<uint64_t>(0, 20));
 
@@ -195,6 +279,30 @@ TEST_P(Shuffled, FramesComeWholeInOrderAfterTheirReferencesAndNoneInTimeIsHeldBa
     ASSERT_TRUE(frame == frames.begin() || place > (frame - 1)->number - kFirst);
     ASSERT_TRUE(!frame->reference ||
                 std::ranges::find(frames.begin(), frame, *frame->reference, &ReceivedFrame::number) != frame);
+  }
+}
+
+TEST_P(Shuffled, EachPieceIsHandedOverOnceAndIntactWhereverTheFrameIsCut) {
+  SeededEntropy draw(GetParam());
+  for (uint32_t place = 0; place < 20; ++place) {
+    const Bytes video = content(place, 1 + draw.next() % 12);
+    std::vector<size_t> cuts(draw.next() % (place % 4 == 0 ? kPiecesMax : 8));
+    for (size_t& cut : cuts) cut = draw.next() % (video.size() + 1);
+    std::ranges::sort(cuts);
+    std::vector<Packet> all = packets(place, video, cuts);
+    for (size_t i = all.size(); i > 1; --i) std::swap(all[i - 1], all[draw.next() % i]);
+    cuts.insert(cuts.begin(), 0);
+    cuts.push_back(video.size());
+    std::set<uint8_t> seen;
+    for (const Packet& each : all) {
+      ASSERT_EQ(add(each), Outcome::kNew);
+      ASSERT_EQ(deliver(capture(place)).size(), &each == &all.back() ? 1 : 0);
+      for (const ReceivedPiece& piece : std::exchange(context.output.pieces, {})) {
+        ASSERT_TRUE(seen.insert(piece.index).second);
+        ASSERT_EQ(piece.bytes, bytes_in(video, cuts[piece.index], cuts[piece.index + 1]));
+      }
+    }
+    ASSERT_EQ(frames.back().bytes, video);
   }
 }
 

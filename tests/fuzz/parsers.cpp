@@ -49,6 +49,10 @@ size_t parse_as_body(ByteView body) {
   accepted += round_trip(body, parse_upload, [](ByteWriter& out, const Upload& upload) {
     put_upload(out, upload.grant, upload.packet);
   });
+  accepted += round_trip(body, parse_piece, [](ByteWriter& out, const Piece& piece) {
+    put_piece(out, piece, piece.tags.size() / kTagBytes);
+    out.put_bytes(piece.tags);
+  });
   for (const Kind kind : {Kind::kHeartbeat, Kind::kFeedbackUp}) {
     accepted += round_trip(
         body, [=](ByteView bytes) { return parse_up_message({.kind = kind, .body = bytes}); },

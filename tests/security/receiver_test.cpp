@@ -20,10 +20,12 @@ TEST_F(RogueReceiver, CannotShowTheOthersAFrameOfItsOwn) {
   const wire::Welcome known = join_by_hand(street, kRogue);
   wire::Sealer stream_key(known.stream_key);
   wire::FrameTagger own_key(known.tag_key);
-  const wire::PacketHeader header{street.camera.next, 0, 1, wire::stamp(street.now())};
-  Bytes frame(100, 0xee);
-  const wire::FrameTag tag = own_key.tag({header.frame, header.capture}, frame);
-  for (size_t copy = 0; copy < kReceiversMax; ++copy) ByteWriter(frame).put_bytes(tag);
+  const wire::PacketHeader header{
+      .frame = street.camera.next, .count = 1, .capture = wire::stamp(street.now()), .piece_start = 0};
+  Bytes frame;
+  ByteWriter piece(frame);
+  wire::put_piece(piece, {.last = true, .video = Bytes(100, 0xee)}, 1);
+  piece.put_bytes(own_key.tag({header.frame, header.capture, 0, 0}, frame));
   Bytes datagram = wire::begin_direct(Kind::kVideo, street.car(kSender).own_stream().value());
   const size_t start = datagram.size();
   ByteWriter out(datagram);

@@ -1,7 +1,5 @@
 #include "car/loss/assembler.h"
 
-#include <cstring>
-
 namespace sidelink::car {
 namespace {
 
@@ -36,39 +34,18 @@ Assembler::Outcome Assembler::add(const wire::PacketHeader& header, ByteView pac
   if (wire::ahead(header.frame, next_) < 0) return Outcome::kUnwanted;
   const auto known = std::ranges::find(frames_, header.frame, &OpenFrame::number);
   OpenFrame* frame = known == frames_.end() ? nullptr : &*known;
-  const bool begun = frame != nullptr && frame->count != 0;
-  if (begun && (header.count != frame->count || header.capture != frame->capture ||
-                header.reference_distance != frame->reference_distance)) {
-    return Outcome::kForged;
-  }
-  if (begun && frame->present[header.index]) return Outcome::kUnwanted;
+  if (frame != nullptr && !frame->agrees_with(header)) return Outcome::kForged;
+  if (frame != nullptr && frame->has(header.index)) return Outcome::kUnwanted;
 
   // Nothing is allocated for a frame until one of its packets has proved genuine.
-  std::array<uint8_t, wire::kPayloadBytesMax> first;
-  const size_t offset = header.index * wire::kPayloadBytesMax;
-  const size_t size = packet.size() - wire::kPacketHeaderBytes - wire::kTagBytes;
-  uint8_t* target = begun ? frame->bytes.data() + offset : first.data();
-  if (!key.open(packet, wire::kPacketHeaderBytes, wire::nonce_of(header), target)) return Outcome::kForged;
-  if (!begun) {
-    if (frame == nullptr) frame = open(header.frame, header.capture);
-    *frame = {header.frame,
-              header.capture,
-              header.count,
-              header.reference_distance,
-              header.count,
-              false,
-              false,
-              std::vector<bool>(header.count),
-              Bytes(header.count * wire::kPayloadBytesMax)};
-    std::memcpy(frame->bytes.data() + offset, first.data(), size);
-  }
-  if (header.index + 1 == header.count) frame->bytes.resize(offset + size);
-  frame->present[header.index] = true;
+  std::array<uint8_t, wire::kPayloadBytesMax> payload;
+  if (!key.open(packet, wire::kPacketHeaderBytes, wire::nonce_of(header), payload.data()))
+    return Outcome::kForged;
+  if (frame == nullptr) frame = open(header.frame, header.capture);
+  frame->add(header, ByteView(payload).first(packet.size() - wire::kPacketHeaderBytes - wire::kTagBytes),
+             tagger_, welcome_tags_);
   frame->repaired = frame->repaired || repair;
-  if (--frame->missing > 0) return Outcome::kNew;
-  frame->genuine =
-      tagger_.open({frame->number, frame->capture, frame->reference_distance}, frame->bytes, welcome_tags_);
-  return frame->genuine ? Outcome::kNew : Outcome::kForged;
+  return frame->whole() && !frame->genuine() ? Outcome::kForged : Outcome::kNew;
 }
 
 void Assembler::expect(FrameNumber number, wire::Stamp capture) {
@@ -118,16 +95,22 @@ Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instan
     if (frame.count != 0 && frame_interval > 0us && may_have_overtaken(frame))
       earlier_hope = std::max(earlier_hope, due - frame_interval - decode_time);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
-    if (frame.genuine && has_reference(frame)) {
+    if (frame.genuine() && has_reference(frame)) {
       if (now < waits_until) return std::min(next, waits_until);
-      hand_over(position, now);
+      skip_to(position);
+      hand_over_first(now);
       position = 0;
       next = kNever;
       earlier_hope = kLongAgo;
-    } else if (now >= kept_until || (frame.whole() && (hopeless || !frame.genuine))) {
+    } else if (now >= kept_until || (frame.whole() && (hopeless || !frame.genuine()))) {
       give_up(frame);
       frames_.erase(frames_.begin() + static_cast<ptrdiff_t>(position));
+    } else if (frame.has_new_piece() && has_reference(frame) && now >= earlier_hope) {
+      skip_to(position);
+      hand_over_pieces(frames_.front());
+      position = 0;
     } else {
+      if (frame.has_new_piece() && has_reference(frame)) next = std::min(next, earlier_hope);
       // Frames that wait behind a reference past its deadline are being missed, so ask for a fresh start.
       if (frame.whole() && !could_be_shown(frame, now)) key_wanted_ = true;
       next = std::min(next, kept_until);
@@ -138,14 +121,29 @@ Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instan
   return next;
 }
 
-void Assembler::hand_over(size_t position, Instant now) {
+// A decoder that has begun on a frame cannot go back to an earlier one.
+void Assembler::skip_to(size_t position) {
   for (size_t earlier = 0; earlier < position; ++earlier) give_up(frames_[earlier]);
-  OpenFrame& frame = frames_[position];
+  frames_.erase(frames_.begin(), frames_.begin() + static_cast<ptrdiff_t>(position));
+  next_ = frames_.front().number;
+}
+
+void Assembler::hand_over_pieces(OpenFrame& frame) {
+  while (frame.has_new_piece()) {
+    const wire::Piece piece = frame.take_piece();
+    context_.output.pieces.push_back({sender_, stream_, codec_, frame.number, frame.reference(), piece.index,
+                                      Bytes(piece.video.begin(), piece.video.end())});
+  }
+}
+
+void Assembler::hand_over_first(Instant now) {
+  OpenFrame& frame = frames_.front();
   const Instant due = deadline(frame, now);
-  const auto reference =
-      frame.reference_distance == 0 ? std::nullopt : std::optional(frame.number - frame.reference_distance);
-  context_.output.frames.push_back(
-      {sender_, stream_, codec_, frame.number, reference, due, std::move(frame.bytes), frame.repaired});
+  const std::optional<FrameNumber> reference = frame.reference();
+  frame.unwrap_into(context_.output.frames.emplace_back(
+      ReceivedFrame{sender_, stream_, codec_, frame.number, reference, due, {}, frame.repaired}));
+  // A driver takes frames before pieces, and this frame holds all of its own.
+  std::erase_if(context_.output.pieces, [&](const ReceivedPiece& piece) { return piece.sender == sender_; });
   context_.counters.add(Counter::kFramesReceived);
   if (frame.repaired) context_.counters.add(Counter::kFramesRepaired);
 
@@ -156,11 +154,13 @@ void Assembler::hand_over(size_t position, Instant now) {
   key_wanted_ = false;
   key_asked_for_ = key_asked_for_ && reference.has_value();
   next_ = frame.number + 1;
-  frames_.erase(frames_.begin(), frames_.begin() + static_cast<ptrdiff_t>(position) + 1);
+  frames_.erase(frames_.begin());
 }
 
 void Assembler::give_up(const OpenFrame& frame) {
   if (frame.count == 0) return;
+  // Were it begun again, its pieces would be handed over twice.
+  if (frame.has_given_pieces()) next_ = frame.number + 1;
   context_.counters.add(frame.whole() ? Counter::kFramesWithheld : Counter::kFramesIncomplete);
   if (!has_reference(frame)) key_wanted_ = true;
 }

@@ -1,29 +1,16 @@
 // Puts packets together into frames, and hands whole frames over in capture order, each at most once and
-// only after the frame that it refers to. It does not judge what is lost.
+// only after the frame that it refers to. While the next frame is not yet whole, it hands over those of its
+// pieces that are. It does not judge what is lost.
 #pragma once
 
 #include <deque>
 
 #include "car/common/context.h"
+#include "car/loss/open_frame.h"
 #include "wire/joining.h"
+#include "wire/seal.h"
 
 namespace sidelink::car {
-
-// A frame that has not been handed over or given up. One of which nothing has arrived has a count of zero
-// and a guessed capture time.
-struct OpenFrame {
-  FrameNumber number = 0;
-  wire::Stamp capture{};
-  uint16_t count = 0;
-  uint16_t reference_distance = 0;
-  uint16_t missing = 0;
-  bool repaired = false;
-  bool genuine = false;  // it is whole, and has our tag
-  std::vector<bool> present;
-  Bytes bytes;
-
-  bool whole() const { return count != 0 && missing == 0; }
-};
 
 class Assembler {
  public:
@@ -37,9 +24,10 @@ class Assembler {
         stream_(stream),
         codec_(welcome.codec),
         tagger_(welcome.tag_key),
-        welcome_tags_(welcome.tags),
         clock_(clock),
-        next_(first) {}
+        next_(first) {
+    for (const wire::FrameTag& tag : welcome.tags) ByteWriter(welcome_tags_).put_bytes(tag);
+  }
 
   Outcome add(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key, bool repair);
 
@@ -68,7 +56,9 @@ class Assembler {
   OpenFrame* open(FrameNumber number, wire::Stamp capture);
   bool has_reference(const OpenFrame& frame) const;
   bool may_have_overtaken(const OpenFrame& frame) const;
-  void hand_over(size_t position, Instant now);
+  void skip_to(size_t position);
+  void hand_over_pieces(OpenFrame& frame);
+  void hand_over_first(Instant now);
   void give_up(const OpenFrame& frame);
 
   Context& context_;
@@ -76,7 +66,7 @@ class Assembler {
   StreamId stream_;
   Codec codec_;
   wire::FrameTagger tagger_;
-  std::vector<wire::FrameTag> welcome_tags_;
+  Bytes welcome_tags_;  // end to end
   const wire::ClockBound& clock_;
   FrameNumber next_;               // the oldest that can still be handed over
   std::vector<OpenFrame> frames_;  // in order

@@ -72,6 +72,12 @@ Instant FrameClock::next_overdue(Instant now) const {
       wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));
 }
 
+Instant FrameClock::usual_end(wire::Stamp capture, int count_least, Instant now) const {
+  if (!lag_) return kNever;
+  const Duration doubt{std::lround(1.5 * lag_deviation_)};
+  return wire::unwrap(capture + *lag_ + (std::max(count_, count_least) - 1) * spacing_ + doubt, now);
+}
+
 std::optional<FrameClock::Guess> FrameClock::take_overdue(Instant now) {
   if (now < next_overdue(now)) return {};
   // Frames that are long past are passed over in one step: a single odd capture time can imply a million.

@@ -24,6 +24,7 @@ class FrameClock {
 
   // In a burst frames may shrink and grow, so the next is expected to be as small as the smallest of them.
   void observe_size(const wire::PacketHeader& header) {
+    if (header.more) return;
     if (count_ == 0 || header.count < 2 * count_ || burst_loss_ == 0) count_ = header.count;
   }
   void set_burst_loss(double share) { burst_loss_ = share; }
@@ -35,6 +36,9 @@ class FrameClock {
   // The next frame that is overdue, if any. Each is given once.
   std::optional<Guess> take_overdue(Instant now);
   Instant next_overdue(Instant now) const;
+
+  // When a frame of at least so many packets that was captured then would usually be over.
+  Instant usual_end(wire::Stamp capture, int count_least, Instant now) const;
 
   FrameNumber newest_known() const { return known_.number; }
   Duration interval() const { return Duration{std::lround(interval_)}; }

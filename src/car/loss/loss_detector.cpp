@@ -26,50 +26,67 @@ bool LossDetector::awaits(const wire::PacketHeader& header) const {
   return frame != tracks_.end() && (header.index >= frame->arrived.size() || !frame->arrived[header.index]);
 }
 
+void LossDetector::Track::grow_to(const wire::PacketHeader& header) {
+  const int count = header.count_least();
+  if (count < size() || (count == size() && header.more)) return;
+  // What stood for the rest is now one packet, and is judged afresh.
+  if (open) lost.back() = doubted.back() = false;
+  open = header.more;
+  arrived.resize(count);
+  lost.resize(count);
+  doubted.resize(count);
+  passed_at.resize(count, kNever);
+  plans.resize(count);
+  std::ranges::for_each(plans.begin() + highest + 1, plans.end(), [](Plan& plan) { plan = {}; });
+}
+
 // When the last packet would have been passed, had there been another after it.
 Instant LossDetector::end_due(const Track& frame) const {
-  const int left = static_cast<int>(frame.arrived.size()) - 1 - frame.highest;
-  return frame.highest_at + left * model_.spacing() + LinkModel::kEndMargin;
+  const Instant by_pace = frame.highest_at + (frame.size() - 1 - frame.highest) * model_.spacing();
+  if (!frame.open) return by_pace + LinkModel::kEndMargin;
+  const Instant usual = frame_clock_.usual_end(frame.capture, frame.size(), frame.highest_at);
+  return std::clamp(usual, by_pace, by_pace + kFrameDeadline) + LinkModel::kEndMargin;
 }
 
 void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived) {
   Track& frame = track(header.frame, arrived);
   const int index = header.index;
-  if (frame.highest < 0) {
-    // The frame is only late, so what has not been asked for is judged afresh.
-    const std::vector<bool> none(header.count);
-    frame = {.number = header.frame,
-             .first = index,
-             .first_at = arrived,
-             .arrived = none,
-             .lost = none,
-             .doubted = none,
-             .passed_at = std::vector(header.count, kNever),
-             .plans = std::vector<Plan>(header.count)};
-  }
+  // A frame that was overdue is only late, so what has not been asked for is judged afresh.
+  if (frame.highest < 0) frame = {.number = header.frame, .capture = header.capture};
+  if (frame.open || frame.highest < 0) frame.grow_to(header);
   // A copy of a packet looks new to the assembler once that has given its frame up.
-  if (frame.arrived.size() != header.count || frame.arrived[index]) return;
+  if (header.count_least() > frame.size() || frame.arrived[index]) return;
   frame.arrived[index] = true;
-  while (frame.first_missing < header.count && frame.arrived[frame.first_missing]) ++frame.first_missing;
+  while (frame.first_missing < frame.size() && frame.arrived[frame.first_missing]) ++frame.first_missing;
   frame.last_news = arrived;
   wakeup_ = kLongAgo;
   if (index < frame.highest) return model_.observe_late(arrived - frame.passed_at[index]);
 
-  // The last packet is short, and has none behind it to show whether it was overtaken.
-  if (frame.highest >= 0 && index + 1 < header.count) {
-    model_.observe_stall(arrived - frame.highest_at - (index - frame.highest) * model_.spacing());
-    if (index + 2 == header.count) model_.observe_spacing((arrived - frame.first_at) / (index - frame.first));
-  }
+  observe_pace(frame, header, arrived);
   std::fill(frame.passed_at.begin() + frame.highest + 1, frame.passed_at.begin() + index, arrived);
   frame.highest = index;
   frame.highest_at = arrived;
-  if (index + 1 == header.count) frame_clock_.observe_end(header, arrived, model_.spacing());
+  frame.unpaused_until = header.count;
+}
+
+// Only packets that left together show the link's pace. The last is short, and has none behind it to show
+// whether it was overtaken.
+void LossDetector::observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived) {
+  if (header.is_last()) {
+    if (frame.unpaused_packets > 0) model_.observe_spacing(frame.unpaused_time / frame.unpaused_packets);
+    frame_clock_.observe_end(header, arrived, model_.spacing());
+  } else if (header.index < frame.unpaused_until) {
+    const int packets = header.index - frame.highest;
+    model_.observe_stall(arrived - frame.highest_at - packets * model_.spacing());
+    frame.unpaused_time += arrived - frame.highest_at;
+    frame.unpaused_packets += packets;
+  }
 }
 
 // A frame teaches the model once it is whole, or once no original can be expected any more.
 void LossDetector::retire(Instant now) {
   std::erase_if(tracks_, [&](Track& frame) {
-    const bool whole = frame.highest >= 0 && frame.first_missing == static_cast<int>(frame.arrived.size());
+    const bool whole = frame.highest >= 0 && frame.first_missing == frame.size();
     const OpenFrame* open = assembler_.find(frame.number);
     const Instant quiet_since =
         frame.highest >= 0 ? std::max(frame.last_news, end_due(frame)) : frame.last_news;
@@ -113,15 +130,15 @@ bool LossDetector::judge(const Journey& journey, bool eager, Instant now) {
 
 // Gives the chance that more of the frame will turn out to be lost.
 double LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now) {
-  const int count = static_cast<int>(frame.arrived.size());
+  const int count = frame.size();
   double no_more = 1;
   for (int begin = frame.first_missing; begin < count; ++begin) {
     if (frame.arrived[begin]) continue;
     int end = begin > frame.highest ? count : begin;
     while (end < count && !frame.arrived[end]) ++end;
-    bool undecided = false;
+    bool undecided = frame.open && end == count && !frame.lost.back();
     for (int index = begin; index < end && !undecided; ++index)
-      undecided = !(frame.lost[index] || open.present[index]);
+      undecided = !(frame.lost[index] || open.has(index));
     if (undecided)
       no_more *= 1 - judge_run(frame, begin, end, {journey, assembler_.deadline(open, now)}, now);
     begin = end;
@@ -131,7 +148,8 @@ double LossDetector::judge_frame(Track& frame, const OpenFrame& open, const Jour
 
 // Gives the chance that the run, if it is still in doubt, holds a loss.
 double LossDetector::judge_run(Track& frame, int begin, int end, const Race& race, Instant now) {
-  const Run run{end - begin, end > frame.highest};
+  const bool open_ended = frame.open && end == frame.size();
+  const Run run{std::max(end, open_ended ? frame_clock_.count() : 0) - begin, end > frame.highest};
   const Instant since = run.ends_frame ? end_due(frame) : frame.passed_at[end - 1];
   if (now < since) {
     wakeup_ = std::min(wakeup_, since);
@@ -140,7 +158,7 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
   Plan& plan = frame.plans[begin];
   if (plan.end != end) {
     plan = {end, best_time_to_ask(run, since, 0, race, now),
-            companions_ > 0 && 1 > 0 ? best_time_to_ask(run, since, companions_, race, now) : kNever};
+            companions_ > 0 ? best_time_to_ask(run, since, companions_, race, now) : kNever};
   }
   if (plan.ask_at <= now) {
     std::fill(frame.lost.begin() + begin, frame.lost.begin() + end, true);
@@ -150,7 +168,7 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
   if (plan.doubt_at <= now) {
     plan.doubt_at = kNever;
     const std::ranges::subrange doubted(frame.doubted.begin() + begin, frame.doubted.begin() + end);
-    if (std::count(doubted.begin(), doubted.end(), true) < run.length) frame.has_untold = true;
+    if (std::count(doubted.begin(), doubted.end(), true) < end - begin) frame.has_untold = true;
     std::fill(doubted.begin(), doubted.end(), true);
   }
   wakeup_ = std::min({wakeup_, plan.ask_at, plan.doubt_at});
@@ -179,19 +197,28 @@ Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int secon
   return best;
 }
 
+wire::Request LossDetector::request_for(const Track& frame, const OpenFrame& open) {
+  wire::Request request{.frame = frame.number, .whole = open.count == 0};
+  // A repair may have told of packets beyond those of which originals have.
+  const auto place = [&](int index) { return std::min(index, frame.size() - 1); };
+  for (uint16_t index = 0; index < open.count + (open.more ? 1 : 0); ++index) {
+    if (open.has(index)) continue;
+    const bool lost = frame.overdue || frame.lost[place(index)];
+    if (!lost && !frame.doubted[place(index)]) continue;
+    request.packets.push_back(index);
+    if (!lost) request.doubtful.push_back(index);
+    request.rest = index == open.count;
+  }
+  return request;
+}
+
 std::vector<wire::Request> LossDetector::requests(Duration journey_min, Instant now) const {
   std::vector<wire::Request> requests;
   for (const Track& frame : tracks_) {
     const OpenFrame* open = assembler_.find(frame.number);
     if (!frame.told || open == nullptr || now + journey_min >= assembler_.deadline(*open, now)) continue;
     if (!assembler_.could_be_shown(*open, now)) continue;
-    wire::Request request{.frame = frame.number, .whole = open->count == 0};
-    for (uint16_t index = 0; index < open->count; ++index) {
-      if (open->present[index]) continue;
-      const bool lost = frame.overdue || frame.lost[index];
-      if (lost || frame.doubted[index]) request.packets.push_back(index);
-      if (!lost && frame.doubted[index]) request.doubtful.push_back(index);
-    }
+    wire::Request request = request_for(frame, *open);
     if (request.whole || !request.packets.empty()) requests.push_back(std::move(request));
   }
   // The older ones have been asked for already, and may only be waiting for their repairs.

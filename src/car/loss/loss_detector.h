@@ -5,7 +5,12 @@
 // lateness than the needless packets that it saves are worth. So a long run is asked for at once, and a lone
 // packet only when reordering has been ruled out.
 //
-// Until then the run is only doubted. If every receiver doubts the same packets, the sender knows at once.
+// While a frame is being encoded its count is unknown, and one more place stands for all of its packets that
+// are yet to be heard of. The encoder may pause there, so that place is not suspect until the time at which
+// frames usually end.
+//
+// Until it is asked for, a run is only doubted. If every receiver doubts the same packets, the sender knows
+// at once.
 #pragma once
 
 #include "car/common/pricing.h"
@@ -56,20 +61,28 @@ class LossDetector {
     bool has_untold = false;  // there is something new to ask for
     bool told = false;
     bool counted = false;  // by the model
-    int first = -1;        // the first packet to arrive
-    Instant first_at;
+    bool open = false;     // its last place stands for the rest
+    wire::Stamp capture{};
     int first_missing = 0;
     int highest = -1;
     Instant highest_at;
+    int unpaused_until = 0;    // the packets before this one left together with the highest, or earlier
+    Duration unpaused_time{};  // the gaps between arrivals that hold no pause, and the packets that they span
+    int unpaused_packets = 0;
     std::vector<bool> arrived;
     std::vector<bool> lost;
     std::vector<bool> doubted;
     std::vector<Instant> passed_at;
     std::vector<Plan> plans;
+
+    int size() const { return static_cast<int>(arrived.size()); }
+    void grow_to(const wire::PacketHeader& header);
   };
 
   Track& track(FrameNumber number, Instant now);
   Instant end_due(const Track& frame) const;
+  void observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived);
+  static wire::Request request_for(const Track& frame, const OpenFrame& open);
   void retire(Instant now);
   double judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
   double judge_run(Track& frame, int begin, int end, const Race& race, Instant now);

@@ -16,7 +16,7 @@ class CellularArrivals {
   void note_repair(const wire::PacketHeader& header, Instant arrived) {
     if (header.frame != frame_) {
       note(true, header.frame, arrived);
-    } else if (header.index + 1 < header.count) {  // a frame's last packet is short
+    } else if (!header.is_last()) {  // a frame's last packet is short
       gaps_[gap_count_++ % gaps_.size()] = arrived - repair_at_;
     }
     frame_ = header.frame;

@@ -25,6 +25,8 @@ static_assert(kCopiesMin < kCopiesDead && kCopiesMax <= 64, "the pauses double, 
 // A link reorders heavily if more than this share of its packets is overtaken.
 constexpr double kOvertakenOften = 0.08;
 
+bool is_open_ended(const wire::Request& request) { return request.whole || request.rest; }
+
 }  // namespace
 
 void RequestRouter::note_fresh_loss() {
@@ -47,8 +49,9 @@ int RequestRouter::take_burst_news() {
 // A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many.
 int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
   const wire::Request& newest = request.requests.back();
-  const int packets =
-      std::max(1, newest.whole ? frame_clock_.count() : static_cast<int>(newest.packets.size()));
+  const int unnamed = frame_clock_.count() - (newest.whole ? 0 : newest.packets.back() + 1);
+  const int packets = std::max(
+      1, static_cast<int>(newest.packets.size()) + (is_open_ended(newest) ? std::max(unnamed, 0) : 0));
   const bool dead =
       (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
   const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;
@@ -64,7 +67,7 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   copies_sent_ += copies_now;
   if (copies_sent_ < all) {
     repeat_at_ = now + kCopyGap * (1 << batches_sent_++);
-  } else if (request.requests.back().whole && frame_clock_.count() > 1 &&
+  } else if (is_open_ended(request.requests.back()) && frame_clock_.count() > 1 &&
              now - sender.last_direct < kFreeze) {
     repeat_at_ = now + 3 * kCopyGap;  // a young outage may end in time
   } else if (expects_resend() || (context_.policy().direct_resend && copies_sent_ <= all)) {

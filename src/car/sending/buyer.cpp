@@ -140,7 +140,7 @@ double Buyer::draw(const SentFrame& frame) const {
 }
 
 void Buyer::learn_from(const SentFrame& frame, Instant now) {
-  const double earned = context_.policy().budget_share * static_cast<double>(frame.sealed.size());
+  const double earned = context_.policy().budget_share * static_cast<double>(frame.sealed_bytes);
   waste_left_ = std::min(waste_left_ + kWasteShare * earned, kWasteShare * income(3 * kBudgetWindow));
 
   for (const Ask& ask : frame.asks) {

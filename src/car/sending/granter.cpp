@@ -54,16 +54,15 @@ size_t Granter::size_wanted(Instant capture) {
   return bytes;
 }
 
-void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now) {
+void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   const bool small = sizer_.asked_small(frame.capture);
-  sizer_.note_sent(frame.capture, frame.bytes.size());
+  if (!frames_.empty() && !frames_.back().finished) frames_.pop_back();
   const auto gone = [&](const auto& each) {
     return std::ranges::count(audience_.watchers(), each.first, &Watcher::car) == 0;
   };
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
   std::erase_if(waiting_since_, gone);
-  quota_.note_sent(packets.size(), now);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
   const size_t in_burst = std::ranges::count_if(
@@ -72,25 +71,34 @@ void Granter::keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacke
     buyer_.learn_from(frames_.front(), now);
     resender_.learn_from(frames_.front(), audience_.watchers().size(), in_burst);
   }
-  const Duration took = now - frame.capture;
-  const Duration usual = encode_time_.value_or(took);
-  encode_time_ = usual + (took - usual) / 8;
-  const Duration gap = frame.capture - std::exchange(last_capture_, frame.capture);
-  Duration lateness = took - usual + std::max(gap - std::exchange(last_gap_, gap), 0us);
-  // After small frames, receivers expect this one to be over sooner than it can be.
-  if (!small && now - small_last_ < kCaptureGapMax) lateness = kFirstPacketSeen;
   frames_.push_back({.number = frame.number,
                      .deadline = frame.capture + kFrameDeadline,
-                     .sealed = std::move(sealed),
-                     .packets = std::move(packets),
                      .small = small,
-                     .dependants = chain_ ? chain_->dependants(!frame.reference) : 0,
-                     .unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen)});
-  if (small && !sizer_.radio_bytes_per_s()) {
+                     .dependants = chain_ ? chain_->dependants(!frame.reference) : 0});
+}
+
+void Granter::keep(SealedPackets made, Instant now) {
+  quota_.note_sent(made.packets.size(), now);
+  frames_.back().add(std::move(made));
+}
+
+void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
+  SentFrame& frame = frames_.back();
+  sizer_.note_sent(capture, bytes);
+  const Duration took = now - capture;
+  const Duration usual = encode_time_.value_or(took);
+  encode_time_ = usual + (took - usual) / 8;
+  const Duration gap = capture - std::exchange(last_capture_, capture);
+  Duration lateness = took - usual + std::max(gap - std::exchange(last_gap_, gap), 0us);
+  // After small frames, receivers expect this one to be over sooner than it can be.
+  if (!frame.small && now - small_last_ < kCaptureGapMax) lateness = kFirstPacketSeen;
+  frame.finished = true;
+  frame.unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen);
+  if (frame.small && !sizer_.radio_bytes_per_s()) {
     const double usual_bytes = budget_.stream_bytes_per_s() * to_seconds(std::min(gap, kCaptureGapMax));
-    frames_.back().airtime_spare = usual_bytes - static_cast<double>(frame.bytes.size());
+    frame.airtime_spare = usual_bytes - static_cast<double>(bytes);
   }
-  resender_.earn(frame.bytes.size(), budget_.stream_bytes_per_s());
+  resender_.earn(bytes, budget_.stream_bytes_per_s());
 }
 
 void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct) {
@@ -101,11 +109,11 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
     if (&request == &feedback.requests.back())
       shown_[watcher.car] = frame->deadline - kFrameDeadline - feedback.since_shown;
     // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
-    if (request.whole && feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us) {
-      context_.counters.add(Counter::kRefusedPremature);
-    } else {
-      frame->take(watcher.car, feedback, request, direct);
-    }
+    const bool premature =
+        (request.whole || request.rest) &&
+        (!frame->finished || feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us);
+    if (premature) context_.counters.add(Counter::kRefusedPremature);
+    if (!premature || request.rest) frame->take(watcher.car, feedback, request, direct, premature);
   }
 }
 

@@ -29,9 +29,16 @@ class Granter {
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
   size_t size_wanted(Instant capture);
+  Narrowing narrowing() const {
+    return sizer_.radio_bytes_per_s() ? Narrowing::kSlowRadio : Narrowing::kLoss;
+  }
   bool asked_small(Instant capture) const { return sizer_.asked_small(capture); }
 
-  void keep(const SourceFrame& frame, Bytes sealed, std::vector<SentPacket> packets, Instant now);
+  // Packets can be repaired as soon as they are kept. A frame that is not finished before the next is
+  // dropped.
+  void begin_frame(const SourceFrame& frame, Instant now);
+  void keep(SealedPackets made, Instant now);
+  void finish_frame(Instant capture, size_t bytes, Instant now);
   void forget_all() { frames_.clear(); }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
@@ -66,7 +73,7 @@ class Granter {
   Buyer buyer_;
   Resender resender_;
   std::deque<SentFrame> frames_;
-  std::optional<Duration> encode_time_;  // from capture to sending, smoothed
+  std::optional<Duration> encode_time_;  // from capture to sending a frame's last piece, smoothed
   Instant last_capture_ = kLongAgo;
   Duration last_gap_{};
   Instant small_last_ = kLongAgo;

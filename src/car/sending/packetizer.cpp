@@ -26,36 +26,61 @@ wire::FrameTagger& Packetizer::tagger(CarId receiver) {
   return taggers_.emplace_back(receiver, tag_key(receiver)).second;
 }
 
-Packetizer::Packets Packetizer::seal(const SourceFrame& frame, std::span<const CarId> receivers) {
+void Packetizer::begin(const SourceFrame& frame, std::span<const CarId> receivers) {
   SIDELINK_ASSERT(receivers.size() <= kReceiversMax);
-  wire::PacketHeader header{frame.number, 0, static_cast<uint16_t>(wire::packet_count(frame.bytes.size())),
-                            wire::stamp(frame.capture),
-                            static_cast<uint16_t>(frame.number - frame.reference.value_or(frame.number))};
-  std::ranges::rotate(recent_, recent_.end() - 1);
-  Recent& newest = recent_[0] ? *recent_[0] : recent_[0].emplace();
-  newest.label = {header.frame, header.capture, header.reference_distance};
-  Bytes& video = newest.video;
-  video.reserve(frame.bytes.size() + wire::kFrameTagsBytes);
-  video = frame.bytes;
-  std::array<wire::FrameTag, kReceiversMax> tags{};
-  for (size_t place = 0; place < receivers.size(); ++place)
-    tags.at(place) = tagger(receivers[place]).tag(newest.label, video);
-  for (const wire::FrameTag& tag : tags) ByteWriter(video).put_bytes(tag);
+  frame_.label = {frame.number, wire::stamp(frame.capture),
+                  static_cast<uint16_t>(frame.number - frame.reference.value_or(frame.number))};
+  frame_.pieces.clear();
+  receivers_.assign(receivers.begin(), receivers.end());
+  piece_starts_.clear();
+  packet_count_ = 0;
+}
 
-  Packets made;
+void Packetizer::append(const SourceFrame& piece) {
+  wire::FrameLabel label = frame_.label;
+  label.piece = static_cast<uint16_t>(piece_starts_.size());
+  const size_t start = piece_starts_.emplace_back(frame_.pieces.size());
+  ByteWriter out(frame_.pieces);
+  wire::put_piece(out, {static_cast<uint8_t>(label.piece), !piece.more, piece.coverage, piece.bytes},
+                  receivers_.size());
+  const size_t tagged_bytes = frame_.pieces.size() - start;
+  for (const CarId receiver : receivers_)
+    out.put_bytes(tagger(receiver).tag(label, ByteView(frame_.pieces).subspan(start, tagged_bytes)));
+}
+
+SealedPackets Packetizer::add(const SourceFrame& piece) {
+  append(piece);
+  const size_t rounding = piece.more ? 0 : wire::kPayloadBytesMax - 1;
+  const auto count = static_cast<uint16_t>((frame_.pieces.size() + rounding) / wire::kPayloadBytesMax);
+  const wire::FrameLabel& label = frame_.label;
+  wire::PacketHeader header{
+      label.number, std::exchange(packet_count_, count), count, label.capture, label.reference_distance,
+      piece.more};
+  SealedPackets made;
   // In full, because the packets point into it.
-  made.sealed.reserve(video.size() + header.count * (wire::kPacketHeaderBytes + wire::kTagBytes));
-  made.packets.reserve(header.count);
-  for (; header.index < header.count; ++header.index) {
-    const size_t start = made.sealed.size();
-    const ByteView rest = ByteView(video).subspan(header.index * wire::kPayloadBytesMax);
-    ByteWriter out(made.sealed);
+  made.bytes.reserve((count - header.index) *
+                     (wire::kPacketHeaderBytes + wire::kPayloadBytesMax + wire::kTagBytes));
+  made.packets.reserve(count - header.index);
+  for (; header.index < count; ++header.index) {
+    const size_t offset = header.index * wire::kPayloadBytesMax;
+    const ByteView payload =
+        ByteView(frame_.pieces)
+            .subspan(offset, std::min(frame_.pieces.size() - offset, wire::kPayloadBytesMax));
+    const auto first = std::ranges::lower_bound(piece_starts_, offset);
+    const bool has_start = first != piece_starts_.end() && *first - offset < payload.size();
+    header.piece_start = has_start ? static_cast<uint16_t>(*first - offset) : wire::PacketHeader::kNoPiece;
+
+    const size_t start = made.bytes.size();
+    ByteWriter out(made.bytes);
     wire::put_packet_header(out, header);
-    out.put_bytes(rest.first(std::min(rest.size(), wire::kPayloadBytesMax)));
-    sealer_->seal(made.sealed, start, wire::kPacketHeaderBytes, wire::nonce_of(header));
-    made.packets.push_back({ByteView(made.sealed).subspan(start)});
+    out.put_bytes(payload);
+    sealer_->seal(made.bytes, start, wire::kPacketHeaderBytes, wire::nonce_of(header));
+    made.packets.push_back(ByteView(made.bytes).subspan(start));
   }
-  video.resize(frame.bytes.size());
+  if (!piece.more) {
+    std::ranges::rotate(recent_, recent_.end() - 1);
+    std::swap(frame_, recent_[0] ? *recent_[0] : recent_[0].emplace());
+  }
   return made;
 }
 
@@ -63,7 +88,7 @@ void Packetizer::add_keys(CarId receiver, wire::Welcome& welcome) {
   welcome.stream_key = stream_key_;
   welcome.tag_key = tag_key(receiver);
   for (std::optional<Recent>& frame : recent_) {
-    if (frame) welcome.tags.push_back(tagger(receiver).tag(frame->label, frame->video));
+    if (frame) welcome.tags.push_back(tagger(receiver).tag(frame->label, frame->pieces));
   }
 }
 

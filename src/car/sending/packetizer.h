@@ -11,28 +11,27 @@ namespace sidelink::car {
 
 class Packetizer {
  public:
-  struct Packets {
-    Bytes sealed;  // end to end
-    std::vector<SentPacket> packets;
-  };
-
   explicit Packetizer(Entropy& entropy);
 
   // Those who knew the stream's key can read no later frame.
   void change_key();
 
   // Frame numbers must rise: they are the nonces. `receivers` has at most kReceiversMax cars.
-  Packets seal(const SourceFrame& frame, std::span<const CarId> receivers);
+  void begin(const SourceFrame& frame, std::span<const CarId> receivers);
 
-  // Fills in that receiver's keys, and its tags for the frames that were sealed just before it came.
+  // Takes the frame's next piece, and gives the packets that are now full. The last piece gives all the rest.
+  SealedPackets add(const SourceFrame& piece);
+
+  // Fills in that receiver's keys, and its tags for the frames that were finished just before it came.
   void add_keys(CarId receiver, wire::Welcome& welcome);
 
  private:
   struct Recent {
     wire::FrameLabel label;
-    Bytes video;
+    Bytes pieces;  // end to end, with their tags
   };
 
+  void append(const SourceFrame& piece);
   wire::Key tag_key(CarId receiver) const;
   wire::FrameTagger& tagger(CarId receiver);
 
@@ -42,6 +41,12 @@ class Packetizer {
   wire::SecretKey tag_secret_{};  // from which each receiver's key follows, so that joining again keeps it
   std::deque<std::pair<CarId, wire::FrameTagger>> taggers_;
   std::array<std::optional<Recent>, wire::kWelcomeTagsMax> recent_;  // newest first
+
+  // Of the frame that is being sealed.
+  Recent frame_;
+  absl::InlinedVector<CarId, kReceiversMax> receivers_;
+  std::vector<size_t> piece_starts_;
+  uint16_t packet_count_ = 0;
 };
 
 }  // namespace sidelink::car

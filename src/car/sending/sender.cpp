@@ -49,29 +49,67 @@ Instant Sender::next_wakeup() const {
   return std::min({ends_at(), path_.next_wakeup(), times_gap ? last_capture_ + kCaptureGapMax : kNever});
 }
 
-void Sender::send_frame(const SourceFrame& frame, Instant now) {
-  audience_.expire(now);
-  const std::optional<SourceFrame> held = std::exchange(held_, std::nullopt);
+bool Sender::wanted(const SourceFrame& frame, Instant now) const {
   const bool stale = !frame.reference && now > frame.capture + kFrameDeadline;
-  if ((begun() || watched()) && !stale) {
-    if (held && held->number == frame.reference && follows(held->number)) transmit(*held, now);
-    transmit(frame, now);
-  } else if (!frame.reference) {
-    held_ = frame;
-    budget_.note_frame_held_back(frame.capture);
+  return (begun() || watched()) && !stale;
+}
+
+void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
+  if (index == 0) open_frame(piece, now);
+  frame_bytes_ += piece.bytes.size();
+  if (outlet_ == Outlet::kAir) transmit(piece, now);
+  if (outlet_ == Outlet::kGathered) held_.push_back(piece);
+  if (piece.more) return;
+
+  if (const Outlet outlet = std::exchange(outlet_, Outlet::kNone); outlet == Outlet::kAir) {
+    earn(frame_bytes_, now);
+    finish_frame(frame_bytes_, now);
+  } else if (outlet == Outlet::kGathered && wanted(piece, now)) {
+    transmit_held(now);
+  } else if (piece.reference) {
+    held_.clear();
+  } else {
+    budget_.note_frame_held_back(piece.capture);
   }
-  last_capture_ = frame.capture;
-  gap_seen_at_ = kNever;
   // After the frame, so that it never delays one.
   advertiser_.advertise(audience_.vacancy(now), now);
 }
 
+void Sender::open_frame(const SourceFrame& frame, Instant now) {
+  audience_.expire(now);
+  outlet_ = Outlet::kNone;
+  if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
+      follows(held_.back().number))
+    transmit_held(now);
+  held_.clear();
+  frame_bytes_ = 0;
+  last_capture_ = frame.capture;
+  gap_seen_at_ = kNever;
+  outlet_ = begun() && wanted(frame, now) ? Outlet::kAir : Outlet::kGathered;
+  if (outlet_ != Outlet::kAir) return;
+  number_frame(frame, now);
+  begin_packets(frame, now);
+}
+
 void Sender::skip_frame(Instant now) {
-  held_.reset();
+  outlet_ = Outlet::kNone;
+  held_.clear();
   advertiser_.advertise(audience_.vacancy(now), now);
 }
 
-void Sender::transmit(const SourceFrame& frame, Instant now) {
+void Sender::transmit_held(Instant now) {
+  const std::vector<SourceFrame> pieces = std::exchange(held_, {});
+  size_t bytes = 0;
+  for (const SourceFrame& piece : pieces) bytes += piece.bytes.size();
+  number_frame(pieces.front(), now);
+  earn(bytes, now);
+  answer_joins(now);
+  begin_packets(pieces.front(), now);
+  for (const SourceFrame& piece : pieces) transmit(piece, now);
+  finish_frame(bytes, now);
+}
+
+void Sender::number_frame(const SourceFrame& frame, Instant now) {
   // If the receivers all left while we stalled, this frame begins a new stream in all but name.
   if (frame_count_ != 0 && frame.capture - newest_capture_ > kCaptureGapMax) {
     budget_.freeze_savings();
@@ -81,19 +119,32 @@ void Sender::transmit(const SourceFrame& frame, Instant now) {
   newest_ = frame.number;
   newest_capture_ = frame.capture;
   if (!frame.reference) last_key_capture_ = frame.capture;
-  budget_.on_frame(frame.capture, frame.bytes.size(), now, granter_.asked_small(frame.capture));
+}
+
+void Sender::earn(size_t bytes, Instant now) {
+  budget_.on_frame(newest_capture_, bytes, now, granter_.asked_small(newest_capture_));
   context_.counters.add(Counter::kFramesSent);
-  context_.counters.add(Counter::kStreamBytes, frame.bytes.size());
+  context_.counters.add(Counter::kStreamBytes, bytes);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
-  answer_joins(now);
+}
 
-  Packetizer::Packets made = packetizer_.seal(frame, audience_.recipients(now));
-  for (const SentPacket& packet : made.packets) {
+void Sender::begin_packets(const SourceFrame& frame, Instant now) {
+  packetizer_.begin(frame, audience_.recipients(now));
+  granter_.begin_frame(frame, now);
+}
+
+void Sender::transmit(const SourceFrame& piece, Instant now) {
+  SealedPackets made = packetizer_.add(piece);
+  for (const ByteView packet : made.packets) {
     Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
-    ByteWriter(datagram).put_bytes(packet.bytes);
+    ByteWriter(datagram).put_bytes(packet);
   }
-  granter_.keep(frame, std::move(made.sealed), std::move(made.packets), now);
+  granter_.keep(std::move(made), now);
+}
 
+void Sender::finish_frame(size_t bytes, Instant now) {
+  granter_.finish_frame(newest_capture_, bytes, now);
+  answer_joins(now);
   if (!context_.policy().repair) return;
   update_path(now);
   answer_probes(now);
@@ -118,14 +169,16 @@ ReferenceState Sender::references(Instant capture) {
   }
   state.bytes_wanted = granter_.size_wanted(capture);
   state.small = state.bytes_wanted > 0;
+  if (state.small) state.cause = granter_.narrowing();
   return state;
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
   audience_.on_join(join, advertiser_, arrived, now);
+  // A welcome vouches only for finished frames, so it waits for one that is being encoded.
+  if (outlet_ != Outlet::kNone) return;
   if (begun()) return answer_joins(now);
-  if (watched() && held_ && now < held_->capture + kFrameDeadline / 2)
-    transmit(*std::exchange(held_, std::nullopt), now);
+  if (watched() && !held_.empty() && now < held_.back().capture + kFrameDeadline / 2) transmit_held(now);
 }
 
 void Sender::answer_joins(Instant now) {
@@ -259,6 +312,7 @@ void Sender::drop_invalid(Instant now) {
   packetizer_.change_key();
   rejoins_until_ = now + kRejoinWait;
   granter_.forget_all();
+  if (outlet_ == Outlet::kAir) outlet_ = Outlet::kNone;
   for (Watcher& watcher : audience_.watchers()) notify(watcher, {.rejoin = true}, now);
   audience_.remove_all(now);
 }

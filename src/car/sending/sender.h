@@ -17,7 +17,7 @@ class Sender {
   // Whether that frame belongs to this stream, or must begin another.
   bool continues(Instant capture) const;
   bool follows(FrameNumber number) const;
-  void send_frame(const SourceFrame& frame, Instant now);
+  void send_piece(const SourceFrame& piece, uint8_t index, Instant now);  // `index` is its place in its frame
   void skip_frame(Instant now);
   ReferenceState references(Instant capture);
   void stop() { stopped_ = true; }  // no frame will follow
@@ -50,7 +50,14 @@ class Sender {
   };
 
   void advertise(Instant now);
-  void transmit(const SourceFrame& frame, Instant now);
+  bool wanted(const SourceFrame& frame, Instant now) const;
+  void open_frame(const SourceFrame& frame, Instant now);
+  void transmit_held(Instant now);
+  void number_frame(const SourceFrame& frame, Instant now);
+  void earn(size_t bytes, Instant now);
+  void begin_packets(const SourceFrame& frame, Instant now);
+  void transmit(const SourceFrame& piece, Instant now);
+  void finish_frame(size_t bytes, Instant now);
   void answer_joins(Instant now);
   void on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);
   Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
@@ -76,10 +83,14 @@ class Sender {
   Instant last_capture_;          // of a frame that may not have been sent
   Instant gap_seen_at_ = kNever;  // when a tick first found no capture within kCaptureGapMax
   Instant last_key_capture_ = kLongAgo;
-  // The last frame, if it stands alone and was not sent: nobody watched, or it came past its deadline and
-  // would only have held up fresh ones. It goes out if the next refers to it, or a first receiver is in time
-  // for it.
-  std::optional<SourceFrame> held_;
+  // What becomes of the pieces of the frame that is being encoded. A stream's first frame is gathered,
+  // because its welcomes go before it and lend from all that it earns.
+  enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;
+  size_t frame_bytes_ = 0;
+  // The pieces that are being gathered. Else the last frame, if it stands alone and was not sent: nobody
+  // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
+  // refers to it, or a first receiver is in time for it.
+  std::vector<SourceFrame> held_;
   std::vector<Probe> probes_;  // not yet answered
   SiteId named_ = kNoSite;     // the relay that receivers were last told of
   bool stopped_ = false;

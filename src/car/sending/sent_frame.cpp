@@ -1,7 +1,5 @@
 #include "car/sending/sent_frame.h"
 
-#include <numeric>
-
 namespace sidelink::car {
 namespace {
 
@@ -9,7 +7,18 @@ constexpr size_t kAsksMax = 8;
 
 }  // namespace
 
-void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct) {
+void SentFrame::add(SealedPackets made) {
+  for (const ByteView packet : made.packets) packets.push_back({packet});
+  sealed_bytes += made.bytes.size();
+  sealed.push_back(std::move(made.bytes));
+  for (Ask& ask : asks) {
+    ask.lost.resize(packets.size());
+    ask.granted.resize(packets.size());
+  }
+}
+
+void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
+                     bool premature) {
   auto ask = std::ranges::find(asks, car, &Ask::car);
   if (ask == asks.end()) {
     if (asks.size() == kAsksMax) return;
@@ -20,15 +29,16 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
   }
 
   std::vector<uint16_t> named = request.packets;
-  if (request.whole) {
-    named.resize(packets.size());
-    std::iota(named.begin(), named.end(), 0);
-  }
+  const uint16_t named_last = request.whole ? 0 : named.back();
+  if (request.rest) named.pop_back();
+  if ((request.whole || request.rest) && !premature)
+    for (uint16_t index = named_last; index < static_cast<uint16_t>(packets.size()); ++index)
+      named.push_back(index);
   ask->wanted.clear();
   ask->doubtful.clear();
   for (const uint16_t index : named) {
     if (index >= packets.size() || ask->granted[index]) continue;
-    if (!std::ranges::binary_search(request.doubtful, index)) ask->lost[index] = true;
+    if (!std::ranges::binary_search(request.doubtful, std::min(index, named_last))) ask->lost[index] = true;
     (ask->lost[index] ? ask->wanted : ask->doubtful).push_back(index);
   }
   ask->counter = feedback.counter;

@@ -1,4 +1,5 @@
-// A frame that has been sent and is still in time, with what each receiver has asked of it.
+// A frame that has been sent, or is being sent, and is still in time, with what each receiver has asked of
+// it.
 #pragma once
 
 #include <vector>
@@ -6,6 +7,12 @@
 #include "car/common/context.h"
 
 namespace sidelink::car {
+
+// Packets of one frame that became ready together.
+struct SealedPackets {
+  Bytes bytes;  // end to end
+  std::vector<ByteView> packets;
+};
 
 struct SentPacket {
   ByteView bytes;  // in its frame's `sealed`
@@ -48,16 +55,23 @@ using Asks = absl::InlinedVector<Ask*, kReceiversMax>;
 struct SentFrame {
   FrameNumber number = 0;
   Instant deadline;
-  Bytes sealed;  // the packets, end to end
+  std::vector<Bytes> sealed;
+  size_t sealed_bytes = 0;
   std::vector<SentPacket> packets;
   bool small = false;        // it was asked to be, so that it could be repaired
   double airtime_spare = 0;  // in bytes: what it left unused by being small, for its own resends
   double dependants = 0;     // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;
-  Instant unseen_until;  // if it left later than usual, a request for all of it made before this is premature
+  bool finished = false;  // its last piece has been sent
+  // If it ended later than usual, a request made before this for all of it, or for the rest, is premature.
+  Instant unseen_until;
 
-  void take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct);
+  void add(SealedPackets made);
+
+  // If it is `premature`, only the packets that the receiver knows of are taken.
+  void take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
+            bool premature);
 
   // A doubt that all the stream's receivers share is a loss.
   void settle_doubts(size_t receivers);

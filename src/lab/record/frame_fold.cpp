@@ -53,6 +53,7 @@ void FrameFold::add(const VideoPacket& packet, std::span<const DirectFate> fates
       reception.stragglers.push_back({packet.index, packet.index, fate.arrival});
     }
   }
+  frame_.packets = std::max(frame_.packets, packet.count);
   frame_.bytes += packet.bytes;
   index_next_ = packet.index + 1;
 }

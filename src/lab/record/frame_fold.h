@@ -11,7 +11,7 @@ struct VideoPacket {
   StreamId stream{};
   FrameNumber frame = 0;
   uint16_t index = 0;
-  uint16_t count = 0;
+  uint16_t count = 0;  // the least that its frame has
   size_t bytes = 0;
 };
 

@@ -21,6 +21,7 @@ std::vector<PacketRange> requested_in(const wire::Feedback& feedback) {
   for (const wire::Request& request : feedback.requests) {
     if (request.whole) ranges.push_back({request.frame, 0, PacketRange::kToTheEnd});
     add_packets(ranges, request.frame, request.packets);
+    if (request.rest) ranges.back().last = PacketRange::kToTheEnd;
   }
   return ranges;
 }
@@ -114,7 +115,8 @@ DirectReading read_direct(ByteView datagram) {
   reading.stream = direct->stream;
   if (direct->kind == Kind::kVideo || direct->kind == Kind::kResend) {
     if (const auto header = wire::parse_packet(direct->body))
-      reading.video = {direct->stream, header->frame, header->index, header->count, datagram.size()};
+      reading.video = {direct->stream, header->frame, header->index,
+                       static_cast<uint16_t>(header->count_least()), datagram.size()};
   } else if (direct->kind == Kind::kOffer) {
     reading.kind = DirectKind::kOffer;
   } else if (direct->kind == Kind::kNotice) {

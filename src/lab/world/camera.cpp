@@ -1,47 +1,27 @@
 #include "lab/world/camera.h"
 
-#include "media/codec/encoded_source.h"
-#include "media/sources/frame_generator.h"
-
 namespace sidelink::lab {
 namespace {
 
 // A camera keeps a few pictures for a process that is held up, and overwrites older ones.
 constexpr Duration kBuffered = 100ms;
 
-Result<std::unique_ptr<media::FrameSource>> open_source(const CarContext& context, media::Picture& original) {
-  const VideoSpec& video = context.video;
-  // Numbers from before a restart are not used again, so an old frame cannot pass for a new one.
-  const auto first = static_cast<FrameNumber>(to_seconds(std::max(context.host.now(), 0us))) *
-                     static_cast<FrameNumber>(video.fps + 1) * 2;
-  if (!video.file.empty()) {
-    const media::PictureSize size{static_cast<int>(video.width), static_cast<int>(video.height)};
-    return media::open_encoded(video.file, {.format = {size, video.fps}, .bitrate_mbps = video.bitrate_mbps},
-                               first, &original);
-  }
-  media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
-                                    video.size_spread,    video.keyframe_every,
-                                    video.keyframe_ratio, video.keyframe_on_request};
-  settings.built_in = video.built_in;
-  if (video.built_in) settings.floor_share = media::EncoderSettings{}.floor_share;
-  return std::make_unique<media::FrameGenerator>(settings, context.scenario.seed, context.plan.id, first);
-}
+// The share of the time between two pictures after which the first is appraised.
+constexpr double kAppraisedAfter = 0.7;
 
 }  // namespace
 
 Result<std::unique_ptr<Camera>> Camera::open(const CarContext& context, node::CarProcess& car,
                                              const RadioPort& radio, RunTime from) {
-  std::unique_ptr<Camera> camera(new Camera(context, car, radio));
-  auto source = open_source(context, camera->original_);
-  if (!source) return fail(source.error());
-  camera->source_ = std::move(*source);
+  // Numbers from before a restart are not used again, so an old frame cannot pass for a new one.
+  const auto first = static_cast<FrameNumber>(to_seconds(std::max(context.host.now(), 0us))) *
+                     static_cast<FrameNumber>(context.video.fps + 1) * 2;
+  Result<std::unique_ptr<Footage>> footage =
+      context.video.file.empty() ? generate_footage(context, first) : open_clip(context, first);
+  if (!footage) return fail(footage.error());
+  std::unique_ptr<Camera> camera(new Camera(context, car, radio, std::move(*footage)));
   camera->skip_to(from);
   return camera;
-}
-
-Camera::Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio)
-    : context_(context), car_(car), radio_(radio) {
-  if (!context.video.file.empty()) decoder_.emplace();
 }
 
 RunTime Camera::next_capture() const {
@@ -63,18 +43,14 @@ void Camera::skip_to(RunTime time) {
 
 RunTime Camera::next_wakeup() const {
   if (session_ == context_.plan.sessions.size()) return kEndOfTime;
-  if (!encoded_.empty()) return std::min(next_picture(), encoded_.front().ready);
-  return next_picture() != kEndOfTime ? next_picture() : context_.plan.sessions[session_].span.until;
+  const RunTime next =
+      std::min({next_picture(), record_at_, charged_.empty() ? kEndOfTime : charged_.front().ready});
+  return next != kEndOfTime ? next : context_.plan.sessions[session_].span.until;
 }
 
 Result<> Camera::step(RunTime now) {
-  if (!encoded_.empty() && encoded_.front().ready <= now) {
-    Encoded& oldest = encoded_.front();
-    if (!std::exchange(oldest.sent, true)) return car_.send_frame(oldest.frame);
-    Result<> recorded = record(oldest);
-    encoded_.pop_front();
-    return recorded;
-  }
+  if (!charged_.empty() && charged_.front().ready <= now) return send_charged();
+  if (record_at_ <= now) return record_sent();
   if (next_picture() <= now) return capture(now);
   if (std::exchange(streaming_, false)) car_.change().stop_streaming(car_.now());
   ++session_;
@@ -88,40 +64,72 @@ Result<> Camera::capture(RunTime now) {
   ++tick_;
   if (in_memory < now - kBuffered) return {};
   if (!std::exchange(streaming_, true)) {
-    const SourceInfo info = source_->info();
+    const SourceInfo info = footage_->info();
     car_.change().start_streaming(info);
     context_.recorder.add(record::SourceStarted{recorded(time), context_.plan.id,
                                                 static_cast<uint64_t>(info.floor_bytes_per_s), info.chained});
   }
   const Instant instant = context_.plan.clock.read(time);
   const ReferenceState wanted = car_.references(instant);
-  Result<SourceFrame> frame = source_->next(instant, wanted);
-  if (!frame) return fail(frame.error());
-  if (wanted.bytes_wanted != 0)
-    context_.recorder.add(record::SizeAsked{recorded(time), context_.plan.id, frame->number,
-                                            static_cast<uint32_t>(wanted.bytes_wanted), wanted.small,
-                                            radio_.queue_time()});
-  const Duration charge = context_.charges_codec() ? from_ms(context_.video.encode_ms) : 0us;
-  encoded_.push_back({time, in_memory + charge, std::move(*frame), std::exchange(original_, {})});
+  const bool narrows = context_.video.adapts() && (context_.video.built_in || !context_.video.file.empty());
+  const double area_max = narrows ? pace_.area_max(from_seconds(0.6 / context_.video.fps)) : 1;
+  return encode({time, instant, wanted, area_max}, in_memory);
+}
+
+Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
+  const CarId car = context_.plan.id;
+  const RunTime began = context_.host.now();
+  const Duration radio_queue = radio_.queue_time();
+  const size_t first = charged_.size();
+  record::Captured frame{recorded(order.time), car};
+  Coverage coverage;
+  Duration charge{};
+  Result<> sent;
+  const Result<> encoded = footage_->encode(order, [&](SourceFrame piece, double area) {
+    frame.number = piece.number;
+    frame.reference = piece.reference;
+    frame.bytes += static_cast<uint32_t>(piece.bytes.size());
+    coverage = piece.coverage;
+    charge += from_ms(area * context_.video.encode_ms);
+    if (context_.charges_codec()) {
+      charged_.push_back({in_memory + charge, std::move(piece)});
+    } else if (sent) {
+      sent = car_.send_frame(piece);
+    }
+  });
+  if (!encoded || !sent) return encoded ? sent : encoded;
+  if (frame.bytes == 0) return {};
+  pace_.learn(coverage.share(), context_.charges_codec() ? charge : context_.host.now() - began);
+
+  if (const ReferenceState& wanted = order.receivers; wanted.bytes_wanted != 0)
+    context_.recorder.add(record::SizeAsked{
+        frame.at, car, frame.number, static_cast<uint32_t>(wanted.bytes_wanted), wanted.small, radio_queue});
+  if (context_.charges_codec()) {
+    return footage_->appraise().map([&](uint64_t hash) {
+      frame.hash = hash;
+      charged_[first].frame = frame;
+    });
+  }
+  unrecorded_ = frame;
+  // A car that may be killed holds its video back until the frame is on record.
+  const bool mortal = static_cast<bool>(context_.options.store_entries);
+  record_at_ = in_memory + from_seconds(mortal ? 0 : kAppraisedAfter / context_.video.fps);
   return {};
 }
 
-Result<> Camera::record(const Encoded& encoded) {
-  const SourceFrame& frame = encoded.frame;
-  ByteView content = frame.bytes;
-  if (decoder_) {
-    const Result<const media::Picture*> picture = decoder_->decode(frame.bytes);
-    if (!picture) return fail(picture.error());
-    content = (*picture)->bytes();
-    context_.recorder.add(scorer_.score({recorded(encoded.capture), context_.plan.id, frame.number},
-                                        encoded.original, **picture));
-    if (context_.options.on_picture)
-      context_.options.on_picture(context_.plan.id, context_.plan.id, frame.number, **picture, false);
-  }
-  context_.recorder.add(record::Captured{recorded(encoded.capture), context_.plan.id, frame.number,
-                                         frame.reference, static_cast<uint32_t>(frame.bytes.size()),
-                                         content_hash(content)});
-  return {};
+Result<> Camera::send_charged() {
+  const Charged charged = std::move(charged_.front());
+  charged_.pop_front();
+  if (charged.frame) context_.recorder.add(*charged.frame);
+  return car_.send_frame(charged.piece);
+}
+
+Result<> Camera::record_sent() {
+  record_at_ = kEndOfTime;
+  return footage_->appraise().map([&](uint64_t hash) {
+    unrecorded_.hash = hash;
+    context_.recorder.add(unrecorded_);
+  });
 }
 
 }  // namespace sidelink::lab

@@ -1,13 +1,12 @@
 // A lab car's camera and encoder, for one run of its process: keeps the frame clock through the planned
-// sessions, hands the frames to the car, and records them.
+// sessions, hands each piece of a frame to the car when it is ready, and records the frames.
 #pragma once
 
 #include <deque>
 
 #include "lab/world/emulated_ports.h"
-#include "lab/world/picture_scorer.h"
-#include "media/codec/vp8_decoder.h"
-#include "media/sources/frame_source.h"
+#include "lab/world/footage.h"
+#include "media/codec/encoding_pace.h"
 #include "node/car/car_process.h"
 
 namespace sidelink::lab {
@@ -17,38 +16,43 @@ class Camera {
   static Result<std::unique_ptr<Camera>> open(const CarContext& context, node::CarProcess& car,
                                               const RadioPort& radio, RunTime from);
 
-  // Does the one thing that is due at next_wakeup(), so that the caller can send each frame without delay.
+  // Does the one thing that is due at next_wakeup(), so that the caller can send each piece without delay.
   Result<> step(RunTime now);
   RunTime next_wakeup() const;
 
  private:
-  struct Encoded {
-    RunTime capture;
+  // A piece that waits out the time which the scenario charges for encoding it.
+  struct Charged {
     RunTime ready;
-    SourceFrame frame;
-    media::Picture original;  // of a real clip
-    bool sent = false;
+    SourceFrame piece;
+    std::optional<record::Captured> frame;  // with a frame's first piece
   };
 
-  Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio);
+  Camera(const CarContext& context, node::CarProcess& car, const RadioPort& radio,
+         std::unique_ptr<Footage> footage)
+      : context_(context), car_(car), radio_(radio), footage_(std::move(footage)) {}
 
   RunTime next_capture() const;  // kEndOfTime if this session has no more
   RunTime next_picture() const;  // when that capture is in memory
   void skip_to(RunTime time);
   Result<> capture(RunTime now);
-  Result<> record(const Encoded& encoded);
+  Result<> encode(const Footage::Order& order, RunTime in_memory);
+  Result<> send_charged();
+  Result<> record_sent();
 
   const CarContext& context_;
   node::CarProcess& car_;
   const RadioPort& radio_;
-  media::Picture original_;  // of the frame just encoded
-  std::unique_ptr<media::FrameSource> source_;
-  std::optional<media::Vp8Decoder> decoder_;  // sees every frame
-  PictureScorer scorer_;
+  std::unique_ptr<Footage> footage_;
+  media::EncodingPace pace_;
   size_t session_ = 0;
   uint64_t tick_ = 0;  // of the frame clock, in this session
   bool streaming_ = false;
-  std::deque<Encoded> encoded_;
+  std::deque<Charged> charged_;
+
+  // In real time, a clip's frame is appraised once it is past repair, so that no request waits for that.
+  record::Captured unrecorded_;
+  RunTime record_at_ = kEndOfTime;
 };
 
 }  // namespace sidelink::lab

@@ -29,6 +29,7 @@ void EmulatedCar::start(RunTime due) {
   process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
                    context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
                    [this](const ReceivedFrame& frame) { show(frame); });
+  process_->on_piece([this](const ReceivedPiece& piece) { screen_of(piece.sender).take(piece); });
 
   for (uint32_t sender = 0; sender < position_; ++sender) {
     if (std::vector<Span> spans = watch_spans(convoy_, position_, sender); !spans.empty())
@@ -67,11 +68,16 @@ void EmulatedCar::receive_cellular(RunTime arrival, SiteId /*relay*/, ByteView d
   process_->wake();
 }
 
-void EmulatedCar::show(const ReceivedFrame& frame) {
-  const auto screen = std::ranges::find(screens_, frame.sender, &EmulatedScreen::sender);
+EmulatedScreen& EmulatedCar::screen_of(CarId sender) {
+  const auto screen = std::ranges::find(screens_, sender, &EmulatedScreen::sender);
   SIDELINK_ASSERT(screen != screens_.end());
-  screen->take(frame);
-  screens_wake_ = std::min(screens_wake_, screen->next_wakeup());
+  return *screen;
+}
+
+void EmulatedCar::show(const ReceivedFrame& frame) {
+  EmulatedScreen& screen = screen_of(frame.sender);
+  screen.take(frame);
+  screens_wake_ = std::min(screens_wake_, screen.next_wakeup());
 }
 
 void EmulatedCar::run_screens(RunTime now) {

@@ -30,6 +30,7 @@ class EmulatedCar final : public CarPort {
   const car::Car* car() const { return process_ ? &process_->core() : nullptr; }  // none while it is dead
 
  private:
+  EmulatedScreen& screen_of(CarId sender);
   void show(const ReceivedFrame& frame);
   void run_screens(RunTime now);
   void run_camera();

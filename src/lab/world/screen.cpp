@@ -1,5 +1,7 @@
 #include "lab/world/screen.h"
 
+#include "lab/world/footage.h"
+
 namespace sidelink::lab {
 
 EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car, CarId sender,
@@ -11,6 +13,28 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
 void EmulatedScreen::take(const ReceivedFrame& frame) {
   const bool in_time = context_.plan.clock.read(context_.host.now()) <= frame.deadline;
   if (watching_ && !show(frame) && in_time) car_.change().note_not_shown(sender_);
+}
+
+void EmulatedScreen::take(const ReceivedPiece& piece) {
+  if (!watching_) return;
+  const std::pair frame{piece.stream, piece.number};
+  if (std::exchange(begun_, frame) != frame) area_decoded_ = 0;
+  const double area = generated_area(piece.bytes);
+  area_decoded_ += area;
+  charge(area);
+}
+
+// The decoder takes one piece after another.
+void EmulatedScreen::charge(double area) {
+  const Duration time = from_ms(area * to_ms(context_.video.decode_time()));
+  const RunTime now = context_.host.now();
+  busy_until_ = context_.charges_codec() ? std::max(now, busy_until_) + time : now;
+}
+
+double EmulatedScreen::area_left(const ReceivedFrame& frame) const {
+  if (!context_.video.built_in && context_.video.file.empty()) return 1;
+  const bool begun = begun_ == std::pair{frame.stream, frame.number};
+  return std::max(0.0, frame.coverage.share() - (begun ? area_decoded_ : 0));
 }
 
 bool EmulatedScreen::show(const ReceivedFrame& frame) {
@@ -26,8 +50,7 @@ bool EmulatedScreen::show(const ReceivedFrame& frame) {
     }
     picture = *decoded;
   }
-  busy_until_ = context_.charges_codec() ? std::max(began, busy_until_) + context_.video.decode_time()
-                                         : context_.host.now();
+  charge(area_left(frame));
   const RunTime shown = busy_until_;
   decode_time_ = shown - began;
   car_.note_decode_time(sender_, decode_time_);

@@ -16,11 +16,14 @@ class EmulatedScreen {
 
   CarId sender() const { return sender_; }
   void take(const ReceivedFrame& frame);
+  void take(const ReceivedPiece& piece);
   void advance(RunTime now);
   RunTime next_wakeup() const;
 
  private:
   bool show(const ReceivedFrame& frame);
+  void charge(double area);
+  double area_left(const ReceivedFrame& frame) const;
   void blank(RunTime now);
 
   const CarContext& context_;
@@ -31,6 +34,9 @@ class EmulatedScreen {
   bool watching_ = false;
   Duration decode_time_{};  // of the last frame
   RunTime busy_until_{};    // when the decoder is next free
+  // The frame whose pieces have been decoded ahead of it, and their share of the picture.
+  std::pair<StreamId, FrameNumber> begun_;
+  double area_decoded_ = 0;
   media::Display display_;
   std::optional<media::PlayerChain> chain_;
   std::optional<media::Vp8Decoder> decoder_;

@@ -95,8 +95,12 @@ Instant CarProcess::cycle() {
   transmit();
 
   frames_.swap(core_.output().frames);
+  pieces_.swap(core_.output().pieces);
   for (ReceivedFrame& frame : frames_) on_frame_(std::move(frame));
+  if (on_piece_)
+    for (ReceivedPiece& piece : pieces_) on_piece_(std::move(piece));
   frames_.clear();
+  pieces_.clear();
   if (on_key_wanted_ && key_wanted()) on_key_wanted_();
   links_.cellular.look_at_network();
   follow_modem();

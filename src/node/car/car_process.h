@@ -40,10 +40,13 @@ class CarProcess {
   Instant now();
 
   ReferenceState references(Instant capture);  // for the frame about to be encoded
-  // The frame is on its way when this returns.
+  // The frame, or the piece of one, is on its way when this returns.
   Result<> send_frame(const SourceFrame& frame);
   void note_decode_time(CarId sender, Duration spent) { core_.note_decode_time(sender, spent); }
   void set_city(std::shared_ptr<const wire::City> city);
+
+  // The handler takes each piece that comes before its frame is whole, so that decoding can begin.
+  void on_piece(std::function<void(ReceivedPiece)> handler) { on_piece_ = std::move(handler); }
 
   // The handler is called after each turn of the loop in which a receiver needs a key frame. It may be empty.
   void on_key_wanted(std::function<void()> handler) { on_key_wanted_ = std::move(handler); }
@@ -70,6 +73,7 @@ class CarProcess {
   CarLinks links_;
   std::shared_ptr<const wire::City> city_;
   FrameHandler on_frame_;
+  std::function<void(ReceivedPiece)> on_piece_;
   std::function<void()> on_key_wanted_;
   Instant now_;
   Duration suspended_ = clock_.suspended();
@@ -77,6 +81,7 @@ class CarProcess {
   bool modem_up_ = true;
   Instant backlog_since_ = kNever;
   std::vector<ReceivedFrame> frames_;
+  std::vector<ReceivedPiece> pieces_;
   Instant due_ = kLongAgo;
   std::optional<Task> task_;
 };

@@ -22,9 +22,11 @@ void DirectTrace::on_packet(const wire::PacketHeader& header) {
         (static_cast<uint32_t>(distance) < frames_.begin()->first ||
          std::chrono::abs(header.capture - frames_.begin()->second.capture) > kSilenceMax))
       return;
-    found = frames_.emplace(distance, Frame{header.capture, std::vector<bool>(header.count)}).first;
+    found = frames_.emplace(distance, Frame{header.capture, {}}).first;
   }
-  if (header.index < found->second.arrived.size()) found->second.arrived[header.index] = true;
+  std::vector<bool>& arrived = found->second.arrived;
+  arrived.resize(std::max<size_t>(arrived.size(), header.count_least()));
+  arrived[header.index] = true;
   if (frames_.size() > kFramesWaiting) write_oldest();
 }
 
