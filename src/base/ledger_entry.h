@@ -5,12 +5,14 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "base/video_counts.h"
 
 namespace sidelink {
 
 // Which end of the cellular leg did the counting. Only release 0.1.0 wrote the third: the part of a relay's
 // count that it sent while the car had no service. It is shown, and takes nothing off the bill.
-enum class Side : uint8_t { kCar, kRelay, kUnbilled };
+// The fourth counts no bytes: it is what a car says of itself, as base/car_standing.h describes.
+enum class Side : uint8_t { kCar, kRelay, kUnbilled, kStanding };
 
 struct EntryKey {
   CarId car{};
@@ -20,16 +22,6 @@ struct EntryKey {
   WriterId writer{};
 
   friend auto operator<=>(const EntryKey&, const EntryKey&) = default;  // NOLINT(modernize-use-nullptr)
-};
-
-// Only cars count these: a receiver the frames, and a sender the bytes of its video.
-struct Video {
-  uint64_t due = 0;
-  uint64_t shown = 0;
-  uint64_t rescued = 0;  // shown, and would not have been without a repair
-  uint64_t stream_bytes = 0;
-
-  friend bool operator==(const Video&, const Video&) = default;
 };
 
 // Totals only grow, so two copies of an entry merge by taking the larger of each.

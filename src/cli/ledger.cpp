@@ -1,6 +1,5 @@
 // sidelink ledger: the bill. Its subcommands are in the files ledger_*.cpp.
 #include "cli/ledger_options.h"
-#include "ledger/billing/statement.h"
 
 namespace sidelink::cli {
 namespace {
@@ -17,19 +16,16 @@ struct Options : LedgerOptions {
 Result<int> show_bill(const Options& options) {
   const auto by = [&](const char* field) { return std::ranges::count(options.by, field) > 0; };
   const Grouping grouping{by("car"), by("stream"), by("site"), by("day"), by("month")};
-  return with_bill(options, grouping, [&](const std::vector<BillLine>& lines) {
-    if (options.video) {
-      return print(video_statement_of(lines, grouping, options.price, options.budget_percent / 100),
-                   options.format)
-          .map([] { return kExitOk; });
-    }
-    return print(statement_of(lines, grouping, options.price), options.format).map([&] {
-      if (const auto count =
-              std::ranges::count_if(lines, [](const BillLine& line) { return line.disputed > 0; }))
-        fmt::print(
-            stderr,
-            "sidelink: cars and relays disagree widely on {} of these lines; see the column 'disputed'\n",
-            count);
+  const StatementForm form{
+      .grouping = grouping,
+      .price_per_gb = options.price,
+      .budget_share = options.video ? std::optional(options.budget_percent / 100) : std::nullopt,
+      .one_car = options.car.has_value()};
+  return with_bill(options, grouping, [&](WholeBill& bill) {
+    return print(bill, form, options.format).map([&] {
+      if (const uint64_t legs = bill.lines.total().disputed; legs > 0 && !options.video)
+        fmt::print(stderr,
+                   "sidelink: cars and relays disagree widely on {} legs; see the column 'disputed'\n", legs);
       return kExitOk;
     });
   });
@@ -48,9 +44,9 @@ Action define(CLI::App& app) {
   CLI::Option* site = app.add_option("--site", options->site, "Only this site");
   app.add_option("--price-per-gb", options->price, "Add the cost, at this price for 10^9 bytes")
       ->check(between(0, 1e9));
-  CLI::Option* video =
-      app.add_flag("--video", options->video,
-                   "Show missed frames, the share of the cap used and the cost of a rescued frame");
+  CLI::Option* video = app.add_flag(
+      "--video", options->video,
+      "Show missed frames and their main cause, the share of the cap used and the cost of a rescued frame");
   app.add_option("--budget-percent", options->budget_percent, "The cap that the cars keep to")
       ->check(between(0.1, 100))
       ->needs(video)

@@ -4,7 +4,6 @@
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
-#include "ledger/billing/statement.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {
@@ -22,32 +21,61 @@ struct Options {
   std::filesystem::path archive = "archive";
 };
 
-// Closes a period, says so, and gives its lines by car.
-Result<std::vector<BillLine>> close_period(const QueryClient& client, const Options& options,
-                                           const std::string& name, const Period& period,
-                                           const Grouping& by) {
+// Closes a period, and says where its details are.
+Result<> close_period(const QueryClient& client, const Options& options, const std::string& name,
+                      const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived =
-      close_and_archive(client.layout(), period.first, period.last, archive, [&] { return client.ask(); });
+  const auto earlier = days_archived(client.layout(), period.first, period.last, client.ask());
+  const Result<bool> archived = earlier.and_then([&](const std::set<Day>&) {
+    return close_and_archive(client.layout(), period.first, period.last, archive,
+                             [&] { return client.ask(); });
+  });
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
-  fmt::print(stderr, "sidelink: {} {}\n", name,
-             *archived ? "is closed, and its details are in " + archive.string()
-                       : "was closed and archived already");
-  return client.bill({period.first, period.last}, by).map([](std::vector<BillLine> lines) {
-    std::vector<uint32_t> cars;
-    for (const BillLine& line : lines) {
-      if (line.unreported > 0) cars.push_back(raw(line.car));
-    }
+  if (!*archived) {
+    fmt::print(stderr, "sidelink: {} was closed and archived already\n", name);
+  } else if (earlier->empty()) {
+    fmt::print(stderr, "sidelink: {} is closed, and its details are in {}\n", name, archive.string());
+  } else {
+    std::vector<std::string> days;
+    for (const Day day : *earlier) days.push_back(to_string(day));
+    fmt::print(
+        stderr,
+        "sidelink: {} is closed, and {} has its statement. An earlier run archived the details of these "
+        "days, so look for them in its file: {}\n",
+        name, archive.string(), fmt::join(days, ", "));
+  }
+  return {};
+}
+
+Result<> name_unreported_cars(BillSpool& by_car) {
+  std::vector<uint32_t> cars;
+  const auto note = [&](const BillLine& line) {
+    if (line.unreported > 0) cars.push_back(raw(line.car));
+    return Result<>();
+  };
+  return by_car.for_each(note).map([&] {
     const size_t count = cars.size();
     cars.resize(std::min(count, kCarsNamedMax));
-    if (count > 0)
-      fmt::print(stderr, "sidelink: cars that have not reported in full, and may bring adjustments: {}{}\n",
-                 fmt::join(cars, ", "),
-                 count > cars.size()
-                     ? fmt::format(" and {} more; see the column 'unreported'", count - cars.size())
-                     : "");
-    return lines;
+    if (count == 0) return;
+    fmt::print(stderr, "sidelink: cars that have not reported in full, and may bring adjustments: {}{}\n",
+               fmt::join(cars, ", "),
+               count > cars.size()
+                   ? fmt::format(" and {} more; see the column 'unreported'", count - cars.size())
+                   : "");
+  });
+}
+
+// It prints the statement only if it is given a format.
+Result<int> close_and_report(const QueryClient& client, const Options& options, const std::string& name,
+                             const Period& period, const std::string& format = {}) {
+  if (const Result<> closed = close_period(client, options, name, period); !closed)
+    return unsure(closed.error());
+  const Grouping by{.stream = false, .site = false, .day = false};
+  return with_bill(client, {period.first, period.last}, by, [&](WholeBill& bill) {
+    return name_unreported_cars(bill.lines)
+        .and_then([&] { return format.empty() ? Result<>() : print(bill, {by}, format); })
+        .map([] { return kExitOk; });
   });
 }
 
@@ -80,18 +108,13 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (std::error_code error; !std::filesystem::create_directories(options.archive, error) && error)
     return fail("{}: {}", options.archive.string(), error.message());
 
-  const Grouping by{.stream = false, .site = false, .day = false};
-  if (!options.older_than) {
-    const auto lines = close_period(client, options, options.period, *period, by);
-    if (!lines) return unsure(lines.error());
-    return print(statement_of(*lines, by, {}), shared.format).map([] { return kExitOk; });
-  }
+  if (!options.older_than) return close_and_report(client, options, options.period, *period, shared.format);
   const auto days = days_to_close(client.layout(), today - kOneDay * (*options.older_than + 1), client.ask());
   if (!days) return unsure(days.error());
   if (days->empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
   for (const Day day : *days) {
-    if (const auto lines = close_period(client, options, to_string(day), {day, day}, by); !lines)
-      return unsure(lines.error());
+    if (Result<int> code = close_and_report(client, options, to_string(day), {day, day}); code != kExitOk)
+      return code;
   }
   return kExitOk;
 }

@@ -1,12 +1,68 @@
 #include "cli/ledger_options.h"
 
+#include <fmt/format.h>
+
 #include "cli/operator_files.h"
-#include "ledger/billing/statement.h"
+#include "ledger/billing/sliced_bill.h"
+#include "ledger/losses.h"
 #include "ledger/sqlite/backup.h"
+#include "wire/city_file.h"
 
 namespace sidelink::cli {
 
 using namespace ledger;
+
+namespace {
+
+std::string warning_of(const std::set<AcceptedLoss>& losses) {
+  if (losses.empty()) return {};
+  std::vector<std::string> each;
+  for (const auto& [when, site] : losses)
+    each.push_back(fmt::format("site {} on {}", raw(site), wire::date_of(when)));
+  return fmt::format(
+      "loss was accepted ({}): bytes acknowledged before then are missing if only lost disks held them",
+      fmt::join(each, ", "));
+}
+
+struct Source {
+  Layout layout;
+  AskSite ask;
+  size_t threads = 1;
+  bool is_file = false;  // then a failure to read is bad input, and not an unsure ledger
+};
+
+// Losses are read last, because a relay records one before it answers for what is left.
+Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
+                         const BillUse& use) {
+  WholeBill bill{BillSpool(grouping)};
+  Result<> kept;
+  const auto keep = [&](const std::vector<BillLine>& lines) {
+    return kept = kept.and_then([&] { return bill.lines.add(lines); });
+  };
+  const auto losses =
+      read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads).and_then([&] {
+        return read_losses(source.layout, filter, source.ask, source.threads);
+      });
+  if (!kept) return fail(kept.error());
+  if (!losses) return source.is_file ? Result<int>(fail(losses.error())) : unsure(losses.error());
+  bill.warning = warning_of(*losses);
+  if (!bill.warning.empty()) fmt::print(stderr, "sidelink: {}\n", bill.warning);
+  return use(bill);
+}
+
+Format format_named(const std::string& name) {
+  return name == "csv" ? Format::kCsv : (name == "json" ? Format::kJson : Format::kTable);
+}
+
+Result<> output_fails() { return fail("cannot write the output: {}", std::strerror(errno)); }
+
+Result<> write_output(std::string_view text) {
+  return std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? Result<>() : output_fails();
+}
+
+Result<> flush_output() { return std::fflush(stdout) == 0 ? Result<>() : output_fails(); }
+
+}  // namespace
 
 Result<Filter> filter_of(const LedgerOptions& options) {
   Filter filter;
@@ -39,24 +95,33 @@ int unsure(const Error& error) {
   return kExitFailed;
 }
 
-// Bad input is an error, but a ledger that cannot be sure has an exit code of its own.
-Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping,
-                      const std::function<Result<int>(const std::vector<BillLine>&)>& use) {
+Result<int> with_bill(const QueryClient& client, const Filter& filter, const Grouping& grouping,
+                      const BillUse& use) {
+  return read_and_use({client.layout(), client.ask(), QueryClient::kThreads}, filter, grouping, use);
+}
+
+Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, const BillUse& use) {
   const Result<Filter> filter = filter_of(options);
   if (!filter) return fail(filter.error());
-  if (!options.backup.empty()) return bill_from_backup(options.backup, *filter, grouping).and_then(use);
-  return client_of(options).and_then([&](const QueryClient& client) {
-    const auto lines = client.bill(*filter, grouping);
-    return lines ? use(*lines) : unsure(lines.error());
+  if (options.backup.empty())
+    return client_of(options).and_then(
+        [&](const QueryClient& client) { return with_bill(client, *filter, grouping, use); });
+  return open_backup(options.backup).and_then([&](const AskSite& ask) {
+    return read_and_use({.layout = backup_layout(), .ask = ask, .is_file = true}, *filter, grouping, use);
   });
 }
 
 Result<> print(const Sheet& sheet, const std::string& format) {
-  const std::string text =
-      render(sheet, format == "csv" ? Format::kCsv : (format == "json" ? Format::kJson : Format::kTable));
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0)
-    return fail("cannot write the output: {}", std::strerror(errno));
-  return {};
+  return write_output(render(sheet, format_named(format))).and_then(flush_output);
+}
+
+Result<> print(WholeBill& bill, const StatementForm& form, const std::string& format) {
+  Sheet frame = form.frame(bill.lines.total());
+  frame.warning = bill.warning;
+  const auto rows = [&](const CellsVisitor& visit) {
+    return bill.lines.for_each([&](const BillLine& line) { return visit(form.row(line)); });
+  };
+  return write_sheet(frame, rows, format_named(format), write_output).and_then(flush_output);
 }
 
 // CLI11's own range check lets "nan" through.

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "cli/command.h"
-#include "ledger/billing/sheet.h"
+#include "ledger/billing/bill_spool.h"
+#include "ledger/billing/statement.h"
 #include "ledger/service/query_client.h"
 
 namespace sidelink::cli {
@@ -41,8 +42,20 @@ Result<ledger::Filter> filter_of(const LedgerOptions& options);
 Result<ledger::QueryClient> client_of(const LedgerOptions& options);
 // Prints why the ledger cannot be sure, and gives the exit code for that.
 int unsure(const Error& error);
-Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping,
-                      const std::function<Result<int>(const std::vector<ledger::BillLine>&)>& use);
+
+// A bill that has been read to its end, and so is sure.
+struct WholeBill {
+  ledger::BillSpool lines;
+  std::string warning;  // if loss was ever accepted
+};
+using BillUse = std::function<Result<int>(WholeBill&)>;
+
+// These print the bill's warning, if it has one. The first reads the relays, and the second what the options
+// name.
+Result<int> with_bill(const ledger::QueryClient& client, const ledger::Filter& filter,
+                      const ledger::Grouping& grouping, const BillUse& use);
+Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping, const BillUse& use);
 Result<> print(const ledger::Sheet& sheet, const std::string& format);
+Result<> print(WholeBill& bill, const ledger::StatementForm& form, const std::string& format);
 
 }  // namespace sidelink::cli

@@ -40,9 +40,12 @@ Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& opt
                usage->rows_outside_period, usage->rows_of_totals);
   }
   return with_bill(
-      shared, {.stream = false, .site = false, .day = false}, [&](const std::vector<BillLine>& lines) {
-        const auto [differences, agreeing] =
-            reconcile(lines, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100});
+      shared, {.stream = false, .site = false, .day = false}, [&](WholeBill& bill) -> Result<int> {
+        const Result<std::vector<BillLine>> read = bill.lines.all();
+        if (!read) return fail(read.error());
+        auto [differences, agreeing] =
+            reconcile(*read, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100});
+        differences.warning = bill.warning;
         const size_t count = differences.rows.size();
         fmt::print(stderr, "cars that agree: {}; differences: {}\n", agreeing, count);
         return print(differences, shared.format).map([&] { return count == 0 ? kExitOk : kExitFailed; });

@@ -17,6 +17,7 @@ struct Options {
   std::string city = "city.toml";
   std::string identity = "operator-1.key";
   std::vector<uint16_t> without;
+  bool accept_loss = false;
   double wait_s = 60;
 };
 
@@ -31,6 +32,16 @@ Result<> check_missing(const std::vector<RelayReport>& reports, SiteId site) {
   if (report->status)
     return fail("site {} is running; mend its backhaul, or stop it if it must be done without", raw(site));
   return {};
+}
+
+int refuse_loss(const Options& options) {
+  fmt::print(
+      stderr,
+      "Refused: without site {}, more disks would be lost than the ledger covers, so acknowledged bytes "
+      "could vanish from the bill. Bring a missing site back with its disk. If that is impossible, add "
+      "--accept-loss; every later answer will then say that it may be low.\n",
+      fmt::join(options.without, " and site "));
+  return kExitFailed;
 }
 
 Result<int> run(const Options& options) {
@@ -48,6 +59,7 @@ Result<int> run(const Options& options) {
     fmt::print(stderr, "No relay answers. Start those that you can, with their disks, and run this again.\n");
     return kExitFailed;
   }
+  ledger::WriteOff order{sites};
   const auto give_up = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
   for (; std::ranges::any_of(reports, is_behind); reports = ask_all_relays(client, *member->city)) {
     if (std::chrono::steady_clock::now() >= give_up) {
@@ -56,9 +68,13 @@ Result<int> run(const Options& options) {
                  "they wait for.\n");
       return kExitFailed;
     }
+    if (!order.loss_accepted && past_cover(reports)) {
+      if (!options.accept_loss) return refuse_loss(options);
+      order.loss_accepted = node::Clock().wall();
+    }
     for (const RelayReport& report : reports) {
       if (!is_behind(report)) continue;
-      if (const Result<> told = client.write_off(report.site, sites); !told)
+      if (const Result<> told = client.write_off(report.site, order); !told)
         fmt::print(stderr, "site {}: {}\n", raw(report.site), told.error().message);
     }
     std::this_thread::sleep_for(kPollInterval);
@@ -67,6 +83,8 @@ Result<int> run(const Options& options) {
       "Every relay that answers has caught up. The disk of site {} counts as lost until that site is back, "
       "with it or with an empty folder, or is retired.\n",
       fmt::join(options.without, " and of site "));
+  if (order.loss_accepted)
+    fmt::print("Loss was accepted, and answers now say so. What a returning disk holds will be billed.\n");
   return kExitOk;
 }
 
@@ -75,6 +93,8 @@ Action define(CLI::App& app) {
   app.add_option("--without", options->without, "The missing sites. Each counts as one lost disk")
       ->required()
       ->delimiter(',');
+  app.add_flag("--accept-loss", options->accept_loss,
+               "Go on even if more disks are lost than the ledger covers. Answers say so from then on");
   app.add_option("--city", options->city, "The city file")->capture_default_str();
   app.add_option("--identity", options->identity, "An operator's identity file")->capture_default_str();
   app.add_option("--wait", options->wait_s, "Seconds to wait for the relays to catch up")

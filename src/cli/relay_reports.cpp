@@ -28,4 +28,9 @@ std::vector<RelayReport> ask_all_relays(const ledger::QueryClient& client, const
   return reports;
 }
 
+bool past_cover(const std::vector<RelayReport>& reports) {
+  return std::ranges::any_of(
+      reports, [](const RelayReport& report) { return report.status && report.status->past_cover; });
+}
+
 }  // namespace sidelink::cli

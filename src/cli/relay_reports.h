@@ -18,4 +18,7 @@ struct RelayReport {
 // In the city's order. All are asked at once, so that sixty dead relays take no longer than one.
 std::vector<RelayReport> ask_all_relays(const ledger::QueryClient& client, const wire::City& city);
 
+// Whether doing without the missing sites could lose acknowledged entries.
+bool past_cover(const std::vector<RelayReport>& reports);
+
 }  // namespace sidelink::cli

@@ -52,11 +52,18 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           raw(report.site));
   }
   if (!missing.empty()) {
-    fmt::print(
-        "The ledger cannot be sure without site {}. Start it, with its disk if it has one. If it cannot be "
-        "back "
-        "soon, count that disk as lost:\n  sidelink recover --without {}\n",
-        fmt::join(missing, " and site "), fmt::join(missing, ","));
+    fmt::print("The ledger cannot be sure without site {}. Start it, with its disk if it has one.\n",
+               fmt::join(missing, " and site "));
+    if (past_cover(reports)) {
+      fmt::print(
+          "Keep those disks: too many others are lost, so they may have the only copies of some entries.\n");
+    } else {
+      fmt::print(
+          "If it cannot be back soon, and no relay's disk was put back to an older copy, count its disk as "
+          "lost:\n"
+          "  sidelink recover --without {}\n",
+          fmt::join(missing, ","));
+    }
   }
   if (city.homes_per_domain >= ledger::layout_of(city).majority())
     fmt::print(

@@ -5,6 +5,8 @@
 namespace sidelink::ledger {
 namespace {
 
+constexpr size_t kPackedLineBytes = 16;  // about what a line or an entry takes in the payload of a closed day
+
 Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& question) {
   std::vector<KeyRange> ranges(question.car_days.size());
   std::ranges::transform(question.car_days, ranges.begin(),
@@ -15,13 +17,15 @@ Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& 
   const auto first = std::max(filter.day_first, Filter{}.day_first);
   const auto last = std::min(filter.day_last, Filter{}.day_last);
   if (first > last) return ranges;
-  const auto key = [&](std::chrono::sys_days day) {
-    return car_day_key(question.shard, filter.section, day, filter.car.value_or(CarId{}));
+  const auto key = [&](std::chrono::sys_days day, CarId car = {}) {
+    return car_day_key(question.shard, filter.section, day, filter.car.value_or(car));
   };
   const KeyRange period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
-  if (!filter.car) return std::vector{period};
+  if (!filter.car && !filter.sliced()) return std::vector{period};
   return store.days(period).map([&](const std::vector<RowKey>& days) {
-    for (const RowKey& day : days) ranges.push_back(branch(key(day.day()), Level::kCar));
+    for (const RowKey& day : days)
+      ranges.push_back(
+          {key(day.day(), filter.car_first), branch(key(day.day(), filter.car_last), Level::kCar).last});
     return ranges;
   });
 }
@@ -53,6 +57,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
       car_day_last = car_day.last;
     }
     answer.car_days.back().summary.digest ^= digest(row);
+    answer.car_days.back().weight += 1 + row.payload.size() / kPackedLineBytes;
     if (question.want == Question::Want::kLines) bill.add(row);
   });
   if (!scanned) return fail(scanned.error());

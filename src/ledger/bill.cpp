@@ -21,13 +21,18 @@ std::chrono::sys_days first_of_month(std::chrono::sys_days day) {
   return date.year() / date.month() / 1;
 }
 
-// Everything in a line that adds up. Those that are seldom zero come first.
+// Everything in a line that adds up. The order is that of stored statements.
 template <typename Line>
 auto figures_of(Line& line) {
-  return std::array{&line.billed.up,     &line.billed.down,        &line.by_cars.up, &line.by_cars.down,
-                    &line.by_relays.up,  &line.by_relays.down,     &line.video.due,  &line.video.shown,
-                    &line.video.rescued, &line.video.stream_bytes, &line.disputed,   &line.unreported,
-                    &line.unbilled,      &line.adjustment,         &line.open};
+  const std::array first{&line.billed.up,     &line.billed.down,        &line.by_cars.up, &line.by_cars.down,
+                         &line.by_relays.up,  &line.by_relays.down,     &line.video.due,  &line.video.shown,
+                         &line.video.rescued, &line.video.stream_bytes, &line.disputed,   &line.unreported,
+                         &line.unbilled,      &line.adjustment,         &line.open};
+  std::array<decltype(&line.open), first.size() + kVideoCounts.size() - kVideoCountsOfFormat2> all{};
+  auto next = std::ranges::copy(first, all.begin()).out;
+  for (const auto count : std::span(kVideoCounts).subspan(kVideoCountsOfFormat2))
+    *next++ = &(line.video.*count);
+  return all;
 }
 
 // Its own inverse. What each end counted is close to what is billed, and so becomes a small number.
@@ -56,6 +61,27 @@ void get_figures(ByteReader& in, BillLine& line) {
   toggle_against_billed(line);
 }
 
+void put_line(ByteWriter& out, const BillLine& line) {
+  out.put(line.car);
+  out.put_varint(raw(line.stream));
+  out.put(line.site);
+  out.put_varint(line.day.time_since_epoch().count());
+  put_figures(out, line);
+}
+
+BillLine get_line(ByteReader& in) {
+  BillLine line{in.get<CarId>(), StreamId{in.get_varint()}, in.get<SiteId>(),
+                std::chrono::sys_days{std::chrono::days(static_cast<uint32_t>(in.get_varint()))}};
+  get_figures(in, line);
+  return line;
+}
+
+void add_figures(BillLine& sum, const BillLine& part) {
+  const auto sums = figures_of(sum);
+  const auto parts = figures_of(part);
+  for (size_t i = 0; i < sums.size(); ++i) *sums[i] += *parts[i];
+}
+
 BillLine growth(const BillLine& before, BillLine after) {
   const auto old = figures_of(before);
   const auto figures = figures_of(after);
@@ -79,7 +105,7 @@ void Bill::add(const Row& row) {
   } else {
     add_to(key.side == Side::kCar ? leg_->by_cars : leg_->by_relays, {row.up, row.down});
   }
-  for (const auto count : kVideoCounts) leg_->video.*count += row.video.*count;
+  leg_->video += row.video;
 }
 
 void Bill::close_leg() {
@@ -101,10 +127,8 @@ void Bill::add(const BillLine& line) {
   if (grouping_.site) group.site = line.site;
   if (grouping_.month) group.day = first_of_month(line.day);
   if (grouping_.day) group.day = line.day;
-  BillLine& sum = lines_.try_emplace({group.car, group.day, group.stream, group.site}, group).first->second;
-  const auto sums = figures_of(sum);
-  const auto parts = figures_of(line);
-  for (size_t i = 0; i < sums.size(); ++i) *sums[i] += *parts[i];
+  add_figures(lines_.try_emplace({group.car, group.day, group.stream, group.site}, group).first->second,
+              line);
 }
 
 std::vector<BillLine> Bill::take() {

@@ -21,6 +21,11 @@ inline constexpr uint64_t kUnreportedBytes = 1000;
 void put_figures(ByteWriter& out, BillLine line);
 void get_figures(ByteReader& in, BillLine& line);
 
+// A whole line.
+void put_line(ByteWriter& out, const BillLine& line);
+BillLine get_line(ByteReader& in);
+
+void add_figures(BillLine& sum, const BillLine& part);
 // `after`, with each figure lessened by what it was before.
 BillLine growth(const BillLine& before, BillLine after);
 
@@ -32,6 +37,7 @@ class Bill {
 
   void add(const Row& row);  // entries, or a statement's rows, in key order and each once
   void add(const BillLine& line);
+  size_t size() const { return lines_.size(); }
   // Gives the lines in order of (car, day, stream, site), and starts again.
   std::vector<BillLine> take();
 

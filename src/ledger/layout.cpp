@@ -130,6 +130,7 @@ Bytes encode_details(const Membership& membership) {
     out.put(known.site);
     out.put(known.incarnation);
   }
+  if (membership.unfilled) out.put(uint8_t{1});
   return bytes;
 }
 
@@ -137,7 +138,8 @@ void decode_details(ByteReader& in, Membership& membership) {
   for (auto* homes : {&membership.current_homes, &membership.previous_homes}) {
     for (auto count = in.get<uint16_t>(); count > 0; --count) homes->push_back(in.get<SiteId>());
   }
-  while (in.remaining() > 0) membership.incarnations.push_back({in.get<SiteId>(), in.get<Incarnation>()});
+  while (in.remaining() > 1) membership.incarnations.push_back({in.get<SiteId>(), in.get<Incarnation>()});
+  membership.unfilled = in.remaining() > 0 && in.get<uint8_t>() != 0;
 }
 
 Result<Membership> change_membership(const Membership& known, const Layout& next) {
@@ -148,8 +150,8 @@ Result<Membership> change_membership(const Membership& known, const Layout& next
         "divide it, or name no domains",
         next.crowded_domain());
   }
-  const Membership changing{next.sites(), known.current, next.moved_homes(), known.current_homes,
-                            known.incarnations};
+  const Membership changing{next.sites(),        known.current,      next.moved_homes(),
+                            known.current_homes, known.incarnations, known.unfilled};
   if (known.current.empty()) return changing;
   if (next.sites() == known.current && changing.current_homes == known.current_homes) return known;
   if (!known.previous.empty() &&

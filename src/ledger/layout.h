@@ -68,6 +68,7 @@ struct Membership {
   std::vector<SiteId> current_homes;
   std::vector<SiteId> previous_homes;
   std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
+  bool unfilled = false;                      // the file began empty, and has not caught up since
 
   std::optional<Layout> previous_layout() const;
   void finish_change();

@@ -92,7 +92,7 @@ struct Agreement {
 absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {
   absl::btree_map<RowKey, Agreement> agreements;
   for (const Answer& answer : answers) {
-    for (const auto& [summary, lines] : answer.car_days) {
+    for (const auto& [summary, lines, weight] : answer.car_days) {
       Agreement& agreement = agreements.try_emplace(summary.key, Agreement{summary.digest, 0}).first->second;
       if (agreement.digest == summary.digest) ++agreement.homes;
     }
@@ -134,7 +134,7 @@ Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& q
   if (!answers) return fail(answers.error());
   const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
   Bill bill(question.grouping, question.filter.site);
-  for (const auto& [summary, lines] : answers->front().car_days) {
+  for (const auto& [summary, lines, weight] : answers->front().car_days) {
     if (agreements.at(summary.key).homes < answers->size()) continue;
     for (const BillLine& line : lines) bill.add(line);
   }

@@ -21,6 +21,11 @@ struct Filter {
   Section section = Section::kEntries;
   // The ids of statements, ascending. It leaves out the entries of their days, and, if any, other statements.
   std::vector<StreamId> closed{};
+  // Only the cars from the first to the last. A large bill is read in such slices.
+  CarId car_first{};
+  CarId car_last{UINT32_MAX};
+
+  bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
   // A stream is filed under each day on which it ran, so the day in its id does not count.
   bool admits(StreamId of, SiteId at) const {
@@ -85,6 +90,7 @@ struct Answer {
   struct CarDay {
     Summary summary;
     std::vector<BillLine> lines;
+    uint64_t weight = 0;  // about the most lines that its rows can make
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
   std::vector<Row> rows;         // for kRows

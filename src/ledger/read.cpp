@@ -4,6 +4,7 @@
 
 #include "ledger/bill.h"
 #include "ledger/late_entries.h"
+#include "ledger/losses.h"
 #include "ledger/packing.h"
 
 namespace sidelink::ledger {
@@ -42,6 +43,7 @@ class ShardReader {
   const Filter& filter() const { return question_.filter; }
 
   void add(const BillLine& line) {
+    if (line.car < filter().car_first || line.car > filter().car_last) return;
     if (filter().admits(line.stream, line.site)) bill_.add(line);
   }
 
@@ -115,6 +117,8 @@ class ShardReader {
   Bill bill_;
 };
 
+}  // namespace
+
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
@@ -141,8 +145,6 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
   }
   return fail(days.error());
 }
-
-}  // namespace
 
 Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
                                     std::launch launch) {
@@ -186,7 +188,7 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
     return take_in_turn(ballots);
   };
   return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
-    for (auto section = raw(filter.section); section <= raw(Section::kDetails); ++section) {
+    for (auto section = raw(filter.section); section <= raw(Section::kStandings); ++section) {
       Question question{layout.fingerprint(), shard, filter};
       question.filter.section = Section{section};
       Result<> read = Section{section} == Section::kBallots
@@ -194,7 +196,7 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
                           : read_rows(layout, question, ask, take_in_turn);
       if (!read) return read;
     }
-    return {};
+    return read_loss_rows(layout, shard, ask, take_in_turn);
   });
 }
 

@@ -33,9 +33,24 @@ size_t varint_bytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7
 size_t extra_bytes(const Row& row) {
   if (!has_extra(row)) return 0;
   if (!row.payload.empty()) return varint_bytes(row.payload.size()) + row.payload.size();
-  size_t size = 0;
-  for (const auto count : kVideoCounts) size += varint_bytes(row.video.*count);
-  return size;
+  size_t size = 1;
+  uint64_t present = 0;
+  for (size_t i = 0; i < kVideoCounts.size(); ++i) {
+    const uint64_t count = row.video.*kVideoCounts[i];
+    if (count == 0) continue;
+    size += varint_bytes(count);
+    present |= uint64_t{1} << i;
+  }
+  return size + varint_bytes(present);
+}
+
+// Format 2 stored four counts, which begin with the frames due and shown. No frame is shown unless one was
+// due, so a zero and then another number mark what put_video() has written.
+Video get_stored_video(ByteReader& in) {
+  const uint64_t first = in.get_varint();
+  const uint64_t second = in.get_varint();
+  if (first == 0 && second != 0) return get_video(in, second);
+  return {first, second, in.get_varint(), in.get_varint()};
 }
 
 constexpr uint64_t kStreamRest = (uint64_t{1} << 48) - 1;
@@ -92,7 +107,8 @@ EntryKey to_entry_key(const RowKey& key) {
 }
 
 Row to_row(const LedgerEntry& entry) {
-  Row row{to_key(entry.key), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
+  const Section section = entry.key.side == Side::kStanding ? Section::kStandings : Section::kEntries;
+  Row row{to_key(entry.key, section), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
   for (const auto count : kVideoCounts) row.video.*count = std::min(entry.video.*count, kTotalMax);
   return row;
 }
@@ -104,7 +120,14 @@ uint64_t digest(const Row& row) {
   uint64_t value = raw(row.key.section());
   for (const uint64_t part : {high, middle, low, row.up, row.down}) value = mix(value ^ part);
   if (row.video != Video{}) {
-    for (const auto count : kVideoCounts) value = mix(value ^ row.video.*count);
+    for (size_t i = 0; i < kVideoCounts.size(); ++i) {
+      const uint64_t count = row.video.*kVideoCounts[i];
+      if (i < kVideoCountsOfFormat2) {
+        value = mix(value ^ count);
+      } else if (count != 0) {
+        value = mix(value ^ count ^ uint64_t{i} << 56);
+      }
+    }
   }
   return row.payload.empty() ? value : XXH3_64bits_withSeed(row.payload.data(), row.payload.size(), value);
 }
@@ -159,14 +182,15 @@ void put_extra(ByteWriter& out, const Row& row) {
     out.put_varint(row.payload.size());
     out.put_bytes(row.payload);
   } else if (has_extra(row)) {
-    for (const auto count : kVideoCounts) out.put_varint(row.video.*count);
+    out.put_varint(0);
+    put_video(out, row.video);
   }
 }
 
 void get_extra(ByteReader& in, Row& row) {
   if (row.key.section() == Section::kEntries) {
+    row.video = get_stored_video(in);
     for (const auto count : kVideoCounts) {
-      row.video.*count = in.get_varint();
       if (row.video.*count > kTotalMax) in.reject();
     }
   } else {
@@ -196,8 +220,11 @@ std::vector<Row> get_rows(ByteReader& in) {
     row.down = in.get_varint();
     if (up_and_extra % 2 == 1) get_extra(in, row);
     const EntryKey key = to_entry_key(row.key);
-    const bool at_home = row.key.section() == Section::kBallots || shard_of(key.car) == row.key.shard();
-    if (!at_home || row.key.section() > Section::kDetails || key.side > Side::kUnbilled ||
+    const Section section = row.key.section();
+    const bool at_home =
+        section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
+    const Side side_max = section == Section::kStandings ? Side::kStanding : Side::kUnbilled;
+    if (!at_home || section > Section::kLosses || key.side > side_max ||
         std::max(row.up, row.down) > kTotalMax)
       in.reject();
   }

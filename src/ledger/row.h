@@ -30,6 +30,8 @@ enum class Section : uint8_t {
   kBallots,     // the ballots by which a day is closed
   kStatements,  // the lines of closed days, packed
   kDetails,     // the entries from which those were made, packed
+  kStandings,   // each car's credential and software, as it last reported them
+  kLosses,      // see losses.h
 };
 
 struct RowKey {
@@ -62,8 +64,6 @@ KeyRange branch(const RowKey& key, Level level);
 KeyRange shard_range(Shard shard);
 // The first key past the branch, or none at the end of all keys.
 std::optional<RowKey> key_after(const RowKey& key, Level level);
-
-inline constexpr std::array kVideoCounts{&Video::due, &Video::shown, &Video::rescued, &Video::stream_bytes};
 
 struct Row {
   RowKey key;

@@ -6,6 +6,7 @@ namespace sidelink::ledger {
 
 void Sweeper::note_written(const RowKey& key) {
   const Shard shard = key.shard();
+  if (key.section() == Section::kStandings) return;
   if (key.section() != Section::kEntries) {
     details_due_.set(shard);
     entries_due_.set(shard);

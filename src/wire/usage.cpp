@@ -16,27 +16,35 @@ uint64_t get_total(ByteReader& in) {
   return total;
 }
 
+// The frames missed travel in place of those shown, because they are fewer.
+Video swap_shown_and_missed(Video video) {
+  video.shown = video.due - video.shown;
+  return video;
+}
+
+Video get_reported_video(ByteReader& in) {
+  const Video video = swap_shown_and_missed(get_video(in));
+  const auto too_large = [&](const auto count) { return video.*count > kTotalMax; };
+  if (std::ranges::any_of(kVideoCounts, too_large) || video.shown > video.due ||
+      std::max(video.rescued, video.narrow) > video.shown)
+    in.reject();
+  return video;
+}
+
 ReportEntry get_entry(ByteReader& in, StreamId stream) {
   bool has_stream = false;
   bool has_writer = false;
   bool has_day = false;
-  bool has_frames = false;
-  bool has_stream_bytes = false;
+  bool has_video = false;
   bool is_relays = false;
-  get_flags(in, has_stream, has_writer, has_day, has_frames, has_stream_bytes, is_relays);
+  get_flags(in, has_stream, has_writer, has_day, has_video, is_relays);
   if (has_stream) stream = in.get<StreamId>();
   if (has_day) stream = on_day(stream, Day{std::chrono::days{in.get<uint16_t>()}});
   ReportEntry entry{.stream = stream, .site = in.get<SiteId>()};
   if (has_writer) entry.writer = in.get<WriterId>();
   entry.up = get_total(in);
   entry.down = get_total(in);
-  if (has_frames) {
-    entry.video.due = get_total(in);
-    entry.video.shown = entry.video.due - get_total(in);
-    entry.video.rescued = get_total(in);
-    if (entry.video.shown > entry.video.due || entry.video.rescued > entry.video.shown) in.reject();
-  }
-  if (has_stream_bytes) entry.video.stream_bytes = get_total(in);
+  if (has_video) entry.video = get_reported_video(in);
   if (is_relays) {
     entry.side = Side::kRelay;
     if (!has_writer || entry.up > 0 || entry.video != Video{}) in.reject();
@@ -47,8 +55,7 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
 void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   const bool has_stream = !same_stream(entry.stream, stream);
   const bool has_day = !has_stream && entry.stream != stream;
-  const Video& video = entry.video;
-  put_flags(out, has_stream, entry.writer.has_value(), has_day, video.due > 0, video.stream_bytes > 0,
+  put_flags(out, has_stream, entry.writer.has_value(), has_day, entry.video != Video{},
             entry.side == Side::kRelay);
   if (has_stream) out.put(entry.stream);
   if (has_day) out.put(static_cast<uint16_t>(day_of(entry.stream).time_since_epoch().count()));
@@ -56,12 +63,7 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   if (entry.writer) out.put(*entry.writer);
   out.put_varint(entry.up);
   out.put_varint(entry.down);
-  if (video.due > 0) {
-    out.put_varint(video.due);
-    out.put_varint(video.due - video.shown);
-    out.put_varint(video.rescued);
-  }
-  if (video.stream_bytes > 0) out.put_varint(video.stream_bytes);
+  if (entry.video != Video{}) put_video(out, swap_shown_and_missed(entry.video));
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ TEST(Statement, PrintsLinesWithTheirCost) {
                                         .adjustment = 4,
                                         .open = 3},
                                        {.car = CarId{8}, .day = 2027y / 1 / 1, .billed = {0, 1'000'000'000}}};
-  const Sheet sheet = statement_of(lines, {.stream = false, .site = false, .day = false, .month = true}, 2.5);
+  const Sheet sheet =
+      statement_of(lines, {{.stream = false, .site = false, .day = false, .month = true}, 2.5});
   EXPECT_EQ(render(sheet, Format::kCsv),
             "car,month,up_bytes,down_bytes,bytes,cost,counted_by_cars,counted_by_relays,disputed,"
             "unreported,open_bytes,adjustment_bytes,unbilled_bytes\n"
@@ -38,7 +39,7 @@ TEST(Statement, PrintsLinesWithTheirCost) {
       HasSubstr(R"("total":{"up_bytes":1500000000,"down_bytes":1500000000,"bytes":3000000000,"cost":7.5,)"));
   EXPECT_THAT(render(sheet, Format::kTable),
               testing::ContainsRegex("total +1500000000 +1500000000 +3000000000 +7.5"));
-  EXPECT_THAT(render(statement_of({}, {}, {}), Format::kJson), HasSubstr(R"("bytes":0)"));
+  EXPECT_THAT(render(statement_of({}, {}), Format::kJson), HasSubstr(R"("bytes":0)"));
 }
 
 }  // namespace

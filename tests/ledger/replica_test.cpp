@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ledger/losses.h"
 #include "ledger/model_city.h"
 
 namespace sidelink::ledger {
@@ -318,6 +319,45 @@ TEST(MissingSite, NoMoreAreDoneWithoutThanDisksMayBeLost) {
   for (auto& [id, node] : city.nodes)
     ASSERT_TRUE(!node.replica || node.replica->write_off(missing).has_value());
   EXPECT_FALSE(comes_up(city, 5s));
+}
+
+TEST(MissingSite, AnEmptiedDiskCountsAgainstTheCoverUntilTheLossIsAccepted) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  for (const size_t i : {3, 4}) city.stop(site(i));
+  ASSERT_TRUE(saves(city, site(0), many_entries(100)));
+  const std::array missing{site(1), site(2)};
+  for (const SiteId id : missing) city.stop(id);
+  restart_empty(city, site(0));
+  city.run_for(1s);
+  city.stop(site(0));  // its file is no longer new when it starts again, but it is just as empty
+  const std::array left{site(0), site(3), site(4)};
+  for (const SiteId id : left) ASSERT_TRUE(city.start(id));
+  city.run_for(3s);
+  for (const SiteId id : left) ASSERT_TRUE(city.nodes[id].replica->write_off(missing));
+  city.run_for(3s);
+  for (const SiteId id : left) {
+    EXPECT_TRUE(city.nodes[id].replica->status().past_cover);
+    EXPECT_EQ(city.nodes[id].replica->status().shards_caught_up, 0);
+  }
+
+  const WallTime when{1'800'000'000s};
+  // The command repeats its word too, since an empty relay learns of the missing sites' lives only meanwhile.
+  for (int round = 0; round < 2; ++round) {
+    for (const SiteId id : left) ASSERT_TRUE(city.nodes[id].replica->write_off(missing, when));
+    city.run_for(1s);
+  }
+  ASSERT_TRUE(city.all_ready());
+  const auto losses = [&] {
+    return read_losses(Layout(first_sites(5)), {.car = CarId{7}}, city.ask()).value();
+  };
+  const std::set<AcceptedLoss> recorded{{when, site(1)}, {when, site(2)}};
+  EXPECT_EQ(losses(), recorded);
+  for (const SiteId id : missing) ASSERT_TRUE(city.start(id));
+  city.run_for(45s);
+  EXPECT_EQ(count_entries(city, first_sites(5)).value(), 100);
+  EXPECT_EQ(losses(), recorded);
 }
 
 TEST(Replica, AnIdleRelaysTrafficDoesNotGrowWithTheCity) {

@@ -16,16 +16,14 @@ bool is_undated(const EntryKey& key) { return day_of(key.stream) == wire::kNoDay
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
-  return totals.up + totals.down + totals.video.due + totals.video.shown + totals.video.stream_bytes;
+  return totals.up + totals.down + totals.video.due + totals.video.shown + totals.video.stream_bytes +
+         totals.video.stream_spend;
 }
 
 void add_to(auto& totals, const LedgerEntry& entry) {
   totals.up += entry.up;
   totals.down += entry.down;
-  totals.video.due += entry.video.due;
-  totals.video.shown += entry.video.shown;
-  totals.video.rescued += entry.video.rescued;
-  totals.video.stream_bytes += entry.video.stream_bytes;
+  totals.video += entry.video;
 }
 
 // The key of the relay's entry for the same leg.

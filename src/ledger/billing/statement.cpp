@@ -15,10 +15,12 @@ std::chrono::sys_days from_civil(absl::CivilDay day) {
   return std::chrono::sys_days{std::chrono::days{day - kEpoch}};
 }
 
+constexpr size_t kFieldsMax = 20;
 using Field = std::pair<const char*, Cell>;
 
 std::vector<Field> names_of(const BillLine& line, const Grouping& by) {
   std::vector<Field> fields;
+  fields.reserve(kFieldsMax);
   if (by.car) fields.emplace_back("car", uint64_t{raw(line.car)});
   if (by.month) fields.emplace_back("month", absl::FormatCivilTime(absl::CivilMonth(to_civil(line.day))));
   if (by.day) fields.emplace_back("day", absl::FormatCivilTime(to_civil(line.day)));
@@ -28,8 +30,7 @@ std::vector<Field> names_of(const BillLine& line, const Grouping& by) {
   return fields;
 }
 
-std::vector<Field> fields_of(const BillLine& line, const Grouping& by, std::optional<double> price_per_gb) {
-  std::vector<Field> fields = names_of(line, by);
+void add_bill_fields(std::vector<Field>& fields, const BillLine& line, std::optional<double> price_per_gb) {
   fields.emplace_back("up_bytes", line.billed.up);
   fields.emplace_back("down_bytes", line.billed.down);
   fields.emplace_back("bytes", line.billed.total());
@@ -42,49 +43,55 @@ std::vector<Field> fields_of(const BillLine& line, const Grouping& by, std::opti
   fields.emplace_back("open_bytes", line.open);
   fields.emplace_back("adjustment_bytes", line.adjustment);
   fields.emplace_back("unbilled_bytes", line.unbilled);
-  return fields;
 }
 
 Cell ratio(double part, uint64_t whole) {
   return whole == 0 ? Cell{} : Money{part / static_cast<double>(whole)};
 }
 
-std::vector<Field> video_fields_of(const BillLine& line, const Grouping& by,
-                                   std::optional<double> price_per_gb, double budget_share) {
+void add_main_cause(std::vector<Field>& fields, const Video& video, uint64_t missed) {
+  const std::array causes{
+      std::pair{video.missed_cap, "cap"},           std::pair{video.missed_slow_cell, "slow_cell"},
+      std::pair{video.missed_no_relay, "no_relay"}, std::pair{video.missed_full_channel, "full_channel"},
+      std::pair{video.missed_camera, "camera"},     std::pair{video.missed_repairs_off, "repairs_off"}};
+  const auto [frames, name] = std::ranges::max(causes, {}, [](const auto& cause) { return cause.first; });
+  fields.emplace_back("main_cause", frames == 0 ? Cell{} : Cell{name});
+  fields.emplace_back("main_cause_share", frames == 0 ? Cell{} : ratio(static_cast<double>(frames), missed));
+}
+
+// The cap is on all of a stream's cars together. A line of one car has only that car's bytes, so there the
+// sender's count of the whole stream stands in for them.
+Cell cap_used(const BillLine& line, const StatementForm& form) {
+  const bool by_car = form.grouping.car || form.one_car;
+  if (by_car && line.video.stream_spend == 0 && line.billed.total() > 0) return {};  // as from release 0.2.0
+  const auto bytes = static_cast<double>(by_car ? line.video.stream_spend : line.billed.total());
+  return ratio(bytes / form.budget_share.value_or(1), line.video.stream_bytes);
+}
+
+void add_video_fields(std::vector<Field>& fields, const BillLine& line, const StatementForm& form) {
   const Video& video = line.video;
   const uint64_t missed = video.due - std::min(video.shown, video.due);
-  const auto bytes = static_cast<double>(line.billed.total());
-  std::vector<Field> fields = names_of(line, by);
   fields.emplace_back("frames_due", video.due);
   fields.emplace_back("frames_missed", missed);
   fields.emplace_back("missed_share", ratio(static_cast<double>(missed), video.due));
   fields.emplace_back("frames_rescued", video.rescued);
   fields.emplace_back("stream_bytes", video.stream_bytes);
   fields.emplace_back("bytes", line.billed.total());
-  fields.emplace_back("cap_used_share", ratio(bytes / budget_share, video.stream_bytes));
+  fields.emplace_back("cap_used_share", cap_used(line, form));
   Cell& per_rescued = fields.emplace_back("bytes_per_rescued_frame", std::monostate{}).second;
   if (video.rescued > 0) per_rescued = line.billed.total() / video.rescued;
-  if (price_per_gb)
-    fields.emplace_back("cost_per_1000_rescued", ratio(bytes * *price_per_gb / 1e6, video.rescued));
-  return fields;
+  if (form.price_per_gb) {
+    const double cost_of_1000 = static_cast<double>(line.billed.total()) * *form.price_per_gb / 1e6;
+    fields.emplace_back("cost_per_1000_rescued", ratio(cost_of_1000, video.rescued));
+  }
+  fields.emplace_back("narrow_share", ratio(static_cast<double>(video.narrow), video.shown));
+  add_main_cause(fields, video, missed);
 }
 
-template <typename Fields>
-Sheet sheet_of(const std::vector<BillLine>& lines, const Grouping& grouping, Fields fields) {
-  Sheet sheet;
-  Bill total(Grouping{false, false, false, false, false});
-  total.add(BillLine{});
-  for (const BillLine& line : lines) {
-    std::vector<Cell>& row = sheet.rows.emplace_back();
-    for (auto& [name, cell] : fields(line)) row.push_back(std::move(cell));
-    total.add(line);
-  }
-  for (auto& [name, cell] : fields(total.take().front())) {
-    sheet.columns.emplace_back(name);
-    sheet.total.push_back(std::move(cell));
-  }
-  std::fill_n(sheet.total.begin(), names_of({}, grouping).size(), Cell{});
-  return sheet;
+std::vector<Field> fields_of(const BillLine& line, const StatementForm& form) {
+  std::vector<Field> fields = names_of(line, form.grouping);
+  form.budget_share ? add_video_fields(fields, line, form) : add_bill_fields(fields, line, form.price_per_gb);
+  return fields;
 }
 
 }  // namespace
@@ -115,17 +122,33 @@ Result<StreamId> parse_stream(std::string_view text) {
   return StreamId{*value};
 }
 
-Sheet statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
-                   std::optional<double> price_per_gb) {
-  return sheet_of(lines, grouping,
-                  [&](const BillLine& line) { return fields_of(line, grouping, price_per_gb); });
+Sheet StatementForm::frame(const BillLine& total) const {
+  // The total of all cars has all of each stream's bytes.
+  StatementForm summed = *this;
+  summed.grouping = {false, false, false, false, false};
+  Sheet sheet;
+  for (const auto& [name, cell] : names_of({}, grouping)) sheet.columns.emplace_back(name);
+  sheet.total.resize(sheet.columns.size());
+  for (auto& [name, cell] : fields_of(total, summed)) {
+    sheet.columns.emplace_back(name);
+    sheet.total.push_back(std::move(cell));
+  }
+  return sheet;
 }
 
-Sheet video_statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
-                         std::optional<double> price_per_gb, double budget_share) {
-  return sheet_of(lines, grouping, [&](const BillLine& line) {
-    return video_fields_of(line, grouping, price_per_gb, budget_share);
-  });
+std::vector<Cell> StatementForm::row(const BillLine& line) const {
+  std::vector<Field> fields = fields_of(line, *this);
+  std::vector<Cell> cells(fields.size());
+  std::ranges::transform(fields, cells.begin(), [](Field& field) { return std::move(field.second); });
+  return cells;
+}
+
+Sheet statement_of(const std::vector<BillLine>& lines, const StatementForm& form) {
+  BillLine total;
+  for (const BillLine& line : lines) add_figures(total, line);
+  Sheet sheet = form.frame(total);
+  for (const BillLine& line : lines) sheet.rows.push_back(form.row(line));
+  return sheet;
 }
 
 }  // namespace sidelink::ledger

@@ -16,12 +16,18 @@ struct Period {
 Result<Period> parse_period(std::string_view text);    // a UTC day, 2027-01-05, or a month, 2027-01
 Result<StreamId> parse_stream(std::string_view text);  // as statement_of() prints it
 
-// The price is for 10^9 bytes. Without one there is no column for the cost.
-Sheet statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
-                   std::optional<double> price_per_gb);
+// What a statement shows of each line.
+struct StatementForm {
+  Grouping grouping;
+  std::optional<double> price_per_gb;  // for 10^9 bytes. Without one there is no column for the cost
+  // If given, it shows what viewers got for those bytes. This is the cap, as a share of stream bytes.
+  std::optional<double> budget_share;
+  bool one_car = false;  // the bill leaves out the other cars of its streams
 
-// What viewers got for those bytes. `budget_share` is the cap, as a share of stream bytes.
-Sheet video_statement_of(const std::vector<BillLine>& lines, const Grouping& grouping,
-                         std::optional<double> price_per_gb, double budget_share);
+  Sheet frame(const BillLine& total) const;  // the columns and the total, with no rows
+  std::vector<Cell> row(const BillLine& line) const;
+};
+
+Sheet statement_of(const std::vector<BillLine>& lines, const StatementForm& form);
 
 }  // namespace sidelink::ledger

@@ -14,7 +14,9 @@ class RelayWithLedger {
                                                         WallTime wall, Instant now);
   // The same for a city file read again. After an error the old city stays in force.
   Result<> set_city(const std::shared_ptr<const wire::City>& city, Instant now);
-  Result<> write_off(std::span<const SiteId> sites) { return replica_->write_off(sites); }
+  Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
+    return replica_->write_off(sites, loss_accepted);
+  }
 
   void on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now) {
     relay_.on_datagram(from, datagram, arrived, now);

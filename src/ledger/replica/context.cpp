@@ -8,6 +8,7 @@ Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
       layout(std::move(initial)),
       store_(store),
       generation_(store.generation()) {
+  began_unfilled = store.membership().unfilled || store.membership().current.empty();
   const std::vector<SiteIncarnation> lives = store.membership().incarnations;
   const auto own = std::ranges::find(lives, self, &SiteIncarnation::site);
   renew(own == lives.end() ? Incarnation{} : own->incarnation);

@@ -50,7 +50,8 @@ class Context {
 
   bool ready() const { return caught_up == layout.shards_of(self); }
   bool disk_lost() const {
-    return store_.file_state() == FileState::kDamaged || (store_.file_state() == FileState::kNew && !ready());
+    const FileState file = store_.file_state();
+    return file == FileState::kDamaged || ((file == FileState::kNew || began_unfilled) && !ready());
   }
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
@@ -59,7 +60,8 @@ class Context {
   Entropy& entropy;
   Layout layout;
   Incarnation incarnation{};
-  ShardSet caught_up;  // the shards for which this replica votes and answers
+  ShardSet caught_up;           // the shards for which this replica votes and answers
+  bool began_unfilled = false;  // the file had never caught up when this run began
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;

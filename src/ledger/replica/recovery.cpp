@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/losses.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -31,7 +33,8 @@ void Recovery::restart(std::optional<Layout> previous) {
   next_plan_ = kLongAgo;
 }
 
-void Recovery::write_off(SiteId site) {
+void Recovery::write_off(SiteId site, std::optional<WallTime> loss_accepted) {
+  loss_accepted_ = loss_accepted;
   written_off_[site] = roster_.incarnation_of(site);
   plan_again();
 }
@@ -111,26 +114,55 @@ bool Recovery::is_written_off(SiteId site) const {
 
 bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
 
-bool Recovery::can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const {
+bool Recovery::within_cover(Shard shard, const std::vector<SiteId>& absent) const {
+  const size_t others_lost = std::ranges::count_if(context_.layout.homes(shard), [&](SiteId home) {
+    return std::ranges::count(absent, home) == 0 && roster_.lost_disk(home, shard);
+  });
+  return absent.size() + others_lost <= context_.layout.losses_covered();
+}
+
+bool Recovery::can_do_without(Shard shard, const std::vector<SiteId>& sites) const {
   if (sites.empty()) return true;
   if (std::ranges::any_of(sites, [&](SiteId site) { return roster_.reachable(site); })) return false;
   const size_t covered = context_.layout.losses_covered();
-  if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }))
-    return sites.size() <= covered;
-  return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress.moving &&
+  if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }) &&
+      (loss_accepted_ || within_cover(shard, sites)))
+    return true;
+  return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress_[shard].moving &&
          out_of_patience();
 }
 
-bool Recovery::has_merged_enough(const Progress& progress, const std::vector<SiteId>& sources) {
+bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources) {
+  const Progress& progress = progress_[shard];
   if (progress.vouched.size() >= context_.layout.majority()) return true;
-  if (!can_do_without(progress, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
+  if (!can_do_without(shard, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
     return false;
   if (!progress.vouched.empty() || roster_.reaches_most_of_city()) return true;
   out_of_patience() ? roster_.watch_all() : roster_.watch_sample();
   return false;
 }
 
-std::vector<SiteId> Recovery::missing() const {
+// Gives true once the shard may go on: it needs no accepted loss, or the loss is on this disk.
+bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
+  Progress& progress = progress_[shard];
+  if (!loss_accepted_ || progress.loss_recorded || progress.vouched.size() >= context_.layout.majority())
+    return true;
+  if (progress.recording_loss) return false;
+  StoreJob job{.kind = StoreJob::Kind::kCopy};
+  for (const SiteId site : without(sources, [&](SiteId each) { return progress.has_merged(each); }))
+    job.rows.push_back(loss_row(shard, {*loss_accepted_, site}));
+  if (job.rows.empty()) return true;
+  normalize(job.rows);
+  progress.recording_loss = true;
+  context_.submit(std::move(job), [&progress](const StoreOutcome& outcome) {
+    progress.recording_loss = false;
+    progress.loss_recorded = outcome.ok;
+  });
+  return false;
+}
+
+Recovery::Missing Recovery::missing() const {
+  bool past_cover = false;
   std::set<SiteId> sites;
   for (const Shard shard : shards_) {
     if (context_.caught_up[shard] || !out_of_patience()) continue;
@@ -141,10 +173,11 @@ std::vector<SiteId> Recovery::missing() const {
     });
     const std::vector<SiteId> absent =
         without(sources, [&](SiteId site) { return progress.has_merged(site) || roster_.reachable(site); });
-    if (able < context_.layout.majority() && !can_do_without(progress, absent))
-      sites.insert(absent.begin(), absent.end());
+    if (able >= context_.layout.majority() || can_do_without(shard, absent)) continue;
+    sites.insert(absent.begin(), absent.end());
+    past_cover |= !within_cover(shard, absent);
   }
-  return {sites.begin(), sites.end()};
+  return {{sites.begin(), sites.end()}, past_cover};
 }
 
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
@@ -155,9 +188,10 @@ void Recovery::advance(Shard shard) {
   note_lives(progress, sources);
   for (const SiteId site : progress.formers) roster_.watch(site);
 
-  if (has_merged_enough(progress, sources)) {
+  if (has_merged_enough(shard, sources)) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
+    if (!record_loss(shard, sources)) return;
     context_.caught_up.set(shard);
     progress = {.turn = progress.turn};
     return;
@@ -166,7 +200,7 @@ void Recovery::advance(Shard shard) {
     return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
   });
   // Merges in any state would start over when the next home is met.
-  if (source == sources.end() && can_do_without(progress, without(sources, [&](SiteId site) {
+  if (source == sources.end() && can_do_without(shard, without(sources, [&](SiteId site) {
                                                   return roster_.reachable(site) ||
                                                          (roster_.met(site) && !is_written_off(site));
                                                 }))) {

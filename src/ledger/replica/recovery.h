@@ -9,6 +9,10 @@
 //   all but one, if there are four       on three disks, of which at most one was lost
 //   all but those written off            the same, if an operator says that theirs are among the lost disks
 //
+// A disk that began empty is among the lost ones too. If it and those written off are more than the cover,
+// the shard goes on only where the operator has accepted the loss, and once that is recorded
+// (ledger/losses.h).
+//
 // With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
 // disks were rolled back, and what is left looks just as if it had never been written.
 //
@@ -40,12 +44,16 @@ class Recovery {
   void restart(std::optional<Layout> previous);
   void plan_again() { next_plan_ = kLongAgo; }
   // Until this replica has caught up, or the site is back, its disk counts as lost.
-  void write_off(SiteId site);
+  void write_off(SiteId site, std::optional<WallTime> loss_accepted);
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
   Instant next_wakeup() const;
 
-  std::vector<SiteId> missing() const;    // the sites for lack of which some shard cannot catch up
+  struct Missing {
+    std::vector<SiteId> sites;  // for lack of which some shard cannot catch up
+    bool past_cover = false;    // writing them off would take an accepted loss
+  };
+  Missing missing() const;
   SiteId former_home(Shard shard) const;  // kNoSite if there is none, or it has left the city
   void forget_previous_layout() { previous_.reset(); }
 
@@ -59,14 +67,18 @@ class Recovery {
     std::set<SiteId> formers;
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
+    bool recording_loss = false;
+    bool loss_recorded = false;
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };
 
   void on_result(const PullResult& result);
   void advance(Shard shard);
-  bool has_merged_enough(const Progress& progress, const std::vector<SiteId>& sources);
-  bool can_do_without(const Progress& progress, const std::vector<SiteId>& sites) const;
+  bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
+  bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
+  bool within_cover(Shard shard, const std::vector<SiteId>& absent) const;
+  bool record_loss(Shard shard, const std::vector<SiteId>& sources);
   bool is_written_off(SiteId site) const;
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
@@ -80,6 +92,7 @@ class Recovery {
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;
   std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time
+  std::optional<WallTime> loss_accepted_;                     // for the sites that are written off now
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;

@@ -62,12 +62,12 @@ Result<> Replica::set_layout(const Layout& layout) {
   return {};
 }
 
-Result<> Replica::write_off(std::span<const SiteId> sites) {
+Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
   for (const SiteId site : sites) {
     if (site == context_.self) return fail("site {} is running", raw(site));
     if (!context_.layout.has(site)) return fail("its city file has no site {}", raw(site));
   }
-  for (const SiteId site : sites) recovery_.write_off(site);
+  for (const SiteId site : sites) recovery_.write_off(site, loss_accepted);
   return {};
 }
 
@@ -183,7 +183,7 @@ void Replica::tick(Instant now) {
     handle(context_.self, std::move(context_.loopback.front()));
   recovery_.tick();
   roster_.tick();
-  if (now >= next_membership_check_) {
+  if (now >= next_membership_check_ || (membership_.unfilled && !context_.disk_lost())) {
     keep_membership();
     replace_file_if_safe();
   }
@@ -207,6 +207,7 @@ void Replica::keep_membership() {
   } else if (context_.ready()) {
     roster_.watch_only_fellow_homes();
   }
+  membership_.unfilled = context_.disk_lost();
   if (membership_ != remembered_) remember();
 }
 
@@ -226,6 +227,7 @@ void Replica::replace_file_if_safe() {
 void Replica::note_lives() {
   if (!roster_.take_news()) return;
   membership_.incarnations = roster_.lives();
+  membership_.unfilled = context_.disk_lost();
   remember();
   publish();
   const std::scoped_lock lock(standing_mutex_);
@@ -281,6 +283,7 @@ Result<Answer> Replica::answer(const Question& question) const {
 
 LedgerStatus Replica::status() const {
   const std::vector<SiteId>& peers = roster_.fellow_homes();
+  Recovery::Missing missing = recovery_.missing();
   return {.shards = context_.layout.shards_of(context_.self).count(),
           .shards_caught_up = context_.caught_up.count(),
           .peers = peers.size(),
@@ -288,7 +291,8 @@ LedgerStatus Replica::status() const {
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
           .moving = !membership_.previous.empty(),
-          .missing = recovery_.missing(),
+          .missing = std::move(missing.sites),
+          .past_cover = missing.past_cover,
           .counters = context_.counters};
 }
 

@@ -22,6 +22,7 @@ struct LedgerStatus {
   size_t shards_stalled = 0;    // in which those have had no majority for a while
   bool moving = false;          // a site was added or retired, and some relay has not caught up since
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
+  bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
   Counters counters;
 
   bool ready() const { return shards_caught_up == shards; }
@@ -35,8 +36,9 @@ class Replica {
   // The same. After an error nothing has changed.
   Result<> set_layout(const Layout& layout);
   // An operator's word that these sites will not be back soon. Their disks count as lost, until this replica
-  // has caught up or they are heard from.
-  Result<> write_off(std::span<const SiteId> sites);
+  // has caught up or they are heard from. It goes past the cover only with the time at which that loss was
+  // accepted.
+  Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted = {});
 
   // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }

@@ -166,6 +166,12 @@ bool Roster::caught_up(SiteId site, Shard shard) const {
   return reachable(site) && peers_.at(site).caught_up[shard];
 }
 
+bool Roster::lost_disk(SiteId site, Shard shard) const {
+  if (site == context_.self) return context_.disk_lost() && !context_.caught_up[shard];
+  const auto found = peers_.find(site);
+  return found != peers_.end() && found->second.disk_lost && !found->second.caught_up[shard];
+}
+
 bool Roster::others_hold_everything() const {
   const auto sound = [&](SiteId site) { return reachable(site) && !peers_.at(site).disk_lost; };
   for (size_t shard = 0; shard < kShards; ++shard) {

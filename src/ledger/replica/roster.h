@@ -45,6 +45,7 @@ class Roster {
   // Heard lately, with the same layout, and it knows this incarnation: it will help with catching up.
   bool reachable(SiteId site) const;
   bool caught_up(SiteId site, Shard shard) const;
+  bool lost_disk(SiteId site, Shard shard) const;  // it says so, and has not caught up that shard since
   // For each shard here, enough other homes have sound disks that one of them is in every majority.
   bool others_hold_everything() const;
   bool reaches_most_of_city() const;  // or most of the sample

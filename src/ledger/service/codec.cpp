@@ -26,20 +26,6 @@ std::optional<Id> get_optional(ByteReader& in) {
   return in.get<uint8_t>() != 0 ? std::optional(in.get<Id>()) : std::nullopt;
 }
 
-void put_line(ByteWriter& out, const BillLine& line) {
-  out.put(line.car);
-  out.put_varint(raw(line.stream));
-  out.put(line.site);
-  put_day(out, line.day);
-  put_figures(out, line);
-}
-
-BillLine get_line(ByteReader& in) {
-  BillLine line{in.get<CarId>(), StreamId{in.get_varint()}, in.get<SiteId>(), get_day(in)};
-  get_figures(in, line);
-  return line;
-}
-
 }  // namespace
 
 std::string encode(const Question& question) {
@@ -56,6 +42,8 @@ std::string encode(const Question& question) {
   out.put(question.filter.section);
   out.put_varint(question.filter.closed.size());
   for (const StreamId statement : question.filter.closed) out.put(statement);
+  out.put(question.filter.car_first);
+  out.put(question.filter.car_last);
   const Grouping& by = question.grouping;
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
     out.put(static_cast<uint8_t>(field));
@@ -75,6 +63,8 @@ Result<Question> decode_question(std::string_view body) {
                      in.get<Section>()};
   for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count)
     question.filter.closed.push_back(in.get<StreamId>());
+  question.filter.car_first = in.get<CarId>();
+  question.filter.car_last = in.get<CarId>();
   Grouping& by = question.grouping;
   for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month}) *field = in.get<uint8_t>() != 0;
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
@@ -93,18 +83,22 @@ Result<Question> decode_question(std::string_view body) {
   return question;
 }
 
-std::string encode(std::span<const SiteId> sites) {
+std::string encode(const WriteOff& order) {
   Bytes bytes;
-  for (const SiteId site : sites) ByteWriter(bytes).put(site);
+  ByteWriter out(bytes);
+  out.put(static_cast<uint8_t>(order.loss_accepted.has_value()));
+  if (order.loss_accepted) out.put_varint(order.loss_accepted->time_since_epoch().count());
+  for (const SiteId site : order.sites) out.put(site);
   return {bytes.begin(), bytes.end()};
 }
 
-Result<std::vector<SiteId>> decode_sites(std::string_view body) {
+Result<WriteOff> decode_write_off(std::string_view body) {
   ByteReader in(bytes_of(body));
-  std::vector<SiteId> sites;
-  while (in.remaining() > 0) sites.push_back(in.get<SiteId>());
-  if (!in.finished() || sites.size() > wire::kSitesMax) return fail("the list of sites is malformed");
-  return sites;
+  WriteOff order;
+  if (in.get<uint8_t>() != 0) order.loss_accepted = WallTime{std::chrono::seconds(in.get_varint())};
+  while (in.remaining() > 0) order.sites.push_back(in.get<SiteId>());
+  if (!in.finished() || order.sites.size() > wire::kSitesMax) return fail("the list of sites is malformed");
+  return order;
 }
 
 std::string encode(const Answer& answer) {
@@ -117,9 +111,10 @@ std::string encode(const Answer& answer) {
   }
   out.put_varint(answer.car_days.size());
   RowKey before;
-  for (const auto& [summary, lines] : answer.car_days) {
+  for (const auto& [summary, lines, weight] : answer.car_days) {
     put_key(out, summary.key, before, Level::kCar);
     out.put(summary.digest);
+    out.put_varint(weight);
     out.put_varint(lines.size());
     for (const BillLine& line : lines) put_line(out, line);
     before = summary.key;
@@ -139,6 +134,7 @@ Result<Answer> decode_answer(std::string_view body) {
   for (uint64_t car_days = in.get_varint(); car_days > 0 && in.ok(); --car_days) {
     key = get_key(in, key, Level::kCar);
     Answer::CarDay& car_day = answer.car_days.emplace_back(Answer::CarDay{{key, in.get<uint64_t>()}});
+    car_day.weight = in.get_varint();
     for (uint64_t lines = in.get_varint(); lines > 0 && in.ok(); --lines)
       car_day.lines.push_back(get_line(in));
   }

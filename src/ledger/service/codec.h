@@ -6,16 +6,22 @@
 namespace sidelink::ledger {
 
 // The paths carry the format's version.
-inline constexpr const char* kQuestionPath = "/v2/ledger";
+inline constexpr const char* kQuestionPath = "/v3/ledger";
 inline constexpr const char* kStatusPath = "/v1/status";
-inline constexpr const char* kWriteOffPath = "/v2/write-off";
+inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kBodyType = "application/octet-stream";
 inline constexpr size_t kQuestionBytesMax = 4096 + std::max(kCarDaysMax * kKeyBytes, kWriteBytesMax);
 
+// An operator's word that a relay is to catch up without these sites.
+struct WriteOff {
+  std::vector<SiteId> sites;
+  std::optional<WallTime> loss_accepted;  // when the operator agreed to go past the cover
+};
+
 std::string encode(const Question& question);
 std::string encode(const Answer& answer);
-std::string encode(std::span<const SiteId> sites);
-Result<std::vector<SiteId>> decode_sites(std::string_view body);
+std::string encode(const WriteOff& order);
+Result<WriteOff> decode_write_off(std::string_view body);
 Result<Question> decode_question(std::string_view body);
 Result<Answer> decode_answer(std::string_view body);
 

@@ -12,7 +12,6 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr size_t kThreads = 16;
 constexpr Duration kConnectTimeout = 3s;
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
@@ -113,9 +112,9 @@ Result<> QueryClient::rows(const Filter& filter, const RowSink& take) const {
   return read_sections(layout_of(city_), filter, ask(), take);
 }
 
-Result<> QueryClient::write_off(SiteId site, std::span<const SiteId> missing) const {
+Result<> QueryClient::write_off(SiteId site, const WriteOff& order) const {
   const auto post = [&](httplib::SSLClient& http) {
-    return http.Post(kWriteOffPath, encode(missing), kBodyType);
+    return http.Post(kWriteOffPath, encode(order), kBodyType);
   };
   return Session(*this).call(site, post).map([](const std::string&) {});
 }

@@ -3,12 +3,14 @@
 
 #include <memory>
 
-#include "ledger/query.h"
+#include "ledger/service/codec.h"
 
 namespace sidelink::ledger {
 
 class QueryClient {
  public:
+  static constexpr size_t kThreads = 16;  // for a query of all shards
+
   // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard.
   QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout = 60s);
 
@@ -24,7 +26,7 @@ class QueryClient {
   Layout layout() const { return layout_of(city_); }
   Result<std::string> status(SiteId site) const;
   // Tells one relay to catch up without the missing sites.
-  Result<> write_off(SiteId site, std::span<const SiteId> missing) const;
+  Result<> write_off(SiteId site, const WriteOff& order) const;
 
  private:
   class Session;

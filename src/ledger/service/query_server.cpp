@@ -51,7 +51,7 @@ struct QueryServer::State {
     if (request.method == "GET" && request.path == kStatusPath)
       return {.body = options.status ? options.status() : "{}"};
     if (request.method == "POST" && request.path == kWriteOffPath && options.write_off) {
-      const Result<> done = decode_sites(request.body).and_then(options.write_off);
+      const Result<> done = decode_write_off(request.body).and_then(options.write_off);
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
     if (request.method != "POST" || request.path != kQuestionPath)

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "ledger/query.h"
+#include "ledger/service/codec.h"
 
 namespace sidelink::ledger {
 
@@ -15,9 +15,9 @@ class QueryServer {
     Address listen;  // port 0 picks a free one
     wire::Identity identity;
     wire::Trust trust;
-    std::function<Result<Answer>(const Question&)> answer;   // RelayWithLedger::answer
-    std::function<std::string()> status;                     // what QueryClient::status() gets; optional
-    std::function<Result<>(std::vector<SiteId>)> write_off;  // optional
+    std::function<Result<Answer>(const Question&)> answer;  // RelayWithLedger::answer
+    std::function<std::string()> status;                    // what QueryClient::status() gets; optional
+    std::function<Result<>(const WriteOff&)> write_off;     // optional
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);

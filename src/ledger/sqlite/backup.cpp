@@ -136,8 +136,7 @@ Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(c
     if (count && entry.path().filename().string().starts_with(path.filename().string() + ".partial-"))
       fs::remove(entry, error);
   }
-  sync_folder(folder);
-  return count;
+  return count.and_then([&](size_t rows) { return sync_folder(folder).map([&] { return rows; }); });
 }
 
 Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, const fs::path& folder) {

@@ -8,6 +8,7 @@
 #include "ledger/closer.h"
 #include "ledger/read.h"
 #include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/folder.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -74,12 +75,30 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
                          connect(), take, kThreads);
   });
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
+  // An earlier run may have left the file without syncing its name, and its folder may be new.
+  const fs::path folder = fs::absolute(archive).parent_path();
   return check_archive(archive, statements, first, last)
+      .and_then([&] { return sync_folder(folder); })
+      .and_then([&] { return sync_folder(folder / ".."); })
       .and_then([&] {
         return in_every_shard(
             [&](Shard shard, const AskSite& ask) { return mark_archived(layout, shard, days, ask); });
       })
       .map([] { return true; });
+}
+
+Result<std::set<Day>> days_archived(const Layout& layout, Day first, Day last, const AskSite& ask) {
+  std::mutex mutex;
+  std::set<Day> days;
+  const auto read = [&](Shard shard) {
+    return read_closed_days(layout, shard, ask).map([&](const ClosedDays& known) {
+      const std::scoped_lock lock(mutex);
+      for (Day day = first; day <= last; day += kOneDay) {
+        if (known.state(day).stage == CloseStage::kArchived) days.insert(day);
+      }
+    });
+  };
+  return for_each_shard({}, kThreads, read).map([&] { return std::move(days); });
 }
 
 Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "ledger/closed_days.h"
 #include "ledger/query.h"
@@ -16,6 +17,10 @@ using Connect = std::function<AskSite()>;
 // lets the relays drop details. If all that had been done before, it writes no archive, and gives false.
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
                                const std::filesystem::path& archive, const Connect& connect);
+
+// The days of a period that any shard has archived. A later archive has their statements, but may lack their
+// details.
+Result<std::set<Day>> days_archived(const Layout& layout, Day first, Day last, const AskSite& ask);
 
 // The days up to `last` that are still to close or archive: those with entries, those that were begun, and
 // any of the last month that follow one of these or a closed day.

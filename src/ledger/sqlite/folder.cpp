@@ -1,20 +1,24 @@
 #include "ledger/sqlite/folder.h"
 
+#include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 
+#include "base/descriptor.h"
+
 namespace sidelink::ledger {
 
 namespace fs = std::filesystem;
 
-void sync_folder(const fs::path& path) {
-  if (DIR* folder = opendir(path.c_str())) {
-    fsync(dirfd(folder));
-    closedir(folder);
-  }
+Result<> sync_folder(const fs::path& path) {
+  const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some file systems have no such step for a folder, and say so with EINVAL.
+  if (folder && (fsync(folder.get()) == 0 || errno == EINVAL)) return {};
+  const std::string cause = last_error();
+  return fail("{}: cannot sync the folder: {}", path.string(), cause);
 }
 
 Result<Folder> Folder::claim(const fs::path& path) {
@@ -28,7 +32,8 @@ Result<Folder> Folder::claim(const fs::path& path) {
   if (flock(dirfd(folder.lock_.get()), LOCK_EX | LOCK_NB) != 0)
     return fail("{}: a running relay is using this folder", path.string());
   // SQLite syncs the folder's own list of files, but a new folder's name lives in its parent.
-  if (made) sync_folder(path / "..");
+  if (const Result<> synced = made ? sync_folder(path / "..") : Result<>(); !synced)
+    return fail(synced.error());
   return folder;
 }
 
@@ -50,8 +55,7 @@ Result<fs::path> Folder::set_file_aside() const {
     if (error && error != std::errc::no_such_file_or_directory)
       return fail("{}: cannot set it aside: {}", file().string(), error.message());
   }
-  sync_folder(path_);
-  return aside;
+  return sync_folder(path_).map([&] { return aside; });
 }
 
 }  // namespace sidelink::ledger

@@ -10,8 +10,8 @@
 
 namespace sidelink::ledger {
 
-// Makes the names in a folder durable, as far as the system allows.
-void sync_folder(const std::filesystem::path& path);
+// Makes the names in a folder durable.
+Result<> sync_folder(const std::filesystem::path& path);
 
 class Folder {
  public:

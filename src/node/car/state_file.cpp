@@ -11,7 +11,8 @@
 namespace sidelink::node {
 namespace {
 
-constexpr uint8_t kFormat = 2;
+constexpr uint8_t kFormat = 3;
+constexpr uint8_t kFormatWithFourCounts = 2;
 constexpr uint8_t kFormatWithoutVideo = 1;
 
 std::string encode(const CarState& state) {
@@ -27,8 +28,7 @@ std::string encode(const CarState& state) {
     out.put(key.writer);
     out.put_varint(up);
     out.put_varint(down);
-    for (const uint64_t total : {video.due, video.shown, video.rescued, video.stream_bytes})
-      out.put_varint(total);
+    put_video(out, video);
   }
   for (const Bytes& record : state.revocations) {
     out.put_varint(record.size());
@@ -47,7 +47,8 @@ CarState decode(ByteReader& in, uint8_t format) {
           format == kFormatWithoutVideo ? Side::kCar : in.get<Side>(), in.get<WriterId>()},
          in.get_varint(),
          in.get_varint()});
-    if (format != kFormatWithoutVideo)
+    if (format > kFormatWithFourCounts) state.entries.back().video = get_video(in);
+    if (format == kFormatWithFourCounts)
       state.entries.back().video = {in.get_varint(), in.get_varint(), in.get_varint(), in.get_varint()};
   }
   while (in.remaining() > 0) {

@@ -35,9 +35,9 @@ Result<> RelayProcess::set_city(const std::shared_ptr<const wire::City>& city) {
   return core_->set_city(city, now_ = clock_.now());
 }
 
-Result<> RelayProcess::write_off(std::span<const SiteId> sites) {
+Result<> RelayProcess::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
   wake();
-  return core_->write_off(sites);
+  return core_->write_off(sites, loss_accepted);
 }
 
 void RelayProcess::hand_over(std::function<void(bool)> done) {

@@ -26,7 +26,7 @@ class RelayProcess {
   void wake() { task_.wake(); }
 
   Result<> set_city(const std::shared_ptr<const wire::City>& city);
-  Result<> write_off(std::span<const SiteId> sites);
+  Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted);
   std::vector<Address> take_old_version_senders() { return core_->relay().take_old_version_senders(); }
   void set_identity(const wire::Identity& identity) { core_->relay().set_identity(identity); }
 

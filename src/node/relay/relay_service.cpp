@@ -123,8 +123,9 @@ Result<> RelayService::start_servers() {
     const auto now = ask(loop_, kLoopPatience, [this] { return status(); });
     return nlohmann::json(now.value_or(RelayStatus{.trouble = "the event loop is not answering"})).dump();
   };
-  const auto write_off = [this](std::vector<SiteId> sites) {
-    return ask(loop_, kLoopPatience, [this, sites = std::move(sites)] { return process_->write_off(sites); })
+  const auto write_off = [this](const ledger::WriteOff& order) {
+    return ask(loop_, kLoopPatience,
+               [this, order] { return process_->write_off(order.sites, order.loss_accepted); })
         .value_or(fail("the event loop is not answering"));
   };
   auto queries = ledger::QueryServer::start(
@@ -255,6 +256,7 @@ RelayStatus RelayService::status() const {
           .entries_waiting = ledger.entries_waiting,
           .moving = ledger.moving,
           .missing = numbers_of(ledger.missing),
+          .past_cover = ledger.past_cover,
           .twins = std::move(twinned),
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = (now.cpu_s - before.cpu_s) / seconds,

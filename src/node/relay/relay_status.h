@@ -24,6 +24,7 @@ struct RelayStatus {
   uint64_t entries_waiting = 0;
   bool moving = false;
   std::vector<uint16_t> missing;          // the sites without which it cannot catch up
+  bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
   std::map<uint16_t, std::string> twins;  // the sites of which it hears two processes, and where those are
   // Over the last few seconds.
   double datagrams_per_s = 0;
@@ -34,7 +35,7 @@ struct RelayStatus {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, city_version, uptime_s, time_s, cars,
                                                 streams, peers, peers_reachable, shards, shards_caught_up,
-                                                entries_waiting, moving, missing, twins, datagrams_per_s,
-                                                cpu_share, hold_ms_p99, resident_bytes)
+                                                entries_waiting, moving, missing, past_cover, twins,
+                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes)
 
 }  // namespace sidelink::node

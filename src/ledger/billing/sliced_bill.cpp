@@ -1,0 +1,110 @@
+#include "ledger/billing/sliced_bill.h"
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "ledger/read.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr uint64_t kSlicesAtOnce = 6;
+// With one line for each car and day, a shard's answer for this long is small.
+constexpr std::chrono::days kShortPeriod{62};
+
+struct Slice {
+  CarId first{};
+  CarId last{UINT32_MAX};
+  uint64_t lines = 0;
+};
+
+// About how many lines each car has. It only guides the slicing, so one home's word is enough, and if none
+// answers, the read that follows says why.
+std::map<CarId, uint64_t> weigh_cars(const Layout& layout, Question question, const AskSite& ask) {
+  const Grouping& by = question.grouping;
+  const bool detailed = by.stream || question.filter.stream;
+  const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
+  question.want = Question::Want::kDigests;
+  std::map<CarId, uint64_t> lines;
+  for (const Section section : {Section::kEntries, Section::kStatements, Section::kDetails}) {
+    if (section == Section::kDetails && !detailed) continue;
+    question.filter.section = section;
+    const std::span<const SiteId> homes = layout.homes(question.shard);
+    for (size_t i = 0; i < homes.size(); ++i) {
+      const Result<Answer> answer = ask(homes[(question.shard + i) % homes.size()], question);
+      if (!answer) continue;
+      for (const Answer::CarDay& each : answer->car_days)
+        lines[to_entry_key(each.summary.key).car] += std::min(each.weight, car_day_lines_max);
+      break;
+    }
+  }
+  return lines;
+}
+
+// The slices cover every car's number, including those that the weighing missed.
+std::vector<Slice> plan_slices(const Layout& layout, const Question& question, const AskSite& ask,
+                               uint64_t slice_lines) {
+  const Filter& filter = question.filter;
+  std::vector<Slice> slices(1);
+  if (!question.grouping.stream && !question.grouping.site && !filter.stream &&
+      filter.day_last - filter.day_first < kShortPeriod)
+    return slices;
+  for (const auto& [car, lines] : weigh_cars(layout, question, ask)) {
+    if (slices.back().lines > 0 && slices.back().lines + lines > slice_lines) {
+      slices.back().last = CarId{raw(car) - 1};
+      slices.push_back({.first = car});
+    }
+    slices.back().lines += lines;
+  }
+  return slices;
+}
+
+// Bounds the lines that all threads are reading. A slice that is over the bound is read alone.
+class LinesInFlight {
+ public:
+  explicit LinesInFlight(uint64_t lines_max) : lines_max_(lines_max) {}
+
+  Result<> hold_during(uint64_t lines, const std::function<Result<>()>& work) {
+    std::unique_lock lock(mutex_);
+    freed_.wait(lock, [&] { return lines_ == 0 || lines_ + lines <= lines_max_; });
+    lines_ += lines;
+    lock.unlock();
+    Result<> outcome = work();
+    lock.lock();
+    lines_ -= lines;
+    freed_.notify_all();
+    return outcome;
+  }
+
+ private:
+  const uint64_t lines_max_;
+  std::mutex mutex_;
+  std::condition_variable freed_;
+  uint64_t lines_ = 0;
+};
+
+}  // namespace
+
+Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const Grouping& grouping,
+                             const AskSite& ask, const LineSink& take, size_t threads, uint64_t slice_lines) {
+  if (filter.car) return read_bill(layout, filter, grouping, ask, threads).and_then(take);
+  std::mutex mutex;
+  const auto take_in_turn = [&](const std::vector<BillLine>& lines) {
+    const std::scoped_lock lock(mutex);
+    return take(lines);
+  };
+  LinesInFlight in_flight(kSlicesAtOnce * slice_lines);
+  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
+    Question question{layout.fingerprint(), shard, filter, grouping};
+    const auto read = [&] { return read_shard_bill(layout, question, ask).and_then(take_in_turn); };
+    for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
+      question.filter.car_first = slice.first;
+      question.filter.car_last = slice.last;
+      if (Result<> done = in_flight.hold_during(slice.lines, read); !done) return done;
+    }
+    return {};
+  });
+}
+
+}  // namespace sidelink::ledger

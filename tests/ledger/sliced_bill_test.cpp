@@ -1,0 +1,62 @@
+// A bill that is read in slices and spooled through a file is the bill that is read whole.
+#include "ledger/billing/sliced_bill.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/billing/bill_spool.h"
+#include "ledger/model_city.h"
+
+namespace sidelink::ledger {
+namespace {
+
+class SlicedBill : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Cars of two shards, of which a few have most of the entries.
+  void SetUp() override {
+    ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 1s));
+    const auto draw = [&](uint64_t count) { return city_.entropy.next() % count; };
+    std::vector<LedgerEntry> entries;
+    for (uint32_t car = 0; car < 3000; ++car) {
+      if (shard_of(CarId{car}) > 1) continue;
+      for (uint64_t count = draw(5) == 0 ? 80 : draw(6); count > 0; --count)
+        entries.push_back(
+            entry_of(car, 1 + draw(999), draw(999), draw(30), 20'000 + static_cast<int>(draw(4))));
+    }
+    const Ticket ticket = city_.submit(site(0), entries);
+    ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 1s));
+  }
+
+  ModelCity city_{3, GetParam()};
+  const Layout layout_{first_sites(3)};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlicedBill, testing::Range<uint64_t>(1, 4));
+
+TEST_P(SlicedBill, EqualsTheWholeBillUnderEveryGrouping) {
+  for (unsigned bits = 0; bits < 8; ++bits) {
+    const Grouping by{.car = (bits & 1) != 0, .stream = (bits & 2) != 0, .day = (bits & 4) != 0};
+    BillSpool spool(by, 7);
+    size_t largest = 0;
+    const auto keep = [&](const std::vector<BillLine>& lines) {
+      largest = std::max(largest, lines.size());
+      return spool.add(lines);
+    };
+    ASSERT_TRUE(read_bill_in_slices(layout_, {}, by, city_.ask(), keep, 1, 20));
+    const std::vector<BillLine> whole = read_bill(layout_, {}, by, city_.ask()).value();
+    EXPECT_EQ(spool.all().value(), whole);
+    EXPECT_EQ(spool.all().value(), whole) << "a table reads it twice";
+    EXPECT_LE(largest, 80) << "no slice is larger than the largest car";
+  }
+}
+
+TEST_P(SlicedBill, IsUnsureIfAMajorityIsLostAfterTheFirstSlice) {
+  const auto stop_two = [&](const std::vector<BillLine>&) {
+    for (const size_t i : {0, 1}) {
+      if (city_.nodes[site(i)].replica) city_.stop(site(i));
+    }
+    return Result<>();
+  };
+  EXPECT_FALSE(read_bill_in_slices(layout_, {}, {}, city_.ask(), stop_two, 1, 20));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
