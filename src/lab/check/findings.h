@@ -100,18 +100,24 @@ struct CellularSums {
                   worst_window_share)
 };
 
-struct GroupSums {
-  FrameSums frames;
-  CellularSums cellular;
-  SIDELINK_FIELDS(frames, cellular)
-};
-
 struct DirectSums {
   uint64_t video_bytes = 0;
   uint64_t other_bytes = 0;
   uint64_t carried = 0;
   uint64_t lost = 0;
-  SIDELINK_FIELDS(video_bytes, other_bytes, carried, lost)
+  uint64_t packets_carried = 0;  // first transmissions of video, once for each listener
+  uint64_t packets_lost = 0;
+  uint64_t beacons_due = 0;
+  uint64_t beacons_heard = 0;
+  SIDELINK_FIELDS(video_bytes, other_bytes, carried, lost, packets_carried, packets_lost, beacons_due,
+                  beacons_heard)
+};
+
+struct GroupSums {
+  FrameSums frames;
+  CellularSums cellular;
+  DirectSums direct;
+  SIDELINK_FIELDS(frames, cellular, direct)
 };
 
 struct LedgerSums {
@@ -197,7 +203,6 @@ struct Findings {
   std::map<std::string, std::map<std::string, Breaches>> violations;  // by promise, then by clause
   std::map<std::string, std::map<std::string, Breaches>> exemptions;
   std::map<uint32_t, GroupSums> groups;
-  DirectSums direct;
   LedgerSums ledger;
   FailoverSums failover;
   Counts late_sent_by_freeze;
@@ -205,8 +210,8 @@ struct Findings {
   Peak harness_lag_ms_p99;
   SumsBySecond timeline;
   std::vector<FaultSpan> faults;
-  SIDELINK_FIELDS(convoys, violations, exemptions, groups, direct, ledger, failover, late_sent_by_freeze,
-                  relays, harness_lag_ms_p99, timeline, faults)
+  SIDELINK_FIELDS(convoys, violations, exemptions, groups, ledger, failover, late_sent_by_freeze, relays,
+                  harness_lag_ms_p99, timeline, faults)
 
   void violate(const Rule& rule, Instant at, std::string detail);
   void set_aside(const Rule& rule, Instant at, std::string detail);  // a case that the promise exempts

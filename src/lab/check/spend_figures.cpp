@@ -135,11 +135,23 @@ void measure_spend(const Convoy& convoy, const SiteFaults& faults, Findings& fin
     findings.timeline.cellular_bytes[second_of(datagram.at)] += datagram.bytes;
     if (is_repair(datagram)) count_repair(convoy, datagram, figures);
   }
+  DirectSums& direct = findings.groups[convoy.info().group].direct;
   for (const DirectTotals& totals : convoy.all<DirectTotals>()) {
-    findings.direct.video_bytes += totals.video_bytes;
-    findings.direct.other_bytes += totals.other_bytes;
-    findings.direct.carried += totals.carried;
-    findings.direct.lost += totals.lost;
+    direct.video_bytes += totals.video_bytes;
+    direct.other_bytes += totals.other_bytes;
+    direct.carried += totals.carried;
+    direct.lost += totals.lost;
+  }
+  for (const DirectFrame& frame : convoy.all<DirectFrame>()) {
+    for (const DirectReception& reception : frame.receptions) {
+      direct.packets_carried += frame.packets;
+      for (const Stragglers& run : reception.stragglers)
+        direct.packets_lost += run.arrival == kNever ? run.last - run.first + 1 : 0;
+    }
+  }
+  for (const Beacon& beacon : convoy.all<Beacon>()) {
+    direct.beacons_due += beacon.due;
+    direct.beacons_heard += beacon.heard;
   }
   count_failovers(convoy, faults, findings.failover);
 }

@@ -117,10 +117,19 @@ Json describe_video(const CellularSums& cellular) {
   return {{"mbps_mean", share_of(8 * cellular.stream_bytes, cellular.stream_us)}};
 }
 
+Json describe(const DirectSums& direct) {
+  const uint64_t beacons = direct.beacons_due;
+  return {{"loss", share_of(direct.lost, direct.carried)},
+          {"video_loss", share_of(direct.packets_lost, direct.packets_carried)},
+          {"extra_airtime_share", share_of(direct.other_bytes, direct.video_bytes)},
+          {"beacon_loss", beacons == 0 ? Json() : Json(share_of(beacons - direct.beacons_heard, beacons))}};
+}
+
 Json describe(const GroupSums& group) {
   return {{"frames", describe(group.frames)},
           {"video", describe_video(group.cellular)},
-          {"cellular", describe(group.cellular, group.frames.rescued)}};
+          {"cellular", describe(group.cellular, group.frames.rescued)},
+          {"direct", describe(group.direct)}};
 }
 
 Json describe(const record::RunInfo& run) {
@@ -233,9 +242,7 @@ Json summarise(const record::RunInfo& run, const Findings& findings) {
           {"frames", describe(all.frames)},
           {"video", describe_video(all.cellular)},
           {"cellular", describe(all.cellular, all.frames.rescued)},
-          {"direct",
-           {{"loss", share_of(findings.direct.lost, findings.direct.carried)},
-            {"extra_airtime_share", share_of(findings.direct.other_bytes, findings.direct.video_bytes)}}},
+          {"direct", describe(all.direct)},
           {"ledger", describe(findings.ledger)},
           {"failover_ms_max", findings.failover.times.max_ms.value},
           {"failovers", describe(findings.failover)},

@@ -13,6 +13,8 @@ uint32_t distance(uint32_t a, uint32_t b) { return std::max(a, b) - std::min(a, 
 
 enum Purpose : uint8_t { kCrowding, kDelay, kReorder, kReorderDelay, kDuplicate, kDuplicateDelay };
 
+Duration span_of(Dice dice, Range ms) { return Duration(static_cast<int64_t>(dice.within(ms) * 1e3)); }
+
 }  // namespace
 
 Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes) {
@@ -122,19 +124,25 @@ DirectChannel::Airing DirectChannel::transmit(uint32_t from, RunTime now, size_t
 DirectChannel::Reception DirectChannel::receive(uint32_t from, uint32_t to, Airing airing,
                                                 double airtime_excess) {
   if (airing.dropped || conditions_.lost(from, to, airing.start)) return {};
-  const uint32_t pair = from * (2 * range_ + 1) + (to + range_ - from);
+  const uint32_t pair = pair_of(from, to);
   const Dice dice = dice_[pair][airing.start.count()];
   if (airtime_excess > 0 && dice[kCrowding].chance(spec_->crowding * airtime_excess)) return {};
+  arrival_last_[pair] = std::max(arrival_last_[pair], airing.end + span_of(dice[kDelay], spec_->delay_ms));
+  return disorder(arrival_last_[pair], dice);
+}
 
-  const auto span = [&](Purpose purpose, Range ms) {
-    return Duration(static_cast<int64_t>(dice[purpose].within(ms) * 1e3));
-  };
-  arrival_last_[pair] = std::max(arrival_last_[pair], airing.end + span(kDelay, spec_->delay_ms));
-  Reception reception{arrival_last_[pair]};
+DirectChannel::Reception DirectChannel::receive_shared(uint32_t from, uint32_t to, RunTime on_air,
+                                                       RunTime heard) {
+  if (heard == kEndOfTime || conditions_.lost(from, to, on_air)) return {};
+  return disorder(heard, dice_[pair_of(from, to)][on_air.count()]);
+}
+
+DirectChannel::Reception DirectChannel::disorder(RunTime arrival, Dice dice) const {
+  Reception reception{arrival};
   if (dice[kReorder].chance(spec_->reorder_share))
-    reception.arrival += span(kReorderDelay, spec_->reorder_ms);
+    reception.arrival += span_of(dice[kReorderDelay], spec_->reorder_ms);
   if (spec_->duplicate_share > 0 && dice[kDuplicate].chance(spec_->duplicate_share))
-    reception.duplicate = reception.arrival + span(kDuplicateDelay, spec_->delay_ms);
+    reception.duplicate = reception.arrival + span_of(dice[kDuplicateDelay], spec_->delay_ms);
   return reception;
 }
 

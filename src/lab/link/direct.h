@@ -69,10 +69,17 @@ class DirectChannel {
   Airing transmit(uint32_t from, RunTime now, size_t bytes);
   // Its fate at one listener. `airtime_excess` is the site's other direct bytes over its video bytes.
   Reception receive(uint32_t from, uint32_t to, Airing airing, double airtime_excess);
+  // The same on a shared channel, which has already decided when it is heard, if nothing else goes wrong.
+  Reception receive_shared(uint32_t from, uint32_t to, RunTime on_air, RunTime heard);
 
   DirectConditions& conditions() { return conditions_; }
 
  private:
+  uint32_t pair_of(uint32_t from, uint32_t to) const {
+    return from * (2 * range_ + 1) + (to + range_ - from);
+  }
+  Reception disorder(RunTime arrival, Dice dice) const;
+
   const DirectSpec* spec_;
   DirectConditions conditions_;
   Dice dice_;

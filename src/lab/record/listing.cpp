@@ -15,10 +15,11 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // By tag.
-constexpr std::array kRecordNames{
-    "source_started", "captured",      "watching",   "shown",        "blanked",        "moved",
-    "car_fault",      "ledger_answer", "held_entry", "direct_frame", "direct_message", "direct_totals",
-    "cellular",       "size_asked",    "leg_delays", "scored",       "closed_day",     "ledger_video"};
+constexpr std::array kRecordNames{"source_started", "captured",     "watching",       "shown",
+                                  "blanked",        "moved",        "car_fault",      "ledger_answer",
+                                  "held_entry",     "direct_frame", "direct_message", "direct_totals",
+                                  "cellular",       "size_asked",   "leg_delays",     "scored",
+                                  "closed_day",     "ledger_video", "beacon"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {

@@ -78,6 +78,15 @@ struct DirectTotals {
   SIDELINK_FIELDS(at, car, video_bytes, other_bytes, carried, lost, delay_min)
 };
 
+// A car's safety beacon on a shared channel: how many cars were within 100 m, and how many of those heard it.
+struct Beacon {
+  Instant at;
+  CarId car{};
+  uint32_t due = 0;
+  uint32_t heard = 0;
+  SIDELINK_FIELDS(at, car, due, heard)
+};
+
 enum class Direction : uint8_t { kUp, kDown };
 
 enum class CellularFate : uint8_t {

@@ -41,9 +41,10 @@ class RecordSet {
   std::tuple<std::vector<Kinds>...> lists_;
 };
 
-using ConvoyRecords = RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault,
-                                LedgerAnswer, HeldEntry, DirectFrame, DirectMessage, DirectTotals,
-                                MeteredDatagram, SizeAsked, LegDelays, Scored, ClosedDay, LedgerVideo>;
+using ConvoyRecords =
+    RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
+              DirectFrame, DirectMessage, DirectTotals, MeteredDatagram, SizeAsked, LegDelays, Scored,
+              ClosedDay, LedgerVideo, Beacon>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag>;
 
 }  // namespace sidelink::lab::record

@@ -28,7 +28,7 @@ bool runs_codec(const Scenario& scenario, const ConvoyPlan& convoy);
 
 // `streets` = 0 chooses by the load and the cores. Whatever is asked, a convoy's cars get their own processes
 // if one of them has a process fault, or if they run a codec, which would hold up the others for
-// milliseconds.
+// milliseconds. The convoys of a shared channel stay together.
 std::vector<StreetPlan> plan_streets(const Scenario& scenario, const std::vector<uint32_t>& convoys,
                                      Seating seating, uint32_t streets, uint32_t cores);
 

@@ -10,6 +10,7 @@
 #include "lab/run/shared_memory.h"
 #include "lab/scenario/draw.h"
 #include "lab/world/run_records.h"
+#include "lab/world/shared_radio.h"
 
 namespace sidelink::lab::run {
 namespace {
@@ -36,6 +37,10 @@ class StreetWorker final : public Worker {
     for (const uint32_t index : context_.orders.at("convoys")) {
       EmulatedConvoy& convoy =
           convoys_.emplace_back(context_.scenario, index, network_, shares_.as<SiteShare>(), *recorder_);
+      if (const ConvoyRange neighbours = neighbours_of(context_.scenario, index); neighbours.contended) {
+        if (index == neighbours.first) radios_.emplace_back(context_.scenario, neighbours, *recorder_);
+        radios_.back().add(convoy);
+      }
       wakes_.push_back(convoy.next_wakeup());
       const auto rearm = [this, &convoy, lane = wakes_.size() - 1] { wakes_[lane] = convoy.next_wakeup(); };
       if (Result<> added = network_.add(convoy, rearm); !added) return added;
@@ -151,6 +156,12 @@ class StreetWorker final : public Worker {
     if (Result<> carried = network_.advance(now); !carried) context_.leave(std::move(carried));
   }
 
+  void run_radios(RunTime now) {
+    if (radios_.empty()) return;
+    for (SharedRadio& radio : radios_) radio.advance(now);
+    std::ranges::transform(convoys_, wakes_.begin(), &EmulatedConvoy::next_wakeup);
+  }
+
   Instant cycle() {
     if (phase_ != Phase::kRunning && phase_ != Phase::kFinishing) return kNever;
     receive();
@@ -158,6 +169,7 @@ class StreetWorker final : public Worker {
     const RunTime began = clock_.now();
     RunTime now = began;
     carry(now);
+    run_radios(now);
     for (size_t lane = 0; lane < wakes_.size(); ++lane) {
       const RunTime due = wakes_[lane];
       if (due > now) continue;
@@ -176,8 +188,8 @@ class StreetWorker final : public Worker {
     flush_to_cars();
     if (now >= stall_next_) toggle_stall(now);
     if (now >= report_next_) report();
-    const RunTime next =
-        std::min({std::ranges::min(wakes_), network_.next_wakeup(), stall_next_, report_next_});
+    RunTime next = std::min({std::ranges::min(wakes_), network_.next_wakeup(), stall_next_, report_next_});
+    for (const SharedRadio& radio : radios_) next = std::min(next, radio.next_wakeup());
     return clock_.to_system(std::max(next, began + kSleepMin));
   }
 
@@ -215,6 +227,7 @@ class StreetWorker final : public Worker {
   LagMeter lag_;
   CellNetwork network_;
   std::deque<EmulatedConvoy> convoys_;
+  std::deque<SharedRadio> radios_;
   std::vector<RunTime> wakes_;  // each convoy's, side by side for a quick scan
   LocalCars local_cars_;
   std::map<std::string, RemoteCars> processes_;

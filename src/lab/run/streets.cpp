@@ -7,8 +7,10 @@ namespace {
 
 std::vector<uint32_t> convoys_here(const Scenario& scenario, const std::optional<MachinePart>& part) {
   std::vector<uint32_t> convoys;
-  for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
-    if (!part || (part->street && convoy % part->streets.size() == *part->street)) convoys.push_back(convoy);
+  const std::vector<ConvoyRange> all = neighbourhoods(scenario);
+  for (size_t i = 0; i < all.size(); ++i) {
+    if (part && (!part->street || i % part->streets.size() != *part->street)) continue;
+    for (uint32_t convoy = all[i].first; convoy < all[i].end(); ++convoy) convoys.push_back(convoy);
   }
   return convoys;
 }

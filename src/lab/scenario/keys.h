@@ -10,6 +10,7 @@ inline constexpr double kSecondsMax = 30 * 86400;
 inline constexpr double kMsMax = kSecondsMax * 1e3;
 inline constexpr uint32_t kCarsMax = 1'000'000;
 inline constexpr uint32_t kConvoyCarsMax = 200;
+inline constexpr uint32_t kChannelCarsMax = 1000;
 
 struct Limits {
   double min = 0;
@@ -82,6 +83,9 @@ void visit_group(auto& group, auto&& key) {
   key("count", group.count, Limits{0, kCarsMax});
   key("receivers", group.receivers, Limits{1, 3});
   key("chain", group.chain);
+  key("channel", group.channel, Limits{0, kChannelCarsMax});
+  key("road_spacing_m", group.road_spacing_m, Limits{0, 1e5});
+  key("beacons", group.beacons);
   key("handoff_every_s", group.handoff_every_s, kSeconds);
   key("handoff_gap_s", group.handoff_gap_s, kSeconds);
   key("start_s", group.start_s, kSeconds);

@@ -14,6 +14,7 @@ namespace {
 constexpr double kClockStepMsMax = 2e12;  // reaches 1970
 
 constexpr int64_t kRepeatsMax = 1000;
+constexpr double kChannelMbpsMax = 27;
 
 // A key that is absent leaves the value as it is: the default, or that of the table above.
 class KeyReader {
@@ -119,6 +120,19 @@ std::vector<SiteId> read_sites(const TomlTable& table, const char* key, const Ci
   return sites;
 }
 
+void check_channel(const TomlTable& table, const Group& group) {
+  if (group.channel == 0) {
+    if (group.road_spacing_m > 0 || group.beacons)
+      table.reject(group.beacons ? "beacons" : "road_spacing_m", "needs a shared channel; set channel");
+  } else if (std::min(group.channel, group.count) * group.cars > kChannelCarsMax) {
+    table.reject("channel", fmt::format("a channel may have {} cars at most", kChannelCarsMax));
+  } else if (group.direct.rate_mbps > kChannelMbpsMax) {
+    table.reject("channel", fmt::format("802.11p carries {} Mbps at most; lower rate_mbps", kChannelMbpsMax));
+  } else if (group.direct.crowding > 0) {
+    table.reject("channel", "a shared channel makes its own crowding; set crowding = 0");
+  }
+}
+
 Group read_group(const TomlTable& table, Group group, const CitySpec& city) {
   visit_group(group, KeyReader(table));
   group.cars = static_cast<uint32_t>(table.integer("cars", group.receivers + 1, 2, kConvoyCarsMax));
@@ -135,6 +149,7 @@ Group read_group(const TomlTable& table, Group group, const CitySpec& city) {
     if (range.high > 0 && range.high < 0.01) table.reject(key, "must be [0, 0], or reach at least 0.01");
   }
   read_radio(table, group);
+  check_channel(table, group);
   return group;
 }
 

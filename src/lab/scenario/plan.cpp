@@ -207,4 +207,19 @@ CarId car_at(const Scenario& scenario, uint32_t convoy, uint32_t position) {
 
 uint32_t group_of(const Scenario& scenario, uint32_t convoy) { return find_convoy(scenario, convoy).group; }
 
+ConvoyRange neighbours_of(const Scenario& scenario, uint32_t convoy) {
+  const ConvoyPlace place = find_convoy(scenario, convoy);
+  const Group& group = scenario.groups[place.group];
+  if (group.channel == 0) return {convoy};
+  const uint32_t before = place.rank % group.channel;
+  return {convoy - before, std::min(group.channel, group.count - (place.rank - before)), true};
+}
+
+std::vector<ConvoyRange> neighbourhoods(const Scenario& scenario) {
+  std::vector<ConvoyRange> all;
+  for (uint32_t convoy = 0; convoy < scenario.convoy_count(); convoy = all.back().end())
+    all.push_back(neighbours_of(scenario, convoy));
+  return all;
+}
+
 }  // namespace sidelink::lab

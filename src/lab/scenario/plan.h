@@ -76,4 +76,16 @@ CarPlace place_of(const Scenario& scenario, CarId car);
 CarId car_at(const Scenario& scenario, uint32_t convoy, uint32_t position);
 uint32_t group_of(const Scenario& scenario, uint32_t convoy);
 
+// The convoys that can hear each other, and so must run together: those of one shared channel, or a single
+// one with a radio of its own.
+struct ConvoyRange {
+  uint32_t first = 0;
+  uint32_t count = 1;
+  bool contended = false;
+
+  uint32_t end() const { return first + count; }
+};
+ConvoyRange neighbours_of(const Scenario& scenario, uint32_t convoy);
+std::vector<ConvoyRange> neighbourhoods(const Scenario& scenario);
+
 }  // namespace sidelink::lab

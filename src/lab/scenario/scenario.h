@@ -126,6 +126,9 @@ struct Group {
   uint32_t receivers = 3;
   bool chain = false;
   uint32_t cars = 4;
+  uint32_t channel = 0;  // so many convoys share each channel; 0: each has a radio of its own
+  double road_spacing_m = 0;
+  bool beacons = false;
   Placement placement = Placement::kSpread;
   std::vector<SiteId> sites;  // when listed
   Range handoff_every_s;

@@ -75,6 +75,10 @@ class Simulation {
       if (!recorder) return fail(recorder.error());
       recorders_.push_back(std::move(*recorder));
     }
+    std::vector<std::vector<ConvoyRange>> dealt(convoys_.size());
+    size_t turn = 0;
+    for (const ConvoyRange& neighbours : neighbourhoods(scenario_))
+      dealt[turn++ % dealt.size()].push_back(neighbours);
     team_.run([&](size_t job) {
       if (job < sites_.size()) {
         sites_[job] = std::make_unique<SitePartition>(static_cast<SiteId>(job), world_, *recorders_[job]);
@@ -82,7 +86,7 @@ class Simulation {
       } else {
         const size_t partition = job - sites_.size();
         convoys_[partition] =
-            std::make_unique<ConvoyPartition>(job, world_, *recorders_[job], partition, convoys_.size());
+            std::make_unique<ConvoyPartition>(job, world_, *recorders_[job], dealt[partition]);
       }
     });
     for (const Event& event : scenario_.events) record_site_fault(scenario_, event, *recorders_.back());

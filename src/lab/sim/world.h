@@ -12,6 +12,7 @@ struct World {
   struct CarHome {
     const CarPlan* plan = nullptr;
     Partition* partition = nullptr;
+    uint32_t neighbourhood = 0;  // within the partition
   };
 
   World(const Scenario& scenario_in, Product product_in)

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "lab/world/shared_radio.h"
 #include "wire/format.h"
 
 namespace sidelink::lab {
@@ -173,7 +174,27 @@ void EmulatedConvoy::schedule(RunTime arrival, Due delivery) {
   traffic_.add(arrival, delivery);
 }
 
+template <typename Receive>
+void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
+                               Receive receive) {
+  const uint32_t payload = store(datagram);
+  absl::InlinedVector<record::DirectFate, 2 * kReceiversMax> fates;
+  const uint32_t last = std::min<uint32_t>(position + group_.receivers, seats_.size() - 1);
+  for (uint32_t to = position - std::min(position, group_.receivers); to <= last; ++to) {
+    if (to == position) continue;
+    const DirectChannel::Reception reception = receive(to);
+    const Due delivery{Due::Kind::kDirect, static_cast<uint8_t>(to), kNoSite, payload};
+    schedule(reception.arrival, delivery);
+    schedule(reception.duplicate, delivery);
+    fates.push_back({plan_.cars[to].id, recorded(reception.arrival),
+                     channel_.conditions().in_burst(position, to, on_air)});
+  }
+  if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
+  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
+}
+
 void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {
+  if (shared_radio_ != nullptr) return shared_radio_->send(plan_.index, position, sent, datagram);
   const DirectChannel::Airing airing = channel_.transmit(position, sent, datagram.size());
   double airtime_excess = 0;
   if (airtime_matters_) {
@@ -181,21 +202,22 @@ void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView d
     airtime.count(sent, datagram.size(), wire::kind_of(datagram) == wire::Kind::kVideo);
     airtime_excess = airtime.excess(sent);
   }
+  broadcast(position, sent, datagram, airing.start,
+            [&](uint32_t to) { return channel_.receive(position, to, airing, airtime_excess); });
+}
 
-  const uint32_t payload = store(datagram);
-  absl::InlinedVector<record::DirectFate, 2 * kReceiversMax> fates;
-  const uint32_t last = std::min<uint32_t>(position + group_.receivers, seats_.size() - 1);
-  for (uint32_t to = position - std::min(position, group_.receivers); to <= last; ++to) {
-    if (to == position) continue;
-    const DirectChannel::Reception reception = channel_.receive(position, to, airing, airtime_excess);
-    const Due delivery{Due::Kind::kDirect, static_cast<uint8_t>(to), kNoSite, payload};
-    schedule(reception.arrival, delivery);
-    schedule(reception.duplicate, delivery);
-    fates.push_back({plan_.cars[to].id, recorded(reception.arrival),
-                     channel_.conditions().in_burst(position, to, airing.start)});
-  }
-  if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
-  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
+double EmulatedConvoy::loss_chance(uint32_t position, RunTime time) {
+  return channel_.conditions().loss_chance(position, position == 0 ? 1 : position - 1, time);
+}
+
+void EmulatedConvoy::aired(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
+                           std::span<const RunTime> heard) {
+  broadcast(position, sent, datagram, on_air,
+            [&](uint32_t to) { return channel_.receive_shared(position, to, on_air, heard[to]); });
+}
+
+void EmulatedConvoy::overhear(uint32_t position, RunTime arrival, ByteView datagram) {
+  schedule(arrival, {Due::Kind::kDirect, static_cast<uint8_t>(position), kNoSite, store(datagram)});
 }
 
 void EmulatedConvoy::car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, ByteView datagram) {

@@ -15,6 +15,8 @@
 
 namespace sidelink::lab {
 
+class SharedRadio;
+
 class EmulatedConvoy {
  public:
   // Records at once all that the plan fixes: moves, watching, and the cars' faults. The arguments must
@@ -35,6 +37,17 @@ class EmulatedConvoy {
   // For a car elsewhere. `sent` may lie a little in the past.
   void car_sent_direct(uint32_t position, RunTime sent, ByteView datagram);
   void car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, ByteView datagram);
+
+  // On a shared channel, the SharedRadio carries the direct datagrams, and makes these calls.
+  void share(SharedRadio& radio) { shared_radio_ = &radio; }
+  bool are_linked(uint32_t a, uint32_t b) const {
+    return std::max(a, b) - std::min(a, b) <= group_.receivers;
+  }
+  double loss_chance(uint32_t position, RunTime time);  // on the street, between that car and its neighbour
+  // `heard` says for each position when it would arrive but for the street, or kEndOfTime.
+  void aired(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
+             std::span<const RunTime> heard);
+  void overhear(uint32_t position, RunTime arrival, ByteView datagram);  // the meter does not see this
 
   // `entered` is from Cells::carry_down. It may lie up to the least leg delay in the past.
   void downlink(const CellDatagram& datagram, RunTime entered);
@@ -86,6 +99,8 @@ class EmulatedConvoy {
   void plan_changes(uint32_t position);
   void plan_handoff(uint32_t position, const Handoff& handoff);
   void apply_changes(uint32_t position, RunTime time);
+  template <typename Receive>
+  void broadcast(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air, Receive receive);
   uint32_t store(ByteView datagram);
   void schedule(RunTime arrival, Due delivery);
   void deliver(RunTime arrival, const Due& delivery);
@@ -98,6 +113,7 @@ class EmulatedConvoy {
   record::Recorder& recorder_;
   bool airtime_matters_;
   DirectChannel channel_;
+  SharedRadio* shared_radio_ = nullptr;
   std::vector<CellularLeg> legs_;
   std::vector<Seat> seats_;
   Agenda<Due> traffic_;

@@ -1,0 +1,84 @@
+// One 802.11p channel that cars contend for, broadcasting at best effort: carrier sense, backoff, collisions,
+// half duplex, and senders that are hidden from each other. It knows only the sizes of datagrams, and repeats
+// exactly.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "lab/link/propagation.h"
+
+namespace sidelink::lab {
+
+class Contention {
+ public:
+  // A datagram that is off the air, or was dropped for waiting too long. Each car's come in the order given.
+  struct Outcome {
+    uint32_t from = 0;
+    RunTime start{};
+    RunTime end{};
+    bool dropped = false;
+    std::vector<uint32_t> heard_by;  // ascending
+  };
+
+  static constexpr size_t kHeaderBytes = 48 + 38;  // of UDP over IPv6, and of the link
+
+  Contention(const DirectSpec& spec, Propagation propagation, Dice dice);
+
+  const Propagation& propagation() const { return propagation_; }
+
+  // The datagram reaches that car's radio then, or right behind those that it was given earlier.
+  void offer(uint32_t from, RunTime at, size_t bytes);
+
+  RunTime next_event() const { return next_; }
+  std::optional<Outcome> step();  // runs the next event
+
+ private:
+  static constexpr uint32_t kNobody = UINT32_MAX;
+
+  struct Waiting {
+    RunTime at;
+    Duration airtime;
+  };
+  struct Station {
+    std::deque<Waiting> queue;
+    RunTime sends_at = kEndOfTime;  // unless the channel turns busy first
+    RunTime counts_from{};          // when its backoff begins to run down, once the channel is idle
+    RunTime busy_since = kEndOfTime;
+    uint32_t backoff = 0;  // slots
+    uint64_t draws = 0;
+    double power = 0;  // of all that is on the air
+    uint32_t locked_on = kNobody;
+    float signal = 0;  // from that car
+    bool garbled = false;
+    bool heard_garbled = false;  // last, so that it waits for an acknowledgement that it cannot hear
+    bool sending = false;
+  };
+  struct Transmission {
+    uint32_t from;
+    RunTime start;
+    RunTime end;
+    std::vector<float> powers;  // at each car
+  };
+
+  std::optional<Outcome> begin(uint32_t from, RunTime now);
+  Outcome end(const Transmission& ending);
+  void hear(Station& station, uint32_t from, float power) const;
+  void sense(uint32_t car, RunTime now);
+  void draw_backoff(uint32_t car);
+  static void plan(Station& station);
+  void find_next();
+
+  const DirectSpec* spec_;
+  Propagation propagation_;
+  Dice fading_;
+  Dice backoffs_;
+  double margin_;  // by which a signal must exceed noise and interference
+  std::vector<Station> stations_;
+  std::vector<Transmission> on_air_;
+  uint64_t transmissions_ = 0;
+  RunTime now_{};
+  RunTime next_ = kEndOfTime;
+};
+
+}  // namespace sidelink::lab

@@ -1,0 +1,49 @@
+// Where the cars of a shared channel stand, and how strongly each hears each other. They stand still, with no
+// buildings between them. Powers are in milliwatts.
+#pragma once
+
+#include <vector>
+
+#include "lab/scenario/draw.h"
+
+namespace sidelink::lab {
+
+inline double from_decibels(double decibels) { return std::pow(10.0, decibels / 10); }
+
+// Cars are numbered through the channel's convoys, front to back.
+class Propagation {
+ public:
+  // The convoys stand along the group's road if it has one. Otherwise a few stand side by side in eight
+  // lanes, and many queue in the four arms of a crossing.
+  Propagation(const Group& group, uint32_t convoys, Dice dice);
+
+  uint32_t cars() const { return static_cast<uint32_t>(places_.size()); }
+  double distance_m(uint32_t a, uint32_t b) const;
+
+  // Of one transmission at one listener. Each has a fade of its own, which `dice` decides.
+  float power(uint32_t from, uint32_t to, Dice dice) const {
+    const Path& path = paths_[from * cars() + to];
+    return path.power * path.fades[dice.below(kFadeSteps)];
+  }
+
+ private:
+  static constexpr size_t kFadeSteps = 4096;
+
+  struct Place {
+    double x = 0;
+    double y = 0;
+  };
+  struct Path {
+    float power = 0;               // on average
+    const float* fades = nullptr;  // kFadeSteps gains, all equally likely
+  };
+
+  static const float* fades_at(double distance_m);
+  void place_convoy(const Group& group, uint32_t convoy, uint32_t convoys, Dice dice);
+
+  double loop_m_;  // a road has no ends, where it would be less crowded: it joins up after this far
+  std::vector<Place> places_;
+  std::vector<Path> paths_;
+};
+
+}  // namespace sidelink::lab

@@ -1,0 +1,106 @@
+#include "lab/world/shared_radio.h"
+
+#include "lab/scenario/keys.h"
+#include "lab/world/convoy.h"
+
+namespace sidelink::lab {
+namespace {
+
+constexpr Range kBeaconGapMs{95, 105};
+constexpr double kBeaconBytes = 338;  // with the link's header
+constexpr double kBeaconMbps = 6;
+constexpr double kBeaconReachM = 100;  // within which it is counted as due
+
+enum Purpose : uint8_t { kToRadio, kToSocket, kFade, kBeacon };
+
+}  // namespace
+
+SharedRadio::SharedRadio(const Scenario& scenario, ConvoyRange convoys, record::Recorder& recorder)
+    : scenario_(scenario),
+      group_(scenario.groups[group_of(scenario, convoys.first)]),
+      first_convoy_(convoys.first),
+      recorder_(recorder),
+      dice_(Dice(scenario.seed).of("shared radio")[convoys.first]),
+      channel_(group_.direct, Propagation(group_, convoys.count, dice_), dice_),
+      lookahead_(std::max(1us, from_ms(group_.direct.delay_ms.low / 2))),
+      queued_(channel_.propagation().cars()),
+      arrival_last_(queued_.size()) {
+  for (uint32_t car = 0; group_.beacons && car < queued_.size(); ++car)
+    beacons_.add(from_ms(dice_[kBeacon][car].unit() * kBeaconGapMs.mean()), car);
+}
+
+void SharedRadio::add(EmulatedConvoy& convoy) {
+  convoys_.push_back(&convoy);
+  convoy.share(*this);
+}
+
+Duration SharedRadio::socket_delay(Dice dice) const {
+  return std::max(lookahead_, from_ms(dice.within(group_.direct.delay_ms) / 2));
+}
+
+void SharedRadio::send(uint32_t convoy, uint32_t position, RunTime sent, ByteView datagram) {
+  queue((convoy - first_convoy_) * group_.cars + position, sent, datagram, datagram.size());
+}
+
+void SharedRadio::queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes) {
+  queued_[car].push_back({sent, Bytes(datagram.begin(), datagram.end())});
+  channel_.offer(car, sent + socket_delay(dice_[kToRadio][car][sent.count()]), bytes);
+}
+
+// A beacon takes as long as at its own low rate, but needs as clear a channel as video does.
+void SharedRadio::send_beacon() {
+  const RunTime now = beacons_.next();
+  const uint32_t car = beacons_.take();
+  const double bytes = kBeaconBytes * group_.direct.rate_mbps / kBeaconMbps - Contention::kHeaderBytes;
+  queue(car, now, {}, static_cast<size_t>(std::max(bytes, 1.0)));
+  const RunTime next = now + from_ms(dice_[kBeacon][car][now.count()].within(kBeaconGapMs));
+  if (next < scenario_.duration()) beacons_.add(next, car);
+}
+
+void SharedRadio::count_beacon(const Contention::Outcome& outcome, RunTime sent) {
+  const auto near = [&](uint32_t car) {
+    return car != outcome.from && channel_.propagation().distance_m(outcome.from, car) < kBeaconReachM;
+  };
+  const ConvoyPlan& plan = convoys_[outcome.from / group_.cars]->plan();
+  record::Beacon beacon{recorded(sent), plan.cars[outcome.from % group_.cars].id};
+  for (uint32_t car = 0; car < queued_.size(); ++car) beacon.due += near(car) ? 1 : 0;
+  beacon.heard = static_cast<uint32_t>(std::ranges::count_if(outcome.heard_by, near));
+  recorder_.add(beacon);
+}
+
+// The street's fades and bursts come on top. A car of another convoy meets them as often as the sender's
+// nearest listener does.
+void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queued) {
+  EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
+  const uint32_t position = outcome.from % group_.cars;
+  const double street_loss = home.loss_chance(position, outcome.start);
+  const Dice dice = dice_[outcome.from][outcome.start.count()];
+  std::array<RunTime, kConvoyCarsMax> at_home{};
+  std::fill_n(at_home.begin(), group_.cars, kEndOfTime);
+  for (const uint32_t car : outcome.heard_by) {
+    EmulatedConvoy& convoy = *convoys_[car / group_.cars];
+    const uint32_t seat = car % group_.cars;
+    const RunTime arrival = std::max(arrival_last_[car], outcome.end + socket_delay(dice[kToSocket][car]));
+    arrival_last_[car] = arrival;
+    if (&convoy == &home && home.are_linked(position, seat)) {
+      at_home.at(seat) = arrival;
+    } else if (!dice[kFade][car].chance(street_loss)) {
+      convoy.overhear(seat, arrival, queued.datagram);
+    }
+  }
+  home.aired(position, queued.sent, queued.datagram, outcome.start, std::span(at_home).first(group_.cars));
+}
+
+void SharedRadio::advance(RunTime now) {
+  while (next_wakeup() <= now) {
+    if (beacons_.next() <= channel_.next_event()) {
+      send_beacon();
+    } else if (const std::optional<Contention::Outcome> outcome = channel_.step()) {
+      const Queued& queued = queued_[outcome->from].front();
+      queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);
+      queued_[outcome->from].pop_front();
+    }
+  }
+}
+
+}  // namespace sidelink::lab

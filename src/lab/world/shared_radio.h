@@ -1,0 +1,57 @@
+// The radio of the convoys that share one channel. It carries each datagram from a car's socket through the
+// contention for the air to every car that hears it, and adds the cars' safety beacons if the group has them.
+#pragma once
+
+#include "lab/link/contention.h"
+#include "lab/record/recorder.h"
+#include "lab/scenario/plan.h"
+#include "lab/world/agenda.h"
+
+namespace sidelink::lab {
+
+class EmulatedConvoy;
+
+class SharedRadio {
+ public:
+  // The references must outlive it.
+  SharedRadio(const Scenario& scenario, ConvoyRange convoys, record::Recorder& recorder);
+  SharedRadio(const SharedRadio&) = delete;
+  SharedRadio& operator=(const SharedRadio&) = delete;
+
+  void add(EmulatedConvoy& convoy);  // each of its convoys, in order, before the first advance()
+
+  void send(uint32_t convoy, uint32_t position, RunTime sent, ByteView datagram);
+
+  // Gives the convoys what is off the air by then, which may bring their next wake-ups forward.
+  void advance(RunTime now);
+  RunTime next_wakeup() const { return std::min(channel_.next_event(), beacons_.next()); }
+
+  // Nothing that a car sends reaches its radio sooner, so the convoys can be run this far out of step.
+  Duration lookahead() const { return lookahead_; }
+
+ private:
+  struct Queued {
+    RunTime sent{};
+    Bytes datagram;  // empty for a beacon
+  };
+
+  Duration socket_delay(Dice dice) const;
+  void queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes);
+  void send_beacon();
+  void count_beacon(const Contention::Outcome& outcome, RunTime sent);
+  void deliver(const Contention::Outcome& outcome, const Queued& queued);
+
+  const Scenario& scenario_;
+  const Group& group_;
+  uint32_t first_convoy_;
+  record::Recorder& recorder_;
+  Dice dice_;
+  Contention channel_;
+  Duration lookahead_;
+  std::vector<EmulatedConvoy*> convoys_;
+  std::vector<std::deque<Queued>> queued_;  // for each car
+  std::vector<RunTime> arrival_last_;       // the same: a socket keeps the order of what its radio hears
+  Agenda<uint32_t> beacons_;
+};
+
+}  // namespace sidelink::lab
