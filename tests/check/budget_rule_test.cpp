@@ -181,9 +181,9 @@ TEST(BudgetRule, FramesThatAreSmallByChoiceExcuseNothing) {
 
 TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderOnePacket) {
   Drive drive;
-  drive.resize(10, 10, 1120);
+  drive.resize(10, 10, kSmallestFrameBytes);
   EXPECT_THAT(drive.broken(), nothing());
-  drive.resize(20, 20, 1119);
+  drive.resize(20, 20, kSmallestFrameBytes - 1);
   EXPECT_THAT(drive.broken(), only(kUnderOnePacket));
   drive.run.groups[0].generated = false;
   EXPECT_THAT(drive.broken(), nothing());

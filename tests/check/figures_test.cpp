@@ -41,6 +41,14 @@ TEST(Figures, TheStagesAddUpToTheAgeOfWholeAndRepairedFrames) {
                                       {"decoding", 3}}));
 }
 
+TEST(Figures, TheViewShareIsOfShownFramesAlone) {
+  Drive drive;
+  drive.lose(0);
+  for (FrameNumber frame = 0; frame <= 20; ++frame)
+    drive.add(Narrowed{capture_of(frame), kSender, frame, Narrowed::kWhole / 4, Narrowing::kLoss});
+  EXPECT_EQ(drive.judge().summary["frames"]["view_share"], 0.85);
+}
+
 TEST(Figures, OnlyGapsOfOverHalfASecondAreFrozenTime) {
   Drive drive;
   for (FrameNumber frame = 11; frame < 22; ++frame) drive.lose(frame);

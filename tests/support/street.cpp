@@ -121,6 +121,7 @@ void Street::run(Duration span) {
       after_delivery(datagram);
     }
     if (now_ >= next_capture_) capture();
+    send_pieces();
     settle();
   }
 }
@@ -137,18 +138,35 @@ std::vector<Datagram> Street::inject(const Datagram& datagram) {
 
 void Street::capture() {
   next_capture_ += camera.period();
+  encoding_.clear();
   if (!camera.on) return;
   const FrameNumber number = camera.next++;
   for (auto& [id, host] : cars_) {
     if (id != host.sender || host.machine.paused) continue;
     const ByteView content = content_of(captured_.size(), camera.bytes(number));
     const Instant now = clock(host.machine);
+    const std::vector<Duration> times = camera.piece_times(number);
+    const auto piece = [&](size_t index) {
+      const auto edge = [&](size_t at) {
+        return content.begin() + static_cast<ptrdiff_t>(content.size() * at / times.size());
+      };
+      return SourceFrame{number, std::nullopt, now, Bytes(edge(index), edge(index + 1)),
+                         index + 1 < times.size()};
+    };
     // A sender that has been revoked may refuse the frame, which the receivers' counts then show.
-    if (!host.car->send_frame({number, std::nullopt, now, Bytes(content.begin(), content.end())}, now))
-      continue;
+    if (!host.car->send_frame(piece(0), now)) continue;
+    for (size_t index = 1; index < times.size(); ++index)
+      encoding_.emplace(now_ + times[index], std::pair{id, piece(index)});
     const StreamId stream = host.car->own_stream().value();
     captured_[{stream, number}] = {now_, content};
     on_capture(stream, content.size());
+  }
+}
+
+void Street::send_pieces() {
+  while (!encoding_.empty() && encoding_.begin()->first <= now_) {
+    const auto [id, piece] = std::move(encoding_.extract(encoding_.begin()).mapped());
+    SIDELINK_ASSERT(car(id).send_frame(piece, clock(machine(id))));
   }
 }
 

@@ -38,6 +38,11 @@ struct Camera {
   FrameNumber next = 0;
   std::function<Duration()> period = [] { return 33ms; };
   std::function<size_t(FrameNumber)> bytes = [](FrameNumber) { return 24'000; };
+  // How long after its capture each of a frame's equal pieces is ready. The first is so at once.
+  // Those that are not ready by the next capture are never sent.
+  std::function<std::vector<Duration>(FrameNumber)> piece_times = [](FrameNumber) {
+    return std::vector{0us};
+  };
   double floor_bytes_per_s = 0.9 * 24'000 / 0.033;
   bool chained = false;  // as it declares; its frames stay independent
 };
@@ -156,6 +161,7 @@ class Street {
   };
 
   void capture();
+  void send_pieces();
   void deliver(const Datagram& datagram);
   void settle();
   void read_backlogs();
@@ -173,6 +179,7 @@ class Street {
   std::vector<Datagram>* answers_ = nullptr;  // during inject()
   std::map<std::pair<StreamId, FrameNumber>, Captured> captured_;
   Instant next_capture_ = now_;
+  std::multimap<Instant, std::pair<CarId, SourceFrame>> encoding_;  // pieces, by when they are ready
   Outcome outcome_;
 };
 

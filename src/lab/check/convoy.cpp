@@ -182,6 +182,8 @@ void Convoy::index_frames() {
   }
   for (const SizeAsked& asked : all<SizeAsked>())
     if (Frame* frame = frame_at(asked.car, asked.number, asked.at)) frame->asked = &asked;
+  for (const Narrowed& narrowed : all<Narrowed>())
+    if (Frame* frame = frame_at(narrowed.car, narrowed.number, narrowed.at)) frame->narrowed = &narrowed;
 }
 
 void Convoy::place_video() {

@@ -72,7 +72,8 @@ struct Frame {
   Stream* stream = nullptr;
   const Frame* reference = nullptr;
   const record::DirectFrame* sent = nullptr;
-  const record::SizeAsked* asked = nullptr;  // null: the usual size
+  const record::SizeAsked* asked = nullptr;    // null: the usual size
+  const record::Narrowed* narrowed = nullptr;  // null: the whole picture
   absl::InlinedVector<FrameAtReceiver, kReceiversMax> deliveries;
 
   Instant capture() const { return captured->at; }

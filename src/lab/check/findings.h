@@ -58,6 +58,7 @@ struct FrameSums {
   uint64_t frozen_us = 0;
   uint64_t blank_us = 0;
   uint64_t small = 0;                   // shown, and under half the nominal size by choice
+  uint64_t view_parts = 0;              // that shown frames covered; a whole one has Narrowed::kWhole
   uint64_t shrunk_without_trouble = 0;  // frames sent, each counted once
   Peak softened_s;                      // small frames for another receiver's sake: the longest stretch
   Peak softened_share;                  // and the most of any minute
@@ -75,9 +76,9 @@ struct FrameSums {
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
   SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small,
-                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, stages_whole,
-                  stages_repaired, first, first_outside_bursts, causes_in_burst, causes_outside_bursts,
-                  missed_by_packets_lost, missed_on_direct, missed_with_foresight,
+                  view_parts, shrunk_without_trouble, softened_s, softened_share, picture_scores, ages,
+                  stages_whole, stages_repaired, first, first_outside_bursts, causes_in_burst,
+                  causes_outside_bursts, missed_by_packets_lost, missed_on_direct, missed_with_foresight,
                   missed_with_foresight_no_window, receivers)
 };
 

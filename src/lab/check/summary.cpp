@@ -67,6 +67,7 @@ Json describe(const FrameSums& frames) {
           {"frozen_share", share_of(frames.frozen_us, frames.viewing_us)},
           {"blank_share", share_of(frames.blank_us, frames.viewing_us)},
           {"small_share", share_of(frames.small, frames.shown)},
+          {"view_share", share_of(frames.view_parts, frames.shown * record::Narrowed::kWhole)},
           {"psnr_db_mean", psnr_mean},
           {"psnr_db_p1", psnr_p1},
           {"shrunk_without_trouble", frames.shrunk_without_trouble},

@@ -49,6 +49,18 @@ struct SizeAsked {
   SIDELINK_FIELDS(at, car, number, bytes, smaller, radio_queue)
 };
 
+// The frame covers less than the whole picture.
+struct Narrowed {
+  static constexpr uint32_t kWhole = 10'000;
+
+  Instant at;  // of the frame's capture
+  CarId car{};
+  FrameNumber number = 0;
+  uint32_t view = 0;  // the parts of kWhole that it covers
+  Narrowing cause{};
+  SIDELINK_FIELDS(at, car, number, view, cause)
+};
+
 // For a real clip, the PSNR of a camera's picture against what a screen might show, in hundredths of a dB.
 struct Scored {
   Instant at;  // of capture

@@ -19,7 +19,7 @@ constexpr std::array kRecordNames{"source_started", "captured",     "watching", 
                                   "blanked",        "moved",        "car_fault",      "ledger_answer",
                                   "held_entry",     "direct_frame", "direct_message", "direct_totals",
                                   "cellular",       "size_asked",   "leg_delays",     "scored",
-                                  "closed_day",     "ledger_video", "beacon"};
+                                  "closed_day",     "ledger_video", "beacon",         "narrowed"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {
@@ -35,6 +35,7 @@ struct Describer {
   static Json of(Duration span) { return to_seconds(span); }
   static Json of(Instant at) { return at == kNever ? Json() : of(at.time_since_epoch()); }
   static Json of(CarTrouble trouble) { return name_of(trouble); }
+  static Json of(Narrowing cause) { return describe(cause); }
   static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend", "notice"}); }
   static Json of(Direction direction) { return pick(direction, std::array{"up", "down"}); }
   static Json of(CellularFate fate) { return pick(fate, std::array{"delivered", "lost", "unbilled"}); }

@@ -44,7 +44,7 @@ class RecordSet {
 using ConvoyRecords =
     RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
               DirectFrame, DirectMessage, DirectTotals, MeteredDatagram, SizeAsked, LegDelays, Scored,
-              ClosedDay, LedgerVideo, Beacon>;
+              ClosedDay, LedgerVideo, Beacon, Narrowed>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag>;
 
 }  // namespace sidelink::lab::record

@@ -71,7 +71,7 @@ function showTiles() {
     ["Frames missed", percent(video.missed_share), `${count(video.due - video.shown)} of ${count(video.due)}`],
     ["Frames saved", count(video.rescued), `by repairs; the direct link alone lost ${percent(video.ceiling.direct_only_missed_share)}`],
     ["Time blank", percent(video.blank_share), "a view blanks after 200 ms"],
-    ...(run.adaptive ? [["Small frames", percent(video.small_share), "to keep the view in trouble"]] : []),
+    ...(run.adaptive ? [["Small frames", percent(video.small_share), `frames covered ${percent(video.view_share)} of the view`]] : []),
     ["Cellular bytes", percent(cellular.share), `of the video's; ${(cellular.bytes / 1e6).toFixed(1)} MB in all`],
     ["First frame in", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
   ];

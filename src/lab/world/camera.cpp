@@ -1,5 +1,7 @@
 #include "lab/world/camera.h"
 
+#include <cmath>
+
 namespace sidelink::lab {
 namespace {
 
@@ -104,6 +106,10 @@ Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
   if (const ReferenceState& wanted = order.receivers; wanted.bytes_wanted != 0)
     context_.recorder.add(record::SizeAsked{
         frame.at, car, frame.number, static_cast<uint32_t>(wanted.bytes_wanted), wanted.small, radio_queue});
+  if (!coverage.whole()) {
+    const auto view = static_cast<uint32_t>(std::lround(coverage.share() * record::Narrowed::kWhole));
+    context_.recorder.add(record::Narrowed{frame.at, car, frame.number, view, coverage.cause});
+  }
   if (context_.charges_codec()) {
     return footage_->appraise().map([&](uint64_t hash) {
       frame.hash = hash;
