@@ -171,10 +171,12 @@ class Gstreamer final : public Peer {
 }  // namespace
 
 Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, uint32_t receiver, const RoutePolicy& policy,
-                                              Deliver deliver) {
-  const char* detection = policy.resend_direct ? kPersistent : policy.control_on_cellular ? kEager : kPatient;
+                                              const Tuning& tuning, Deliver deliver) {
+  std::string detection = policy.resend_direct ? kPersistent : policy.control_on_cellular ? kEager : kPatient;
+  // These are properties of the jitter buffer, and the last value given for one counts.
+  for (const auto& [name, value] : tuning) detection += fmt::format(" {}={}", name, value);
   auto peer = std::make_unique<Gstreamer>(std::move(deliver));
-  if (const auto connected = peer->connect(road, receiver, detection); !connected)
+  if (const auto connected = peer->connect(road, receiver, detection.c_str()); !connected)
     return fail(connected.error());
   return peer;
 }

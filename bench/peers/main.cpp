@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/number.h"
 #include "lab/scenario/file.h"
 #include "node/io/clock.h"
 #include "peers/stream.h"
@@ -20,9 +21,23 @@ struct Options {
   uint32_t convoy = 0;
   std::string peer;
   RoutePolicy policy;
+  std::vector<std::string> settings;
 };
 
+Result<Tuning> parse_tuning(const std::vector<std::string>& settings) {
+  Tuning tuning;
+  for (const std::string& setting : settings) {
+    const size_t equals = setting.find('=');
+    const std::optional<int> value = parse_number<int>(std::string_view(setting).substr(equals + 1));
+    if (equals == std::string::npos || !value) return fail("--set {}: expected NAME=NUMBER", setting);
+    tuning[setting.substr(0, equals)] = *value;
+  }
+  return tuning;
+}
+
 Result<nlohmann::json> measure(const Options& options) {
+  const Result<Tuning> tuning = parse_tuning(options.settings);
+  if (!tuning) return fail(tuning.error());
   const auto scenario = lab::load_scenario(options.scenario, options.overrides);
   if (!scenario) return fail(scenario.error());
   if (options.convoy >= scenario->convoy_count()) return fail("there is no convoy {}", options.convoy);
@@ -38,7 +53,7 @@ Result<nlohmann::json> measure(const Options& options) {
   const auto start = options.peer == "srt" ? start_srt : start_gstreamer;
   std::vector<std::unique_ptr<Peer>> sessions;
   for (uint32_t receiver = 0; receiver < group.receivers; ++receiver) {
-    auto session = start(road, receiver, options.policy,
+    auto session = start(road, receiver, options.policy, *tuning,
                          [&stream, receiver](ByteView payload) { stream.deliver(receiver, payload); });
     if (!session) return fail(session.error());
     sessions.push_back(std::move(*session));
@@ -67,6 +82,7 @@ int main(int argc, char** argv) {
   app.add_option("--budget-percent", options.policy.cap_percent);
   app.add_flag("--requests-over-cellular", options.policy.control_on_cellular);
   app.add_flag("--direct-resend", options.policy.resend_direct);
+  app.add_option("--set", options.settings, "NAME=NUMBER: one of the peer's settings");
   CLI11_PARSE(app, argc, argv);
 
   prctl(PR_SET_TIMERSLACK, 1000);  // the peers' threads inherit it

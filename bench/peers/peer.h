@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/result.h"
 #include "peers/road.h"
@@ -27,10 +29,13 @@ class Peer {
   virtual Result<> send(const Packet& packet) = 0;
 };
 
+// Settings by name, in place of those that suit the reference street. tune.py finds them.
+using Tuning = std::map<std::string, int>;
+
 // Each is connected when it returns, so the road must be running.
 Result<std::unique_ptr<Peer>> start_srt(Road& road, uint32_t receiver, const RoutePolicy& policy,
-                                        Deliver deliver);
+                                        const Tuning& tuning, Deliver deliver);
 Result<std::unique_ptr<Peer>> start_gstreamer(Road& road, uint32_t receiver, const RoutePolicy& policy,
-                                              Deliver deliver);
+                                              const Tuning& tuning, Deliver deliver);
 
 }  // namespace sidelink::bench

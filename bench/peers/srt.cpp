@@ -24,11 +24,16 @@ class Srt final : public Peer {
  public:
   // A request over cellular comes later, so there the sender must keep packets longer to be of any use.
   // A resend on the direct link is quick and free, so it is worth trying until the last moment.
-  explicit Srt(const RoutePolicy& policy)
-      : packet_life_ms_(policy.resend_direct         ? 44
-                        : policy.control_on_cellular ? 35
-                                                     : 25),
-        periodic_requests_(policy.control_on_cellular || policy.resend_direct) {
+  static Tuning usual_tuning(const RoutePolicy& policy) {
+    return {{"latency-ms", kLatencyMs},
+            {"packet-life-ms", policy.resend_direct         ? 44
+                               : policy.control_on_cellular ? 35
+                                                            : 25},
+            {"periodic-requests", policy.control_on_cellular || policy.resend_direct ? 1 : 0},
+            {"reorder-packets", 0}};
+  }
+
+  explicit Srt(Tuning tuning) : tuning_(std::move(tuning)) {
     srt_startup();
     srt_setloglevel(LOG_CRIT);
   }
@@ -65,7 +70,7 @@ class Srt final : public Peer {
 
   Result<> send(const Packet& packet) override {
     SRT_MSGCTRL control = srt_msgctrl_default;
-    control.msgttl = packet_life_ms_;
+    control.msgttl = tuning_.at("packet-life-ms");
     const auto* data = reinterpret_cast<const char*>(packet.payload.data());
     if (srt_sendmsg2(sockets_[kSender], data, static_cast<int>(packet.payload.size()), &control) < 0)
       return failure();
@@ -82,16 +87,16 @@ class Srt final : public Peer {
     };
     node::SocketAddress address{};
     auto length = static_cast<int>(node::to_socket_address(loopback_address(0), AF_INET, address));
-    const bool opened = set(SRTO_LATENCY, kLatencyMs) && set(SRTO_DRIFTTRACER, false) &&
-                        set(SRTO_NAKREPORT, periodic_requests_) && set(SRTO_PEERIDLETIMEO, 3'600'000) &&
-                        srt_bind(socket, &address.any, length) == 0 &&
+    const bool opened = set(SRTO_LATENCY, tuning_.at("latency-ms")) &&
+                        set(SRTO_LOSSMAXTTL, tuning_.at("reorder-packets")) && set(SRTO_DRIFTTRACER, false) &&
+                        set(SRTO_NAKREPORT, tuning_.at("periodic-requests") != 0) &&
+                        set(SRTO_PEERIDLETIMEO, 3'600'000) && srt_bind(socket, &address.any, length) == 0 &&
                         srt_getsockname(socket, &address.any, &length) == 0;
     bound = node::from_socket_address(address);
     return opened;
   }
 
-  int packet_life_ms_;
-  bool periodic_requests_;
+  Tuning tuning_;
   std::array<SRTSOCKET, 2> sockets_{SRT_INVALID_SOCK, SRT_INVALID_SOCK};
   SRTSOCKET accepted_ = SRT_INVALID_SOCK;
   std::thread reader_;
@@ -100,8 +105,13 @@ class Srt final : public Peer {
 }  // namespace
 
 Result<std::unique_ptr<Peer>> start_srt(Road& road, uint32_t receiver, const RoutePolicy& policy,
-                                        Deliver deliver) {
-  auto peer = std::make_unique<Srt>(policy);
+                                        const Tuning& tuning, Deliver deliver) {
+  Tuning settings = Srt::usual_tuning(policy);
+  for (const auto& [name, value] : tuning) {
+    if (!settings.contains(name)) return fail("SRT has no setting named {}", name);
+    settings[name] = value;
+  }
+  auto peer = std::make_unique<Srt>(std::move(settings));
   if (const auto connected = peer->connect(road, receiver, std::move(deliver)); !connected)
     return fail(connected.error());
   return peer;

@@ -15,7 +15,8 @@ void sleep_until(Instant instant) { std::this_thread::sleep_for(instant - node::
 
 Stream::Stream(const lab::Scenario& scenario, const lab::ConvoyPlan& plan, Instant zero) : zero_(zero) {
   const lab::VideoSpec& video = scenario.groups[plan.group].video;
-  encoding_ = from_ms(video.encode_ms);
+  encoding_ = from_ms(video.capture_ms + video.encode_ms);
+  decoding_ = video.decode_time();
   media::FrameGenerator camera(
       {.bitrate_mbps = video.bitrate_mbps, .fps = video.fps, .size_spread = video.size_spread}, scenario.seed,
       plan.cars[kSender].id);
@@ -78,7 +79,7 @@ void Stream::score(uint32_t receiver, const Route& route, std::map<std::string, 
 
   counts["frames"] += frames_.size();
   for (const Frame& frame : frames_) {
-    const RunTime deadline = frame.capture + kFrameDeadline;
+    const RunTime deadline = frame.capture + kFrameDeadline - decoding_;
     const auto missed = [&](const std::vector<RunTime>& times) {
       return *std::max_element(times.begin() + frame.packet_first, times.begin() + frame.packet_end) >
              deadline;

@@ -29,7 +29,9 @@ class Stream {
   void score(uint32_t receiver, const Route& route, std::map<std::string, size_t>& counts) const;
 
   Instant zero_;
+  // A peer takes whole frames, so it is charged for the camera and for a whole picture at each end.
   Duration encoding_;
+  Duration decoding_;
   std::vector<Frame> frames_;
   std::vector<std::vector<RunTime>> deliveries_;  // by receiver, then by packet
 };
