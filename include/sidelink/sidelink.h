@@ -32,7 +32,7 @@ bool sidelink_reload(SidelinkVehicle* vehicle);
 typedef struct SidelinkLocation {
   double latitude;  // degrees
   double longitude;
-  double heading;  // degrees clockwise from north
+  double heading;  // degrees clockwise from north. NAN: it is not known
   double speed;    // metres a second. Negative: work it out from earlier fixes
   int64_t fix_ns;  // when the car was there
 } SidelinkLocation;
@@ -40,6 +40,8 @@ typedef struct SidelinkLocation {
 // Give each fix as it comes. It goes into this car's offer for 2.5 s, and picks the nearest relay until
 // sidelink_set_site() names one.
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location);
+// The same with the fix's standard error in metres, which is otherwise judged from how the fixes scatter.
+bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
 // While the modem has no service, nothing is sent over cellular or billed.
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);
@@ -144,10 +146,13 @@ typedef struct SidelinkViewer {
 // call.
 bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer);
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car);
-// The same for the nearest car ahead that is going our way, whichever that is. The view is lost between two
-// cars, and while it is not clear. Both cars need current locations.
+// The same for the car whose track we are on, whichever that is. It is kept through turns and stops, and
+// while we overtake it. The view is lost between two cars, and while it is not clear. Both cars need current
+// locations.
 bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer);
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
+// Whose camera that view shows, and how far ahead along the road it is. With no such car, both are -1.
+bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres);
 
 // ---- Status
 

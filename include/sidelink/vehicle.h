@@ -27,7 +27,13 @@ class VehicleError : public std::runtime_error {
 struct Location {
   double latitude = 0;  // degrees
   double longitude = 0;
-  double heading = 0;  // degrees clockwise from north
+  double heading = 0;  // degrees clockwise from north. NAN: it is not known
+};
+
+// The car whose camera the view ahead shows.
+struct CarAhead {
+  uint32_t car = 0;
+  double metres = 0;  // along the road
 };
 
 // A car in range that is streaming. The fleet's signature vouches for its number, and its own for the rest.
@@ -77,6 +83,8 @@ class Vehicle {
   void set_location(const Location& location);  // as it is now; the speed follows from earlier calls
   void set_location(const Location& location, double metres_per_second,
                     std::chrono::steady_clock::time_point fix);
+  void set_location(const Location& location, double metres_per_second,
+                    std::chrono::steady_clock::time_point fix, double accuracy_metres);
   void set_service(bool available);
 
   // Streams the config file's source.
@@ -95,9 +103,10 @@ class Vehicle {
   // Lasts until stop_watching(), through that car's pauses and restarts. No callback follows that call.
   void watch(uint32_t car, Viewer viewer);
   void stop_watching(uint32_t car);
-  // The same for the nearest car ahead that is going our way, whichever that is.
+  // The same for the car whose track we are on, whichever that is.
   void watch_ahead(Viewer viewer);
   void stop_watching_ahead();
+  std::optional<CarAhead> car_ahead();
 
   SidelinkStatus status();
 

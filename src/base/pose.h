@@ -1,28 +1,30 @@
-// One fix of a car: where it was, when, and how it was moving.
+// Where a car was, when, and how it was moving.
 #pragma once
+
+#include <optional>
 
 #include "base/position.h"
 #include "base/time.h"
 
 namespace sidelink {
 
-inline constexpr Duration kPoseLife =
-    2500ms;  // long enough to miss one fix of a receiver that gives one a second
+// Long enough to miss one fix of a receiver that gives one a second.
+inline constexpr Duration kPoseLife = 2500ms;
 
 struct Pose {
   double latitude = 0;  // degrees
   double longitude = 0;
-  double heading = 0;  // degrees clockwise from north
-  double speed = 0;    // metres a second
+  std::optional<double> heading;  // the way it faces, in degrees clockwise from north, if that is known
+  double speed = 0;               // metres a second
   Instant at;
+  // The standard error, in metres on each axis, of the mean of one second's fixes.
+  double accuracy = 1;
 
   bool expired(Instant now) const { return now - at > kPoseLife; }
 
-  Offset travel(double seconds) const {
-    return {speed * seconds * std::sin(to_radians(heading)), speed * seconds * std::cos(to_radians(heading))};
-  }
+  Position position() const { return {latitude, longitude}; }
   Position position_at(Instant now) const {
-    return moved({latitude, longitude}, travel(to_seconds(now - at)));
+    return heading ? moved(position(), direction_of(*heading) * (speed * to_seconds(now - at))) : position();
   }
 };
 

@@ -10,16 +10,38 @@ namespace {
 
 constexpr double kPositionUnits = 1e7;  // in a degree: about a centimetre
 constexpr double kHeadingUnits = 100;
-constexpr double kSpeedUnits = 100;  // in a metre a second
+constexpr double kSpeedUnits = 100;    // in a metre a second
+constexpr double kAccuracyUnits = 10;  // in a metre
+constexpr uint16_t kNoHeading = 0xffff;
 
 // An offer with no pose has zeros in its place, so that it is never smaller than the join that answers it.
-constexpr size_t kPoseBytes = 14;
+constexpr size_t kPoseBytes = 15;
 
 void put_degrees(ByteWriter& out, double degrees) {
   out.put(static_cast<uint32_t>(std::lround(std::clamp(degrees, -180.0, 180.0) * kPositionUnits)));
 }
 
 double get_degrees(ByteReader& in) { return static_cast<int32_t>(in.get<uint32_t>()) / kPositionUnits; }
+
+void put_pose(ByteWriter& out, const Pose& pose) {
+  put_degrees(out, pose.latitude);
+  put_degrees(out, pose.longitude);
+  const double turns = pose.heading.value_or(0) / 360;
+  out.put(pose.heading ? static_cast<uint16_t>(std::lround((turns - std::floor(turns)) * 360 * kHeadingUnits))
+                       : kNoHeading);
+  out.put(static_cast<uint16_t>(std::lround(pose.speed * kSpeedUnits)));
+  out.put(static_cast<uint16_t>((Instant{} - pose.at) / 1ms));
+  out.put(static_cast<uint8_t>(std::clamp(std::lround(pose.accuracy * kAccuracyUnits), 1L, 255L)));
+}
+
+Pose get_pose(ByteReader& in) {
+  Pose pose{get_degrees(in), get_degrees(in)};
+  if (const auto heading = in.get<uint16_t>(); heading != kNoHeading) pose.heading = heading / kHeadingUnits;
+  pose.speed = in.get<uint16_t>() / kSpeedUnits;
+  pose.at -= in.get<uint16_t>() * 1ms;
+  pose.accuracy = in.get<uint8_t>() / kAccuracyUnits;
+  return pose;
+}
 
 }  // namespace
 
@@ -31,12 +53,7 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   out.put(offer.codec);
   put_flags(out, offer.full, offer.pose.has_value());
   if (offer.pose) {
-    put_degrees(out, offer.pose->latitude);
-    put_degrees(out, offer.pose->longitude);
-    const double turns = offer.pose->heading / 360;
-    out.put(static_cast<uint16_t>(std::lround((turns - std::floor(turns)) * 360 * kHeadingUnits)));
-    out.put(static_cast<uint16_t>(std::lround(offer.pose->speed * kSpeedUnits)));
-    out.put(static_cast<uint16_t>((Instant{} - offer.pose->at) / 1ms));
+    put_pose(out, *offer.pose);
   } else {
     out.put_bytes(std::array<uint8_t, kPoseBytes>{});
   }
@@ -53,8 +70,7 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
   get_flags(in, offer.full, has_pose);
-  const Pose pose{get_degrees(in), get_degrees(in), in.get<uint16_t>() / kHeadingUnits,
-                  in.get<uint16_t>() / kSpeedUnits, Instant{} - in.get<uint16_t>() * 1ms};
+  const Pose pose = get_pose(in);
   if (has_pose) offer.pose = pose;
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);

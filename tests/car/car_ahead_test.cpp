@@ -1,131 +1,250 @@
-// Cars on a road that may bend, with fixes that come once a second, late and noisy.
-#include "car/receiving/car_ahead.h"
+// Made-up drives. Each car's fixes are late and noisy, and reach the others as two offers a second.
+#include "car/ahead/car_ahead.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <random>
+
+#include "car/ahead/fixes.h"
 
 namespace sidelink::car {
 namespace {
 
+using testing::AnyOf;
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr Instant kStart{1h};
-constexpr double kSpeed = 25;
+constexpr Position kOrigin{59.3, 18.1};
+constexpr double kLane = 3.5;
 constexpr int kNone = 0;
 
+using Curve = std::function<double(double seconds)>;
+
+Curve steady(double start, double speed = 0) {
+  return [=](double seconds) { return start + speed * seconds; };
+}
+
+// From one value to another, smoothly.
+Curve shift(double from, double to, double begins, double lasts = 4) {
+  return [=](double seconds) {
+    return std::lerp(from, to,
+                     (1 - std::cos(std::numbers::pi * std::clamp((seconds - begins) / lasts, 0.0, 1.0))) / 2);
+  };
+}
+
+// At 10 metres a second, with a stop from 35 s to 75 s that takes 5 s each way.
+Curve stopping(double start) {
+  return [=](double seconds) {
+    const double braking = std::clamp(seconds - 30, 0.0, 5.0);
+    const double starting = std::clamp(seconds - 75, 0.0, 5.0);
+    return start + 10 * std::min(seconds, 30.0) + braking * (10 - braking) + starting * starting +
+           10 * std::max(0.0, seconds - 80);
+  };
+}
+
 struct Driver {
-  double start = 0;  // metres along the road
-  double speed = kSpeed;
-  double aside = 0;  // metres to the left
+  Curve far;                   // metres along the road
+  Curve left = steady(0);      // metres to the left of our lane
+  bool goes_straight = false;  // where the road bends
   Duration fixes_until = 1h;
   std::pair<Duration, Duration> unheard{};
 };
 
-class Road : public testing::TestWithParam<uint64_t> {
+// What the cars' GNSS receivers give.
+struct Gnss {
+  const char* name;
+  Duration gap;
+  double noise;  // metres on each axis
+  bool heading;  // which is 0 at a standstill
+  bool speed;
+  bool accuracy;
+};
+
+constexpr std::array kReceivers{Gnss{"Exact", 200ms, 0, true, true, false},
+                                Gnss{"Noisy", 100ms, 2, true, true, true},
+                                Gnss{"NoisyAndSlow", 1s, 2, true, true, true},
+                                Gnss{"NoisyWithoutSaying", 200ms, 2, true, true, false},
+                                Gnss{"NoisyWithNoHeading", 200ms, 2, false, true, true},
+                                Gnss{"NoisyPositionsAlone", 200ms, 2, false, false, true}};
+
+class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
  protected:
-  // Straight for `straight` metres, and then an arc of that radius.
-  Pose pose_of(const Driver& driver, Duration time) const {
-    const double far = driver.start + driver.speed * to_seconds(time);
-    const double turn = std::max(0.0, far - straight) / radius;
-    const double arm = radius + driver.aside;
-    const Position at =
-        moved({59.3, 18.1}, {radius - arm * std::cos(turn), std::min(far, straight) + arm * std::sin(turn)});
-    return {at.latitude, at.longitude, turn * 180 / std::numbers::pi + (driver.speed < 0 ? 180 : 0),
-            std::abs(driver.speed), kStart + time};
+  struct Spell {
+    int car = kNone;
+    double from = 0;  // seconds
+  };
+
+  // The road runs south for `straight` metres, turns right by `turn` on an arc, and runs straight again.
+  Offset place_of(const Driver& driver, double seconds) const {
+    const double far = driver.far(seconds);
+    const double before = driver.goes_straight ? far : std::min(far, straight);
+    const double angle = std::min((far - before) / radius, turn);
+    const double after = far - before - angle * radius;
+    const double arm = radius + driver.left(seconds);
+    return {arm * std::cos(angle) - radius - after * std::sin(angle),
+            -before - arm * std::sin(angle) - after * std::cos(angle)};
   }
 
-  Pose noisy(Pose pose) {
-    std::normal_distribution<double> normal;
-    const Position at =
-        moved({pose.latitude, pose.longitude}, {noise * normal(random), noise * normal(random)});
-    return {at.latitude, at.longitude, pose.heading + normal(random), pose.speed + 0.2 * normal(random),
-            pose.at};
+  Fix fix_of(const Driver& driver, double seconds) {
+    const Offset place = place_of(driver, seconds);
+    const Offset velocity = (place - place_of(driver, seconds - 0.01)) * 100;
+    const double shaky = gnss.noise > 0 ? 1 : 0;
+    const Position at = moved(kOrigin, place + Offset{normal(random), normal(random)} * gnss.noise);
+    const double course = std::fmod(heading_of(velocity) + shaky * normal(random) + 360, 360);
+    Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms};
+    if (gnss.heading) fix.heading = velocity.length() < 0.5 ? 0 : course;
+    if (gnss.speed) fix.speed = std::abs(velocity.length() + 0.2 * shaky * normal(random));
+    if (gnss.accuracy) fix.accuracy = gnss.noise;
+    return fix;
   }
 
-  // The cars that were shown in turn after the first second, with kNone for each blank. drivers[0] is ours.
+  // The cars that were shown in turn, from the first, with kNone for each blank. drivers[0] is ours.
   std::vector<int> drive(const std::vector<Driver>& drivers, Duration span) {
-    std::vector<std::optional<Pose>> fixes(drivers.size());
+    std::vector<Fixes> fixes(drivers.size());
+    std::map<size_t, std::optional<Pose>> offered;
     std::vector<int> shown;
     CarAhead ahead;
-    for (Duration time = -1s; time < span; time += 100ms) {
+    for (Duration time{}; time < span; time += 100ms) {
+      const Instant now = kStart + time;
+      const double seconds = to_seconds(time);
       std::vector<HeardOffer> offers;
       for (size_t car = 0; car < drivers.size(); ++car) {
         const Driver& driver = drivers[car];
-        const bool heard = time < driver.unheard.first || time >= driver.unheard.second;
-        if ((time + 1s + car * 300ms) % fix_gap == 0us && time < driver.fixes_until && heard)
-          fixes[car] = noisy(pose_of(driver, time - 100ms));
-        const bool current = fixes[car] && !fixes[car]->expired(kStart + time);
-        if (car > 0 && heard)
-          offers.push_back(
-              {.car = CarId{static_cast<uint32_t>(car)}, .pose = current ? fixes[car] : std::nullopt});
+        if ((time + car * 300ms) % gnss.gap == 0us && time < driver.fixes_until) {
+          EXPECT_TRUE(fixes[car].take(fix_of(driver, seconds - 0.1), now));
+        }
+        if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
+        std::optional<Pose>& pose = offered[car];
+        if ((time + car * 100ms) % 500ms == 0us) pose = fixes[car].newest();
+        if (pose && pose->expired(now)) pose.reset();
+        offers.push_back({.car = CarId{static_cast<uint32_t>(car)}, .pose = pose});
       }
-      ahead.update(fixes[0], offers, kStart + time);
+      ahead.update(fixes[0].newest(), offers, now);
       const int car = static_cast<int>(raw(ahead.choice().value_or(CarId{})));
       EXPECT_EQ(car == kNone, ahead.doubt() != CarAhead::Doubt::kNone);
-      if (time >= 1s && (shown.empty() || shown.back() != car)) shown.push_back(car);
+      if (car != kNone)
+        distance_error =
+            std::max(distance_error,
+                     std::abs(ahead.metres().value() - drivers[car].far(seconds) + drivers[0].far(seconds)));
+      if (car == (shown.empty() ? kNone : shown.back())) continue;
+      shown.push_back(car);
+      changed_at.push_back(seconds);
     }
     return shown;
   }
 
-  std::mt19937_64 random{GetParam()};
-  double noise = 1;  // metres, each way
-  Duration fix_gap = 1s;
+  Gnss gnss = std::get<0>(GetParam());
+  std::mt19937_64 random{std::get<1>(GetParam())};
+  std::normal_distribution<double> normal;
   double straight = 1e5;
-  double radius = 1e3;
+  double radius = 10;
+  double turn = to_radians(90);
+  std::vector<double> changed_at;
+  double distance_error = 0;  // the worst, in metres
 };
 
-TEST_P(Road, TheNearestCarAheadIsHeldAmongOthers) {
-  const std::vector<Driver> drivers{{},
-                                    {.start = 90},
-                                    {.start = 12},
-                                    {.start = -12},
-                                    {.start = 8, .aside = 25},
-                                    {.start = 400, .speed = -kSpeed, .aside = 3.5},
-                                    {.start = 900, .speed = -kSpeed, .aside = 3.5}};
+TEST_P(Road, TheLeaderIsHeldAmongOthers) {
+  const std::vector<Driver> drivers{{steady(0, 25)},
+                                    {steady(90, 25)},
+                                    {steady(20, 25)},
+                                    {steady(-12, 25)},
+                                    {steady(8, 25), steady(25)},
+                                    {steady(400, -25), steady(kLane)},
+                                    {steady(1900, -25), steady(kLane)}};
   EXPECT_THAT(drive(drivers, 60s), ElementsAre(2));
+  EXPECT_LT(distance_error, 12);
 }
 
-TEST_P(Road, PoorFixesDoNotShakeTheChoice) {
-  noise = 3;
-  fix_gap = 100ms;
-  EXPECT_THAT(drive({{}, {.start = 20}, {.start = 40}}, 60s), ElementsAre(1));
+TEST_P(Road, ANearerCarInTheNextLaneIsNotTaken) {
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(40, 20)}, {steady(15, 20), steady(kLane)}}, 60s),
+              ElementsAre(1));
 }
 
-TEST_P(Road, ABendDoesNotLoseTheCarOrPickTheOncomingOne) {
+TEST_P(Road, ParkedCarsAreNotTaken) {
+  std::vector<Driver> drivers{{steady(0, 8)}};
+  for (const double parks_at : {150, 250, 350})
+    drivers.push_back({shift(parks_at - 40, parks_at, 0, 8), steady(-3)});
+  EXPECT_THAT(drive(drivers, 50s), IsEmpty());
+}
+
+TEST_P(Road, TheLeaderIsKeptAtARedLight) {
+  EXPECT_THAT(drive({{stopping(0)}, {stopping(12)}, {stopping(-12)}}, 100s), ElementsAre(1));
+}
+
+TEST_P(Road, CarsThatHaveNeverMovedHaveNoCarAhead) {
+  EXPECT_THAT(drive({{steady(0)}, {steady(12)}, {steady(-12)}}, 30s), IsEmpty());
+}
+
+TEST_P(Road, TheLeaderIsKeptRoundACorner) {
   straight = 200;
-  radius = 80;
-  const std::vector<Driver> drivers{{.speed = 15},
-                                    {.start = 30, .speed = 15},
-                                    {.start = 70, .speed = 15},
-                                    {.start = 520, .speed = -15, .aside = 3.5}};
-  EXPECT_THAT(drive(drivers, 24s), ElementsAre(1));
+  EXPECT_THAT(drive({{steady(0, 5)}, {steady(25, 5)}, {.far = steady(50, 5), .goes_straight = true}}, 60s),
+              ElementsAre(1));
+  EXPECT_LT(distance_error, 12);
 }
 
-TEST_P(Road, OvertakingMovesOnToTheNextCar) {
-  EXPECT_THAT(drive({{.speed = kSpeed + 5, .aside = 3.5}, {.start = 30}, {.start = 120}}, 15s),
+TEST_P(Road, ALeaderThatTurnsOffIsDropped) {
+  straight = 200;
+  ASSERT_THAT(drive({{.far = steady(0, 5), .goes_straight = true}, {steady(25, 5)}}, 60s),
+              ElementsAre(1, kNone));
+  EXPECT_NEAR(changed_at[1], 43, 3);  // We pass the corner at 40 s.
+}
+
+TEST_P(Road, ABendDoesNotLoseTheLeaderOrPickTheOncomingCar) {
+  straight = 450;
+  radius = 80;
+  turn = to_radians(170);
+  EXPECT_THAT(
+      drive({{steady(0, 15)}, {steady(30, 15)}, {steady(70, 15)}, {steady(1100, -15), steady(kLane)}}, 50s),
+      ElementsAre(1));
+}
+
+TEST_P(Road, TheLeaderIsKeptUntilWeHavePassedIt) {
+  const Curve gain = shift(0, 60, 30, 16);  // We are level with it at 38 s.
+  const Curve out = shift(0, kLane, 28);
+  const Curve back = shift(0, kLane, 42);
+  const Driver ours{[&](double seconds) { return 20 * seconds + gain(seconds); },
+                    [&](double seconds) { return out(seconds) - back(seconds); }};
+  ASSERT_THAT(drive({ours, {steady(30, 20)}, {steady(114, 20)}}, 80s),
+              AnyOf(ElementsAre(1, kNone, 2), ElementsAre(1, kNone, 2, kNone, 2)));
+  EXPECT_NEAR(changed_at[1], 38, 1.2);
+}
+
+TEST_P(Road, ACarThatOvertakesUsIsShownOnlyIfItCutsIn) {
+  const Curve gain = shift(-20, 25, 30, 10);
+  const Curve passing = [&](double seconds) { return 20 * seconds + gain(seconds); };
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(60, 20)}, {passing, steady(kLane)}}, 60s), ElementsAre(1));
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(60, 20)}, {passing, shift(kLane, 0, 40)}}, 90s),
               ElementsAre(1, kNone, 2));
 }
 
-TEST_P(Road, ACarThatOvertakesIsShownOnlyWhileItIsTheNearest) {
-  const std::vector<int> shown =
-      drive({{}, {.start = 50}, {.start = -20, .speed = kSpeed + 6, .aside = 3.5}}, 20s);
-  EXPECT_THAT(shown, ElementsAre(1, kNone, 2, kNone, 1));
+TEST_P(Road, ALeaderThatChangesLaneGivesWayToTheNext) {
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(30, 20), shift(0, kLane, 30)}, {steady(70, 20)}}, 100s),
+              ElementsAre(1, kNone, 2));
 }
 
 TEST_P(Road, ACarThatLosesItsFixIsNotReplacedByOneFurtherOn) {
-  EXPECT_THAT(drive({{}, {.start = 15, .fixes_until = 3s}, {.start = 90}}, 10s), ElementsAre(1, kNone));
+  EXPECT_THAT(drive({{steady(0, 25)}, {.far = steady(15, 25), .fixes_until = 30s}, {steady(90, 25)}}, 40s),
+              ElementsAre(1, kNone));
 }
 
 TEST_P(Road, ABurstOfThreeSecondsKeepsTheView) {
-  EXPECT_THAT(drive({{}, {.start = 30, .unheard = {3s, 6s}}, {.start = 90}}, 10s), ElementsAre(1));
+  EXPECT_THAT(drive({{steady(0, 25)}, {.far = steady(40, 25), .unheard = {30s, 33s}}, {steady(90, 25)}}, 40s),
+              ElementsAre(1));
 }
 
 TEST_P(Road, WithoutAFixOfOurOwnNothingIsShown) {
-  EXPECT_THAT(drive({{.fixes_until = 3s}, {.start = 30}}, 10s), ElementsAre(1, kNone));
+  EXPECT_THAT(drive({{.far = steady(0, 25), .fixes_until = 30s}, {steady(30, 25)}}, 40s),
+              ElementsAre(1, kNone));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Road, testing::Range<uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(Receivers, Road,
+                         testing::Combine(testing::ValuesIn(kReceivers), testing::Range<uint64_t>(1, 4)),
+                         [](const auto& each) {
+                           return fmt::format("{}{}", std::get<0>(each.param).name, std::get<1>(each.param));
+                         });
 
 }  // namespace
 }  // namespace sidelink::car

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cmath>
 #include <fstream>
 #include <thread>
 
@@ -117,6 +118,32 @@ class CInterface : public testing::Test {
   SidelinkAdvice advice_{};
   uint8_t sent_ = 0;
 };
+
+TEST_F(CInterface, SaysWhichCarIsAheadAndHowFarFromFixesWithNoHeading) {
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  const SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);
+  ASSERT_TRUE(sidelink_watch_ahead(receiver_, &viewer));
+  int64_t car = 0;
+  double metres = 0;
+  ASSERT_TRUE(sidelink_car_ahead(receiver_, &car, &metres));
+  EXPECT_EQ(car, -1);
+
+  const int64_t began = sidelink_now_ns();
+  const auto drive_south = [&](SidelinkVehicle* vehicle, double start) {
+    const int64_t now = sidelink_now_ns();
+    const SidelinkLocation fix{-(start + 15e-9 * static_cast<double>(now - began)) / 111'320, 0, NAN, -1,
+                               now};
+    return sidelink_set_fix(vehicle, &fix, 0.5);
+  };
+  ASSERT_TRUE(stream_until([&] {
+    return drive_south(sender_, 30) && drive_south(receiver_, 0) && decoder_.shown > 0 &&
+           sidelink_car_ahead(receiver_, &car, &metres) && car == 1;
+  }));
+  EXPECT_NEAR(metres, 30, 3);
+
+  const SidelinkLocation fix{.fix_ns = sidelink_now_ns()};
+  EXPECT_THAT(refusal(sidelink_set_fix(sender_, &fix, -1)), HasSubstr("accuracy must be"));
+}
 
 TEST_F(CInterface, CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));

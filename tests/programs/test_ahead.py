@@ -1,5 +1,6 @@
 """An output that follows whichever car is ahead, as a car's software would drive it."""
 
+import time
 from typing import Any
 
 from fleet import GENERATED, FleetTest, until
@@ -12,14 +13,15 @@ class Ahead(FleetTest):
         ours = self.loopback_car(1, alone + '[[outputs]]\nname = "dash"\nwatch = "ahead"\n').start()
         cars = [ours] + [self.loopback_car(number, alone + GENERATED).start() for number in (2, 3)]
 
-        def showing(metres_north: list[float], car: int) -> bool:
-            for member, metres in zip(cars, metres_north):
-                member.api("PUT", "position", latitude=metres / 111_320, longitude=0, heading=0, speed=0)
+        def showing(metres_east: list[float], car: int) -> bool:
+            for member, metres in zip(cars, metres_east):
+                member.api("PUT", "position", latitude=0, longitude=metres / 111_320, heading=90, speed=0)
             watching: list[Any] = ours.api("GET", "status")["watching"]
             return [(each["car"], each["view_lost"]) for each in watching] == [(car, False)]
 
         until("it says why", lambda: "no current position" in ours.api("GET", "status")["ahead"]["reason"])
         until("the near car shows", lambda: showing([0, 90, 12], 3))
+        self.assertEqual(ours.api("GET", "status")["ahead"]["metres"], 12)
         self.assertEqual(cars[1].metric("frames_sent_total"), 0)
         until("the other shows", lambda: showing([30, 90, 12], 2))
         until("the fixes expire", lambda: not ours.api("GET", "status")["watching"])
@@ -30,3 +32,24 @@ class Ahead(FleetTest):
         ours.api("PUT", "watching/ahead", output="dash")
         until("the car ahead shows again", lambda: showing([30, 90, 12], 2))
         self.assertEqual(ours.api("DELETE", "watching/ahead")["watching"], [])
+
+    def test_the_leader_is_kept_at_a_red_light_where_fixes_lose_their_course(self) -> None:
+        self.found_city(3)
+        alone = "[cellular]\nrepair = false\n"
+        outputs = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'
+        cars = [self.loopback_car(n, alone + (outputs if n == 2 else GENERATED)).start() for n in (1, 2, 3)]
+        began = time.monotonic()
+
+        def ahead(stopped_at: float | None, heading: float | None) -> Any:
+            for member, start in zip(cars, (12, 0, -12)):
+                south = start + 3 * ((stopped_at or time.monotonic()) - began)
+                fix = {"latitude": -south / 111_320, "longitude": 0, "heading": heading, "accuracy": 1}
+                member.api("PUT", "position", speed=0 if stopped_at else 3, **fix)
+            return cars[1].api("GET", "status")["ahead"]["car"]
+
+        self.assertEqual(until("a car is ahead", lambda: ahead(None, 180)), 1)
+        stopped_at = time.monotonic()
+        for heading in (0, None):
+            for _ in range(10):
+                self.assertEqual(ahead(stopped_at, heading), 1)
+                time.sleep(0.1)

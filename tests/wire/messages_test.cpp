@@ -210,15 +210,18 @@ TEST(Layout, HandshakePayloads) {
 TEST(Layout, Offer) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
-  const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}}, 6};
-  Bytes golden =
-      hex("41 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c 00000006") +
-      written(put_credential, identity.credential);
+  const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5}, 6};
+  Bytes golden = hex("41 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
+                     "0f 00000006") +
+                 written(put_credential, identity.credential);
   const Signature signature = identity.sign(golden);
   golden.insert(golden.end(), signature.begin(), signature.end());
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
-  EXPECT_EQ(golden.size(), 41 + 142 + 64);
+  EXPECT_EQ(golden.size(), 42 + 142 + 64);
+
+  const Offer standing{.pose = Pose{1, -1}};
+  EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);
 }
 
 TEST(Layout, Heartbeat) {

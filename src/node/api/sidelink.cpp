@@ -40,6 +40,16 @@ Result<Instant> capture_of(int64_t capture_ns) {
   return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns)));
 }
 
+car::Fix fix_of(const SidelinkLocation& location, std::optional<double> accuracy) {
+  const int64_t age_ns = sidelink_now_ns() - std::max<int64_t>(location.fix_ns, 0);
+  return {.latitude = location.latitude,
+          .longitude = location.longitude,
+          .heading = std::isnan(location.heading) ? std::nullopt : std::optional(location.heading),
+          .speed = location.speed < 0 ? std::nullopt : std::optional(location.speed),
+          .accuracy = accuracy,
+          .age = Duration(age_ns / 1000)};
+}
+
 // Cut short if it does not fit.
 void copy_text(const std::string& text, std::span<char> to) { to[text.copy(to.data(), to.size() - 1)] = 0; }
 
@@ -128,12 +138,12 @@ bool sidelink_reload(SidelinkVehicle* vehicle) {
 }
 
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location) {
-  return attempt({vehicle, location}, [&] {
-    const int64_t age_ns = sidelink_now_ns() - std::max<int64_t>(location->fix_ns, 0);
-    return vehicle->service->set_fix({location->latitude, location->longitude, location->heading,
-                                      location->speed < 0 ? std::nullopt : std::optional(location->speed),
-                                      Duration(age_ns / 1000)});
-  });
+  return attempt({vehicle, location},
+                 [&] { return vehicle->service->set_fix(fix_of(*location, std::nullopt)); });
+}
+
+bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy) {
+  return attempt({vehicle, location}, [&] { return vehicle->service->set_fix(fix_of(*location, accuracy)); });
 }
 
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site) {
@@ -218,7 +228,7 @@ bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t cap
                    offer.pose.has_value()};
       if (!offer.pose) continue;
       const Position at = offer.pose->position_at(node::system_now());
-      offers[i].location = {at.latitude, at.longitude, offer.pose->heading, offer.pose->speed,
+      offers[i].location = {at.latitude, at.longitude, offer.pose->heading.value_or(NAN), offer.pose->speed,
                             sidelink_now_ns()};
     }
     return Result<>();
@@ -246,6 +256,15 @@ bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
     vehicle->service->unwatch({});
+    return Result<>();
+  });
+}
+
+bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres) {
+  return attempt({vehicle, car, metres}, [&] {
+    const node::FollowerStatus ahead = vehicle->service->status().ahead.value_or(node::FollowerStatus{});
+    *car = ahead.car ? int64_t{raw(*ahead.car)} : -1;
+    *metres = ahead.metres.value_or(-1);
     return Result<>();
   });
 }

@@ -17,6 +17,10 @@ int64_t nanoseconds_of(Clock::time_point time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
 
+SidelinkLocation plain_location(const Location& location, double speed, Clock::time_point fix) {
+  return {location.latitude, location.longitude, location.heading, speed, nanoseconds_of(fix)};
+}
+
 const Viewer& viewer_of(void* user) { return *static_cast<const Viewer*>(user); }
 
 void on_show(void* user, const SidelinkFrame* frame) {
@@ -75,9 +79,14 @@ void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(),
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
 
 void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix) {
-  const SidelinkLocation plain{location.latitude, location.longitude, location.heading, metres_per_second,
-                               nanoseconds_of(fix)};
+  const SidelinkLocation plain = plain_location(location, metres_per_second, fix);
   check(sidelink_set_location(handle(), &plain));
+}
+
+void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix,
+                           double accuracy_metres) {
+  const SidelinkLocation plain = plain_location(location, metres_per_second, fix);
+  check(sidelink_set_fix(handle(), &plain, accuracy_metres));
 }
 
 void Vehicle::start_streaming() { check(sidelink_start_streaming(handle())); }
@@ -146,6 +155,13 @@ void Vehicle::stop_watching_ahead() {
   const std::scoped_lock lock(state_->watching);
   check(sidelink_stop_watching_ahead(handle()));
   state_->viewer_ahead.reset();
+}
+
+std::optional<CarAhead> Vehicle::car_ahead() {
+  int64_t car = 0;
+  double metres = 0;
+  check(sidelink_car_ahead(handle(), &car, &metres));
+  return car < 0 ? std::nullopt : std::optional(CarAhead{static_cast<uint32_t>(car), metres});
 }
 
 SidelinkStatus Vehicle::status() {

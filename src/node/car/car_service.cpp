@@ -187,11 +187,11 @@ void CarService::set_service(bool available) {
   });
 }
 
-Result<> CarService::set_fix(const Fix& fix) {
+Result<> CarService::set_fix(const car::Fix& fix) {
   return ask(network_.loop(), [&] {
     return fixes_.take(fix, process_->now()).map([&](const Pose& pose) {
       process_->change().set_pose(pose);
-      choice_.move_to({pose.latitude, pose.longitude}, *member_files_.city);
+      choice_.move_to(pose.position(), *member_files_.city);
       follow_site();
     });
   });

@@ -48,7 +48,7 @@ class CarService {
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   void set_service(bool available);               // as the car's software knows it from the modem
-  Result<> set_fix(const Fix& fix);
+  Result<> set_fix(const car::Fix& fix);
 
   Result<> start_streaming();
   Result<> send_picture(const media::Picture& picture, Instant capture);
@@ -88,7 +88,7 @@ class CarService {
 
   // The loop's, once it runs.
   MemberFiles member_files_;
-  Fixes fixes_;
+  car::Fixes fixes_;
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;

@@ -11,7 +11,7 @@ constexpr Duration kLookGap = 100ms;
 
 }  // namespace
 
-Follower::Follower(EventLoop& loop, CarProcess& car, const Fixes& fixes, Watches& watches,
+Follower::Follower(EventLoop& loop, CarProcess& car, const car::Fixes& fixes, Watches& watches,
                    std::shared_ptr<Screen> screen)
     : loop_(loop),
       car_(car),
@@ -38,18 +38,19 @@ Instant Follower::look() {
     const Instant now = car_.now();
     ahead_.update(fixes_.newest(), car_.core().offers(now), now);
   });
-  FollowerStatus next{screen_.get(), ahead_.choice(), std::string(explain(ahead_.doubt()))};
+  FollowerStatus next{screen_.get(), ahead_.choice(), std::string(explain(ahead_.doubt())), ahead_.metres()};
   if (next.car != status_.car) {
     if (status_.car) watches_.remove(*status_.car);
     if (const Result<> added = next.car ? watches_.add(*next.car, screen_) : Result<>(); !added)
       next = {screen_.get(), {}, added.error().message};
   }
+  if (next.car) ask(loop_, [&] { watches_.set_metres_ahead(*next.car, next.metres); });
   if (next.car != status_.car || next.reason != status_.reason) {
     next.car ? spdlog::info("the car ahead is {}", raw(*next.car))
              : spdlog::info("no view ahead: {}", next.reason);
-    const std::scoped_lock lock(mutex_);
-    status_ = next;
   }
+  const std::scoped_lock lock(mutex_);
+  status_ = next;
   return system_now() + kLookGap;
 }
 

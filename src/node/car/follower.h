@@ -3,8 +3,8 @@
 
 #include <mutex>
 
-#include "car/receiving/car_ahead.h"
-#include "node/car/fixes.h"
+#include "car/ahead/car_ahead.h"
+#include "car/ahead/fixes.h"
 #include "node/car/watches.h"
 
 namespace sidelink::node {
@@ -12,13 +12,14 @@ namespace sidelink::node {
 struct FollowerStatus {
   const Screen* screen = nullptr;
   std::optional<CarId> car;
-  std::string reason;  // why there is no car
+  std::string reason;            // why there is no car
+  std::optional<double> metres;  // to that car, along the road
 };
 
 class Follower {
  public:
   // Made and destroyed off the loop's thread, while it runs.
-  Follower(EventLoop& loop, CarProcess& car, const Fixes& fixes, Watches& watches,
+  Follower(EventLoop& loop, CarProcess& car, const car::Fixes& fixes, Watches& watches,
            std::shared_ptr<Screen> screen);
   ~Follower();
 
@@ -29,7 +30,7 @@ class Follower {
 
   EventLoop& loop_;
   CarProcess& car_;
-  const Fixes& fixes_;
+  const car::Fixes& fixes_;
   Watches& watches_;
   std::shared_ptr<Screen> screen_;
   car::CarAhead ahead_;

@@ -39,7 +39,7 @@ HttpReply offers(CarService& service) {
       const Position at = pose->position_at(now);
       position = {{"latitude", at.latitude},
                   {"longitude", at.longitude},
-                  {"heading", pose->heading},
+                  {"heading", pose->heading ? Json(*pose->heading) : Json()},
                   {"speed", pose->speed},
                   {"age_ms", (now - pose->at) / 1ms}};
     }
@@ -65,6 +65,7 @@ HttpReply status(CarService& service) {
   if (now.ahead)
     ahead = {{"output", text_or_null(service.name_of_output(now.ahead->screen))},
              {"car", now.ahead->car ? Json(raw(*now.ahead->car)) : Json()},
+             {"metres", now.ahead->metres ? Json(std::lround(*now.ahead->metres)) : Json()},
              {"reason", text_or_null(now.ahead->reason)}};
   Json streaming;
   if (now.streaming)
@@ -116,16 +117,19 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply put_position(CarService& service, const HttpRequest& request) {
-  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed", "age_ms"};
+  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading",
+                                                     "speed",    "accuracy",  "age_ms"};
   const auto apply = [&](const Json& body) -> Result<> {
     for (const std::string_view key : keys) {
-      const Json absent = key == "speed" || key == "age_ms" ? Json(0) : Json();
-      if (!body.value(std::string(key), absent).is_number()) return fail("{} must be a number", key);
+      const Json value = body.value(std::string(key), Json());
+      const bool needed = key == "latitude" || key == "longitude";
+      if (!value.is_number() && (needed || !value.is_null())) return fail("{} must be a number", key);
     }
-    return service.set_fix(
-        {body["latitude"], body["longitude"], body["heading"],
-         body.contains("speed") ? std::optional(body["speed"].get<double>()) : std::nullopt,
-         from_ms(std::clamp(body.value("age_ms", 0.0), -1.0, 1e9))});
+    const auto given = [&](const char* key) {
+      return body.value(key, Json()).is_null() ? std::nullopt : std::optional(body[key].get<double>());
+    };
+    return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
+                            given("accuracy"), from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9))});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }

@@ -71,6 +71,10 @@ void Watches::deliver(ReceivedFrame frame) {
   watch.view->offer(std::move(frame));
 }
 
+void Watches::set_metres_ahead(CarId sender, std::optional<double> metres) {
+  if (const auto found = watches_.find(sender); found != watches_.end()) found->second.metres_ahead = metres;
+}
+
 std::vector<WatchStatus> Watches::status() const {
   std::vector<WatchStatus> all;
   for (const auto& [sender, watch] : watches_) {
@@ -80,7 +84,7 @@ std::vector<WatchStatus> Watches::status() const {
     if (state == car::WatchState::kRefusedFull)
       refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
     all.push_back({sender, state, refusal, watch.view->lost(), watch.screen.get(),
-                   refusal.empty() ? watch.reason : refusal});
+                   refusal.empty() ? watch.reason : refusal, watch.metres_ahead});
   }
   return all;
 }

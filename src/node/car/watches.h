@@ -15,6 +15,7 @@ struct WatchStatus {
   bool view_lost = true;
   const Screen* screen = nullptr;
   std::string reason;  // the refusal, or why nothing has been shown for a while, or the sender's own trouble
+  std::optional<double> metres_ahead;  // along the road, for the car that is watched as the one ahead
 };
 
 class Watches {
@@ -27,6 +28,7 @@ class Watches {
 
   // On the loop's thread.
   void deliver(ReceivedFrame frame);
+  void set_metres_ahead(CarId sender, std::optional<double> metres);
   std::vector<WatchStatus> status() const;
   const ViewCounters& counters() const { return counters_; }
 
@@ -39,6 +41,7 @@ class Watches {
     std::string refusal;
     std::string reason;
     RepeatFilter logged;
+    std::optional<double> metres_ahead;
   };
 
   Instant review();

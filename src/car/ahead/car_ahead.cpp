@@ -1,0 +1,145 @@
+#include "car/ahead/car_ahead.h"
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+constexpr double kCarLength = 4.5;  // metres
+constexpr double kRange = 200;
+constexpr double kErrorMin = 0.7;    // Cars wander in their lanes, however exact their fixes are.
+constexpr double kAcceleration = 2;  // m/s2, of one car against another, in ordinary driving
+constexpr double kStandingSpeed = 2;
+
+// A pose that is older says little of the car's lane: it may have veered by this share of its way since.
+constexpr Duration kPoseAgeUsual = 1700ms;
+constexpr double kVeer = 0.5;
+
+// We are overtaking while each look finds the gap smaller by this share.
+constexpr Duration kOvertakeLookGap = 8s;
+constexpr double kOvertakeGain = 0.15;
+
+constexpr Duration kSettling = 300ms;
+constexpr Duration kStepMax = 500ms;
+constexpr Duration kUnheardMax = 5s;  // longer than a collision burst
+constexpr Duration kWithoutFixMax = 20s;
+
+}  // namespace
+
+void CarAhead::listen(const std::vector<HeardOffer>& offers, Instant now) {
+  for (const HeardOffer& offer : offers) {
+    if (!offer.pose && !tracks_.contains(offer.car)) continue;
+    Track& track = tracks_[offer.car];
+    track.heard = now;
+    if (offer.pose) track.trail.extend(*offer.pose);
+  }
+  std::erase_if(tracks_, [&](const auto& each) {
+    return now - each.second.heard > kUnheardMax || now - each.second.trail.newest().at > kWithoutFixMax;
+  });
+}
+
+void CarAhead::place(Track& track, const Pose& own, double heading, double seconds, Instant now) {
+  const Position here = own.position_at(now);
+  const Pose& pose = track.trail.newest();
+  track.error = std::max(kErrorMin, std::hypot(own.accuracy, pose.accuracy));
+  const double unseen = pose.speed * std::max(0.0, to_seconds(now - pose.at - kPoseAgeUsual));
+  const double reach = 2 * kLaneWidth + 3 * track.error + kVeer * unseen;
+  std::optional<Placing> placing = track.trail.place(here, heading, reach, now);
+  if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) {
+    track.ahead.reset();
+    track.judge = {};
+    return;
+  }
+  track.ahead = placing->ahead;
+  if (now - pose.at > kPoseAgeUsual) return;
+  // While we stand, we are compared with one old mark of its trail, whose error no waiting averages out. A
+  // verdict then stands, and only the car's present position can give a first one.
+  if (own.speed < kStandingSpeed) {
+    if (track.judge.lane() != Lane::kUnknown) return;
+    placing = track.trail.place_newest(here, heading, reach, now);
+  }
+  if (placing) track.judge.see(placing->right, std::hypot(track.error, placing->guess), seconds);
+}
+
+void CarAhead::watch_overtake(Instant now) {
+  const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
+  if (chosen == tracks_.end() || chosen->second.judge.lane() != Lane::kOther) return overtake_.reset();
+  const double metres = chosen->second.ahead.value_or(0);
+  if (!overtake_) overtake_ = {now, metres};
+  if (now - overtake_->looked >= kOvertakeLookGap)
+    overtake_ = {now, metres, metres < (1 - kOvertakeGain) * overtake_->metres};
+}
+
+// A choice that has left our lane is kept while we overtake it. With rough fixes it may only seem to have
+// left, so then it is kept until another car is in our lane.
+bool CarAhead::can_keep(const Track& track, Instant now) const {
+  if (!overtake_ || overtake_->gaining) return true;
+  return track.error > kLaneWidth / 2 && std::ranges::none_of(tracks_, [&](const auto& each) {
+           return each.second.judge.lane() == Lane::kOurs && !each.second.trail.newest().expired(now);
+         });
+}
+
+// The nearest car that may be in our lane decides: it is shown, or else none is. The present choice gets the
+// benefit of every doubt, and is kept on an old position for as long as it cannot have fallen behind.
+std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(Instant now) const {
+  const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
+  const bool keeping = chosen != tracks_.end() && chosen->second.ahead && can_keep(chosen->second, now);
+  std::optional<std::pair<double, CarId>> nearest;
+  for (const auto& [car, track] : tracks_) {
+    if (!track.ahead) continue;
+    const Lane lane = track.judge.lane();
+    const bool kept = keeping && car == choice_;
+    if (!kept && (lane == Lane::kOther || (keeping && lane == Lane::kUnknown) || *track.ahead > kRange))
+      continue;
+    const std::pair rank{*track.ahead - (kept ? kCarLength : 0), car};
+    nearest = std::min(rank, nearest.value_or(rank));
+  }
+  if (!nearest) return {std::nullopt, Doubt::kNobodyAhead};
+
+  const auto [metres, car] = *nearest;
+  const Track& track = tracks_.at(car);
+  const Pose& pose = track.trail.newest();
+  const double drift = kAcceleration * std::pow(to_seconds(now - pose.at), 2) / 2;
+  if (pose.expired(now) && (car != choice_ || drift > track.ahead))
+    return {std::nullopt, Doubt::kPositionLost};
+  if (!pose.heading) return {std::nullopt, Doubt::kHeading};
+  if (car != choice_ && (track.judge.lane() != Lane::kOurs || metres < kCarLength))
+    return {std::nullopt, Doubt::kLane};
+  return {car, Doubt::kNone};
+}
+
+void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now) {
+  const double seconds = to_seconds(std::min(now - std::exchange(updated_, now), kStepMax));
+  listen(offers, now);
+  const bool placed = own && !own->expired(now);
+  if (!placed || !own->heading) {
+    for (auto& [car, track] : tracks_) track.judge = {};
+    choice_ = favourite_ = std::nullopt;
+    doubt_ = placed ? Doubt::kOwnHeading : Doubt::kOwnPosition;
+    return;
+  }
+  const double heading = *own->heading;
+  for (auto& [car, track] : tracks_) place(track, *own, heading, seconds, now);
+  watch_overtake(now);
+  const auto [best, doubt] = judge(now);
+  if (std::exchange(favourite_, best) != best) favourite_since_ = now;
+  // The view goes as soon as its car is not the one, and the next comes only once that is settled.
+  if (best != choice_) choice_ = now - favourite_since_ >= kSettling ? best : std::nullopt;
+  doubt_ = best && !choice_ ? Doubt::kSettling : doubt;
+}
+
+std::optional<double> CarAhead::metres() const { return choice_ ? tracks_.at(*choice_).ahead : std::nullopt; }
+
+std::string_view explain(CarAhead::Doubt doubt) {
+  return std::array{"",
+                    "this car has no current position",
+                    "this car's direction is not known until it drives forward",
+                    "no car ahead in our lane offers video with a position",
+                    "the position of the nearest car ahead has expired",
+                    "the direction of the nearest car ahead is not known until it drives forward",
+                    "the positions do not yet show whether the nearest car ahead is in our lane",
+                    "the car ahead has just changed"}
+      .at(static_cast<size_t>(doubt));
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,66 @@
+// Picks the car whose track we are on, from the positions in offers, and keeps it through turns, stops and an
+// overtake. The wrong car's view is worse than none, so in doubt it picks none.
+#pragma once
+
+#include <map>
+
+#include "car/ahead/lane_judge.h"
+#include "car/ahead/trail.h"
+#include "car/common/config.h"
+
+namespace sidelink::car {
+
+class CarAhead {
+ public:
+  enum class Doubt : uint8_t {
+    kNone,
+    kOwnPosition,
+    kOwnHeading,
+    kNobodyAhead,
+    kPositionLost,
+    kHeading,
+    kLane,
+    kSettling
+  };
+
+  // Call it about ten times a second.
+  void update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now);
+
+  std::optional<CarId> choice() const { return choice_; }
+  std::optional<double> metres() const;   // to the choice, along the road
+  Doubt doubt() const { return doubt_; }  // why there is no choice
+
+ private:
+  struct Track {
+    Trail trail;
+    Instant heard;
+    LaneJudge judge;
+    std::optional<double> ahead;  // metres along the road; none unless it is ahead of us and in range
+    double error = 0;             // of the offset between the two cars, as in Pose::accuracy
+  };
+
+  // The chosen car is in another lane. This is the gap at the last look.
+  struct Overtake {
+    Instant looked;
+    double metres = 0;
+    bool gaining = true;
+  };
+
+  void listen(const std::vector<HeardOffer>& offers, Instant now);
+  static void place(Track& track, const Pose& own, double heading, double seconds, Instant now);
+  void watch_overtake(Instant now);
+  bool can_keep(const Track& track, Instant now) const;
+  std::pair<std::optional<CarId>, Doubt> judge(Instant now) const;
+
+  std::map<CarId, Track> tracks_;
+  Instant updated_ = kLongAgo;
+  std::optional<CarId> choice_;
+  std::optional<Overtake> overtake_;
+  Doubt doubt_ = Doubt::kOwnPosition;
+  std::optional<CarId> favourite_;  // it becomes the choice once it has been the favourite for a while
+  Instant favourite_since_;
+};
+
+std::string_view explain(CarAhead::Doubt doubt);
+
+}  // namespace sidelink::car

@@ -1,0 +1,46 @@
+#include "car/ahead/facing.h"
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+constexpr double kReversal = 120;    // degrees between one course and the next
+constexpr double kReversedMax = 20;  // A car that has gone this many metres the other way has turned round.
+constexpr double kSteady = 10;       // degrees
+constexpr double kCreptMin = 4;      // metres
+constexpr double kCreptErrors = 5;   // standard errors, which noise alone does not reach
+constexpr double kJumpMax = 50;  // metres. After a longer one, as through a tunnel, the car may face any way.
+
+}  // namespace
+
+void Facing::drive(const Position& position, double course) {
+  position_ = position;
+  if (driven_ && std::abs(turn_between(*driven_, course)) > kReversal) {
+    if (!reversed_at_) reversed_at_ = position;
+    if (offset_between(*reversed_at_, position).length() < kReversedMax) return;
+  }
+  reversed_at_.reset();
+  driven_ = course;
+}
+
+void Facing::linger(const Position& position, double error, std::optional<double> given) {
+  const Offset crept = offset_between(position_, position);
+  if (crept.length() > std::max(kCreptMin, kCreptErrors * error)) drive(position, heading_of(crept));
+  // Exactly 0 is what many receivers say when they have no course.
+  if (!given || *given == 0) return;
+  if (!given_) given_ = given;
+  given_wanders_ |= std::abs(turn_between(*given_, *given)) > kSteady;
+}
+
+void Facing::jump_to(const Position& position) {
+  if (offset_between(position_, position).length() > kJumpMax) *this = {};
+  position_ = position;
+}
+
+std::optional<double> Facing::heading() const {
+  if (reversed_at_) return std::nullopt;
+  return driven_ || given_wanders_ ? driven_ : given_;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,112 @@
+#include "car/ahead/fixes.h"
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+constexpr double kSpeedMax = 150;
+constexpr double kAccuracyMax = 10'000;
+constexpr Duration kAgeMax = 60s;
+
+constexpr double kErrorMin = 0.1;  // metres
+constexpr double kScatterMin = 1;  // A receiver that smooths its fixes is less exact than it looks.
+constexpr int kScatterSamples = 20;
+constexpr double kJump = 6;           // standard errors
+constexpr double kMovingSpeed = 1.5;  // Below this many metres a second, a GNSS course means nothing.
+constexpr double kSpeedError = 0.3;
+constexpr double kCourseError = to_radians(2);
+constexpr double kClearSpeed = 3;     // standard errors
+constexpr double kCourseAgrees = 45;  // degrees
+
+// Fixes that come more often than this share their errors, so they tell no more.
+constexpr double kGapSecondsMin = 0.2;
+
+// The checks are written so that NaN fails too.
+Result<> check(const Fix& fix) {
+  const auto within = [](std::optional<double> value, double most) {
+    return !value || (*value >= 0 && *value <= most);
+  };
+  if (!(std::abs(fix.latitude) <= 90)) return fail("latitude must be from -90 to 90");
+  if (!(std::abs(fix.longitude) <= 180)) return fail("longitude must be from -180 to 180");
+  if (!within(fix.heading, 360)) return fail("heading must be from 0 to 360");
+  if (!within(fix.speed, kSpeedMax)) return fail("speed must be from 0 to {} metres a second", kSpeedMax);
+  if (!within(fix.accuracy, kAccuracyMax)) return fail("accuracy must be from 0 to {} metres", kAccuracyMax);
+  if (fix.age < 0us || fix.age > kAgeMax) return fail("the fix must be from 0 to {} ms old", kAgeMax / 1ms);
+  return {};
+}
+
+bool moves_clearly(const MotionFilter& filter) {
+  return filter.velocity().length() > std::max(kMovingSpeed, kClearSpeed * filter.velocity_error());
+}
+
+// The way in which the car is moving, if this fix shows it.
+std::optional<double> course_of(const Fix& fix, const MotionFilter& filter) {
+  if (fix.speed && *fix.speed < kMovingSpeed) return std::nullopt;
+  if (fix.speed && fix.heading) return fix.heading;
+  if (!moves_clearly(filter)) return std::nullopt;
+  // With no speed given, the car may have stopped a moment ago, and then its heading is 0 or anything.
+  const double course = heading_of(filter.velocity());
+  const double given = fix.heading.value_or(0);
+  return given != 0 && std::abs(turn_between(course, given)) < kCourseAgrees ? given : course;
+}
+
+}  // namespace
+
+// The newest fix is compared with the line through the two before it.
+void Fixes::Scatter::see(const Seen& fix) {
+  if (!recent_.empty() && fix.at == recent_.back().at) return;
+  if (recent_.size() == 2) {
+    const double ratio = to_seconds(fix.at - recent_[1].at) / to_seconds(recent_[1].at - recent_[0].at);
+    const Offset stray = offset_between(recent_[1].position, fix.position) -
+                         offset_between(recent_[0].position, recent_[1].position) * ratio;
+    const double gain = 2 * (1 + std::pow(1 + ratio, 2) + std::pow(ratio, 2));
+    samples_ = std::min(samples_ + 1, kScatterSamples);
+    variance_ += (std::pow(stray.length(), 2) / gain - variance_) / samples_;
+    recent_.pop_front();
+  }
+  recent_.push_back(fix);
+}
+
+double Fixes::Scatter::metres() const { return std::max(kScatterMin, std::sqrt(variance_)); }
+
+// The filter starts afresh after a pause in the fixes, or a jump that no car could have made.
+MotionFilter& Fixes::track(const Seen& fix, double error) {
+  if (filter_ && newest_ && !newest_->expired(fix.at)) {
+    const double seconds = to_seconds(fix.at - newest_->at);
+    gap_seconds_ = std::lerp(gap_seconds_, seconds, 0.3);
+    filter_->advance(seconds);
+    if (filter_->surprise(fix.position, error) < kJump) {
+      filter_->see_position(fix.position, error);
+      return *filter_;
+    }
+  }
+  scatter_.skip();
+  facing_.jump_to(fix.position);
+  return filter_.emplace(fix.position, error);
+}
+
+Result<Pose> Fixes::take(const Fix& fix, Instant now) {
+  if (const Result<> checked = check(fix); !checked) return fail(checked.error());
+  const Seen seen{{fix.latitude, fix.longitude}, now - fix.age};
+  if (newest_ && seen.at < newest_->at) return *newest_;
+
+  const double error = std::max(kErrorMin, fix.accuracy.value_or(scatter_.metres()));
+  MotionFilter& filter = track(seen, error);
+  scatter_.see(seen);
+  if (fix.speed && *fix.speed < kMovingSpeed)
+    filter.see_velocity({}, kSpeedError + *fix.speed);
+  else if (fix.speed && fix.heading)
+    filter.see_velocity(direction_of(*fix.heading) * *fix.speed, kSpeedError + *fix.speed * kCourseError);
+
+  if (const std::optional<double> course = course_of(fix, filter))
+    facing_.drive(filter.position(), *course);
+  else
+    facing_.linger(filter.position(), error, fix.heading);
+  const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
+  return *(newest_ = Pose{filter.position().latitude, filter.position().longitude, facing_.heading(),
+                          fix.speed.value_or(seen_speed), seen.at,
+                          error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_))});
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,78 @@
+// What a car makes of its own fixes, and above all which way it takes itself to face.
+#include "car/ahead/fixes.h"
+
+#include <gmock/gmock.h>
+
+namespace sidelink::car {
+namespace {
+
+using testing::DoubleNear;
+using testing::HasSubstr;
+using testing::Optional;
+
+class OwnFixes : public testing::Test {
+ protected:
+  // Moves east for that long, with five fixes a second, and gives the heading of the last pose.
+  std::optional<double> go(double velocity, Duration span, std::optional<double> heading,
+                           bool tells_speed = true) {
+    for (const Instant end = now + span; now < end; now += 200ms) {
+      at = moved(at, {velocity / 5, 0});
+      const std::optional<double> speed = tells_speed ? std::optional(std::abs(velocity)) : std::nullopt;
+      EXPECT_TRUE(fixes.take({at.latitude, at.longitude, heading, speed}, now));
+    }
+    return fixes.newest().value().heading;
+  }
+
+  Fixes fixes;
+  Position at{59.3, 18.1};
+  Instant now{1h};
+};
+
+TEST_F(OwnFixes, ACourseAtAStandstillIsIgnored) {
+  for (const bool tells_speed : {true, false}) {
+    go(5, 5s, 90, tells_speed);
+    for (const double course : {0, 270, 200})
+      EXPECT_THAT(go(0, 3s, course, tells_speed), Optional(DoubleNear(90, 1)));
+  }
+}
+
+TEST_F(OwnFixes, BeforeDrivingOnlyASteadyHeadingIsBelieved) {
+  EXPECT_EQ(go(0, 2s, 0), std::nullopt);
+  EXPECT_EQ(go(0, 2s, 135), 135);
+  EXPECT_EQ(go(0, 1s, 20), std::nullopt);
+  EXPECT_EQ(go(0, 2s, 135), std::nullopt);
+}
+
+TEST_F(OwnFixes, HeadingAndSpeedFollowFromPositionsAlone) {
+  EXPECT_THAT(go(-12, 3s, std::nullopt, false), Optional(DoubleNear(270, 1)));
+  EXPECT_NEAR(fixes.newest().value().speed, 12, 0.5);
+}
+
+TEST_F(OwnFixes, CreepingGivesAHeadingToo) { EXPECT_THAT(go(0.8, 15s, 0), Optional(DoubleNear(90, 1))); }
+
+TEST_F(OwnFixes, ReversingDoesNotTurnTheCarRound) {
+  go(3, 5s, 90);
+  go(0, 1s, 0);
+  EXPECT_EQ(go(-2, 4s, 270), std::nullopt);
+  EXPECT_EQ(go(0, 2s, 0), std::nullopt);
+  EXPECT_EQ(go(2, 1s, 90), 90);
+  go(0, 1s, 0);
+  EXPECT_EQ(go(-4, 8s, 270), 270);
+}
+
+TEST_F(OwnFixes, TheHeadingIsForgottenBeyondATunnel) {
+  go(10, 5s, 90);
+  now += 30s;
+  at = moved(at, {100, 200});
+  EXPECT_EQ(go(0, 1s, 0), std::nullopt);
+}
+
+TEST_F(OwnFixes, ImpossibleValuesAreRefusedByName) {
+  EXPECT_THAT(fixes.take({.heading = 361}, now).error().message, HasSubstr("heading"));
+  EXPECT_THAT(fixes.take({.speed = NAN}, now).error().message, HasSubstr("speed"));
+  EXPECT_THAT(fixes.take({.accuracy = -1}, now).error().message, HasSubstr("accuracy"));
+  EXPECT_FALSE(fixes.newest());
+}
+
+}  // namespace
+}  // namespace sidelink::car
