@@ -19,6 +19,7 @@ struct Pose {
   Instant at;
   // The standard error, in metres on each axis, of the mean of one second's fixes.
   double accuracy = 1;
+  double heading_error = 2;  // the standard error, in degrees
 
   bool expired(Instant now) const { return now - at > kPoseLife; }
 

@@ -15,7 +15,7 @@ constexpr double kAccuracyUnits = 10;  // in a metre
 constexpr uint16_t kNoHeading = 0xffff;
 
 // An offer with no pose has zeros in its place, so that it is never smaller than the join that answers it.
-constexpr size_t kPoseBytes = 15;
+constexpr size_t kPoseBytes = 16;
 
 void put_degrees(ByteWriter& out, double degrees) {
   out.put(static_cast<uint32_t>(std::lround(std::clamp(degrees, -180.0, 180.0) * kPositionUnits)));
@@ -32,6 +32,7 @@ void put_pose(ByteWriter& out, const Pose& pose) {
   out.put(static_cast<uint16_t>(std::lround(pose.speed * kSpeedUnits)));
   out.put(static_cast<uint16_t>((Instant{} - pose.at) / 1ms));
   out.put(static_cast<uint8_t>(std::clamp(std::lround(pose.accuracy * kAccuracyUnits), 1L, 255L)));
+  out.put(static_cast<uint8_t>(std::clamp(std::lround(pose.heading_error), 1L, 180L)));
 }
 
 Pose get_pose(ByteReader& in) {
@@ -40,6 +41,7 @@ Pose get_pose(ByteReader& in) {
   pose.speed = in.get<uint16_t>() / kSpeedUnits;
   pose.at -= in.get<uint16_t>() * 1ms;
   pose.accuracy = in.get<uint8_t>() / kAccuracyUnits;
+  pose.heading_error = in.get<uint8_t>();
   return pose;
 }
 

@@ -104,7 +104,7 @@ TEST(Layout, TheFirstByteHoldsVersionAndKind) {
                   parse_backhaul(datagram).has_value(),
               1);
   }
-  EXPECT_EQ(bytes, hex("41 42 43 44 45 46 47 4e  48 49 4a 4b 4c 4d  50 51 52 53 54  58 59 5a"));
+  EXPECT_EQ(bytes, hex("61 62 63 64 65 66 67 6e  68 69 6a 6b 6c 6d  70 71 72 73 74  78 79 7a"));
   EXPECT_FALSE(kind_of({}));
   EXPECT_FALSE(kind_of(hex("24")));
   EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, first_byte(Kind::kVideo))));
@@ -115,25 +115,25 @@ TEST(Layout, Headers) {
   const auto direct = [](const DirectDatagram& each) {
     return begin_direct(each.kind, each.stream, each.receiver);
   };
-  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct, hex("44 0102030405060708"));
+  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct, hex("64 0102030405060708"));
   expect_layout(DirectDatagram{Kind::kNotice, kStream, kCar}, direct, parse_direct,
-                hex("47 0102030405060708 0a0b0c0d"));
+                hex("67 0102030405060708 0a0b0c0d"));
 
   const Bytes rest = hex("99") + tag();
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
   const StreamId stream = on_day(kStream, {});
   const Day day{std::chrono::days{0x5152}};
   expect_layout(CellularDatagram{Kind::kAttach, stream, kSite, 0, 0, kNoDay}, cellular, parse_cellular,
-                hex("48 ffff 030405060708 0e0f") + rest);
+                hex("68 ffff 030405060708 0e0f") + rest);
   expect_layout(CellularDatagram{Kind::kUpload, stream, kNoSite, 5, 6, day}, cellular, parse_cellular,
-                hex("4a 5152 030405060708 00000005 00000006") + rest);
+                hex("6a 5152 030405060708 00000005 00000006") + rest);
   expect_layout(CellularDatagram{Kind::kRepair, stream, kSite, 0, 0x80000006, day}, cellular, parse_cellular,
-                hex("52 5152 030405060708 0e0f 80000006") + rest);
+                hex("72 5152 030405060708 0e0f 80000006") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
-  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("58 0e0f") + rest);
+  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("78 0e0f") + rest);
   expect_layout(BackhaulDatagram{Kind::kBackhaul, kSite, 5, 6}, backhaul, parse_backhaul,
-                hex("5a 0e0f 0005 00000006") + rest);
+                hex("7a 0e0f 0005 00000006") + rest);
 }
 
 TEST(Layout, Packet) {
@@ -141,7 +141,23 @@ TEST(Layout, Packet) {
     return written(put_packet_header, header) + hex("99") + tag();
   };
   expect_layout(PacketHeader{kFrame, 3, 4, kSent, 2}, write, parse_packet,
-                hex("41424344 0003 0004 21222324 0002 99") + tag());
+                hex("41424344 00c047ff 21222324 0002 99") + tag());
+  EXPECT_EQ(written(put_packet_header, PacketHeader{kFrame, 1, 2, kSent, 0, true, 5}),
+            hex("41424344 00402805 21222324 0000"));
+}
+
+TEST(Layout, Piece) {
+  const Bytes video = hex("9998");
+  const Coverage coverage{1280, 720, {16, 32, 384, 64}, Narrowing::kLoss};
+  Bytes bytes;
+  ByteWriter out(bytes);
+  put_piece(out, {4, true, coverage, video}, 1);
+  EXPECT_EQ(bytes, hex("0d 04 02 0500 02d0 0010 0020 0180 0040 01 9998"));
+  EXPECT_FALSE(parse_piece(bytes));
+  out.put_bytes(tag());
+  EXPECT_EQ(parse_piece(bytes).value().coverage, coverage);
+  bytes[7] = 0x40;
+  EXPECT_FALSE(parse_piece(bytes)) << "its window is outside the picture";
 }
 
 TEST(Layout, Feedback) {
@@ -210,15 +226,15 @@ TEST(Layout, HandshakePayloads) {
 TEST(Layout, Offer) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
-  const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5}, 6};
-  Bytes golden = hex("41 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
-                     "0f 00000006") +
+  const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
+  Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
+                     "0f 07 00000006") +
                  written(put_credential, identity.credential);
   const Signature signature = identity.sign(golden);
   golden.insert(golden.end(), signature.begin(), signature.end());
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
-  EXPECT_EQ(golden.size(), 42 + 142 + 64);
+  EXPECT_EQ(golden.size(), 43 + 142 + 64);
 
   const Offer standing{.pose = Pose{1, -1}};
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);

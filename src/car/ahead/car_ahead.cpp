@@ -39,12 +39,12 @@ void CarAhead::listen(const std::vector<HeardOffer>& offers, Instant now) {
 }
 
 void CarAhead::place(Track& track, const Pose& own, double heading, double seconds, Instant now) {
-  const Position here = own.position_at(now);
   const Pose& pose = track.trail.newest();
   track.error = std::max(kErrorMin, std::hypot(own.accuracy, pose.accuracy));
   const double unseen = pose.speed * std::max(0.0, to_seconds(now - pose.at - kPoseAgeUsual));
-  const double reach = 2 * kLaneWidth + 3 * track.error + kVeer * unseen;
-  std::optional<Placing> placing = track.trail.place(here, heading, reach, now);
+  const Lookout us{own.position_at(now), heading, own.heading_error,
+                   2 * kLaneWidth + 3 * track.error + kVeer * unseen};
+  std::optional<Placing> placing = track.trail.place(us, now);
   if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) {
     track.ahead.reset();
     track.judge = {};
@@ -56,7 +56,7 @@ void CarAhead::place(Track& track, const Pose& own, double heading, double secon
   // verdict then stands, and only the car's present position can give a first one.
   if (own.speed < kStandingSpeed) {
     if (track.judge.lane() != Lane::kUnknown) return;
-    placing = track.trail.place_newest(here, heading, reach, now);
+    placing = track.trail.place_newest(us, now);
   }
   if (placing) track.judge.see(placing->right, std::hypot(track.error, placing->guess), seconds);
 }

@@ -14,9 +14,9 @@ constexpr double kJumpMax = 50;  // metres. After a longer one, as through a tun
 
 }  // namespace
 
-void Facing::drive(const Position& position, double course) {
+void Facing::drive(const Position& position, const Course& course) {
   position_ = position;
-  if (driven_ && std::abs(turn_between(*driven_, course)) > kReversal) {
+  if (driven_ && std::abs(turn_between(driven_->heading, course.heading)) > kReversal) {
     if (!reversed_at_) reversed_at_ = position;
     if (offset_between(*reversed_at_, position).length() < kReversedMax) return;
   }
@@ -26,11 +26,12 @@ void Facing::drive(const Position& position, double course) {
 
 void Facing::linger(const Position& position, double error, std::optional<double> given) {
   const Offset crept = offset_between(position_, position);
-  if (crept.length() > std::max(kCreptMin, kCreptErrors * error)) drive(position, heading_of(crept));
+  if (crept.length() > std::max(kCreptMin, kCreptErrors * error))
+    drive(position, {heading_of(crept), std::atan2(error, crept.length()) / to_radians(1)});
   // Exactly 0 is what many receivers say when they have no course.
   if (!given || *given == 0) return;
-  if (!given_) given_ = given;
-  given_wanders_ |= std::abs(turn_between(*given_, *given)) > kSteady;
+  if (!given_) given_ = Course{*given};
+  given_wanders_ |= std::abs(turn_between(given_->heading, *given)) > kSteady;
 }
 
 void Facing::jump_to(const Position& position) {
@@ -38,7 +39,7 @@ void Facing::jump_to(const Position& position) {
   position_ = position;
 }
 
-std::optional<double> Facing::heading() const {
+std::optional<Course> Facing::course() const {
   if (reversed_at_) return std::nullopt;
   return driven_ || given_wanders_ ? driven_ : given_;
 }

@@ -8,24 +8,30 @@
 
 namespace sidelink::car {
 
+// In degrees.
+struct Course {
+  double heading = 0;
+  double error = 2;  // that of a heading which a receiver gives
+};
+
 class Facing {
  public:
   // The car is moving on that course.
-  void drive(const Position& position, double course);
+  void drive(const Position& position, const Course& course);
   // The car stands, or moves too slowly for a course. `given` is whatever heading its fix had.
   void linger(const Position& position, double error, std::optional<double> given);
   // The fixes have begun, or resumed, at that position.
   void jump_to(const Position& position);
 
-  std::optional<double> heading() const;
+  std::optional<Course> course() const;
 
  private:
   Position position_;  // where the car last had a course
-  std::optional<double> driven_;
+  std::optional<Course> driven_;
   std::optional<Position> reversed_at_;
 
   // Until the car has driven, a heading is believed if it holds steady, as that of a compass does.
-  std::optional<double> given_;
+  std::optional<Course> given_;
   bool given_wanders_ = false;
 };
 

@@ -15,7 +15,6 @@ constexpr int kScatterSamples = 20;
 constexpr double kJump = 6;           // standard errors
 constexpr double kMovingSpeed = 1.5;  // Below this many metres a second, a GNSS course means nothing.
 constexpr double kSpeedError = 0.3;
-constexpr double kCourseError = to_radians(2);
 constexpr double kClearSpeed = 3;     // standard errors
 constexpr double kCourseAgrees = 45;  // degrees
 
@@ -41,14 +40,15 @@ bool moves_clearly(const MotionFilter& filter) {
 }
 
 // The way in which the car is moving, if this fix shows it.
-std::optional<double> course_of(const Fix& fix, const MotionFilter& filter) {
+std::optional<Course> course_of(const Fix& fix, const MotionFilter& filter) {
   if (fix.speed && *fix.speed < kMovingSpeed) return std::nullopt;
-  if (fix.speed && fix.heading) return fix.heading;
+  if (fix.speed && fix.heading) return Course{*fix.heading};
   if (!moves_clearly(filter)) return std::nullopt;
   // With no speed given, the car may have stopped a moment ago, and then its heading is 0 or anything.
-  const double course = heading_of(filter.velocity());
+  const Course seen{heading_of(filter.velocity()),
+                    filter.velocity_error() / filter.velocity().length() / to_radians(1)};
   const double given = fix.heading.value_or(0);
-  return given != 0 && std::abs(turn_between(course, given)) < kCourseAgrees ? given : course;
+  return given != 0 && std::abs(turn_between(seen.heading, given)) < kCourseAgrees ? Course{given} : seen;
 }
 
 }  // namespace
@@ -97,16 +97,22 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   if (fix.speed && *fix.speed < kMovingSpeed)
     filter.see_velocity({}, kSpeedError + *fix.speed);
   else if (fix.speed && fix.heading)
-    filter.see_velocity(direction_of(*fix.heading) * *fix.speed, kSpeedError + *fix.speed * kCourseError);
+    filter.see_velocity(direction_of(*fix.heading) * *fix.speed,
+                        kSpeedError + *fix.speed * to_radians(Course{}.error));
 
-  if (const std::optional<double> course = course_of(fix, filter))
+  if (const std::optional<Course> course = course_of(fix, filter))
     facing_.drive(filter.position(), *course);
   else
     facing_.linger(filter.position(), error, fix.heading);
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
-  return *(newest_ = Pose{filter.position().latitude, filter.position().longitude, facing_.heading(),
-                          fix.speed.value_or(seen_speed), seen.at,
-                          error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_))});
+  const std::optional<Course> facing = facing_.course();
+  return newest_.emplace(Pose{.latitude = filter.position().latitude,
+                              .longitude = filter.position().longitude,
+                              .heading = facing ? std::optional(facing->heading) : std::nullopt,
+                              .speed = fix.speed.value_or(seen_speed),
+                              .at = seen.at,
+                              .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
+                              .heading_error = facing.value_or(Course{}).error});
 }
 
 }  // namespace sidelink::car

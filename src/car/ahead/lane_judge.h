@@ -21,8 +21,10 @@ class LaneJudge {
     const auto add = [&](double& evidence, double offset) {
       evidence = std::clamp(evidence + weight * (kLaneWidth / 2 - offset), -kEvidenceMax, kEvidenceMax);
     };
-    add(against_left_, right);
-    add(against_right_, -right);
+    // A wild offset, as from a heading that has only just been worked out, counts no more than two lanes.
+    const double tame = std::clamp(right, -2 * kLaneWidth, 2 * kLaneWidth);
+    add(against_left_, tame);
+    add(against_right_, -tame);
     const double weaker = std::min(against_left_, against_right_);
     if (weaker >= kSure) lane_ = Lane::kOurs;
     if (weaker <= -kSure) lane_ = Lane::kOther;

@@ -10,12 +10,11 @@ constexpr double kLength = 250;  // metres
 constexpr double kStrayMax =
     20;  // A car that is this many metres behind or beside its last mark has left its trail.
 constexpr double kBendMax = 60;  // degrees
-constexpr double kHeadingError = 2;
 
 }  // namespace
 
 Trail::Mark Trail::mark_at(Instant now, double heading_otherwise) const {
-  Mark mark{newest_.position_at(now), newest_.heading.value_or(heading_otherwise)};
+  Mark mark{newest_.position_at(now), newest_.heading.value_or(heading_otherwise), newest_.heading_error};
   if (marks_.empty()) return mark;
   const Mark& last = marks_.back();
   const Offset way = direction_of(last.heading + turn_between(last.heading, mark.heading) / 2);
@@ -37,22 +36,21 @@ void Trail::extend(const Pose& pose) {
 
 // On a steady bend, the line between two cars runs midway between their headings. A bend that begins between
 // them puts one aside by up to half of its angle.
-std::optional<Placing> Trail::place_behind(const Mark& mark, const Position& here, double heading,
-                                           double reach) {
-  const double bend = turn_between(heading, mark.heading);
-  const Offset road = direction_of(heading + bend / 2);
-  const Offset apart = offset_between(here, mark.position);
-  const Placing placing{apart.along(road), -apart.right_of(road),
-                        apart.length() * to_radians(kHeadingError + std::abs(bend) / 2)};
-  if (std::abs(bend) > kBendMax || std::abs(placing.right) > reach + placing.guess) return std::nullopt;
+std::optional<Placing> Trail::place_behind(const Mark& mark, const Lookout& us) {
+  const double bend = turn_between(us.heading, mark.heading);
+  const Offset road = direction_of(us.heading + bend / 2);
+  const Offset apart = offset_between(us.position, mark.position);
+  const Placing placing{
+      apart.along(road), -apart.right_of(road),
+      apart.length() * to_radians((us.heading_error + mark.heading_error) / 2 + std::abs(bend) / 2)};
+  if (std::abs(bend) > kBendMax || std::abs(placing.right) > us.reach + placing.guess) return std::nullopt;
   return placing;
 }
 
 // The nearest point of the line through the marks, unless that is one of its ends.
-std::optional<Placing> Trail::place_on_marks(const Position& here, double heading, double reach,
-                                             const Mark& present) const {
+std::optional<Placing> Trail::place_on_marks(const Lookout& us, const Mark& present) const {
   std::optional<Placing> best;
-  double nearest = reach;
+  double nearest = us.reach;
   for (size_t i = 0; i < marks_.size(); ++i) {
     const bool last = i + 1 == marks_.size();
     const Mark& from = marks_[i];
@@ -60,31 +58,30 @@ std::optional<Placing> Trail::place_on_marks(const Position& here, double headin
     const Offset leg = offset_between(from.position, to.position);
     if (to.odometer <= from.odometer) continue;
     const Offset way = leg * (1 / leg.length());
-    const Offset us = offset_between(from.position, here);
-    const double share = std::clamp(us.along(way) / leg.length(), 0.0, 1.0);
-    const double distance = (us - leg * share).length();
+    const Offset ours = offset_between(from.position, us.position);
+    const double share = std::clamp(ours.along(way) / leg.length(), 0.0, 1.0);
+    const double distance = (ours - leg * share).length();
     const double its_heading = from.heading + share * turn_between(from.heading, to.heading);
-    if (distance > nearest || std::abs(turn_between(heading, its_heading)) > kBendMax) continue;
+    if (distance > nearest || std::abs(turn_between(us.heading, its_heading)) > kBendMax) continue;
     nearest = distance;
     best = Placing{.ahead = present.odometer - std::lerp(from.odometer, to.odometer, share),
-                   .right = (us - leg * share).right_of(direction_of(its_heading))};
+                   .right = (ours - leg * share).right_of(direction_of(its_heading))};
     if ((i == 0 && share == 0) || (last && share == 1)) best.reset();
   }
   return best;
 }
 
-std::optional<Placing> Trail::place_newest(const Position& here, double heading, double reach,
-                                           Instant now) const {
-  return place_behind(mark_at(now, heading), here, heading, reach);
+std::optional<Placing> Trail::place_newest(const Lookout& us, Instant now) const {
+  return place_behind(mark_at(now, us.heading), us);
 }
 
-std::optional<Placing> Trail::place(const Position& here, double heading, double reach, Instant now) const {
-  const Mark present = mark_at(now, heading);
-  if (const auto placing = place_on_marks(here, heading, reach, present)) return placing;
-  if (const auto placing = place_behind(present, here, heading, reach)) return placing;
+std::optional<Placing> Trail::place(const Lookout& us, Instant now) const {
+  const Mark present = mark_at(now, us.heading);
+  if (const auto placing = place_on_marks(us, present)) return placing;
+  if (const auto placing = place_behind(present, us)) return placing;
   // It may have turned a corner before we came to where its trail begins.
   if (marks_.empty()) return std::nullopt;
-  std::optional<Placing> placing = place_behind(marks_.front(), here, heading, reach);
+  std::optional<Placing> placing = place_behind(marks_.front(), us);
   if (!placing || placing->ahead < 0) return std::nullopt;
   placing->ahead += present.odometer - marks_.front().odometer;
   return placing;

@@ -8,6 +8,14 @@
 
 namespace sidelink::car {
 
+// Our own car.
+struct Lookout {
+  Position position;
+  double heading = 0;  // degrees
+  double heading_error = 0;
+  double reach = 0;  // A way that passes further off, in metres, is another road.
+};
+
 // Where the other car is for us, in metres.
 struct Placing {
   double ahead = 0;  // along its way; negative once we have passed it
@@ -21,24 +29,23 @@ class Trail {
   void extend(const Pose& pose);
   const Pose& newest() const { return newest_; }
 
-  // None if its way does not pass within `reach` metres of us in our direction. Where the trail does not go
+  // None if its way does not pass within reach in our direction. Where the trail does not go
   // back as far as us, the road in between is taken to be a steady bend.
-  std::optional<Placing> place(const Position& here, double heading, double reach, Instant now) const;
+  std::optional<Placing> place(const Lookout& us, Instant now) const;
   // The same from its newest pose alone.
-  std::optional<Placing> place_newest(const Position& here, double heading, double reach, Instant now) const;
+  std::optional<Placing> place_newest(const Lookout& us, Instant now) const;
 
  private:
   struct Mark {
     Position position;
     double heading = 0;
+    double heading_error = 0;
     double odometer = 0;  // metres since the first mark
   };
 
   Mark mark_at(Instant now, double heading_otherwise) const;
-  std::optional<Placing> place_on_marks(const Position& here, double heading, double reach,
-                                        const Mark& present) const;
-  static std::optional<Placing> place_behind(const Mark& mark, const Position& here, double heading,
-                                             double reach);
+  std::optional<Placing> place_on_marks(const Lookout& us, const Mark& present) const;
+  static std::optional<Placing> place_behind(const Mark& mark, const Lookout& us);
 
   Pose newest_;
   std::deque<Mark> marks_;  // oldest first
