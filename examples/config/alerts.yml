@@ -69,6 +69,11 @@ groups:
         expr: increase(sidelink_relay_ledger_entries_too_late_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} dropped entries that came too late to bill; its log names a car and day"}
+      - alert: CarsExpiring
+        expr: sum(sidelink_relay_cars_expiring) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} cars expire within 14 days and have taken no renewal; sidelink expiring lists them"}
       - alert: CityFilesDiffer
         expr: max(sidelink_relay_city_version) != min(sidelink_relay_city_version)
         for: 15m

@@ -12,15 +12,20 @@ struct Options {
   int days = 0;
 };
 
-// Replacing a key file would leave its old keys in force, with nothing to show for them.
+// New keys would leave the old ones in force, with nothing to show for them.
 Result<> check_replaceable(FleetFolder& folder, wire::Role role, uint32_t id) {
   const std::filesystem::path path = folder.key_path(role, id);
-  if (std::error_code error; !std::filesystem::exists(path, error)) return {};
-  return wire::load_identity(path).and_then([&](const wire::Identity& identity) -> Result<> {
-    if (!folder.check_ours(identity.credential, path)) return {};
-    return fail("{}: {} {} is already enrolled; renew it, or revoke it first to give it new keys",
-                path.string(), name_of(role), id);
-  });
+  std::vector<wire::Credential> known;
+  if (const wire::Listed* listed = folder.credentials().find(role, id)) known.push_back(listed->credential);
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    const Result<wire::Identity> identity = wire::load_identity(path);
+    if (!identity) return fail(identity.error());
+    known.push_back(identity->credential);
+  }
+  if (std::ranges::none_of(known, [&](const auto& each) { return folder.fleet().trust().issued(each); }))
+    return {};
+  return fail("{} {} is already enrolled; renew it, or revoke it first to give it new keys", name_of(role),
+              id);
 }
 
 Result<int> run(const Options& options) {

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <mutex>
 #include <set>
 
+#include "base/file.h"
 #include "base/number.h"
 #include "base/parallel.h"
 
@@ -15,10 +17,6 @@ constexpr const char* kCityName = "city.toml";
 constexpr const char* kFleetKeyName = "fleet.key";
 // A new fleet key waits here until the city file announces it, so a crash between the two loses neither.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
-
-WallTime expiry_after(int days) {
-  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + std::chrono::days(days);
-}
 
 Result<Descriptor> lock_folder(const std::filesystem::path& path) {
   Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -56,7 +54,39 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   }
   Result<wire::Fleet> fleet = wire::load_fleet(path / kFleetKeyName, city->trust);
   if (!fleet) return fail(fleet.error());
-  return FleetFolder(path, std::move(*lock), std::move(*city), std::move(*fleet));
+  FleetFolder folder(path, std::move(*lock), std::move(*city), std::move(*fleet));
+  return folder.load_credentials().map([&] { return std::move(folder); });
+}
+
+// A folder of release 0.2.0 has no list, and gets one from its key files.
+Result<> FleetFolder::load_credentials() {
+  if (std::error_code error; std::filesystem::exists(credentials_path(), error)) {
+    return wire::load_credential_list(credentials_path()).map([&](wire::CredentialList list) {
+      credentials_ = std::move(list);
+    });
+  }
+  const std::vector<std::filesystem::path> files = files_at(path_, is_key_file_name);
+  std::vector<Result<wire::Credential>> found(files.size());
+  std::ignore = for_each_index(files.size(), kKeyFilesAtOnce, [&](size_t i) {
+    found[i] = wire::load_identity(files[i]).and_then([&](const wire::Identity& identity) {
+      return check_ours(identity.credential, files[i]).map([&] { return identity.credential; });
+    });
+    return Result<>();
+  });
+  for (const Result<wire::Credential>& credential : found) {
+    credential ? credentials_.add(*credential)
+               : fmt::print(stderr, "sidelink: left out of {}: {}\n", wire::kCredentialListName,
+                            credential.error().message);
+  }
+  return save_credentials();
+}
+
+Result<> FleetFolder::save_credentials() const {
+  return write_file_atomically(credentials_path(), wire::to_csv(credentials_));
+}
+
+std::filesystem::path FleetFolder::credentials_path() const {
+  return city_path().replace_filename(wire::kCredentialListName);
 }
 
 std::filesystem::path FleetFolder::city_path() const { return (path_ / kCityName).lexically_normal(); }
@@ -69,22 +99,36 @@ std::filesystem::path FleetFolder::config_path(wire::Role role, uint32_t id) con
   return key_path(role, id).replace_extension(".toml");
 }
 
-Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days,
-                                          const std::optional<wire::ExchangeKeys>& previous) const {
+Result<wire::Identity> FleetFolder::write_new_keys(wire::Role role, uint32_t id, int days,
+                                                   const std::optional<wire::ExchangeKeys>& previous) const {
   SystemEntropy entropy;
   wire::Identity identity = fleet_.issue(role, id, entropy, expiry_after(days));
   identity.previous_exchange = previous;
   return wire::save_identity(key_path(role, id), identity).map([&] { return identity; });
 }
 
-Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) const {
-  return for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
-    return issue(role, ids[i], days).map([](const wire::Identity&) {});
+Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days,
+                                          const std::optional<wire::ExchangeKeys>& previous) {
+  return write_new_keys(role, id, days, previous).and_then([&](const wire::Identity& identity) {
+    credentials_.add(identity.credential);
+    return save_credentials().map([&] { return identity; });
   });
 }
 
-Result<> FleetFolder::issue(wire::Site& site, int days,
-                            const std::optional<wire::ExchangeKeys>& previous) const {
+// After a failure, the key files that were written are listed all the same.
+Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) {
+  std::mutex mutex;
+  const Result<> written = for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
+    return write_new_keys(role, ids[i], days, {}).map([&](const wire::Identity& identity) {
+      const std::scoped_lock lock(mutex);
+      credentials_.add(identity.credential);
+    });
+  });
+  const Result<> listed = save_credentials();
+  return written ? listed : written;
+}
+
+Result<> FleetFolder::issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous) {
   return issue(wire::Role::kRelay, raw(site.id), days, previous).map([&](const wire::Identity& identity) {
     site.key = identity.credential.exchange_key;
     site.key_serial = identity.credential.serial;
@@ -96,7 +140,7 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
   if (fleet_.trust().revoked(credential.role, credential.id, credential.serial))
     return fail("{}: {} {} was revoked, and needs new keys", source.string(), name_of(credential.role),
                 credential.id);
-  if (!fleet_.trust().accepts(credential, credential.expiry))
+  if (!fleet_.trust().issued(credential))
     return fail("{}: is another fleet's, or was signed by a fleet key that is now retired", source.string());
   return {};
 }
@@ -118,8 +162,28 @@ Result<> FleetFolder::save() {
       .and_then([&] { return adopt_next_key(path_); });
 }
 
+WallTime expiry_after(int days) {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + std::chrono::days(days);
+}
+
 wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& credential, int days) {
   return fleet.renew(credential, expiry_after(days));
+}
+
+std::vector<std::filesystem::path> files_at(const std::filesystem::path& path,
+                                            bool (*wanted)(const std::string&)) {
+  std::error_code error;
+  if (!std::filesystem::is_directory(path, error)) return {path};
+  std::vector<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    if (wanted(entry.path().filename())) files.push_back(entry.path().lexically_normal());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+bool is_key_file_name(const std::string& name) {
+  return name.ends_with(".key") && wire::role_named(name.substr(0, name.find('-')));
 }
 
 void add_fleet_option(CLI::App& options, std::filesystem::path& path) {

@@ -1,5 +1,5 @@
-// The folder in which an operator keeps a fleet: the city file, the fleet's key, and the key and config files
-// made for its members. The key commands all work on one.
+// The folder in which an operator keeps a fleet: the city file, the fleet's key, the list of credentials, and
+// the key and config files made for its members. The key commands all work on one.
 #pragma once
 
 #include <filesystem>
@@ -9,6 +9,7 @@
 #include "base/descriptor.h"
 #include "cli/command.h"
 #include "wire/city_file.h"
+#include "wire/credential_list.h"
 
 namespace sidelink::cli {
 
@@ -24,17 +25,21 @@ class FleetFolder {
   static Result<FleetFolder> open(const std::filesystem::path& path);
 
   wire::Fleet& fleet() { return fleet_; }
+  const wire::Fleet& fleet() const { return fleet_; }
+  wire::CredentialList& credentials() { return credentials_; }
+  const wire::CredentialList& credentials() const { return credentials_; }
   wire::City& city() { return city_; }
   std::filesystem::path city_path() const;
+  std::filesystem::path credentials_path() const;
   std::filesystem::path key_path(wire::Role role, uint32_t id) const;
   std::filesystem::path config_path(wire::Role role, uint32_t id) const;
 
-  // New keys for a member, in its key file.
+  // New keys for a member, in its key file and the list of credentials.
   Result<wire::Identity> issue(wire::Role role, uint32_t id, int days,
-                               const std::optional<wire::ExchangeKeys>& previous = {}) const;
-  Result<> issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) const;
+                               const std::optional<wire::ExchangeKeys>& previous = {});
+  Result<> issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days);
   // The same for a site's relay, whose entry in the city it also sets.
-  Result<> issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous = {}) const;
+  Result<> issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous = {});
   // An error unless this fleet signed the credential, and has not since withdrawn it. It may have expired.
   Result<> check_ours(const wire::Credential& credential, const std::filesystem::path& source) const;
 
@@ -42,18 +47,30 @@ class FleetFolder {
 
   // Writes the city's next version, and the fleet's key if that has changed.
   Result<> save();
+  Result<> save_credentials() const;
 
  private:
   FleetFolder(std::filesystem::path path, Descriptor lock, wire::City city, wire::Fleet fleet)
       : path_(std::move(path)), lock_(std::move(lock)), city_(std::move(city)), fleet_(std::move(fleet)) {}
 
+  Result<> load_credentials();
+  Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
+                                        const std::optional<wire::ExchangeKeys>& previous) const;
+
   std::filesystem::path path_;
   Descriptor lock_;
   wire::City city_;
   wire::Fleet fleet_;
+  wire::CredentialList credentials_;
 };
 
+WallTime expiry_after(int days);
 wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& credential, int days);
+
+// The file itself; or, for a folder, the files in it whose names are wanted.
+std::vector<std::filesystem::path> files_at(const std::filesystem::path& path,
+                                            bool (*wanted)(const std::string&));
+bool is_key_file_name(const std::string& name);
 
 // Options that several key commands have.
 void add_fleet_option(CLI::App& options, std::filesystem::path& path);

@@ -11,54 +11,80 @@ struct Options {
   int days = 0;
 };
 
-// A folder stands for the members' key files in it.
-std::vector<std::filesystem::path> key_files(const std::filesystem::path& path) {
-  std::error_code error;
-  if (!std::filesystem::is_directory(path, error)) return {path};
-  std::vector<std::filesystem::path> files;
-  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
-    const std::string name = entry.path().filename();
-    if (name.ends_with(".key") && wire::role_named(name.substr(0, name.find('-'))))
-      files.push_back(entry.path().lexically_normal());
-  }
-  std::ranges::sort(files);
-  return files;
-}
-
-Result<WallTime> renew(FleetFolder& folder, const std::filesystem::path& path, int days) {
+Result<wire::Credential> renew(FleetFolder& folder, const std::filesystem::path& path, int days) {
   Result<wire::Identity> identity = wire::load_identity(path);
   if (!identity) return fail(identity.error());
   if (const Result<> ours = folder.check_ours(identity->credential, path); !ours) return fail(ours.error());
   identity->credential = renewed(folder.fleet(), identity->credential, days);
-  return wire::save_identity(path, *identity).map([&] { return identity->credential.expiry; });
+  return wire::save_identity(path, *identity).map([&] { return identity->credential; });
+}
+
+// Members take a renewal only if it outlasts what they hold, so it must, even if it is only for a new fleet
+// key.
+Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {
+  const std::string source =
+      fmt::format("{}: {} {}", folder.credentials_path().string(), name_of(listed.role), listed.id);
+  return folder.check_ours(listed, source).map([&] {
+    return folder.fleet().renew(listed, std::max(expiry_after(days), listed.expiry + 1s));
+  });
+}
+
+Result<int> renew_list(FleetFolder& folder, int days) {
+  std::vector<Result<wire::Credential>> all;
+  for (const auto& [member, listed] : folder.credentials().members()) {
+    if (!folder.fleet().trust().revoked(member.first, member.second, listed.credential.serial))
+      all.emplace_back(listed.credential);
+  }
+  std::ignore = for_each_index(all.size(), kKeyFilesAtOnce, [&](size_t i) {
+    all[i] = renew(folder, *all[i], days);
+    return Result<>();
+  });
+  size_t failures = 0;
+  for (const Result<wire::Credential>& each : all) {
+    if (each) {
+      folder.credentials().add(*each);
+    } else if (++failures <= kListedMax) {
+      fmt::print(stderr, "sidelink: {}\n", each.error().message);
+    }
+  }
+  if (const Result<> saved = folder.save_credentials(); !saved) return fail(saved.error());
+  fmt::print(
+      "Renewed {} credentials, good until {} or later.\n"
+      "Put {} beside each relay's city file, and send the relay SIGHUP. Cars take theirs as they drive.\n",
+      all.size() - failures, wire::date_of(expiry_after(days)), folder.credentials_path().string());
+  if (failures > 0) return fail("credentials not renewed: {}", failures);
+  return kExitOk;
 }
 
 // One bad file does not hold up the rest of the fleet.
 Result<int> run(const Options& options) {
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
+  if (options.paths.empty()) return renew_list(*folder, options.days);
   std::vector<std::filesystem::path> all;
   for (const std::filesystem::path& given : options.paths) {
-    const std::vector<std::filesystem::path> files = key_files(given);
+    const std::vector<std::filesystem::path> files = files_at(given, is_key_file_name);
     if (files.empty()) return fail("{}: holds no key files of cars, relays or operators", given.string());
     all.insert(all.end(), files.begin(), files.end());
   }
-  std::vector<Result<WallTime>> expiries(all.size());
+  std::vector<Result<wire::Credential>> made(all.size());
   std::ignore = for_each_index(all.size(), kKeyFilesAtOnce, [&](size_t i) {
-    expiries[i] = renew(*folder, all[i], options.days);
+    made[i] = renew(*folder, all[i], options.days);
     return Result<>();
   });
   size_t failures = 0;
   WallTime earliest = WallTime::max();
   for (size_t i = 0; i < all.size(); ++i) {
-    if (const Result<WallTime>& expiry = expiries[i]) {
-      earliest = std::min(earliest, *expiry);
+    if (const Result<wire::Credential>& credential = made[i]) {
+      folder->credentials().add(*credential);
+      earliest = std::min(earliest, credential->expiry);
       if (all.size() <= kListedMax)
-        fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(*expiry));
+        fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(credential->expiry));
     } else if (++failures <= kListedMax) {
-      fmt::print(stderr, "sidelink: {}\n", expiry.error().message);
+      fmt::print(stderr, "sidelink: {}\n", credential.error().message);
     }
   }
+  if (const Result<> saved = folder->save_credentials(); !saved) return fail(saved.error());
   if (all.size() > std::max(kListedMax, failures))
     fmt::print("Renewed {} key files, good until {}\n", all.size() - failures, wire::date_of(earliest));
   if (failures > 0) return fail("key files not renewed: {}", failures);
@@ -67,16 +93,17 @@ Result<int> run(const Options& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("files", options->paths, "Key files, or folders of them, renewed in place")
-      ->required()
+  app.add_option(
+         "files", options->paths,
+         "Key files, or folders of them, to renew in place. With none, all of credentials.csv is renewed")
       ->type_name("PATH");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };
 }
 
-const Registration kRegistration({"renew", "Extend credentials",
-                                  "sidelink renew fleet/car-7.key --days 90 --fleet fleet", define});
+const Registration kRegistration({"renew", "Extend credentials", "sidelink renew --days 90 --fleet fleet",
+                                  define});
 
 }  // namespace
 }  // namespace sidelink::cli

@@ -70,9 +70,26 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
         "One failure domain may still hold most of a shard's homes: lower `homes_per_domain` by one.\n");
 }
 
+// Each relay counts its own part of the city's cars.
+void print_cars(const std::vector<RelayReport>& reports) {
+  std::map<std::string, uint64_t> by_version;
+  uint64_t expiring = 0;
+  for (const RelayReport& report : reports) {
+    if (!report.status) continue;
+    for (const auto& [version, cars] : report.status->cars_by_version) by_version[version] += cars;
+    expiring += report.status->cars_expiring;
+  }
+  const bool partial = std::ranges::any_of(reports, [](const RelayReport& report) { return !report.status; });
+  const char* bound = partial ? "at least " : "";
+  for (const auto& [version, cars] : by_version)
+    fmt::print("Cars seen with version {}: {}{}\n", version, bound, cars);
+  if (expiring > 0)
+    fmt::print("Cars that expire soon: {}{}; `sidelink expiring` lists them\n", bound, expiring);
+}
+
 void print_table(const std::vector<RelayReport>& reports) {
   ledger::Sheet sheet{.columns = {"site", "state", "cars", "streams", "datagrams/s", "cpu", "hold p99",
-                                  "peers", "caught up", "unsaved", "city"}};
+                                  "peers", "caught up", "unsaved", "city", "version"}};
   for (const RelayReport& report : reports) {
     auto& row =
         sheet.rows.emplace_back(std::vector<ledger::Cell>{uint64_t{raw(report.site)}, report.state()});
@@ -82,10 +99,11 @@ void print_table(const std::vector<RelayReport>& reports) {
                   fmt::format("{:.1f}%", is->cpu_share * 100), fmt::format("{:.2f} ms", is->hold_ms_p99),
                   fmt::format("{}/{}", is->peers_reachable, is->peers),
                   fmt::format("{}/{}{}", is->shards_caught_up, is->shards, is->moving ? " moving" : ""),
-                  is->entries_waiting, uint64_t{is->city_version}});
+                  is->entries_waiting, uint64_t{is->city_version}, is->version});
     row.resize(sheet.columns.size());
   }
   fmt::print("{}", ledger::render(sheet, ledger::Format::kTable));
+  print_cars(reports);
   for (const RelayReport& report : reports)
     if (!report.ready()) fmt::print("site {}: {}\n", raw(report.site), report.reason());
 }

@@ -162,10 +162,11 @@ Result<> save_identity(const std::filesystem::path& path, const Identity& identi
   ByteWriter writer(bytes);
   put_credential(writer, credential);
   std::string text = fmt::format(
-      "# The secret keys of sidelink {} {}, good until {}.\n"
+      "# The secret keys of sidelink {} {}, {}.\n"
       "format = {}\ncredential = \"{}\"\nexchange_secret = \"{}\"\nsigning_secret = \"{}\"\n",
-      name_of(credential.role), credential.id, date_of(credential.expiry), kFormat, to_base64(bytes),
-      to_base64(identity.exchange_secret), to_base64(identity.signing_secret));
+      name_of(credential.role), credential.id,
+      credential.expiry == WallTime{} ? "which made them itself" : "good until " + date_of(credential.expiry),
+      kFormat, to_base64(bytes), to_base64(identity.exchange_secret), to_base64(identity.signing_secret));
   if (identity.previous_exchange)
     text += fmt::format("previous_exchange_secret = \"{}\"\n", to_base64(identity.previous_exchange->secret));
   return write_file_atomically(path, text, FileAccess::kOwnerOnly);

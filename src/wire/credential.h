@@ -71,7 +71,9 @@ class Trust {
 
   // Signature, expiry and revocation. Good signatures are remembered, by all copies together.
   bool accepts(const Credential& credential, WallTime now) const;
-  // The same without the signature, for a credential that was accepted earlier. It is cheap.
+  // The same, whether or not it has expired.
+  bool issued(const Credential& credential) const { return accepts(credential, credential.expiry); }
+  // As accepts() without the signature, for a credential that was accepted earlier. It is cheap.
   bool still_valid(const Credential& credential, WallTime now) const;
   bool revoked(Role role, uint32_t id, uint32_t serial) const;
 

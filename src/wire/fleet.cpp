@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "wire/credential_record.h"
+#include "wire/renewal.h"
 
 namespace sidelink::wire {
 
@@ -13,14 +14,10 @@ Fleet::Fleet(const SigningKeys& keys, Trust trust) : keys_(keys), trust_(std::mo
 }
 
 Identity Fleet::issue(Role role, uint32_t id, Entropy& entropy, WallTime expiry) const {
-  const ExchangeKeys exchange = ExchangeKeys::generate(entropy);
-  const SigningKeys signing = SigningKeys::generate(entropy);
-  const Credential credential{.role = role,
-                              .id = id,
-                              .serial = serial(),
-                              .exchange_key = exchange.public_key,
-                              .signing_key = signing.public_key};
-  return {renew(credential, expiry), exchange.secret, signing.secret, std::nullopt};
+  Identity identity = make_keys(role, id, entropy);
+  identity.credential.serial = serial();
+  identity.credential = renew(identity.credential, expiry);
+  return identity;
 }
 
 Credential Fleet::renew(Credential credential, WallTime expiry) const {

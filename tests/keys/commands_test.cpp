@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "node/car/car_config.h"
 #include "node/relay/relay_config.h"
+#include "node/service/stored_renewal.h"
 #include "support/scratch_folder.h"
 #include "wire/city_file.h"
 #include "wire/noise.h"
@@ -43,6 +44,25 @@ struct KeyCommands : testing::Test {
     return Responder::read_first(member("relay-0"), city().trust, now + std::chrono::days(days_later), {},
                                  first)
         .has_value();
+  }
+
+  // As a car loads itself, from a folder that has its key file, the city file and perhaps a list.
+  Result<Identity> car_in(const std::string& home, int days_later = 0) const {
+    const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+    const node::MemberConfig config{folder / home / "city.toml", folder / home / "car.key", folder / home};
+    return node::load_member_files(config, Role::kCar, now + std::chrono::days(days_later))
+        .map([](const node::MemberFiles& files) { return files.identity; });
+  }
+
+  void make_own_keys(const std::string& home, int car) const {
+    std::filesystem::create_directory(folder / home);
+    hand(home, "city.toml");
+    ASSERT_EQ(error_of(fmt::format("keygen car {1} {0}/car.key > {0}.csv", home, car)), "");
+  }
+
+  void hand(const std::string& home, const std::string& file) const {
+    std::filesystem::copy(folder / file, folder / home / file,
+                          std::filesystem::copy_options::overwrite_existing);
   }
 
   ScratchFolder folder;
@@ -124,6 +144,78 @@ TEST_F(KeyCommands, ARevokedCarStaysOutUntilItHasNewKeys) {
   ASSERT_EQ(error_of("enrol car 2"), "");
   EXPECT_TRUE(admits(member("car-2"), city()));
   EXPECT_FALSE(admits(stolen, city()));
+}
+
+TEST_F(KeyCommands, ACarMakesItsOwnKeysAndIsRenewedWithoutThem) {
+  make_own_keys("van", 17);
+  const std::string key_file = read_file(folder / "van/car.key").value();
+  EXPECT_FALSE(admits(member("van/car"), city()));
+  EXPECT_THAT(car_in("van").error().message, HasSubstr("no credential yet"));
+  ASSERT_EQ(error_of("sign van.csv --out van/credentials.csv --days 10"), "");
+  EXPECT_TRUE(admits(car_in("van").value(), city()));
+  EXPECT_THAT(car_in("van", 12).error().message, HasSubstr("put a list from `sidelink renew` at"));
+  EXPECT_THAT(error_of("enrol car 17"), HasSubstr("already enrolled"));
+
+  ASSERT_EQ(error_of("renew --days 200"), "");
+  hand("van", "credentials.csv");
+  EXPECT_TRUE(admits(car_in("van", 12).value(), city(), 150));
+  EXPECT_EQ(read_file(folder / "van/car.key").value(), key_file);
+}
+
+TEST_F(KeyCommands, SigningRefusesWhatWouldReplaceOrReviveKeys) {
+  make_own_keys("van", 17);
+  make_own_keys("twin", 17);
+  EXPECT_THAT(error_of("sign van.csv twin.csv"), HasSubstr("two requests"));
+  EXPECT_THAT(error_of("sign credentials.csv"), HasSubstr("not a request"));
+  EXPECT_THAT(error_of("sign van.csv --out credentials.csv"), HasSubstr("own list"));
+  EXPECT_THAT(error_of("keygen car 18 van/car.key"), HasSubstr("keys of car 17"));
+  ASSERT_EQ(error_of("sign van.csv van.csv"), "");
+  EXPECT_THAT(error_of("sign twin.csv"), HasSubstr("revoke it first"));
+  ASSERT_EQ(error_of("revoke car 17"), "");
+  EXPECT_THAT(error_of("sign van.csv"), HasSubstr("were revoked"));
+  ASSERT_EQ(error_of("renew"), "");
+  ASSERT_EQ(error_of("sign twin.csv"), "");
+  for (const char* home : {"van", "twin"}) hand(home, "credentials.csv");
+  EXPECT_TRUE(admits(car_in("twin").value(), city()));
+  EXPECT_FALSE(car_in("van"));
+}
+
+TEST_F(KeyCommands, RequestsMayBeJoinedAndSavedByASpreadsheet) {
+  make_own_keys("a", 20);
+  make_own_keys("b", 21);
+  const std::string joined = read_file(folder / "a.csv").value() + "\n" + read_file(folder / "b.csv").value();
+  std::string saved(kByteOrderMark);
+  for (const char letter : joined) saved += letter == '\n' ? "\r\n" : std::string(1, letter);
+  ASSERT_TRUE(write_file_atomically(folder / "cut.csv", saved.substr(0, saved.size() - 30)));
+  EXPECT_THAT(error_of("sign cut.csv"), HasSubstr("cut.csv:5: credential: it is damaged"));
+  ASSERT_TRUE(write_file_atomically(folder / "all.csv", saved));
+  ASSERT_EQ(error_of("sign all.csv --out b/credentials.csv"), "");
+  EXPECT_TRUE(admits(car_in("b").value(), city()));
+}
+
+TEST_F(KeyCommands, AFolderWithoutAListGetsOneFromItsKeyFiles) {
+  std::filesystem::remove(folder / "credentials.csv");
+  ASSERT_EQ(error_of("renew --days 200"), "");
+  const CredentialList list = load_credential_list(folder / "credentials.csv").value();
+  EXPECT_EQ(list.members().size(), 3 + 4 + 1);
+  EXPECT_EQ(list.find(Role::kCar, 2)->first_expiry, member("car-2").credential.expiry);
+  EXPECT_GT(list.find(Role::kCar, 2)->credential.expiry,
+            member("car-2").credential.expiry + std::chrono::days(100));
+}
+
+TEST_F(KeyCommands, AStoredRenewalOutlivesTheFleetKeyThatTheCarsCityFileKnows) {
+  make_own_keys("van", 17);
+  ASSERT_EQ(error_of("sign van.csv --out van/credentials.csv"), "");
+  ASSERT_EQ(error_of("rotate fleet"), "");
+  ASSERT_EQ(error_of("renew --days 1"), "");
+  ASSERT_EQ(error_of("rotate fleet --finish"), "");
+  EXPECT_FALSE(admits(car_in("van").value(), city()));
+  const Credential renewed =
+      load_credential_list(folder / "credentials.csv")->find(Role::kCar, 17)->credential;
+  ASSERT_TRUE(node::store_renewal(folder / "van", renewed, city().trust));
+  EXPECT_EQ(car_in("van").value().credential, renewed);
+  ASSERT_TRUE(write_file_atomically(folder / "van/renewal", "damaged"));
+  EXPECT_TRUE(car_in("van"));
 }
 
 TEST_F(KeyCommands, ManyCarsEachGetTheirOwnKeysAndRenewal) {

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include "base/version.h"
 #include "ledger/read.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 1min;
+constexpr Duration kCensusEvery = 10s;
 
 std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
   std::vector<uint16_t> numbers(sites.size());
@@ -63,7 +65,8 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles memb
       site_(static_cast<SiteId>(member_files_.identity.credential.id)),
       sampler_(loop, [this] { return keep_sample(); }),
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
-      open_day_seeker_(loop, [this] { return look_for_open_days(); }) {}
+      open_day_seeker_(loop, [this] { return look_for_open_days(); }),
+      census_taker_(loop, [this] { return count_cars(); }) {}
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
   Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kRelay, Clock().wall());
@@ -179,6 +182,7 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
     queries_->set_identity(member_files.identity);
   }
   member_files_ = member_files;
+  census_taker_.wake();
   return {};
 }
 
@@ -221,6 +225,14 @@ Instant RelayService::look_for_open_days() {
   return system_now() + kOpenDaysEvery;
 }
 
+Instant RelayService::count_cars() {
+  files_.loop().post([this, files = member_files_] {
+    if (const Result<CarCensus> census = take_census(*store_, files, site_, clock_.wall()))
+      loop_.post([this, census] { census_ = *census; });
+  });
+  return system_now() + kCensusEvery;
+}
+
 Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->handing_over()) return fail("handing its cars over");
@@ -244,9 +256,12 @@ RelayStatus RelayService::status() const {
   std::map<uint16_t, std::string> twinned;
   for (const relay::Twins& pair : twins()) twinned[raw(pair.site)] = node::describe(pair);
   return {.trouble = ready ? clock_monitor_.trouble() : ready.error().message,
+          .version = to_string(this_version()),
+          .cars_by_version = census_.by_version,
+          .cars_expiring = census_.expiring,
           .city_version = member_files_.city->version,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
-          .time_s = process_->core().relay().agreed_time(clock_.now()).time_since_epoch() / 1s,
+          .time_s = clock_.wall().time_since_epoch() / 1s,
           .cars = load.cars,
           .streams = load.streams,
           .peers = ledger.peers,
@@ -272,6 +287,7 @@ Metrics RelayService::metrics() const {
   out.port("all", socket_->counters());
   out.member_files(member_files_, reloaded_);
   clock_monitor_.add_metrics(out);
+  census_.add_metrics(out);
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", process_->hold());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("cars", "Cars attached", load.cars);

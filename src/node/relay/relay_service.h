@@ -7,6 +7,7 @@
 #include "ledger/service/query_server.h"
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
+#include "node/relay/car_census.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
@@ -51,6 +52,7 @@ class RelayService {
   Instant keep_sample();
   Instant review_alarms();
   Instant look_for_open_days();
+  Instant count_cars();
   Result<> readiness() const;
   RelayStatus status() const;
   Metrics metrics() const;
@@ -73,6 +75,8 @@ class RelayService {
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
   Task open_day_seeker_;
+  CarCensus census_;
+  Task census_taker_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
   LoopThread files_;

@@ -12,9 +12,12 @@ namespace sidelink::node {
 // Missing keys take their defaults, so that releases can differ.
 struct RelayStatus {
   std::string trouble;  // why it is not ready; empty if it is
+  std::string version;
+  std::map<std::string, uint64_t> cars_by_version;  // its part of the city's cars, as is the next
+  uint64_t cars_expiring = 0;
   uint32_t city_version = 0;
   uint64_t uptime_s = 0;
-  int64_t time_s = 0;  // by which it dates bytes, since 1970
+  int64_t time_s = 0;  // by its own clock, since 1970
   uint64_t cars = 0;
   uint64_t streams = 0;
   uint64_t peers = 0;
@@ -33,9 +36,10 @@ struct RelayStatus {
   uint64_t resident_bytes = 0;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, city_version, uptime_s, time_s, cars,
-                                                streams, peers, peers_reachable, shards, shards_caught_up,
-                                                entries_waiting, moving, missing, past_cover, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
+                                                city_version, uptime_s, time_s, cars, streams, peers,
+                                                peers_reachable, shards, shards_caught_up, entries_waiting,
+                                                moving, missing, past_cover, twins, datagrams_per_s,
+                                                cpu_share, hold_ms_p99, resident_bytes)
 
 }  // namespace sidelink::node

@@ -5,16 +5,75 @@
 #include <algorithm>
 
 #include "node/service/clock_monitor.h"
+#include "node/service/stored_renewal.h"
 #include "wire/city_file.h"
+#include "wire/renewal.h"
 
 namespace sidelink::node {
+namespace {
+
+std::filesystem::path list_path(const MemberConfig& config) {
+  return config.credentials.empty() ? config.city.parent_path() / wire::kCredentialListName
+                                    : config.credentials;
+}
+
+Result<wire::CredentialList> load_list(const MemberConfig& config) {
+  const std::filesystem::path path = list_path(config);
+  if (std::error_code error; config.credentials.empty() && !std::filesystem::exists(path, error) && !error)
+    return {};
+  return wire::load_credential_list(path);
+}
+
+void take_if_better(wire::Credential& held, const wire::Credential& other, const wire::Trust& trust) {
+  if (wire::same_keys(held, other) && trust.issued(other) &&
+      (other.expiry > held.expiry || !trust.issued(held)))
+    held = other;
+}
+
+// A list with no good credential at all is another fleet's, or from before a rotation. It would renew nobody.
+void warn_if_foreign(const wire::CredentialList& list, const wire::Trust& trust, const MemberConfig& config) {
+  constexpr size_t kTriesMax = 100;
+  size_t tries = 0;
+  for (const auto& [member, listed] : list.members()) {
+    if (trust.revoked(member.first, member.second, listed.credential.serial)) continue;
+    if (trust.issued(listed.credential)) return;
+    if (++tries == kTriesMax) break;
+  }
+  if (tries == 0) return;
+  spdlog::error("{} renews nobody: it is not signed by a fleet key that {} has in force",
+                list_path(config).string(), config.city.string());
+}
+
+Result<> check_credential(const wire::Credential& credential, const wire::Trust& trust,
+                          const MemberConfig& config, WallTime wall) {
+  const std::string name = config.identity.string();
+  if (credential.expiry == WallTime{})
+    return fail(
+        "{}: these keys have no credential yet. Have them signed with `sidelink sign`, and put the result at "
+        "{}",
+        name, list_path(config).string());
+  if (trust.revoked(credential.role, credential.id, credential.serial))
+    return fail("{}: this credential is revoked in {}", name, config.city.string());
+  if (wall > credential.expiry + wire::kExpiryGrace)
+    return fail(
+        "{}: this credential has expired: it lasted until {}, and this machine's clock reads {}. If that is "
+        "right, put a list from `sidelink renew` at {}",
+        name, text_of(credential.expiry), text_of(wall), list_path(config).string());
+  if (!trust.accepts(credential, wall))
+    return fail("{}: not signed by the fleet of {}", name, config.city.string());
+  return {};
+}
+
+}  // namespace
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default) {
-  MemberConfig config{.city = file.path("city", TomlTable::kRequired),
-                      .identity = file.path("identity", TomlTable::kRequired),
-                      .data = file.path("data", TomlTable::kRequired),
-                      .http = http_default,
-                      .file = file};
+  MemberConfig config{
+      .city = file.path("city", TomlTable::kRequired),
+      .identity = file.path("identity", TomlTable::kRequired),
+      .data = file.path("data", TomlTable::kRequired),
+      .credentials = file.has("credentials") ? file.path("credentials", TomlTable::kRequired) : "",
+      .http = http_default,
+      .file = file};
   if (!file.has("http")) return config;
   config.http.reset();
   if (file.text("http", "") != "off") config.http = file.address("http", TomlTable::kRequired);
@@ -56,7 +115,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   Result<wire::Identity> identity = wire::load_identity(config.identity);
   if (!identity) return fail(identity.error());
 
-  const wire::Credential& credential = identity->credential;
+  wire::Credential& credential = identity->credential;
   const std::string name = config.identity.string();
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
@@ -70,14 +129,18 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
       return fail("{}: version {} is older than the one in use, {}", config.city.string(), city->version,
                   running->city->version);
   }
-  if (city->trust.revoked(role, credential.id, credential.serial))
-    return fail("{}: this credential is revoked in {}", name, config.city.string());
-  if (wall > credential.expiry + wire::kExpiryGrace)
-    return fail("{}: this credential has expired: it lasted until {}, and this machine's clock reads {}",
-                name, text_of(credential.expiry), text_of(wall));
-  if (!city->trust.accepts(credential, wall))
-    return fail("{}: not signed by the fleet of {}", name, config.city.string());
-  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity};
+  Result<wire::CredentialList> list = load_list(config);
+  if (!list) return fail(list.error());
+  const std::optional<wire::Credential> stored = load_renewal(config.data, city->trust);
+  if (stored) take_if_better(credential, *stored, city->trust);
+  if (const wire::Listed* listed = list->find(role, credential.id))
+    take_if_better(credential, listed->credential, city->trust);
+  if (const Result<> good = check_credential(credential, city->trust, config, wall); !good)
+    return fail(good.error());
+  if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
+  if (role == wire::Role::kCar) *list = {};
+  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity,
+                     std::make_shared<const wire::CredentialList>(std::move(*list))};
 }
 
 }  // namespace sidelink::node

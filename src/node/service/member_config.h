@@ -8,6 +8,7 @@
 
 #include "base/toml_table.h"
 #include "wire/city.h"
+#include "wire/credential_list.h"
 
 namespace sidelink::node {
 
@@ -15,6 +16,7 @@ struct MemberConfig {
   std::filesystem::path city;
   std::filesystem::path identity;
   std::filesystem::path data;
+  std::filesystem::path credentials;  // empty: the list beside the city file, if there is one
   std::optional<Address> http;
   std::optional<TomlTable> file;  // that it was read from
 };
@@ -22,6 +24,7 @@ struct MemberConfig {
 struct MemberFiles {
   std::shared_ptr<const wire::City> city;
   wire::Identity identity;
+  std::shared_ptr<const wire::CredentialList> credentials;  // a car keeps none
 };
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);
@@ -32,8 +35,9 @@ size_t read_overhead_bytes(const TomlTable& table);  // zero if it is not given
 // cause.
 tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_view key, const Error& cause);
 
-// Also checks that the identity has that role, and that the city's fleet accepts it. On a reload, `running`
-// is what it is to replace: the member must stay the same, and the city must not go back.
+// The identity gets the longest-lasting credential for its keys: the key file's, the list's, or a stored
+// renewal. Also checks that it has that role, and that the city's fleet accepts it. On a reload, `running` is
+// what it is to replace: the member must stay the same, and the city must not go back.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running = nullptr);
 void log_reload(const Result<>& outcome);

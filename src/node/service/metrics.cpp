@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/version.h"
 #include "node/io/usage.h"
 
 namespace sidelink::node {
@@ -55,6 +56,7 @@ void Metrics::port(const std::string& link, const PortCounters& counters) {
 }
 
 void Metrics::member_files(const MemberFiles& member, bool reloaded) {
+  gauge("build_info", "The release that is running.", 1, {{"version", to_string(this_version())}});
   gauge("city_version", "The version of the city file in use.", member.city->version);
   gauge("credential_expiry_timestamp_seconds", "When the credential in use expires.",
         member.identity.credential.expiry.time_since_epoch().count());

@@ -1,0 +1,62 @@
+// `sidelink expiring`: the cars that will soon be shut out, because they have not taken a renewal.
+#include "cli/ledger_options.h"
+#include "cli/operator_files.h"
+#include "ledger/standings.h"
+#include "wire/city_file.h"
+
+namespace sidelink::cli {
+namespace {
+
+using namespace ledger;
+
+struct Options : LedgerOptions {
+  int days = kExpiryNotice.count();
+};
+
+const char* need_of(const ExpiringCar& car, WallTime now, WallTime until) {
+  if (car.renewal.value_or(car.expiry) <= until) return "renewal";
+  return now > car.expiry + wire::kExpiryGrace ? "file" : "drive";
+}
+
+Sheet sheet_of(const std::vector<ExpiringCar>& cars, WallTime now, WallTime until) {
+  Sheet sheet{.columns = {"car", "expires", "renewed_until", "last_seen", "version", "needs"}};
+  for (const ExpiringCar& car : cars) {
+    sheet.rows.push_back({uint64_t{raw(car.car)}, wire::date_of(car.expiry),
+                          car.renewal ? Cell{wire::date_of(*car.renewal)} : Cell{},
+                          car.standing ? Cell{wire::date_of(car.standing->seen)} : Cell{},
+                          car.standing ? Cell{to_string(car.standing->version)} : Cell{},
+                          need_of(car, now, until)});
+  }
+  return sheet;
+}
+
+Result<int> run(const Options& options) {
+  const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
+  if (!member) return fail(member.error());
+  if (member->credentials->members().empty())
+    fmt::print(stderr, "sidelink: there is no {} beside {}, so cars that no relay has seen are left out\n",
+               wire::kCredentialListName, options.city);
+  const QueryClient client(*member->city, member->identity);
+  const Result<Standings> standings = read_standings(client.layout(), client.ask(), QueryClient::kThreads);
+  if (!standings) return unsure(standings.error());
+  const WallTime now = node::Clock().wall();
+  const WallTime until = now + std::chrono::days(options.days);
+  const std::vector<ExpiringCar> cars =
+      expiring_cars(*member->credentials, *standings, member->city->trust, until);
+  return print(sheet_of(cars, now, until), options.format).map([] { return kExitOk; });
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--days", options->days, "How soon")->check(CLI::Range(0, 3650))->capture_default_str();
+  add_operator(app, *options);
+  add_format(app, *options);
+  return [options] { return run(*options); };
+}
+
+const Registration kRegistration({"expiring",
+                                  "List the cars that will expire soon and have not taken a renewal",
+                                  "sidelink expiring --days 30 --format csv", define});
+
+}  // namespace
+}  // namespace sidelink::cli

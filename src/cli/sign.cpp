@@ -1,0 +1,107 @@
+// `sidelink sign`: credentials for members that made their own keys.
+#include "base/file.h"
+#include "base/parallel.h"
+#include "cli/fleet_folder.h"
+#include "wire/renewal.h"
+
+namespace sidelink::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::vector<std::filesystem::path> paths;
+  std::filesystem::path out;
+  int days = 0;
+};
+
+struct Request {
+  wire::Credential credential;
+  std::filesystem::path source;
+};
+
+Result<std::vector<Request>> read_requests(const std::vector<std::filesystem::path>& paths) {
+  std::vector<Request> requests;
+  for (const std::filesystem::path& given : paths) {
+    const size_t before = requests.size();
+    for (const auto& file : files_at(given, [](const std::string& name) { return name.ends_with(".csv"); })) {
+      const Result<std::vector<wire::Listed>> read = wire::read_credentials(file);
+      if (!read) return fail(read.error());
+      for (const wire::Listed& listed : *read) requests.push_back({listed.credential, file});
+    }
+    if (requests.size() == before) return fail("{}: holds no requests", given.string());
+    if (requests.size() > kMembersAtOnceMax)
+      return fail("one command takes at most {} requests", kMembersAtOnceMax);
+  }
+  return requests;
+}
+
+// A request that is repeated gets the credential that it already has.
+Result<wire::Credential> answer(const FleetFolder& folder, const Request& request, int days) {
+  wire::Credential asked = request.credential;
+  const std::string who = fmt::format("{}: {} {}", request.source.string(), name_of(asked.role), asked.id);
+  if (asked.role == wire::Role::kRelay || !wire::is_request(asked))
+    return fail("{}: this is not a request from `sidelink keygen`, or it is damaged", who);
+  if (const wire::Listed* listed = folder.credentials().find(asked.role, asked.id)) {
+    const bool revoked = folder.fleet().trust().revoked(asked.role, asked.id, listed->credential.serial);
+    const bool same = wire::same_keys(asked, listed->credential);
+    if (same && !revoked) return listed->credential;
+    if (same) return fail("{}: these keys were revoked; delete its key file, and make new ones", who);
+    if (!revoked) return fail("{} is already enrolled with other keys; revoke it first", who);
+  }
+  asked.serial = folder.fleet().serial();
+  return renewed(folder.fleet(), asked, days);
+}
+
+Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::vector<Request>& requests,
+                                        int days) {
+  std::vector<wire::Credential> answers(requests.size());
+  const Result<> done = for_each_index(requests.size(), kKeyFilesAtOnce, [&](size_t i) {
+    return answer(folder, requests[i], days).map([&](const wire::Credential& made) { answers[i] = made; });
+  });
+  if (!done) return fail(done.error());
+  wire::CredentialList list;
+  for (const wire::Credential& each : answers) {
+    const wire::Listed* other = list.find(each.role, each.id);
+    if (other != nullptr && !wire::same_keys(each, other->credential))
+      return fail("{} {} has two requests, with different keys", name_of(each.role), each.id);
+    list.add(each);
+  }
+  return list;
+}
+
+Result<int> run(const Options& options) {
+  Result<FleetFolder> folder = FleetFolder::open(options.folder);
+  if (!folder) return fail(folder.error());
+  if (std::error_code error; std::filesystem::equivalent(options.out, folder->credentials_path(), error))
+    return fail("--out {} is the fleet's own list; name another file", options.out.string());
+  const Result<wire::CredentialList> made = read_requests(options.paths).and_then([&](const auto& requests) {
+    return answer_all(*folder, requests, options.days);
+  });
+  if (!made) return fail("{}. Nothing was signed", made.error().message);
+  for (const auto& [member, listed] : made->members()) folder->credentials().add(listed);
+  Result<> saved = folder->save_credentials();
+  if (saved && !options.out.empty()) saved = write_file_atomically(options.out, wire::to_csv(*made));
+  if (!saved) return fail(saved.error());
+  fmt::print(
+      "Signed {}. Give each of these members {}, as {} beside its city file.\n", made->members().size(),
+      (options.out.empty() ? folder->credentials_path() : options.out).string(), wire::kCredentialListName);
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("requests", options->paths, "Files that `sidelink keygen` printed, or folders of them")
+      ->required()
+      ->type_name("PATH");
+  app.add_option("--out", options->out, "Also write a file with only these members' credentials")
+      ->type_name("PATH");
+  add_fleet_option(app, options->folder);
+  add_days_option(app, options->days);
+  return [options] { return run(*options); };
+}
+
+const Registration kRegistration({"sign", "Enrol cars or operators that made their own keys",
+                                  "sidelink sign car-17.csv --out for-car-17.csv --fleet fleet", define});
+
+}  // namespace
+}  // namespace sidelink::cli

@@ -1,0 +1,65 @@
+#include "ledger/standings.h"
+
+#include <mutex>
+
+namespace sidelink::ledger {
+namespace {
+
+// A car's rows come in the order of their serials.
+void keep(Standings& standings, const Row& row) {
+  const CarStanding standing = to_standing(to_entry(row));
+  standings[standing.car] = standing;
+}
+
+}  // namespace
+
+Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_t threads) {
+  std::mutex mutex;
+  Standings standings;
+  const auto take = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    for (const Row& row : rows) keep(standings, row);
+    return Result<>{};
+  };
+  const auto read = [&](Shard shard) {
+    return read_rows(layout, {layout.fingerprint(), shard, {.section = Section::kStandings}}, ask, take);
+  };
+  return for_each_shard({}, threads, read).map([&] { return std::move(standings); });
+}
+
+Result<Standings> scan_standings(const RowSource& store, const ShardSet& shards) {
+  Standings standings;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (!shards[shard]) continue;
+    const std::array range{branch(car_day_key(shard, Section::kStandings, {}), Level::kSection)};
+    const Result<> read = store.scan(range, [&](const Row& row) { keep(standings, row); });
+    if (!read) return fail(read.error());
+  }
+  return standings;
+}
+
+std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const Standings& standings,
+                                       const wire::Trust& trust, WallTime until) {
+  const auto revoked = [&](CarId car, uint32_t serial) {
+    return trust.revoked(wire::Role::kCar, raw(car), serial);
+  };
+  std::map<CarId, ExpiringCar> cars;
+  for (const auto& [car, standing] : standings) {
+    if (!revoked(car, standing.serial))
+      cars[car] = {.car = car, .expiry = standing.expiry, .standing = standing};
+  }
+  for (const auto& [member, listed] : list.members()) {
+    const CarId id{member.second};
+    if (member.first != wire::Role::kCar || revoked(id, listed.credential.serial)) continue;
+    ExpiringCar& car = cars.try_emplace(id, ExpiringCar{id, listed.first_expiry}).first->second;
+    if (listed.credential.expiry > car.expiry) car.renewal = listed.credential.expiry;
+  }
+  std::vector<ExpiringCar> expiring;
+  for (const auto& [id, car] : cars) {
+    if (car.expiry <= until) expiring.push_back(car);
+  }
+  std::ranges::stable_sort(expiring, {}, &ExpiringCar::expiry);
+  return expiring;
+}
+
+}  // namespace sidelink::ledger

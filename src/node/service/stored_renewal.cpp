@@ -1,0 +1,39 @@
+// The file is the credential, and then each record after its length. Signatures show any damage.
+#include "node/service/stored_renewal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/file.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr const char* kName = "renewal";
+
+}  // namespace
+
+Result<> store_renewal(const std::filesystem::path& data, const wire::Credential& renewed,
+                       const wire::Trust& trust) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  wire::put_credential(out, renewed);
+  for (uint32_t version = 0; const auto record = trust.revocations_after(version); ++version) {
+    out.put_varint(record->size());
+    out.put_bytes(*record);
+  }
+  return write_file_atomically(data / kName, std::string(bytes.begin(), bytes.end()));
+}
+
+std::optional<wire::Credential> load_renewal(const std::filesystem::path& data, wire::Trust& trust) {
+  if (std::error_code error; data.empty() || !std::filesystem::exists(data / kName, error))
+    return std::nullopt;
+  const Result<std::string> content = read_file(data / kName);
+  ByteReader in(content ? bytes_of(*content) : ByteView());
+  const wire::Credential credential = wire::get_credential(in);
+  while (in.ok() && in.remaining() > 0) trust.apply_revocations(in.get_bytes(in.get_varint()));
+  if (in.ok()) return credential;
+  spdlog::warn("{} cannot be read, and is passed over", (data / kName).string());
+  return std::nullopt;
+}
+
+}  // namespace sidelink::node

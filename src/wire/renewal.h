@@ -1,0 +1,22 @@
+// Credentials for keys that the fleet never sees: a member's request to have its public keys signed, and the
+// renewal that later gives the same keys a later expiry.
+#pragma once
+
+#include "wire/credential.h"
+
+namespace sidelink::wire {
+
+// New keys. Their credential is only a request: it is signed by the keys themselves, and admits nobody.
+Identity make_keys(Role role, uint32_t id, Entropy& entropy);
+Credential request_of(const Identity& identity);
+bool is_request(const Credential& credential);  // and an undamaged one
+
+bool same_keys(const Credential& a, const Credential& b);  // of the same member
+
+// A renewal travels as the fields that differ: the expiry, the issuer and the signature.
+inline constexpr size_t kRenewalBytes = 4 + 1 + sizeof(Signature);
+Bytes pack_renewal(const Credential& renewed);
+// Nothing unless the fleet signed it for these keys, and it outlasts `held`.
+std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& held, const Trust& trust);
+
+}  // namespace sidelink::wire
