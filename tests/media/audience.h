@@ -20,6 +20,8 @@ class Audience {
     return true;
   }
 
+  size_t size() const { return decoded_.size(); }
+
   void restart(size_t receiver) { decoded_[receiver].clear(); }
 
   ReferenceState state(FrameNumber newest) const {

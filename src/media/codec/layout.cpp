@@ -57,8 +57,6 @@ Window window_of(Span columns, Span rows) {
           static_cast<uint16_t>(columns.end - columns.first), static_cast<uint16_t>(rows.end - rows.first)};
 }
 
-double area_of(Window window) { return 1.0 * window.width * window.height; }
-
 }  // namespace
 
 std::vector<Window> window_ladder(PictureSize size, Horizon horizon) {
@@ -127,7 +125,7 @@ TypicalCut typical_cut(double bytes, double usual_bytes, Narrowing cause) {
   TypicalCut cut{.coverage = coverage_of(window, kModel, cause)};
   double total = 0;
   for (const Window tile : tiles) {
-    const double area = area_of(tile) / kModel.width / kModel.height;
+    const double area = 1.0 * area_of(tile) / kModel.width / kModel.height;
     const double weight = tile == tiles.front() ? kBandWeight : tile.y < tiles.front().y ? kSkyWeight : 1;
     cut.pieces.push_back({area, weight * area});
     total += weight * area;

@@ -13,6 +13,13 @@ namespace sidelink::media {
 
 inline constexpr int kBlockSide = 16;  // pixels on each side of a macroblock
 
+constexpr int blocks_in(int pixels) { return (pixels + kBlockSide - 1) / kBlockSide; }
+constexpr int area_of(Window window) { return window.width * window.height; }
+constexpr PictureSize size_of(Window window) { return {window.width, window.height}; }
+constexpr Window whole_of(PictureSize size) {
+  return {0, 0, static_cast<uint16_t>(size.width), static_cast<uint16_t>(size.height)};
+}
+
 // The point at which the road vanishes, as shares of the picture's width and height from its top left corner.
 struct Horizon {
   double x = 0.5;

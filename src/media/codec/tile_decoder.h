@@ -17,6 +17,9 @@ struct DecodedFrame {
   Window window;  // what the frame's tiles cover
 };
 
+// The share of the whole picture that one piece or more cover, or 0 if they cannot be read.
+double area_of_piece(ByteView piece);
+
 class TileDecoder {
  public:
   TileDecoder();

@@ -30,10 +30,22 @@ void scale(const Picture& from, Picture& to) {
 }
 
 double psnr_db(const Picture& a, const Picture& b) {
-  SIDELINK_ASSERT(a.size() == b.size());
-  const size_t samples = a.bytes().size();
-  return libyuv::SumSquareErrorToPsnr(
-      libyuv::ComputeSumSquareError(a.row(0, 0), b.row(0, 0), static_cast<int>(samples)), samples);
+  return psnr_db(a, b, {0, 0, static_cast<uint16_t>(a.width()), static_cast<uint16_t>(a.height())});
+}
+
+double psnr_db(const Picture& a, const Picture& b, Window window) {
+  SIDELINK_ASSERT(a.size() == b.size() && window.x + window.width <= a.width() &&
+                  window.y + window.height <= a.height());
+  uint64_t error = 0;
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int shift = plane == 0 ? 0 : 1;
+    const auto corner = [&](const Picture& picture) {
+      return picture.row(plane, window.y >> shift) + (window.x >> shift);
+    };
+    error += libyuv::ComputeSumSquareErrorPlane(corner(a), a.width(plane), corner(b), b.width(plane),
+                                                window.width >> shift, window.height >> shift);
+  }
+  return libyuv::SumSquareErrorToPsnr(error, window.width * window.height * 3 / 2);
 }
 
 }  // namespace sidelink::media

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/coverage.h"
 #include "base/hash.h"
 #include "base/result.h"
 
@@ -50,6 +51,7 @@ void scale(const Picture& from, Picture& to);
 
 // Peak signal to noise over all three planes of two pictures of one size; 128 dB if they are the same.
 double psnr_db(const Picture& a, const Picture& b);
+double psnr_db(const Picture& a, const Picture& b, Window window);  // within that window only
 
 inline uint64_t pixel_hash(const Picture& picture) { return content_hash(picture.bytes()); }
 

@@ -1,0 +1,119 @@
+#include "media/codec/difficulty.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "media/codec/layout.h"
+
+namespace sidelink::media {
+namespace {
+
+// The step for the brightness coefficients at each of libvpx's quantisers (RFC 6386, section 14.1).
+constexpr std::array<int, kQuantiserMax + 1> kSteps{
+    4,  5,  6,   7,   8,   9,   11,  12,  13,  14,  16,  17,  19,  21,  22,  23,  24,  25,  27,  28, 29, 30,
+    31, 32, 33,  34,  35,  37,  39,  41,  43,  45,  47,  49,  51,  53,  55,  57,  60,  64,  68,  72, 78, 84,
+    90, 96, 102, 108, 114, 122, 131, 140, 149, 158, 167, 177, 189, 201, 213, 225, 239, 254, 269, 284};
+
+constexpr int kRowsApart = 4;
+constexpr int kSamples = kBlockSide * kBlockSide / kRowsApart;
+constexpr int kPixelsApart = 2;  // for the differences within a picture
+constexpr double kGradesPerDoubling = 4;
+
+// A macroblock takes `least + scale * log2(1 + (gain * difference / step) ^ power)` bytes. The constants were
+// fitted to nine clips, by day and by night.
+struct Law {
+  double least;
+  double scale;
+  double gain;
+  double power;
+};
+constexpr Law kAlone{1, 19.6, 3.9, 1.9};
+constexpr Law kPredicted{0.3, 12.8, 6.3, 2.6};
+// Motion hides part of the difference from the reference, so a block's own detail counts too.
+constexpr int kDetailPercent = 22;
+constexpr int kChangeGradesMax = 1;  // a block that changed more than its detail is coded as if alone
+constexpr double kHeaderBytes = 30;
+
+using Costs = std::array<std::array<float, TileDifficulty::kGrades>, kQuantiserMax + 1>;
+
+Costs costs_by(Law law) {
+  Costs costs{};
+  for (size_t quantiser = 0; quantiser < costs.size(); ++quantiser) {
+    for (size_t grade = 0; grade < TileDifficulty::kGrades; ++grade) {
+      const double difference = (std::exp2(static_cast<double>(grade) / kGradesPerDoubling) - 1) / kSamples;
+      costs[quantiser][grade] = static_cast<float>(
+          law.least +
+          law.scale * std::log2(1 + std::pow(law.gain * difference / kSteps[quantiser], law.power)));
+    }
+  }
+  return costs;
+}
+
+// Indexed by the sum of a block's sampled differences.
+using Grades = std::array<uint8_t, 255 * kSamples + 1>;
+
+Grades make_grades() {
+  Grades grades{};
+  for (size_t sum = 0; sum < grades.size(); ++sum)
+    grades[sum] = static_cast<uint8_t>(std::lround(kGradesPerDoubling * std::log2(1 + sum)));
+  return grades;
+}
+
+int difference(const uint8_t* a, const uint8_t* b, ptrdiff_t stride) {
+  int sum = 0;
+  for (int y = 0; y < kBlockSide; y += kRowsApart)
+    for (int x = 0; x < kBlockSide; ++x) sum += std::abs(a[y * stride + x] - b[y * stride + x]);
+  return sum;
+}
+
+}  // namespace
+
+int quantiser_for_step(double step) {
+  return std::max(0,
+                  static_cast<int>(std::ranges::upper_bound(kSteps, step, std::less()) - kSteps.begin()) - 1);
+}
+
+double TileDifficulty::typical_bytes(int quantiser, bool key) const {
+  static const Costs alone = costs_by(kAlone);
+  static const Costs predicted = costs_by(kPredicted);
+  const auto& counts = key ? alone_ : predicted_;
+  return std::inner_product(counts.begin(), counts.end(), (key ? alone : predicted)[quantiser].begin(),
+                            kHeaderBytes);
+}
+
+void DifficultyMap::measure(const Picture& picture, const Picture* reference) {
+  static const Grades grades = make_grades();
+  const int width = picture.width();
+  columns_ = blocks_in(width);
+  blocks_.clear();
+  for (int top = 0; top < picture.height(); top += kBlockSide) {
+    const int y = std::min(top, picture.height() - kBlockSide) + kPixelsApart;
+    for (int left = 0; left < width; left += kBlockSide) {
+      const int x = std::min(left, width - kBlockSide);
+      const uint8_t* pixels = picture.row(0, y) + x;
+      const int sideways = difference(pixels, pixels + (x == 0 ? kPixelsApart : -kPixelsApart), width);
+      const int alone = grades[(sideways + difference(pixels, pixels - kPixelsApart * width, width)) / 2];
+      int change = alone + kChangeGradesMax;
+      if (reference != nullptr)
+        change = std::min<int>(change, grades[difference(pixels, reference->row(0, y) + x, width)]);
+      const int predicted = (kDetailPercent * alone + (100 - kDetailPercent) * change + 50) / 100;
+      blocks_.push_back({static_cast<uint8_t>(alone),
+                         static_cast<uint8_t>(std::min<size_t>(predicted, TileDifficulty::kGrades - 1))});
+    }
+  }
+}
+
+TileDifficulty DifficultyMap::of(Window tile) const {
+  TileDifficulty counted;
+  for (int row = tile.y / kBlockSide; row < blocks_in(tile.y + tile.height); ++row) {
+    for (int column = tile.x / kBlockSide; column < blocks_in(tile.x + tile.width); ++column) {
+      const Block block = blocks_[row * columns_ + column];
+      ++counted.alone_[block.alone];
+      ++counted.predicted_[block.predicted];
+    }
+  }
+  return counted;
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,42 @@
+// How many bytes the next frame should have, and how coarse it may be. It keeps the mean rate right although
+// single frames miss their size.
+#pragma once
+
+#include "base/frame.h"
+#include "media/codec/settings.h"
+
+namespace sidelink::media {
+
+struct FrameBudget {
+  double wanted = 0;  // what was asked for, or else the usual size
+  double aim = 0;
+  double room = 0;   // the window is narrowed if it is expected to need more
+  double limit = 0;  // a tile is encoded again if the frame would have more
+  double floor = 0;
+  int horizon_quantiser_max = 0;
+  int quantiser_max = 0;  // for the other tiles
+};
+
+// The least that a frame at the full rate has, and under which a picture's sharpest key frame shows no road.
+double floor_bytes(const EncoderSettings& settings, PictureSize size, Duration interval);
+
+class Budgeter {
+ public:
+  explicit Budgeter(const EncoderSettings& settings);
+
+  FrameBudget next(PictureSize size, Instant capture, const ReferenceState& receivers);
+  void spend(size_t bytes);  // on the frame of the last budget
+
+  Duration interval() const { return interval_; }
+
+ private:
+  double usual_bytes() const;
+
+  EncoderSettings settings_;
+  Duration interval_;  // between captures, smoothed, so that it follows the camera's rate but not its jitter
+  Instant capture_last_ = kLongAgo;
+  bool usual_ = false;  // the last budget was for a frame of the usual size
+  double debt_ = 0;     // what those have had beyond it, in frames
+};
+
+}  // namespace sidelink::media

@@ -1,0 +1,165 @@
+#include "media/codec/horizon_finder.h"
+
+#include <libyuv/scale.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace sidelink::media {
+namespace {
+
+constexpr unsigned kPicturesPerLook = 3;
+
+// Every picture is stretched to this. Straight lines stay straight, and still meet at the same point.
+constexpr int kWidth = 320;
+constexpr int kHeight = 180;
+constexpr int kCellWidth = 8;  // of the patches in which one edge is sought
+constexpr int kCellHeight = 4;
+
+// An edge must be straight, and neither level like the skyline nor upright like a post.
+constexpr float kCoherenceMin = 0.8F;
+constexpr float kRunMin = 0.3F;
+constexpr float kRunMax = 7;
+// Differences of brightness across two pixels. An edge has half its vote at the second.
+constexpr float kContrastMin = 2.5F;
+constexpr float kContrastHalf = 10;
+
+constexpr int kBinSide = 2;  // pixels of the thumbnail
+constexpr int kBinsAcross = kWidth / kBinSide;
+constexpr int kBinsDown = kHeight / kBinSide;
+constexpr float kReach = 60;  // pixels from an edge at which its vote is halved
+constexpr float kFading = 0.8F;
+constexpr float kVotesMin = 0.25F;
+// A point that only one side of the road votes for is anywhere on that side's line, so it counts for little.
+constexpr float kOneSideShare = 0.05F;
+
+// On a bend, the edges just below the horizon point further round than those at the car. As shares of the
+// picture:
+constexpr double kFarRowsFirst = 0.015;
+constexpr double kFarRowsEnd = 0.1;
+constexpr double kBendMax = 0.25;
+constexpr double kBendDoubt = 1.5;  // in votes for a straight road
+
+constexpr double kSmoothing = 0.4;
+constexpr Horizon kMoveMin{0.02, 0.01};
+
+double squared(double value) { return value * value; }
+
+}  // namespace
+
+void HorizonFinder::learn(const Picture& picture) {
+  if (count_++ % kPicturesPerLook != 0) return;
+  thumbnail_.resize(kWidth * kHeight);
+  libyuv::ScalePlane(picture.row(0, 0), picture.width(), picture.width(), picture.height(), thumbnail_.data(),
+                     kWidth, kWidth, kHeight, libyuv::kFilterBilinear);
+  find_edges();
+  vote();
+  const std::optional<Horizon> near = best_point();
+  if (!near) return;
+  bend_ = std::lerp(bend_, bend_from(*near), kSmoothing);
+  const Horizon far{std::clamp(near->x + bend_, 0.0, 1.0), near->y};
+  const Horizon last = estimate_.value_or(far);
+  estimate_ = {std::lerp(last.x, far.x, kSmoothing), std::lerp(last.y, far.y, kSmoothing)};
+  if (std::abs(estimate_->x - horizon_.x) > kMoveMin.x) horizon_.x = estimate_->x;
+  if (std::abs(estimate_->y - horizon_.y) > kMoveMin.y) horizon_.y = estimate_->y;
+}
+
+// Each cell's direction comes from its structure tensor, over Scharr's gradients.
+void HorizonFinder::find_edges() {
+  constexpr float kScale = 16 * 16 * kCellWidth * kCellHeight;
+  edges_.clear();
+  for (int top = 1; top + kCellHeight < kHeight; top += kCellHeight) {
+    for (int left = 1; left + kCellWidth < kWidth; left += kCellWidth) {
+      int xx = 0;
+      int yy = 0;
+      int xy = 0;
+      for (int y = top; y < top + kCellHeight; ++y) {
+        const uint8_t* row = &thumbnail_[y * kWidth + left];
+        const uint8_t* up = row - kWidth;
+        const uint8_t* down = row + kWidth;
+        for (int x = 0; x < kCellWidth; ++x) {
+          const auto dx = static_cast<int16_t>(3 * (up[x + 1] - up[x - 1] + down[x + 1] - down[x - 1]) +
+                                               10 * (row[x + 1] - row[x - 1]));
+          const auto dy = static_cast<int16_t>(3 * (down[x - 1] - up[x - 1] + down[x + 1] - up[x + 1]) +
+                                               10 * (down[x] - up[x]));
+          xx += dx * dx;
+          yy += dy * dy;
+          xy += dx * dy;
+        }
+      }
+      const auto energy = static_cast<float>(xx + yy);
+      if (energy < kScale * kContrastMin * kContrastMin || xy == 0) continue;
+      const auto level = static_cast<float>(yy - xx);
+      const float slant = 2 * static_cast<float>(xy);
+      const float directed = std::sqrt(level * level + slant * slant);
+      const float run = (level + directed) / slant;
+      const float straightness = (directed / energy - kCoherenceMin) / (1 - kCoherenceMin);
+      if (straightness <= 0 || std::abs(run) < kRunMin || std::abs(run) > kRunMax) continue;
+      const float contrast = std::sqrt(energy / kScale);
+      edges_.push_back({left + kCellWidth / 2.0F, top + kCellHeight / 2.0F, run,
+                        straightness * contrast / (contrast + kContrastHalf)});
+    }
+  }
+}
+
+void HorizonFinder::vote() {
+  for (std::vector<float>* votes : {&from_left_, &from_right_}) {
+    votes->resize(kBinsAcross * kBinsDown);
+    for (float& count : *votes) count = count < 1e-6F ? 0 : count * kFading;
+  }
+  for (const Edge& edge : edges_) {
+    std::vector<float>& votes = edge.run > 0 ? from_left_ : from_right_;
+    const float length = std::sqrt(1 + edge.run * edge.run);  // for each row
+    const float rise = 1 / length;                            // for each pixel along the line
+    for (float along = kCellWidth / 2.0F;; along += kBinSide) {
+      const float x = edge.x + along * rise * edge.run;
+      const float y = edge.y - along * rise;
+      if (x < 0 || x >= kWidth || y < 0) break;
+      votes[static_cast<int>(y) / kBinSide * kBinsAcross + static_cast<int>(x) / kBinSide] +=
+          edge.weight * kReach / (kReach + along);
+    }
+  }
+}
+
+std::optional<Horizon> HorizonFinder::best_point() const {
+  const auto around = [](const std::vector<float>& votes, int at) {
+    const auto row = [&](int middle) { return votes[middle - 1] + votes[middle] + votes[middle + 1]; };
+    return (row(at - kBinsAcross) + 2 * row(at) + row(at + kBinsAcross)) / 12;
+  };
+  std::optional<Horizon> best;
+  double best_score = kVotesMin;
+  for (int y = 1; y + 1 < kBinsDown; ++y) {
+    for (int x = 1; x + 1 < kBinsAcross; ++x) {
+      const int at = y * kBinsAcross + x;
+      if (from_left_[at] + from_right_[at] < best_score) continue;
+      const float left = around(from_left_, at);
+      const float right = around(from_right_, at);
+      const Horizon point{(x + 0.5) / kBinsAcross, (y + 0.5) / kBinsDown};
+      // A camera that looks forward has the road near its middle, and the road moves little between looks.
+      const Horizon expected = estimate_ ? Horizon{estimate_->x - bend_, estimate_->y} : Horizon{};
+      const double surprise =
+          squared(point.x - 0.5) + squared(point.y - 0.5) +
+          std::min(0.1, squared(point.x - expected.x) + 4 * squared(point.y - expected.y));
+      const double score = (std::sqrt(left * right) + kOneSideShare * (left + right)) / (1 + 6 * surprise);
+      if (score <= best_score) continue;
+      best_score = score;
+      best = point;
+    }
+  }
+  return best;
+}
+
+double HorizonFinder::bend_from(Horizon near) const {
+  double sum = 0;
+  double weight = kBendDoubt;
+  for (const Edge& edge : edges_) {
+    const double below = edge.y / kHeight - near.y;
+    const double bend = (edge.x + edge.run * below * kHeight) / kWidth - near.x;
+    if (below < kFarRowsFirst || below > kFarRowsEnd || std::abs(bend) > kBendMax) continue;
+    sum += edge.weight * bend;
+    weight += edge.weight;
+  }
+  return sum / weight;
+}
+
+}  // namespace sidelink::media

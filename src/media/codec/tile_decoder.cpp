@@ -1,0 +1,98 @@
+#include "media/codec/tile_decoder.h"
+
+#include <algorithm>
+
+#include "media/codec/layout.h"
+#include "media/codec/reference_store.h"
+#include "media/codec/size_cache.h"
+#include "media/codec/tile_format.h"
+#include "media/codec/vp8_codec.h"
+#include "media/codec/vp8_image.h"
+
+namespace sidelink::media {
+
+double area_of_piece(ByteView piece) {
+  double share = 0;
+  for (const TilePiece& read : read_pieces(piece).value_or(std::vector<TilePiece>{}))
+    share += 1.0 * area_of(read.tile) / area_of(whole_of(read.picture));
+  return share;
+}
+
+struct TileDecoder::State {
+  // A tile that is in the store's draft.
+  struct DecodedTile {
+    PictureSize picture;
+    Window tile;
+    Bytes vp8;
+
+    bool is(const TilePiece& piece) const {
+      return picture == piece.picture && tile == piece.tile && std::ranges::equal(vp8, piece.vp8);
+    }
+  };
+
+  ReferenceStore references;
+  SizeCache<TileDecompressor> decompressors;
+  Picture shown;
+  FrameNumber number = 0;  // of the frame in the draft
+  std::optional<FrameNumber> reference;
+  std::vector<DecodedTile> decoded;
+
+  void turn_to(FrameNumber new_number, std::optional<FrameNumber> new_reference) {
+    if (number != new_number || reference != new_reference || decoded.size() > kTilesMax) decoded.clear();
+    number = new_number;
+    reference = new_reference;
+  }
+
+  Result<> decode(const std::vector<TilePiece>& pieces) {
+    const PictureSize size = pieces.front().picture;
+    const Picture* basis = reference ? references.find(*reference) : nullptr;
+    if (reference && (basis == nullptr || basis->size() != size))
+      return fail("frame {} needs frame {}, which was not decoded", number, *reference);
+    for (const TilePiece& piece : pieces) {
+      if (std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); })) continue;
+      TileDecompressor& decompressor = decompressors.get(size_of(piece.tile));
+      if (Result<> done = decompressor.decompress(piece.vp8, basis, references.draft(size), piece.tile);
+          !done) {
+        decoded.clear();
+        return done;
+      }
+      decoded.push_back({size, piece.tile, {piece.vp8.begin(), piece.vp8.end()}});
+    }
+    return {};
+  }
+};
+
+TileDecoder::TileDecoder() : state_(std::make_unique<State>()) {}
+TileDecoder::~TileDecoder() = default;
+TileDecoder::TileDecoder(TileDecoder&&) noexcept = default;
+TileDecoder& TileDecoder::operator=(TileDecoder&&) noexcept = default;
+
+Result<> TileDecoder::decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece) {
+  state_->turn_to(number, reference);
+  return read_pieces(piece).and_then([&](const auto& pieces) { return state_->decode(pieces); });
+}
+
+Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<FrameNumber> reference,
+                                         ByteView frame) {
+  State& state = *state_;
+  const Result<std::vector<TilePiece>> pieces = read_pieces(frame);
+  if (!pieces) return fail(pieces.error());
+  state.turn_to(number, reference);
+  // An early piece that turns out to be no part of the frame may have overwritten one that is.
+  const auto belongs = [&](const State::DecodedTile& tile) {
+    return std::ranges::any_of(*pieces, [&](const TilePiece& piece) { return tile.is(piece); });
+  };
+  if (!std::ranges::all_of(state.decoded, belongs)) state.decoded.clear();
+  if (Result<> done = state.decode(*pieces); !done) return fail(done.error());
+  state.decoded.clear();
+
+  Window window = pieces->front().tile;
+  for (const TilePiece& piece : *pieces) window = joined(window, piece.tile);
+  const Picture& kept = state.references.keep(number, reference, window);
+  if (state.shown.size() != kept.size()) state.shown = Picture(kept.size());
+  copy_image(image_of(kept, window), state.shown, window);
+  fill_around(state.shown, window, nullptr);
+  return DecodedFrame{&state.shown, window};
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,37 @@
+// The bytes of a frame of the built-in encoder: its pieces, one after another, each of which holds one tile.
+//
+//   varint   the picture's width, and then its height, in pixels
+//   u8       the tile's left edge, and then its top edge, in macroblocks
+//   varint   the tile's width, and then its height, in pixels
+//   varint   the number of bytes that follow
+//   bytes    a VP8 frame of the tile's size
+//
+// That VP8 frame is a key frame, or else it is predicted from the same rectangle of the reference's picture
+// (see reference_store.h), as VP8's last frame. It leaves no state for the next one, and takes none from the
+// one before. A frame's tiles do not overlap, and together make a rectangle, which is the frame's window.
+#pragma once
+
+#include <vector>
+
+#include "base/coverage.h"
+#include "media/picture/picture.h"
+
+namespace sidelink::media {
+
+inline constexpr size_t kTilesMax = 32;
+
+struct TilePiece {
+  PictureSize picture;
+  Window tile;
+  ByteView vp8;
+};
+
+Bytes write_piece(const TilePiece& piece);
+
+// Refuses anything but whole pieces of one picture whose tiles make a rectangle. They point into `bytes`.
+Result<std::vector<TilePiece>> read_pieces(ByteView bytes);
+
+// The smallest window that holds both.
+Window joined(Window a, Window b);
+
+}  // namespace sidelink::media

@@ -1,0 +1,72 @@
+// The built-in encoder, joined to a decoder that loses nothing and to receivers that acknowledge what the
+// test lets them.
+#pragma once
+
+#include "media/audience.h"
+#include "media/codec/tile_decoder.h"
+#include "media/codec/tile_encoder.h"
+
+namespace sidelink::media {
+
+struct SentFrame {
+  EncodedFrame encoded;
+  FrameNumber number = 0;
+  std::optional<FrameNumber> reference;
+  std::vector<SourceFrame> pieces;
+  Bytes bytes;  // all of those
+};
+
+class TiledStream {
+ public:
+  explicit TiledStream(const EncoderSettings& settings, size_t receivers = 1, size_t lag = 0,
+                       FrameNumber first = 0)
+      : audience(receivers, lag),
+        interval(from_seconds(1 / settings.format.fps)),
+        encoder_(TileEncoder::create(settings, first).value()),
+        next_(first) {}
+
+  // With `small_bytes` of 0 the frame has the usual size. Nobody has acknowledged it yet.
+  SentFrame encode(const Picture& picture, size_t small_bytes = 0, const PieceSink& watcher = {}) {
+    EncodeRequest request{capture_ += interval, audience.state(next_ - 1), horizon, area_max};
+    request.receivers.bytes_wanted = small_bytes;
+    request.receivers.small = small_bytes != 0;
+    request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
+    SentFrame sent;
+    sent.encoded = encoder_
+                       ->encode(picture, request,
+                                [&](SourceFrame piece) {
+                                  if (watcher) watcher(piece);
+                                  sent.number = piece.number;
+                                  sent.reference = piece.reference;
+                                  ByteWriter(sent.bytes).put_bytes(piece.bytes);
+                                  sent.pieces.push_back(std::move(piece));
+                                })
+                       .value();
+    if (!sent.encoded.empty) ++next_;
+    return sent;
+  }
+
+  DecodedFrame decode(const SentFrame& frame) {
+    return decoder_.decode(frame.number, frame.reference, frame.bytes).value();
+  }
+
+  void acknowledge(const SentFrame& frame) {
+    for (size_t receiver = 0; receiver < audience.size(); ++receiver)
+      audience.deliver(receiver, frame.number, frame.reference);
+  }
+
+  const TileEncoder& encoder() const { return *encoder_; }
+
+  Audience audience;
+  Duration interval;
+  std::optional<Horizon> horizon;
+  double area_max = 1;
+
+ private:
+  std::unique_ptr<TileEncoder> encoder_;
+  TileDecoder decoder_;
+  FrameNumber next_;
+  Instant capture_{};
+};
+
+}  // namespace sidelink::media
