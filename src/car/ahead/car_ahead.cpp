@@ -63,10 +63,10 @@ void CarAhead::place(Track& track, const Pose& own, double heading, double secon
 
 void CarAhead::watch_overtake(Instant now) {
   const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
-  if (chosen == tracks_.end() || chosen->second.judge.lane() != Lane::kOther) return overtake_.reset();
+  if (chosen == tracks_.end() || chosen->second.judge.lane() == Lane::kOurs) return overtake_.reset();
   const double metres = chosen->second.ahead.value_or(0);
-  if (!overtake_) overtake_ = {now, metres};
-  if (now - overtake_->looked >= kOvertakeLookGap)
+  if (!overtake_ && chosen->second.judge.lane() == Lane::kOther) overtake_ = {now, metres};
+  if (overtake_ && now - overtake_->looked >= kOvertakeLookGap)
     overtake_ = {now, metres, metres < (1 - kOvertakeGain) * overtake_->metres};
 }
 
@@ -124,7 +124,10 @@ void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOff
   const auto [best, doubt] = judge(now);
   if (std::exchange(favourite_, best) != best) favourite_since_ = now;
   // The view goes as soon as its car is not the one, and the next comes only once that is settled.
-  if (best != choice_) choice_ = now - favourite_since_ >= kSettling ? best : std::nullopt;
+  if (best != choice_) {
+    choice_ = now - favourite_since_ >= kSettling ? best : std::nullopt;
+    overtake_.reset();
+  }
   doubt_ = best && !choice_ ? Doubt::kSettling : doubt;
 }
 

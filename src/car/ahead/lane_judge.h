@@ -25,13 +25,13 @@ class LaneJudge {
     const double tame = std::clamp(right, -2 * kLaneWidth, 2 * kLaneWidth);
     add(against_left_, tame);
     add(against_right_, -tame);
-    const double weaker = std::min(against_left_, against_right_);
-    if (weaker >= kSure) lane_ = Lane::kOurs;
-    if (weaker <= -kSure) lane_ = Lane::kOther;
   }
 
-  // The last verdict stands until there is another.
-  Lane lane() const { return lane_; }
+  Lane lane() const {
+    const double weaker = std::min(against_left_, against_right_);
+    if (weaker >= kSure) return Lane::kOurs;
+    return weaker <= -kSure ? Lane::kOther : Lane::kUnknown;
+  }
 
  private:
   // Natural logarithms of the odds.
@@ -40,7 +40,6 @@ class LaneJudge {
 
   double against_left_ = 0;
   double against_right_ = 0;
-  Lane lane_ = Lane::kUnknown;
 };
 
 }  // namespace sidelink::car
