@@ -7,5 +7,6 @@ sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfi
   absl::strings Threads::Threads)
 file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
 target_sources(sidelink_media PRIVATE ${parts})
+set_source_files_properties(picture/colour_matrix.cpp PROPERTIES COMPILE_OPTIONS -O3)  # to vectorise it
 
 add_subdirectory(decoding)

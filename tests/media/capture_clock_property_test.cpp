@@ -22,6 +22,7 @@ class Camera {
   double spread_over(double least, double most) { return std::exp(between(std::log(least), std::log(most))); }
   double one_of(std::initializer_list<double> all) { return all.begin()[entropy_.next() % all.size()]; }
 
+  void send_reports() { report_at_ = 0; }
   void film(double span) {
     for (const double end = taken_ + span; taken_ < end;) frame(interval_, interval_);
   }
@@ -52,6 +53,17 @@ class Camera {
   }
 
  private:
+  static uint32_t ticks(double ms) { return static_cast<uint32_t>(std::llround(ms * 90)); }
+
+  // The camera's wall clock is true, whatever its timestamps do.
+  void report() {
+    const double since_capture = (arrived_ + 0.5 - taken_) / (1 + drift_);
+    const double wall_s = 3.9e9 + (arrived_ + 0.5) / 1e3;
+    clock_.on_report({0, static_cast<uint64_t>(std::ldexp(wall_s, 32)), ticks(stamp_ + since_capture),
+                      Instant{from_ms(arrived_ + 0.5 + between(0, jitter_))}});
+    report_at_ = arrived_ + between(1000, 5000);
+  }
+
   void frame(double passed, double stamped) {
     taken_ += passed * (1 + drift_);
     stamp_ += stamped;
@@ -59,8 +71,8 @@ class Camera {
     arrived_ = std::max(taken_ + lag_ + between(0, jitter_) + hiccup, arrived_ + 0.01);
     if (between(0, 1) < loss_) return clock_.note_break();
     const Instant arrived{from_ms(arrived_)};
-    const double age =
-        to_ms(arrived - clock_.capture(static_cast<uint32_t>(std::llround(stamp_ * 90)), arrived));
+    const double age = to_ms(arrived - clock_.time_of(ticks(stamp_), arrived).capture);
+    if (arrived_ >= report_at_) report();
     age_least_ = std::min(age_least_, age);
     // A frame that is known to be far too old is withheld, whatever its exact age.
     if (age < 50) hidden_most_ = std::max(hidden_most_, arrived_ - taken_ - age);
@@ -74,6 +86,7 @@ class Camera {
   double loss_ = one_of({0, 0, 0.002});
   double stamp_ = std::pow(2, 32) / 90 - between(0, 100'000);  // it wraps
   double taken_ = 0;
+  double report_at_ = INFINITY;
   double lag_ = 0;
   double moving_ = 0;
   double arrived_ = 0;
@@ -85,12 +98,12 @@ TEST(CaptureClockProperty, NoLagOfATruthfulCameraIsHiddenAndVideoIsBackWhenItEnd
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     Camera camera(seed);
     camera.film(camera.between(60'000, 120'000));
-    // Until a camera has skipped a frame, a fall at the pace of a lower frame rate cannot be told from one.
+    if (seed % 2 == 0) camera.send_reports();
     const bool skips = camera.between(0, 1) < 0.5;
     for (int frames = 1; skips && frames < 4; ++frames) camera.skip(frames);
     for (int trouble = 0; trouble < 3; ++trouble) {
       const bool sudden = camera.between(0, 1) < 0.4;
-      const double share = sudden ? 1e6 : camera.spread_over(camera.creep_min(), skips ? 5 : 0.3);
+      const double share = sudden ? 1e6 : camera.spread_over(camera.creep_min(), 5);
       camera.move_lag(camera.spread_over(20, std::min(share * 200'000, 20'000.0)), share);
       camera.film(camera.spread_over(100, 60'000));
       if (skips) camera.slow_down(camera.between(1, 4), camera.between(0, 3000), false);
@@ -102,13 +115,14 @@ TEST(CaptureClockProperty, NoLagOfATruthfulCameraIsHiddenAndVideoIsBackWhenItEnd
   }
 }
 
-TEST(CaptureClockProperty, ACountingCameraIsBackAfterEachSlowSpellAndItsLagsStillCount) {
+TEST(CaptureClockProperty, ACountingCameraThatReportsIsBackAfterEachSlowSpellAndItsLagsStillCount) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     Camera camera(seed);
+    camera.send_reports();
     camera.film(camera.between(2000, 60'000));
     for (int spell = 0; spell < 3; ++spell) {
       camera.slow_down(camera.one_of({1.5, 2, 2, 3}), camera.spread_over(1000, 30'000), true);
-      camera.film(2000);
+      camera.film(5200);
       EXPECT_LT(camera.age_least_of(500), camera.error_max()) << "seed " << seed;
       camera.move_lag(camera.spread_over(60, 5000), 1e6);
       EXPECT_GT(camera.age_least_of(camera.spread_over(500, 20'000)), 50) << "seed " << seed;

@@ -1,6 +1,6 @@
 #include "media/rtp/capture_clock.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 #include <functional>
@@ -14,15 +14,27 @@ using Milliseconds = std::function<double(int frame)>;
 
 double nominal(int frame) { return frame * 100.0 / 3; }
 
+uint32_t ticks(double ms) { return static_cast<uint32_t>(std::llround(ms * 90) - 9000); }
+
+// A report that is sent just after each 150th frame has arrived. Its clocks are functions of that frame.
+struct Reports {
+  Milliseconds wall;
+  Milliseconds stamp;
+  double after = 2;
+};
+
 // How old each frame is taken to be when it arrives.
 std::vector<double> ages(int frames, const Milliseconds& arrival, const Milliseconds& stamp = nominal,
-                         CaptureTiming timing = {}) {
+                         CaptureTiming timing = {}, const std::optional<Reports>& reports = {}) {
   CaptureClock clock(timing);
   std::vector<double> all;
   for (int n = 0; n < frames; ++n) {
     const Instant arrived{from_ms(arrival(n))};
-    all.push_back(
-        to_ms(arrived - clock.capture(static_cast<uint32_t>(std::llround(stamp(n) * 90) - 9000), arrived)));
+    all.push_back(to_ms(arrived - clock.time_of(ticks(stamp(n)), arrived).capture));
+    if (!reports || n % 150 != 10) continue;
+    const auto wall =
+        static_cast<uint64_t>(std::ldexp(3.9e9 + (reports->wall(n) + reports->after) / 1e3, 32));
+    clock.on_report({0, wall, ticks(reports->stamp(n) + reports->after), arrived + from_ms(reports->after)});
   }
   return all;
 }
@@ -36,9 +48,9 @@ double most_from(const std::vector<double>& all, int first) {
 
 TEST(CaptureClock, AFrameThatWasHeldUpIsThatMuchOlder) {
   CaptureClock clock({10ms});
-  clock.capture(-3000, Instant{40ms});
-  EXPECT_EQ(clock.capture(0, Instant{50ms}), Instant{40ms}) << "the quickest so far";
-  EXPECT_NEAR(to_ms(clock.capture(9000, Instant{175ms}) - Instant{140ms}), 0, 0.3);
+  clock.time_of(-3000, Instant{40ms});
+  EXPECT_EQ(clock.time_of(0, Instant{50ms}).capture, Instant{40ms}) << "the quickest so far";
+  EXPECT_NEAR(to_ms(clock.time_of(9000, Instant{175ms}).capture - Instant{140ms}), 0, 0.3);
 }
 
 TEST(CaptureClock, AFirstPacketThatCameEarlySetsNoStandard) {
@@ -72,7 +84,7 @@ TEST(CaptureClock, APauseInTheTimestampsIsALagUnlessItIsLongOrTheyAreKnownToCoun
 TEST(CaptureClock, AnEncoderThatStaysBehindStaysStale) {
   for (const double lag : {20, 80, 140, 350, 600, 1500, 2500, 20'000})
     for (const double drift : {-1e-3, 0.0, 1e-3})
-      for (const double fall_per_frame : {1.0, 4.0, 10.0, lag / 3, lag}) {
+      for (const double fall_per_frame : {1.0, 4.0, 10.0, lag / 40, lag / 3, lag}) {
         const double fall = lag / fall_per_frame;
         if (fall > 400) continue;
         const auto arrival = [&](int n) {
@@ -97,48 +109,94 @@ TEST(CaptureClock, ALagThatGrowsAsSlowlyAsAClockMightDriftIsStillALag) {
     }
 }
 
-// The arrivals of a camera that has a lower rate from frame `start` on, for that long.
-Milliseconds with_spell(double fps, int start, double seconds = 1) {
-  return [=](int n) {
-    return nominal(n) + std::clamp<double>(n - start, 0, fps * seconds) * (1000 / fps - nominal(1));
+TEST(CaptureClock, ALagThatLooksLikeASpellAtALowerRateIsStillALag) {
+  for (const double fps : {5, 10, 15, 20}) {
+    const double lag = fps * (1000 / fps - nominal(1));
+    const auto arrival = [&](int n) { return nominal(n) + std::clamp((n - 60) / fps, 0.0, 1.0) * lag; };
+    EXPECT_GT(least_from(ages(3000, arrival), 80), lag - 6) << fps;
+    EXPECT_GT(least_from(ages(3000, arrival, nominal, {}, {{arrival, arrival}}), 80), lag - 6) << fps;
+  }
+}
+
+// Arrivals that fall behind their timestamps by that much at frame 60.
+Milliseconds behind(double ms) {
+  return [=](int n) { return nominal(n) + (n < 60 ? 0 : ms); };
+}
+
+TEST(CaptureClock, ASlipIsExcusedByTheNextReport) {
+  for (const double slip : {nominal(1), nominal(2), 500.0, 4000.0}) {
+    const auto all = ages(600, behind(slip), nominal, {}, {{behind(slip), nominal}});
+    EXPECT_NEAR(all[160], slip, 4) << "until then it may be a lag";
+    EXPECT_LT(most_from(all, 161), 1) << slip;
+  }
+}
+
+TEST(CaptureClock, NoReportExcusesALag) {
+  const Milliseconds late = behind(80);
+  const auto least = [&](const Reports& reports) {
+    return least_from(ages(900, late, nominal, {}, reports), 60);
   };
+  EXPECT_GT(least({late, late}), 76) << "the encoder is behind";
+  EXPECT_GT(least({nominal, nominal}), 76) << "the network holds up the reports too";
+  EXPECT_GT(least({late, nominal, 0}), 76) << "the reports only repeat the last frame's timestamp";
+  EXPECT_GT(least({[&](int n) { return late(n) + (n < 300 ? 0 : 9000); }, late}), 76) << "its date is set";
 }
 
-TEST(CaptureClock, VideoIsBackAfterASpellAtALowerRateWithFixedSteps) {
-  for (const double fps : {5, 10, 15, 20})
-    for (const double seconds : {1, 3, 600})
-      for (int start = 60; start < 75; ++start) {
-        const int end = start + static_cast<int>(fps * seconds);
-        EXPECT_LT(most_from(ages(end + 200, with_spell(fps, start, seconds)), end + 50), 2)
-            << fps << " from " << start << " for " << seconds;
-      }
+TEST(CaptureClock, ASlipExcusesNoLagBesideIt) {
+  const auto arrival = [](int n) { return behind(500)(n) + (n < 70 ? 0 : 80); };
+  const auto all = ages(900, arrival, nominal, {}, {{arrival, behind(80)}});
+  EXPECT_NEAR(least_from(all, 170), 80, 4);
+  EXPECT_NEAR(most_from(all, 170), 80, 4);
 }
 
-TEST(CaptureClock, AStallInASpellDoesNotHideIt) {
-  const Milliseconds spell = with_spell(15, 60);
-  for (const double stall : {20, 50, 100, 150})
-    for (int at = 55; at < 80; ++at) {
-      const auto arrival = [&](int n) { return n < at ? spell(n) : std::max(spell(n), spell(at) + stall); };
-      EXPECT_LT(most_from(ages(300, arrival), 140), 2) << stall << " ms at " << at;
-    }
+TEST(CaptureClock, TimestampsThatStepByWholeMillisecondsAreFollowedByTheirReports) {
+  const auto stamp = [](int n) { return n * 33.0; };
+  EXPECT_GT(ages(900, nominal, stamp).back(), 200)
+      << "without reports, this is an encoder that is 1% too slow";
+  EXPECT_LT(most_from(ages(9000, nominal, stamp, {}, {{nominal, stamp}}), 320), 4);
+  const auto lag = [](int n) { return n < 900 ? 0 : 80; };
+  const auto arrival = [&](int n) { return nominal(n) + lag(n); };
+  const auto present = [&](int n) { return stamp(n) + lag(n) * 0.99; };
+  EXPECT_GT(least_from(ages(9000, arrival, stamp, {}, {{arrival, present}}), 900), 70);
 }
 
-TEST(CaptureClock, ASpellExcusesNoOtherLag) {
-  const Milliseconds spell = with_spell(15, 200);
-  EXPECT_NEAR(least_from(ages(600, [&](int n) { return spell(n) + (n < 60 ? 0 : 80); }), 60), 80, 3);
-  for (const int at : {200, 207, 216, 230, 400})
-    EXPECT_GT(least_from(ages(600, [&](int n) { return spell(n) + (n < at ? 0 : 150); }), at), 145) << at;
-  const auto draining = [&](int n) { return std::max(nominal(n), spell(n) - std::max(n - 215, 0) * 0.4); };
-  EXPECT_NEAR(ages(600, draining).back(), draining(599) - nominal(599), 6);
+TEST(CaptureClock, ReportsGiveAwayALagThatWasThereFromTheStart) {
+  const auto held = [](double ms) {
+    return ages(600, nominal, nominal, {}, {{nominal, [=](int n) { return nominal(n) + ms; }}}).back();
+  };
+  EXPECT_NEAR(held(1500), 1500, 1);
+  EXPECT_NEAR(held(40), 0, 1) << "servers are not so exact";
+  EXPECT_NEAR(held(1e7), 0, 1) << "reports of another clock";
 }
 
-TEST(CaptureClock, TimestampsThatHaveFollowedAClockAreNeverTakenForACount) {
-  const Milliseconds spell = with_spell(15, 60);
-  EXPECT_GT(least_from(ages(600, spell, [](int n) { return nominal(n) + n % 3 * 0.1; }), 75), 495);
-  const auto skipped = [](int n) { return n < 20 ? 0 : nominal(1); };
-  const auto all = ages(
-      600, [&](int n) { return spell(n) + skipped(n); }, [&](int n) { return nominal(n) + skipped(n); });
-  EXPECT_GT(least_from(all, 75), 495);
+TEST(CaptureClock, TheWarningNamesWhatIsKnown) {
+  using testing::HasSubstr;
+  CaptureClock clock;
+  for (int n = 0; n < 9; ++n) clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n))});
+  EXPECT_THAT(clock.explain(80ms), HasSubstr("no usable RTCP sender reports"));
+  clock.on_report({0, 0, ticks(270), Instant{270ms}});
+  EXPECT_THAT(clock.explain(80ms), HasSubstr("the camera or its network is behind"));
+  EXPECT_THAT(CaptureClock({.counted = true}).explain(80ms), testing::Not(HasSubstr("counted_timestamps")));
+}
+
+TEST(CaptureClock, CountedFramesMayComeUnevenly) {
+  for (const int kept : {2, 4, 5}) {  // of the sensor's frames, before it leaves one out
+    const auto arrival = [&](int n) { return nominal(n + n / kept) + (n > 40 ? 100 : 0); };
+    const auto all =
+        ages(300, arrival, [&](int n) { return nominal(n) * (kept + 1) / kept; }, {.counted = true});
+    EXPECT_GT(all[41], 60) << "a pause may be the start of a backlog";
+    EXPECT_LT(most_from(all, 48), 1) << kept;
+  }
+}
+
+TEST(CaptureClock, OnlyAGapThatIsUnusualMayHideFrames) {
+  CaptureClock clock;
+  const auto skipped_at = [&](int n) {
+    return clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n))}).skipped;
+  };
+  for (int n = 0; n < 20; ++n) skipped_at(n + n / 2);
+  for (int n = 20; n < 40; ++n) EXPECT_EQ(skipped_at(n + n / 2), 0U);
+  EXPECT_EQ(skipped_at(58 + 17), 16U);
 }
 
 TEST(CaptureClock, ALowerRateThatLastsIsFollowedOnlyIfItCannotBeALag) {
@@ -155,13 +213,15 @@ TEST(CaptureClock, CountedTimestampsStillShowABacklog) {
 }
 
 TEST(CaptureClock, AJumpOfTheCamerasClockChangesNoAge) {
-  for (const double jump : {-1e6, -100.0, 500.0, 5000.0, 1e7})
+  for (const double jump : {-1e6, -100.0, -30.0, -20.0, -5.0, 500.0, 5000.0, 1e7})
     for (const double lag : {0, 80}) {
       const auto all = ages(
           300, [&](int n) { return nominal(n) + (n < 30 ? 0 : lag); },
           [&](int n) { return nominal(n) + (n < 100 ? 0 : jump); });
       EXPECT_NEAR(least_from(all, 30), lag, 3) << jump;
-      EXPECT_NEAR(most_from(all, 30), lag, 3) << jump;
+      EXPECT_NEAR(most_from(all, 101), lag, 3) << jump;
+      EXPECT_NEAR(all[100], lag, jump < 0 && jump > -nominal(1) ? 3 - jump : 3)
+          << "a short step is known a frame later";
     }
 }
 
@@ -183,7 +243,7 @@ class Behind : public testing::Test {
   // Gives the last frame's age.
   double film(int frames) {
     Instant capture;
-    for (int n = 0; n < frames; ++n) capture = clock_.capture(timestamp_ += 3000, now_ += 33'333us);
+    for (int n = 0; n < frames; ++n) capture = clock_.time_of(timestamp_ += 3000, now_ += 33'333us).capture;
     return to_ms(now_ - capture);
   }
 
@@ -211,7 +271,7 @@ TEST_F(Behind, ANewSessionThatSkipsTheQueueEndsTheLag) {
 
 TEST_F(Behind, ALagThatOutlastsTheSessionStaysOne) {
   interrupt(500ms, -45'000);  // the server begins with the last second's frames, all at once
-  for (int n = 0; n < 30; ++n) clock_.capture(timestamp_ += 3000, now_);
+  for (int n = 0; n < 30; ++n) clock_.time_of(timestamp_ += 3000, now_);
   EXPECT_NEAR(film(300), 3000, 6);
 }
 
@@ -224,7 +284,7 @@ TEST_F(Behind, ABacklogAfterALongSilenceIsWithheldFromItsFirstFrame) {
 TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownInTheEnd) {
   CaptureClock clock;
   for (int n = 0; n < 400; ++n) {
-    clock.capture(3600 * n, Instant{n * 16'667us});
+    clock.time_of(3600 * n, Instant{n * 16'667us});
     EXPECT_EQ(clock.in_first_backlog(), n > 2 && n < 300) << n;
   }
 }

@@ -80,6 +80,7 @@ struct H264Camera {
   uint16_t sequence = 65'500;
   bool h265 = false;
   uint32_t ticks_between_units = 0;
+  uint32_t ticks_per_frame = 3000;
 
   std::vector<Sent> send(const std::vector<Units>& frames, Instant start = {}) {
     std::vector<Sent> sent;
@@ -91,15 +92,15 @@ struct H264Camera {
             (markers == Markers::kAlsoOnSps && h264::type_of(unit[0]) == h264::UnitType::kSps);
         const Units payloads = fragments(unit);
         for (const Bytes& payload : payloads)
-          sent.push_back(
-              {n, std::exchange(at, at + 10us),
-               write_rtp({.marker = marked && &payload == &payloads.back(),
-                          .payload_type = 96,
-                          .sequence = sequence++,
-                          .timestamp = static_cast<uint32_t>(
-                              3000 * n - 20'000 + ticks_between_units * (&unit - frames[n].data())),
-                          .ssrc = ssrc,
-                          .payload = payload})});
+          sent.push_back({n, std::exchange(at, at + 10us),
+                          write_rtp({.marker = marked && &payload == &payloads.back(),
+                                     .payload_type = 96,
+                                     .sequence = sequence++,
+                                     .timestamp = static_cast<uint32_t>(ticks_per_frame * n - 20'000 +
+                                                                        ticks_between_units *
+                                                                            (&unit - frames[n].data())),
+                                     .ssrc = ssrc,
+                                     .payload = payload})});
       }
     }
     return sent;

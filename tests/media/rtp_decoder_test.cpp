@@ -2,11 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "base/random.h"
-#include "media/h264_camera.h"
-#include "media/picture/jpeg.h"
+#include "media/film.h"
+#include "media/rtp/recognition.h"
 #include "media/syntax/h265.h"
 
 namespace sidelink::media {
@@ -15,96 +13,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using Indices = std::vector<size_t>;
-
-constexpr size_t kSettling = 2;  // frames whose age cannot yet be known
-
-struct Film {
-  CameraCodec codec;
-  std::vector<Units> frames;
-  std::vector<Bytes> pictures;  // as ffmpeg decodes the undamaged stream, in I420
-};
-
-// Forty frames of 256 by 144, of which every tenth is a key frame.
-Film shoot(CameraCodec codec, const std::string& options, const std::string& filter = "format=yuv420p") {
-  const Scratch scratch;
-  const bool h264 = codec == CameraCodec::kH264;
-  const std::string path = scratch.path(h264 ? "a.h264" : "a.hevc");
-  run_ffmpeg(
-      {"-f", "lavfi", "-i", "testsrc2=s=256x144:r=30,noise=alls=20:allf=t," + filter, "-frames:v", "40",
-       "-preset", "veryfast", "-tune", "zerolatency", "-threads", "1", h264 ? "-x264-params" : "-x265-params",
-       "aud=1:keyint=10:scenecut=0:repeat-headers=1:" + std::string(h264 ? "" : "log-level=none:pools=1:") +
-           options,
-       path});
-  run_ffmpeg({"-i", path, "-vf", "scale=out_range=tv,format=yuv420p", scratch.path("a.yuv")});
-  Film film{codec};
-  const Bytes stream = scratch.read(h264 ? "a.h264" : "a.hevc");
-  for (const ByteView unit : h264::split_units(stream)) {
-    if (h264 ? h264::type_of(unit[0]) == h264::UnitType::kDelimiter : h265::type_of(unit[0]) == 35)
-      film.frames.emplace_back();
-    else if (!film.frames.empty())
-      film.frames.back().emplace_back(unit.begin(), unit.end());
-  }
-  const Bytes pixels = scratch.read("a.yuv");
-  for (ByteReader in(pixels); in.remaining() > 0;) {
-    const ByteView picture = in.get_bytes(pixels.size() / 40);
-    film.pictures.emplace_back(picture.begin(), picture.end());
-  }
-  return film;
-}
-
-std::vector<Sent> send(const Film& film, Markers markers = Markers::kRight) {
-  return H264Camera{.markers = markers, .h265 = film.codec == CameraCodec::kH265}.send(film.frames);
-}
-
-struct Outcome {
-  Indices shown;
-  std::vector<Picture> pictures;
-  std::vector<std::string> problems;
-  size_t key_requests = 0;
-};
-
-// The ffmpeg command answers in its own time, so with `last` this goes on until that frame's picture has
-// come.
-Outcome decode(const VideoDescription& video, const std::vector<Sent>& sent,
-               std::optional<size_t> last = {}) {
-  RtpDecoder decoder(video, {}, {}, 1);
-  Outcome outcome;
-  const auto collect = [&](Instant now) {
-    if (const std::optional<TimedPicture> timed = decoder.take_picture()) {
-      outcome.shown.push_back((timed->capture - Instant{} + 5ms) / H264Camera::kInterval);
-      outcome.pictures.push_back(*timed->picture);
-    }
-    if (std::string problem = decoder.take_problem(); !problem.empty()) outcome.problems.push_back(problem);
-    outcome.key_requests += decoder.take_key_request(now) ? 1 : 0;
-  };
-  for (const Sent& packet : sent) {
-    decoder.on_datagram(packet.datagram, packet.at);
-    collect(packet.at);
-  }
-  for (int tries = 0; last && tries < 1000 && (outcome.shown.empty() || outcome.shown.back() != last);
-       ++tries) {
-    std::this_thread::sleep_for(10ms);
-    collect(sent.back().at);
-  }
-  return outcome;
-}
-
-// Which frames were shown. A picture that is not its own frame's fails the test.
-Indices shown(const Outcome& outcome, const Film& film, int tolerance = 0) {
-  for (size_t i = 0; i < outcome.shown.size(); ++i)
-    EXPECT_TRUE(std::ranges::equal(outcome.pictures[i].bytes(), film.pictures.at(outcome.shown[i]),
-                                   [&](int a, int b) { return std::abs(a - b) <= tolerance; }))
-        << "frame " << outcome.shown[i];
-  return outcome.shown;
-}
-
-Indices all_but(size_t first = 0, size_t end = 0) {
-  Indices indices;
-  for (size_t i = kSettling; i < 40; ++i)
-    if (i < first || i >= end) indices.push_back(i);
-  return indices;
-}
 
 class EitherCodec : public testing::TestWithParam<CameraCodec> {
  protected:
@@ -114,7 +22,7 @@ class EitherCodec : public testing::TestWithParam<CameraCodec> {
   }
   static Outcome decode(const std::vector<Sent>& sent) { return media::decode({GetParam()}, sent); }
 };
-INSTANTIATE_TEST_SUITE_P(RtpDecoder, EitherCodec, testing::Values(CameraCodec::kH264, CameraCodec::kH265),
+INSTANTIATE_TEST_SUITE_P(RtpDecoder, EitherCodec, testing::ValuesIn(nal_codecs()),
                          [](const auto& each) { return each.index == 0 ? "h264" : "h265"; });
 
 TEST_P(EitherCodec, EachPictureComesWithItsLastPacketWhateverTheMarkers) {
@@ -205,10 +113,11 @@ TEST_P(EitherCodec, FollowsAChangeOfSize) {
 }
 
 TEST_P(EitherCodec, UnusualFormsKeepTheirCaptureTimes) {
-  for (const char* filter : {"format=yuv422p", "format=yuv420p10le"}) {
-    const Film film = shoot(GetParam(), "ref=1", filter);
+  for (const char* filter : {"format=yuv422p", "format=yuv420p10le", "format=yuv444p12le", "format=gray"}) {
+    const Film film = shoot(GetParam(), "ref=1", std::string("gblur=sigma=12,") + filter);
     const Outcome outcome = media::decode({GetParam()}, send(film), 39);
-    EXPECT_THAT(shown(outcome, film), Contains(39)) << filter;
+    // We bring H.265 to 8-bit 4:2:0 ourselves, which rounds otherwise than ffmpeg does.
+    EXPECT_THAT(shown(outcome, film, GetParam() == CameraCodec::kH265 ? 4 : 0), Contains(39)) << filter;
     EXPECT_THAT(outcome.problems, IsEmpty());
   }
 }
@@ -227,6 +136,24 @@ TEST_P(EitherCodec, RecoversAfterGarbledDatagrams) {
   }
 }
 
+TEST_P(EitherCodec, Bt709IsConverted) {
+  for (const std::string format : {"yuv420p", "yuv422p"}) {
+    const std::string green =
+        "drawbox=c=lime:t=fill,format=rgb24,scale=out_color_matrix=bt709,format=" + format;
+    const Film film = shoot(GetParam(), "colormatrix=bt709", green);
+    ASSERT_NEAR(film.pictures.back()[0], 173, 2) << "as BT.709 has green";
+    const Picture picture = media::decode({GetParam()}, send(film), 39).pictures.back();
+    for (int plane = 0; const int sample : {145, 54, 34})
+      EXPECT_NEAR(picture.row(plane++, 9)[9], sample, 3) << format;
+  }
+}
+
+TEST(RtpDecoder, ALevelThatOpenH264DoesNotKnowIsDecoded) {
+  Film film = shoot(CameraCodec::kH264, "ref=1");
+  for (size_t key = 0; key < 40; key += 10) film.frames[key][0][3] = 62;
+  EXPECT_EQ(shown(decode({}, send(film)), film), all_but());
+}
+
 TEST(RtpDecoder, IntraRefreshIsJoinedOnceThePictureIsRight) {
   Film film = shoot(CameraCodec::kH264, "intra-refresh=1:ref=1");
   for (size_t i = 0; i < 5; ++i) film.frames[i].clear();
@@ -242,33 +169,6 @@ TEST(RtpDecoder, OfAStreamWithBFramesTheOthersAreShown) {
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("B-frames")));
 }
 
-TEST(RtpDecoder, Mpeg4IsJoinedAtAKeyFrameWithTheHeadersOfItsSdp) {
-  const Scratch scratch;
-  run_ffmpeg({"-f", "lavfi", "-i", "testsrc2=s=256x144:r=30", "-frames:v", "40", "-g", "10", "-f", "m4v",
-              scratch.path("a")});
-  run_ffmpeg({"-i", scratch.path("a"), "-fps_mode", "passthrough", scratch.path("a.yuv")});
-  const Bytes stream = scratch.read("a");
-  const Bytes pixels = scratch.read("a.yuv");
-  Film film;
-  std::vector<Sent> sent;
-  Bytes headers;
-  for (const ByteView unit : h264::split_units(stream)) {
-    const auto frame = static_cast<uint32_t>(film.pictures.size());
-    Bytes payload{0, 0, 1};
-    ByteWriter(payload).put_bytes(unit);
-    if (unit[0] != 0xb6 && frame == 0) ByteWriter(headers).put_bytes(payload);
-    if (unit[0] != 0xb6) continue;
-    const ByteView picture = ByteView(pixels).subspan(frame * pixels.size() / 40, pixels.size() / 40);
-    film.pictures.emplace_back(picture.begin(), picture.end());
-    if (frame > 3 && frame != 23)
-      sent.push_back({frame, Instant{frame * H264Camera::kInterval},
-                      write_rtp({true, 96, static_cast<uint16_t>(frame), 3000 * frame, 1, payload})});
-  }
-  const std::string config = absl::BytesToHexString(std::string(headers.begin(), headers.end()));
-  const auto video = parse_sdp("m=video 0 RTP/AVP 96\na=rtpmap:96 MP4V-ES/90000\na=fmtp:96 config=" + config);
-  EXPECT_THAT(shown(decode(video.value(), sent, 39), film), Contains(39));
-}
-
 TEST(Rtp, RecognisesEachCodec) {
   for (const CameraCodec codec : {CameraCodec::kH264, CameraCodec::kH265}) {
     const std::vector<Sent> sent = send(shoot(codec, "slices=3"));
@@ -277,86 +177,29 @@ TEST(Rtp, RecognisesEachCodec) {
   }
 }
 
+TEST(Sdp, ItsClockIsTheTimestamps) {
+  const Film film = shoot(CameraCodec::kH264, "ref=1");
+  const auto video = parse_sdp("m=video 0 RTP/AVP 96\na=rtpmap:96 H264/30000");
+  const Outcome outcome = decode(*video, H264Camera{.ticks_per_frame = 1000}.send(film.frames));
+  EXPECT_EQ(shown(outcome, film), all_but());
+}
+
+TEST(Sdp, VlcIsRefusedByName) {
+  const std::string video = "\nm=video 0 RTP/AVP 96";
+  EXPECT_THAT(check_sender(*parse_sdp("a=tool:vlc 3.0.20" + video)).error().message, HasSubstr("VLC"));
+  EXPECT_TRUE(check_sender(*parse_sdp("a=tool:GStreamer" + video)));
+}
+
 TEST(Sdp, FindsTheVideoAmongOtherMedia) {
   const auto video = parse_sdp(
       "v=0\r\na=control:*\r\nm=audio 0 RTP/AVP 8\r\na=control:sound\r\nm=video 0 RTP/AVP 98\r\n"
       "a=rtpmap:98 h265/90000\r\na=fmtp:98 sprop-vps=QAEM; sprop-sps=AAAAAUIBAQ==\r\na=control:track1\r\n");
   EXPECT_EQ(video->codec, CameraCodec::kH265);
   EXPECT_EQ(video->control, "track1");
+  EXPECT_EQ(video->payload_type, 98);
   EXPECT_EQ(video->parameter_sets, (Units{{0x40, 1, 12}, {0x42, 1, 1}}));
   EXPECT_EQ(parse_sdp("m=video 0 RTP/AVP 26")->codec, CameraCodec::kJpeg);
   EXPECT_THAT(parse_sdp("m=video 0 RTP/AVP 96\na=rtpmap:96 AV1/90000").error().message, HasSubstr("is AV1"));
-}
-
-Bytes jpeg_of(const std::string& format, const std::string& size = "256x144") {
-  const Scratch scratch;
-  run_ffmpeg({"-f", "lavfi", "-i", "testsrc=s=" + size, "-frames:v", "1", "-pix_fmt", format, "-huffman",
-              "default", scratch.path("a.jpg")});
-  return scratch.read("a.jpg");
-}
-
-TEST(JpegDecoder, ReadsWhatWebcamsSendAndRefusesWhatIsCutShort) {
-  JpegDecoder decoder({});
-  EXPECT_EQ(decoder.decode(jpeg_of("yuvj444p", "255x143")).value()->size(), (PictureSize{254, 142}));
-  for (const char* format : {"yuvj420p", "yuvj422p"}) {
-    const Bytes whole = jpeg_of(format);
-    const uint64_t expected = pixel_hash(*decoder.decode(whole).value());
-    Bytes bare = whole;
-    const auto tables = std::ranges::search(bare, Bytes{0xff, 0xc4}).begin();
-    bare.erase(tables, tables + 2 + tables[2] * 256 + tables[3]);
-    bare.insert(bare.end() - 2, 100, 0);
-    bare.resize(bare.size() + 999);
-    EXPECT_EQ(pixel_hash(*decoder.decode(bare).value()), expected) << "no Huffman tables, and padded";
-
-    Bytes holed = whole;
-    holed.erase(holed.end() - 1500, holed.end() - 500);
-    for (const Bytes& damaged : {holed, Bytes(whole.begin(), whole.end() - 500), Bytes(500, 7), Bytes{}}) {
-      EXPECT_FALSE(decoder.decode(damaged));
-      EXPECT_EQ(pixel_hash(*decoder.decode(whole).value()), expected);
-    }
-  }
-}
-
-// As RFC 2435 has it: the quality stands for the standard tables.
-std::vector<Sent> send_jpeg(ByteView file, uint8_t quality) {
-  const ByteView scan(std::ranges::search(file, Bytes{0xff, 0xda}).begin() + 14, file.end() - 2);
-  std::vector<Sent> sent;
-  for (uint32_t frame = 0; frame < 40; ++frame)
-    for (ByteReader in(scan); in.remaining() > 0;) {
-      Bytes payload;
-      ByteWriter out(payload);
-      out.put(static_cast<uint32_t>(scan.size() - in.remaining()));
-      out.put_bytes(Bytes{1, quality, 256 / 8, 144 / 8});
-      out.put_bytes(in.get_bytes(std::min<size_t>(in.remaining(), 900)));
-      sent.push_back({frame, Instant{frame * H264Camera::kInterval},
-                      write_rtp({in.finished(), kJpegPayloadType, static_cast<uint16_t>(sent.size()),
-                                 3000 * frame, 1, payload})});
-    }
-  return sent;
-}
-
-TEST(RtpDecoder, ALostPacketCostsJpegOnlyItsOwnPicture) {
-  JpegDecoder reference({});
-  const Bytes file = to_jpeg(*reference.decode(jpeg_of("yuvj420p")).value(), 70).value();
-  const ByteView pixels = reference.decode(file).value()->bytes();
-  const Film film{.pictures = std::vector(40, Bytes(pixels.begin(), pixels.end()))};
-  const std::vector<Sent> whole = send_jpeg(file, 70);
-  for (size_t lost = 0; lost < whole.size(); ++lost) {
-    if (whole[lost].frame != 13) continue;
-    std::vector<Sent> sent = whole;
-    sent.erase(sent.begin() + lost);
-    EXPECT_EQ(shown(decode({CameraCodec::kJpeg}, sent), film), all_but(13, 14));
-  }
-  for (uint64_t seed = 0; seed < 50; ++seed) {
-    SeededEntropy entropy(seed);
-    std::vector<Sent> sent = whole;
-    for (Sent& packet : sent)
-      if (packet.frame < 39 && entropy.next() % 4 == 0)
-        packet.datagram[12 + entropy.next() % 10] = entropy.next();
-    EXPECT_TRUE(
-        std::ranges::equal(decode({CameraCodec::kJpeg}, sent).pictures.back().bytes(), film.pictures[0]))
-        << seed;
-  }
 }
 
 }  // namespace

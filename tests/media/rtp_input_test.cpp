@@ -16,6 +16,8 @@ using Indices = std::vector<size_t>;
 
 struct Outcome {
   std::vector<SourceFrame> frames;
+  std::vector<size_t> bytes_early;  // of each, that came out before it was proved whole
+  std::vector<FrameNumber> abandoned;
   std::vector<Duration> waits;  // from the last packet of each to its coming out
   std::vector<std::string> problems;
   std::vector<Instant> key_requests;
@@ -25,23 +27,36 @@ Outcome feed(const std::vector<Sent>& sent, const RtpInputSettings& settings = {
   RtpInput input(settings);
   Outcome outcome;
   Instant previous;
+  std::optional<SourceFrame> begun;
   const auto collect = [&](Instant now, Instant last_packet) {
-    for (SourceFrame& frame : input.take_frames()) {
-      outcome.frames.push_back(std::move(frame));
-      outcome.waits.push_back(now - last_packet);
+    for (const SourceFrame& piece : input.take_frames()) {
+      if (begun && begun->number != piece.number)
+        outcome.abandoned.push_back(std::exchange(begun, {})->number);
+      if (!begun) begun = {piece.number, piece.reference, piece.capture};
+      EXPECT_EQ(std::tie(piece.reference, piece.capture), std::tie(begun->reference, begun->capture));
+      ByteWriter(begun->bytes).put_bytes(piece.bytes);
+      if (piece.more) continue;
+      outcome.bytes_early.push_back(begun->bytes.size() - piece.bytes.size());
+      outcome.frames.push_back(*std::exchange(begun, {}));
+      // A stream's first two frames wait a little, to see whether they are a backlog.
+      if (piece.number > 1) outcome.waits.push_back(now - last_packet);
     }
     if (input.take_key_request(false, now)) outcome.key_requests.push_back(now);
     for (std::string& problem : input.take_problems()) outcome.problems.push_back(std::move(problem));
   };
-  for (const Sent& packet : sent) {
-    if (const Instant due = input.next_wakeup(); due < packet.at) {
+  const auto wait_until = [&](Instant end) {
+    for (Instant due; (due = input.next_wakeup()) < end;) {
       input.tick(due);
       collect(due, previous);
     }
+  };
+  for (const Sent& packet : sent) {
+    wait_until(packet.at);
     input.on_datagram(packet.datagram, packet.at);
     collect(packet.at, packet.at - previous > 1ms ? previous : packet.at);
     previous = packet.at;
   }
+  wait_until(kNever);
   return outcome;
 }
 
@@ -63,7 +78,9 @@ Indices passed(const Outcome& outcome, const std::vector<Units>& camera) {
     const auto index =
         static_cast<size_t>(std::ranges::find(originals, slices_of(frame.bytes)) - originals.begin());
     EXPECT_LT(index, camera.size()) << "a false frame";
-    EXPECT_EQ(frame.number, indices.size());
+    const auto abandoned =
+        std::ranges::count_if(outcome.abandoned, [&](auto each) { return each < frame.number; });
+    EXPECT_EQ(frame.number, indices.size() + abandoned);
     EXPECT_EQ(frame.reference, index % 10 == 0 ? std::nullopt : std::optional(frame.number - 1));
     EXPECT_TRUE(!frame.reference || (!indices.empty() && indices.back() == index - 1)) << index;
     indices.push_back(index);
@@ -96,7 +113,7 @@ TEST(RtpInput, AJoinerDecodesThoughParameterSetsAreOnlyInTheSdp) {
   std::vector<Units> bare = camera;
   for (Units& frame : bare) std::erase_if(frame, is_parameter_set);
   const std::vector<Sent> sent = H264Camera{}.send(bare);
-  expect_joiner_decodes(feed(sent, {.parameter_sets = parse_sdp(sdp_of(camera[0]))->parameter_sets}), camera);
+  expect_joiner_decodes(feed(sent, {.video = *parse_sdp(sdp_of(camera[0]))}), camera);
 
   const Outcome without = feed(sent);
   EXPECT_THAT(without.frames, IsEmpty());
@@ -163,11 +180,55 @@ TEST_P(EitherCoding, SlicesMayEachHaveATimestamp) {
   EXPECT_THAT(outcome.waits, testing::Each(0us));
 }
 
-TEST(RtpInput, AFrameThatCannotBeReadMustHaveTheSlicesOfTheLast) {
-  const std::vector<Units> camera = encode_h264("slices=4:qp=0");
-  std::vector<Units> partial = camera;
-  partial[13].pop_back();
-  EXPECT_EQ(passed(feed(H264Camera{}.send(partial)), camera), range(20, 39, range(0, 13)));
+TEST_P(EitherCoding, AFrameLeavesAsItComesButEndsOnlyOnceProved) {
+  std::vector<Units> camera = encode_h264(GetParam());
+  const Outcome whole = feed(H264Camera{}.send(camera));
+  ASSERT_EQ(passed(whole, camera), range(0, 40));
+  for (size_t i = 2; i < 40; ++i) EXPECT_LT(whole.frames[i].bytes.size(), whole.bytes_early[i] + 1500) << i;
+  EXPECT_GT(whole.bytes_early[10], 3000U);
+
+  std::vector<Units> cut = camera;
+  cut[13].back().resize(cut[13].back().size() - 40);
+  const Outcome outcome = feed(H264Camera{}.send(cut));
+  EXPECT_EQ(passed(outcome, camera), range(20, 40, range(0, 13)));
+  EXPECT_THAT(outcome.abandoned, testing::ElementsAre(13));
+}
+
+TEST_P(EitherCoding, UnitsThatAreSentAsOneAreStillParted) {
+  const std::vector<Units> camera = encode_h264("slices=3:" + GetParam());
+  std::vector<Units> glued = camera;
+  for (Units& frame : glued) {
+    frame.push_back({0x0c, 0xff, 0xff, 0x80});  // filler
+    const Bytes all = annex_b(frame);
+    frame = {Bytes(all.begin() + 4, all.end())};
+  }
+  const Outcome plain = feed(H264Camera{}.send(camera));
+  for (size_t payload = 50; payload < 70; ++payload) {
+    const Outcome outcome = feed(H264Camera{.payload_max = payload}.send(glued));
+    ASSERT_EQ(passed(outcome, camera), range(0, 40)) << payload;
+    EXPECT_EQ(outcome.frames[13].bytes, plain.frames[13].bytes);
+  }
+}
+
+TEST_P(EitherCoding, AnyLevelIsPassedThroughUnchanged) {
+  std::vector<Units> camera = encode_h264(GetParam());
+  for (size_t key = 0; key < 40; key += 10) camera[key][0][3] = 62;
+  const Outcome outcome = feed(H264Camera{}.send(camera));
+  ASSERT_EQ(passed(outcome, camera), range(0, 40));
+  EXPECT_EQ(h264::split_units(outcome.frames[10].bytes)[0][3], 62);
+}
+
+TEST(RtpInput, FramesDroppedInsideTheCameraAreNoticedThoughItsCountWraps) {
+  const auto last_before_key = [](const std::string& options, size_t first, size_t end) {
+    std::vector<Units> camera = encode_h264(options);
+    std::fill(camera.begin() + first, camera.begin() + end, Units{});
+    const std::vector<SourceFrame> frames = feed(H264Camera{}.send(camera)).frames;
+    const auto key =
+        std::find_if(frames.begin() + 1, frames.end(), [](auto& each) { return !each.reference; });
+    return static_cast<size_t>(key - frames.begin());
+  };
+  EXPECT_EQ(last_before_key("keyint=17", 17, 18), 17U) << "a key frame, just where the count wraps";
+  EXPECT_EQ(last_before_key("keyint=30", 5, 21), 5U) << "a whole cycle";
 }
 
 TEST_P(EitherCoding, ASliceThatNeverEndsDoesNotDelayTheNext) {
@@ -199,12 +260,11 @@ TEST_P(EitherCoding, NoChangeOfHabitTearsAFrame) {
   }
 }
 
-TEST(RtpInput, FramesWhoseSlicesCannotBeReadWaitForTheNextAndSaySo) {
+TEST(RtpInput, FormsThatCannotBeProvedWholeAreRefusedByName) {
   for (const std::string options : {"slices=4:interlaced=1", "slices=4:qp=0"}) {
-    const std::vector<Units> camera = encode_h264(options);
-    const Outcome outcome = feed(H264Camera{.markers = Markers::kEveryUnit}.send(camera));
-    EXPECT_EQ(passed(outcome, camera), range(0, 39)) << options;
-    EXPECT_THAT(outcome.problems, Contains(HasSubstr("waits for the next"))) << options;
+    const Outcome outcome = feed(H264Camera{}.send(encode_h264(options)));
+    EXPECT_THAT(outcome.frames, IsEmpty()) << options;
+    EXPECT_THAT(outcome.problems, Contains(HasSubstr("only progressive 8-bit 4:2:0"))) << options;
   }
 }
 
@@ -234,12 +294,14 @@ TEST(RtpInput, ParameterSetsBetweenSlicesDoNotEndAFrame) {
     const Units sets(camera[key].begin(), camera[key].begin() + 2);
     camera[key].insert(camera[key].end() - 1, sets.begin(), sets.end());
   }
-  EXPECT_EQ(passed(feed(H264Camera{.markers = Markers::kAlsoOnSps}.send(camera)), camera), range(0, 40));
+  const Outcome outcome = feed(H264Camera{.markers = Markers::kAlsoOnSps}.send(camera));
+  ASSERT_EQ(passed(outcome, camera), range(0, 40));
+  EXPECT_EQ(std::ranges::count_if(h264::split_units(outcome.frames[10].bytes), is_parameter_set), 2);
 }
 
 TEST(RtpInput, InputThatStartsInsideAKeyFrameWaitsForTheNext) {
   const std::vector<Units> camera = encode_h264("slices=4");
-  const RtpInputSettings settings{.parameter_sets = parse_sdp(sdp_of(camera[0]))->parameter_sets};
+  const RtpInputSettings settings{.video = *parse_sdp(sdp_of(camera[0]))};
   std::vector<Sent> sent = H264Camera{.payload_max = 2000}.send(camera);
   sent.erase(sent.begin(), sent.begin() + 3);  // the SPS, PPS and SEI
   while (sent.erase(sent.begin())->frame == 0) {
@@ -298,12 +360,12 @@ TEST(RtpInput, RefusesBFramesAndOversizeFramesAndSaysWhy) {
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("over 1000000 bytes")));
 }
 
-TEST(RtpInput, ABurstOfOldFramesAtTheStartIsWithheldOnceItShows) {
+TEST(RtpInput, ABurstOfOldFramesAtTheStartIsWithheld) {
   const std::vector<Units> camera = encode_h264();
   std::vector<Sent> sent = H264Camera{}.send(camera);
   for (Sent& packet : sent) packet.at = std::max(packet.at, Instant{25 * H264Camera::kInterval});
   const Outcome outcome = feed(sent);
-  EXPECT_EQ(passed(outcome, camera), range(30, 40, {0, 1}));
+  EXPECT_EQ(passed(outcome, camera), range(30, 40));
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("backlog")));
 }
 

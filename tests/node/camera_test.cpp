@@ -57,6 +57,7 @@ TEST(V4l2Format, ReadsEachLayoutWithOrWithoutPadding) {
                            {V4L2_PIX_FMT_RGB565, "rgb565le", 128}}) {
     const Bytes bytes = two_colours(each.ffmpeg_name);
     expect_two_colours({each.code, 64, 48}, {{bytes, 0}});
+    expect_two_colours({each.code, 50, 48}, {{bytes, each.stride}});
     expect_two_colours({each.code, 51, 48}, {{bytes, each.stride}});
     Bytes scratch;
     const std::vector<V4l2Memory> cut_short{{ByteView(bytes).first(bytes.size() - 1), each.stride}};
@@ -98,6 +99,17 @@ TEST(Rtsp, ReadsAddresses) {
             std::tuple("rtsp://[::1]:8554/live?channel=1", "::1", "8554", "me", "p/@:ss"));
   EXPECT_EQ(parse_rtsp_address("rtsp://camera.local")->port, "554");
   EXPECT_FALSE(parse_rtsp_address("rtsp://camera/a\r\nPLAY"));
+}
+
+TEST(Rtsp, FindsATracksAddressInEachFormThatCamerasGive) {
+  const auto track = [](const std::string& base, const std::string& control) {
+    return join_url(resolve_base("rtsp://cam:8554/main", base), control);
+  };
+  for (const char* base : {"", "rtsp://cam:8554/main/", "cam:8554/main/", "/main"})
+    for (const char* control : {"track1", "/track1", "/main/track1", "rtsp://cam:8554/main/track1"})
+      EXPECT_EQ(track(base, control), "rtsp://cam:8554/main/track1") << base << " " << control;
+  EXPECT_EQ(track("rtsp://cam:8554", "/main/track1"), "rtsp://cam:8554/main/track1");
+  EXPECT_EQ(track("rtsp://cam/live?channel=1", "trackID=0"), "rtsp://cam/live?channel=1/trackID=0");
 }
 
 TEST(Rtsp, AMessageIsReadOnlyOnceWholeAndWithinBounds) {

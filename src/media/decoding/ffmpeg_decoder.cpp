@@ -9,6 +9,7 @@
 
 #include "base/number.h"
 #include "media/decoding/slice_decoder.h"
+#include "media/picture/colour_matrix.h"
 #include "media/sources/ffmpeg.h"
 #include "media/syntax/h264.h"
 
@@ -36,12 +37,14 @@ Bytes ivf_header() {
 
 class FfmpegDecoder final : public SliceDecoder {
  public:
+  explicit FfmpegDecoder(ColourMatrix matrix) : matrix_(matrix) {}
   ~FfmpegDecoder() override { stop_.request_stop(); }
 
   Result<> start(CameraCodec codec, PictureSize most) {
-    const char* name = codec == CameraCodec::kH264 ? "h264" : codec == CameraCodec::kH265 ? "hevc" : "mpeg4";
+    const char* name = codec == CameraCodec::kH264 ? "h264" : "mpeg4";
     const std::string line = fmt::format(
-        "-xerror -copyts -filter_threads 1 -threads 1 -flags -output_corrupt "
+        "-xerror -err_detect explode+bitstream+buffer -copyts -filter_threads 1 -threads 1 -flags "
+        "-output_corrupt "
         "-probesize 32 -analyzeduration 1 -fpsprobesize 0 -c:v {} -f ivf -i pipe:0 "
         "-c:v wrapped_avframe -fps_mode passthrough -enc_time_base -1 -flush_packets 1 -f mkvtimestamp_v2 "
         "pipe:1 "
@@ -108,6 +111,7 @@ class FfmpegDecoder final : public SliceDecoder {
       } else if (line->starts_with("FRAME")) {
         if (picture.size() != size) picture = Picture(size);
         if (Result<> read = ffmpeg_->read(picture.bytes(), kForever); !read) return read;
+        convert_to_bt601(picture, matrix_);
         has_pixels = true;
       } else if (!line->starts_with('#')) {
         number = parse_number<uint64_t>(*line);
@@ -124,6 +128,7 @@ class FfmpegDecoder final : public SliceDecoder {
     }
   }
 
+  ColourMatrix matrix_;
   std::stop_source stop_;
   std::unique_ptr<Ffmpeg> ffmpeg_;
   Bytes frame_;
@@ -143,8 +148,9 @@ class FfmpegDecoder final : public SliceDecoder {
 
 }  // namespace
 
-Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, PictureSize most) {
-  auto decoder = std::make_unique<FfmpegDecoder>();
+Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, ColourMatrix matrix,
+                                                          PictureSize most) {
+  auto decoder = std::make_unique<FfmpegDecoder>(matrix);
   if (const Result<> started = decoder->start(codec, most); !started) return fail(started.error());
   return decoder;
 }

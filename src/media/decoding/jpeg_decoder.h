@@ -7,6 +7,9 @@
 
 namespace sidelink::media {
 
+inline constexpr std::string_view kJpegHasExcess =
+    "withheld a picture that has more data than its size needs";
+
 class JpegDecoder {
  public:
   explicit JpegDecoder(PictureSize most);
@@ -16,6 +19,7 @@ class JpegDecoder {
 
  private:
   std::unique_ptr<void, int (*)(void*)> handle_;
+  PictureSize most_;
   PictureFitter fitter_;
   std::array<Bytes, Picture::kPlanes> planes_;
 };

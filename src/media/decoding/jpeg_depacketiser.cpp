@@ -50,6 +50,13 @@ Bytes file_header(uint8_t type, uint8_t width, uint8_t height, ByteView tables, 
   return file;
 }
 
+size_t restarts_in(ByteView scan) {
+  size_t count = 0;
+  for (auto at = std::ranges::find(scan, 0xff); scan.end() - at > 1; at = std::find(at + 1, scan.end(), 0xff))
+    count += at[1] >> 3 == 0xd0 >> 3 ? 1 : 0;
+  return count;
+}
+
 }  // namespace
 
 Result<std::optional<ByteView>> JpegDepacketiser::push(const RtpPacket& packet) {
@@ -58,6 +65,7 @@ Result<std::optional<ByteView>> JpegDepacketiser::push(const RtpPacket& packet) 
   const auto [type, quality, width, height] = in.get_array<4>();
   const ByteView restarts = in.get_bytes(type >= kWithRestarts ? 4 : 0);
   if (type % kWithRestarts > 1) return fail("JPEG of type {} is not supported", type);
+  if (in.ok() && (width == 0 || height == 0)) return fail("{}", kJpegTooLarge);
   const bool continues = inside_picture() && offset == file_.size() - header_bytes_;
   if (!continues) reset();
   if (offset == 0 && in.ok()) {
@@ -70,12 +78,18 @@ Result<std::optional<ByteView>> JpegDepacketiser::push(const RtpPacket& packet) 
     if (tables_.size() < kTableBytes) return fail("a JPEG picture's tables have not come");
     file_ = file_header(type, width, height, tables_, restarts.first(restarts.size() / 2));
     header_bytes_ = file_.size();
+    const size_t blocks = size_t{(width + 1U) / 2} * (type % 2 == 0 ? height : (height + 1) / 2);
+    const auto interval = ByteReader(restarts).get<uint16_t>();
+    restarts_max_ = interval == 0 ? SIZE_MAX : blocks / interval + 1;
   }
   if (file_.empty() || !in.ok()) return fail("withheld a picture with a part missing");
   if (offset > kFrameBytesMax) return fail("a frame is over {} bytes", kFrameBytesMax);
   ByteWriter(file_).put_bytes(in.get_rest());
   ended_ = packet.marker;
   if (!ended_) return std::nullopt;
+  // Data beyond a restart marker is skipped without a word by the decoder.
+  if (restarts_max_ != SIZE_MAX && restarts_in(ByteView(file_).subspan(header_bytes_)) > restarts_max_)
+    return fail("{}", kJpegTooLarge);
   ByteWriter(file_).put<uint16_t>(0xffd9);
   return ByteView(file_);
 }

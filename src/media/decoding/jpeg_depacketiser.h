@@ -8,6 +8,12 @@
 
 namespace sidelink::media {
 
+// The header has one byte for each side, in blocks of 8. For a larger picture, senders give 0 or let it wrap.
+inline constexpr std::string_view kJpegTooLarge =
+    "withheld a JPEG picture that is larger than its header says: RTP cannot carry JPEG over 2040 pixels on "
+    "a "
+    "side, so lower the camera's size or set it to H.264";
+
 class JpegDepacketiser {
  public:
   // The file that this packet completes, valid until the next call.
@@ -21,6 +27,7 @@ class JpegDepacketiser {
   uint8_t quality_ = 0;
   Bytes file_;
   size_t header_bytes_ = 0;
+  size_t restarts_max_ = 0;  // markers that a picture of its size has room for
   bool ended_ = false;
 };
 

@@ -34,10 +34,14 @@ Result<> Mpeg4Decoder::decode(ByteView frame, const NalDecoder::CaptureOf& captu
   if (units.empty() || units.back().size() < 2 || units.back()[0] != kPicture) return {};
   const int type = units.back()[1] >> 6;
   if (type == kBidirectional) return fail("{}", kNoBFrames);
-  const Instant capture = *capture_of(false);
+  const auto [capture, skipped] = *capture_of(false);
+  // Its frames bear no count, so any gap in time may be a missing one.
+  if (const Result<> chained = check_skipped(0, 1, skipped); decoder_ && type != kIntra && !chained)
+    return fail("dropping frames until the next key frame: {}", chained.error().message);
   if (!decoder_) {
     if (type != kIntra) return fail("waiting for a key frame");
-    Result<std::unique_ptr<SliceDecoder>> started = make_ffmpeg_decoder(CameraCodec::kMpeg4, most_);
+    Result<std::unique_ptr<SliceDecoder>> started =
+        make_ffmpeg_decoder(CameraCodec::kMpeg4, ColourMatrix::kBt601, most_);
     if (!started) return fail(started.error());
     decoder_ = std::move(*started);
     for (const ByteView unit : h264::split_units(headers_)) decoder_->add_unit(unit);

@@ -76,15 +76,22 @@ Result<> NalDecoder::push_slice(ByteView unit, bool marked, const CaptureOf& cap
   if (!kind) return broken(kind.error());
   if (kind->needless) return fail("{}", kNoBFrames);
   Result<> outcome;
+  bool opens = false;
+  uint32_t skipped = 0;
   if (kind->first) {
     if (inside_picture_) outcome = broken({"the camera left out part of a frame"});
-    const std::optional<Instant> capture = capture_of(kind->bidirectional);
-    capture_ = capture.value_or(kLongAgo);
-    if (!capture) outcome = fail("{}", kNoBFrames);
+    const std::optional<FrameTime> time = capture_of(kind->bidirectional);
+    capture_ = time ? time->capture : kLongAgo;
+    skipped = time ? time->skipped : 0;
+    if (!time) outcome = fail("{}", kNoBFrames);
+    if (std::exchange(sps_changed_, false) || (kind->key && !began_at_key_)) decoder_.reset();
+    opens = kind->key || !decoder_;
     if (Result<> begun = begin_picture(*kind); !begun) return outcome ? begun : outcome;
   } else if (!inside_picture_) {
     return decoder_ ? broken({"a frame's first slice is missing, or its end was marked too soon"}) : outcome;
   }
+  if (const Result<> chained = check_chain(unit, *kind, opens, skipped); !chained)
+    return broken(chained.error());
   const Result<bool> whole = decoder_->decode({unit, kind->first, marked, capture_});
   if (!whole) return broken(whole.error());
   inside_picture_ = !*whole;
@@ -93,7 +100,6 @@ Result<> NalDecoder::push_slice(ByteView unit, bool marked, const CaptureOf& cap
 
 Result<> NalDecoder::begin_picture(const SliceKind& kind) {
   const Bytes recovery_point = std::exchange(recovery_point_, {});
-  if (std::exchange(sps_changed_, false) || (kind.key && !began_at_key_)) decoder_.reset();
   if (!decoder_) {
     if (!kind.key && recovery_point.empty()) return fail("waiting for a key frame");
     if (Result<> started = start_decoder(kind.key, recovery_point); !started) return started;
@@ -107,15 +113,36 @@ Result<> NalDecoder::begin_picture(const SliceKind& kind) {
   return {};
 }
 
+Result<> NalDecoder::check_chain(ByteView slice, const SliceKind& kind, bool opens, uint32_t skipped) {
+  if (codec_ == CameraCodec::kH265) {
+    // Its decoder notices a break in the count itself. Some encoders count in twos.
+    if (!kind.first || opens) return {};
+    const auto pps = sets_.find({h265::kPps, h265::parse_slice(slice).pps});
+    if (pps == sets_.end()) return fail("a slice's PPS has not come");
+    const uint32_t count = h265::parse_order_count(slice, pps->second, form_);
+    return check_skipped((count + 1) / 2, form_.count_modulus / 2, skipped);
+  }
+  const std::optional<h264::FrameCount> count = h264::parse_frame_count(slice, sps_);
+  if (!count) return fail("a slice's header is malformed");
+  if (count->field)
+    return fail(
+        "H.264 whose fields are coded apart cannot be checked for damage: set the camera to progressive");
+  return kind.first ? chain_.begin_frame(slice[0], *count, opens, skipped) : chain_.continue_frame(*count);
+}
+
 Result<> NalDecoder::start_decoder(bool key, ByteView recovery_point) {
   if (sps_.empty() || sets_.size() < 2)
     return fail("its parameter sets have not come: have the encoder repeat them, or give its SDP");
   const bool h265 = codec_ == CameraCodec::kH265;
-  const std::optional<VideoSignal> plain =
-      h265 ? h265::parse_plain_signal(sps_) : h264::parse_plain_signal(sps_);
-  Result<std::unique_ptr<SliceDecoder>> decoder = !plain || !key ? make_ffmpeg_decoder(codec_, most_)
-                                                  : h265         ? make_libde265_decoder(*plain, most_)
-                                                                 : make_openh264_decoder(*plain, most_);
+  const std::optional<StreamForm> form = h265 ? h265::parse_form(sps_) : h264::parse_form(sps_);
+  if (!form) return fail("its SPS is malformed");
+  form_ = *form;
+  const auto make = [&]() -> Result<std::unique_ptr<SliceDecoder>> {
+    if (h265) return make_h265_decoder(form->signal, most_);
+    if (key && h264::suits_openh264(*form)) return make_openh264_decoder(form->signal, most_);
+    return make_ffmpeg_decoder(codec_, form->signal.matrix, most_);
+  };
+  Result<std::unique_ptr<SliceDecoder>> decoder = check_coded_size(form->width, form->height).and_then(make);
   if (!decoder) return fail("cannot decode this form of {}: {}", name_of(codec_), decoder.error().message);
   for (const auto& [name, unit] : sets_)
     if (Result<> added = (*decoder)->add_unit(unit); !added) return added;

@@ -7,13 +7,15 @@
 #include <string>
 
 #include "media/decoding/slice_decoder.h"
+#include "media/rtp/frame_spacing.h"
+#include "media/syntax/frame_chain.h"
 
 namespace sidelink::media {
 
 class NalDecoder {
  public:
   // Gives the capture time of a picture that is beginning, or none if it is not worth showing.
-  using CaptureOf = std::function<std::optional<Instant>(bool bidirectional)>;
+  using CaptureOf = std::function<std::optional<FrameTime>(bool bidirectional)>;
 
   NalDecoder(CameraCodec codec, PictureSize most) : codec_(codec), most_(most) {}
 
@@ -36,6 +38,7 @@ class NalDecoder {
   Result<> push_slice(ByteView unit, bool marked, const CaptureOf& capture_of);
   Result<SliceKind> kind_of(ByteView slice) const;
   Result<> begin_picture(const SliceKind& kind);
+  Result<> check_chain(ByteView slice, const SliceKind& kind, bool opens, uint32_t skipped);
   Result<> start_decoder(bool key, ByteView recovery_point);
 
   CameraCodec codec_;
@@ -46,6 +49,8 @@ class NalDecoder {
 
   std::unique_ptr<SliceDecoder> decoder_;
   bool began_at_key_ = false;
+  StreamForm form_;
+  h264::FrameChain chain_;
   bool inside_picture_ = false;
   Instant capture_;
   Bytes recovery_point_;           // the SEI unit, if the next picture is one

@@ -2,6 +2,7 @@
 
 #include "media/decoding/slice_decoder.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/h264_format.h"
 
 namespace sidelink::media {
 namespace {
@@ -25,7 +26,8 @@ class OpenH264Decoder final : public SliceDecoder {
   }
 
   Result<> add_unit(ByteView unit) override {
-    h264::append_unit(units_, unit);
+    const bool sps = h264::type_of(unit[0]) == h264::UnitType::kSps;
+    h264::append_unit(units_, sps ? h264::with_known_level(unit) : unit);
     return {};
   }
 

@@ -6,8 +6,9 @@ namespace sidelink::media {
 
 RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, PictureSize most, uint32_t ssrc)
     : codec_(video.codec),
-      timing_(timing),
       ssrc_(ssrc),
+      sequence_(*this, codec_, video.payload_type),
+      clock_(timing, video.clock),
       nal_decoder_(codec_, most),
       mpeg4_decoder_(video.parameter_sets, most),
       jpeg_decoder_(most) {
@@ -17,6 +18,7 @@ RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, Pict
 }
 
 void RtpDecoder::resume(const CaptureClock& clock) {
+  if (clock.rtp() != clock_.rtp()) return;
   clock_ = clock;
   resumed_ = true;
 }
@@ -25,6 +27,7 @@ std::optional<TimedPicture> RtpDecoder::take_picture() {
   const std::optional<TimedPicture> newest = jpeg_ ? std::exchange(jpeg_, std::nullopt)
                                              : codec_ == CameraCodec::kMpeg4 ? mpeg4_decoder_.take()
                                                                              : nal_decoder_.take();
+  if (newest) sequence_.confirm();
   return newest && newest->capture >= settled_from_ ? newest : std::nullopt;
 }
 
@@ -36,9 +39,9 @@ std::optional<Bytes> RtpDecoder::take_key_request(Instant now) {
   return write_key_request(ssrc_, *sequence_.ssrc());
 }
 
-void RtpDecoder::on_new_source(Instant now) {
+void RtpDecoder::on_new_source(bool after_video, Instant now) {
   key_request_at_ = now + kKeyRequestGap / 2;  // a camera that has just started is sending one
-  if (!std::exchange(resumed_, false)) clock_ = CaptureClock(timing_);
+  if (!std::exchange(resumed_, false) && !after_video) clock_.forget();
   settled_from_ = kNever;
   began_.reset();
   on_loss("");
@@ -64,7 +67,7 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
     return note(
         mpeg4_decoder_.push(packet, [this](bool bidirectional) { return capture_of(bidirectional); }));
   const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
-  if (!units) return on_loss(units.error().message);
+  if (!units) return on_loss(sequence_.explain_unreadable(units.error().message));
   for (const ByteView& unit : *units)
     note(nal_decoder_.push(unit, packet.marker && &unit == &units->back(),
                            [this](bool bidirectional) { return capture_of(bidirectional); }));
@@ -73,22 +76,28 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
 Result<> RtpDecoder::push_jpeg(const RtpPacket& packet) {
   const Result<std::optional<ByteView>> file = jpeg_depacketiser_.push(packet);
   if (!file || !*file) return file.map([](const auto&) {});
-  const Instant capture = *capture_of(false);
-  return jpeg_decoder_.decode(**file).map([&](const Picture* picture) { jpeg_ = {picture, capture}; });
+  const Instant capture = capture_of(false)->capture;
+  const Result<const Picture*> picture = jpeg_decoder_.decode(**file);
+  if (!picture)
+    return fail(picture.error().message == kJpegHasExcess ? Error{std::string(kJpegTooLarge)}
+                                                          : picture.error());
+  jpeg_ = {*picture, capture};
+  return {};
 }
 
-std::optional<Instant> RtpDecoder::capture_of(bool bidirectional) {
+std::optional<FrameTime> RtpDecoder::capture_of(bool bidirectional) {
   if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
   const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
-  const Instant capture = clock_.capture(timestamp_, arrived);
+  const FrameTime time = clock_.time_of(timestamp_, arrived);
   if (clock_.in_first_backlog()) note(fail("{}", kFirstBacklog));
   if (!clock_.settled()) {
     settled_from_ = kNever;
-    return capture;
+    return time;
   }
-  settled_from_ = std::min(settled_from_, capture);
-  if (arrived - capture > kFrameDeadline) note(fail("{}", say_too_old(arrived - capture)));
-  return capture;
+  settled_from_ = std::min(settled_from_, time.capture);
+  if (const Duration age = arrived - time.capture; age > kFrameDeadline)
+    note(fail("{}", clock_.explain(age)));
+  return time;
 }
 
 void RtpDecoder::note(const Result<>& outcome) {

@@ -29,22 +29,25 @@ class RtpDecoder : RtpSequence::Reader {
   std::string take_problem() { return std::exchange(problem_, {}); }  // the first since the last call
   // An RTCP datagram for the camera, if we need a key frame and have not just asked.
   std::optional<Bytes> take_key_request(Instant now);
+  Bytes receiver_report(Instant now) const {
+    return write_receiver_report(ssrc_, sequence_.reception(), now);
+  }
 
  private:
-  void on_new_source(Instant now) override;
+  void on_new_source(bool after_video, Instant now) override;
+  void on_report(const SenderReport& report) override { clock_.on_report(report); }
   void on_packet(const RtpPacket& packet, Instant arrived) override;
   void on_loss(std::string_view cause) override;
   void on_ignored(std::string what) override { note(fail("{}", what)); }
 
   Result<> push_jpeg(const RtpPacket& packet);
-  std::optional<Instant> capture_of(bool bidirectional);
+  std::optional<FrameTime> capture_of(bool bidirectional);
   void note(const Result<>& outcome);
 
   CameraCodec codec_;
-  CaptureTiming timing_;
   uint32_t ssrc_;
-  RtpSequence sequence_{*this};
-  CaptureClock clock_{timing_};
+  RtpSequence sequence_;
+  CaptureClock clock_;
   bool resumed_ = false;
   Depacketiser depacketiser_{codec_};
   NalDecoder nal_decoder_;

@@ -33,12 +33,15 @@ class SliceDecoder {
   virtual std::optional<TimedPicture> take() = 0;
 };
 
-// These two decode in our process, as slices arrive, and prove each picture whole. They need progressive
-// 8-bit 4:2:0, and the first needs an IDR frame and no B-frames.
+// These two decode in our process, as slices arrive, and prove each picture whole. OpenH264 needs a form that
+// suits it, an IDR frame and no B-frames.
 std::unique_ptr<SliceDecoder> make_openh264_decoder(const VideoSignal& signal, PictureSize most);
-std::unique_ptr<SliceDecoder> make_libde265_decoder(const VideoSignal& signal, PictureSize most);
+Result<std::unique_ptr<SliceDecoder>> make_h265_decoder(const VideoSignal& signal, PictureSize most);
+bool decodes_h265();  // which is a choice at build time
 
-// For anything else. The ffmpeg command is given one whole frame at a time, and capture times go with them.
-Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, PictureSize most);
+// For MPEG-4 and any other H.264. The ffmpeg command is given one whole frame at a time, and capture times go
+// with them. It stops at a frame with a part missing, but not at a missing frame, so its caller must.
+Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, ColourMatrix matrix,
+                                                          PictureSize most);
 
 }  // namespace sidelink::media

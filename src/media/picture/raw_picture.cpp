@@ -1,20 +1,47 @@
 #include "media/picture/raw_picture.h"
 
+#include <libyuv/convert.h>
 #include <libyuv/planar_functions.h>
 #include <libyuv/scale.h>
 
 #include <cmath>
 
+#include "media/picture/colour_matrix.h"
+
 namespace sidelink::media {
 namespace {
 
+// One odd row or column is cut off, which is quicker and sharper than scaling.
+bool fits_unscaled(int side, int wanted) { return side == wanted || side == wanted + 1; }
+
+bool fits_unscaled(const RawPlane& from, const Picture& to, int plane) {
+  return fits_unscaled(from.width, to.width(plane)) && fits_unscaled(from.height, to.height(plane));
+}
+
 // Blending with a flat grey takes 0 and 255 to 16 and 235, or for colour to 16 and 240.
-void limit_range(Picture& picture, int plane) {
-  const Bytes grey(picture.width(plane), plane == 0 ? 114 : 128);
-  uint8_t* samples = picture.row(plane, 0);
-  for (int y = 0; y < picture.height(plane); ++y, samples += grey.size())
-    libyuv::InterpolatePlane(samples, 0, grey.data(), 0, samples, 0, picture.width(plane), 1,
-                             plane == 0 ? 36 : 31);
+void limit_range(const uint8_t* from, int stride, Picture& to, int plane) {
+  const int width = to.width(plane);
+  const Bytes grey(width, plane == 0 ? 114 : 128);
+  libyuv::InterpolatePlane(from, stride, grey.data(), 0, to.row(plane, 0), width, width, to.height(plane),
+                           plane == 0 ? 36 : 31);
+}
+
+// The commonest interleaved layouts take a single pass, if they need no scaling. False for any other.
+bool deinterleave(const RawPicture& raw, Picture& to) {
+  const auto& [y, cb, cr] = raw.planes;
+  if (cb.step == 1 || !fits_unscaled(y, to, 0)) return false;
+  uint8_t* first = to.row(cb.skip < cr.skip ? 1 : 2, 0);
+  uint8_t* second = to.row(cb.skip < cr.skip ? 2 : 1, 0);
+  const int half = to.width(1);
+  if (cb.step == 4) {
+    const auto convert = y.skip == 0 ? libyuv::YUY2ToI420 : libyuv::UYVYToI420;
+    return convert(y.samples, y.stride, to.row(0, 0), to.width(), first, half, second, half, to.width(),
+                   to.height()) == 0;
+  }
+  if (!fits_unscaled(cb, to, 1)) return false;
+  libyuv::CopyPlane(y.samples, y.stride, to.row(0, 0), to.width(), to.width(), to.height());
+  libyuv::SplitUVPlane(cb.samples, cb.stride, first, half, second, half, half, to.height(1));
+  return true;
 }
 
 }  // namespace
@@ -33,31 +60,48 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
   const PictureSize size = fit_size(luma.width, luma.height, raw.signal.pixel_aspect, most_);
   if (Result<> usable = check_size(size); !usable) return fail(usable.error());
   if (picture_.size() != size) picture_ = Picture(size);
+  const bool placed = deinterleave(raw, picture_);
   for (int i = 0; i < Picture::kPlanes; ++i) {
     const int width = picture_.width(i);
     const int height = picture_.height(i);
+    uint8_t* to = picture_.row(i, 0);
     if (raw.planes[i].samples == nullptr) {
-      libyuv::SetPlane(picture_.row(i, 0), width, width, height, 128);
+      libyuv::SetPlane(to, width, width, height, 128);
       continue;
     }
-    const RawPlane from = unpack(raw.planes[i]);
-    // One odd row or column is cut off, which is quicker and sharper than scaling.
-    libyuv::ScalePlane(from.samples, from.stride, from.width == width + 1 ? width : from.width,
-                       from.height == height + 1 ? height : from.height, picture_.row(i, 0), width, width,
-                       height, libyuv::kFilterBox);
-    if (raw.signal.full_range) limit_range(picture_, i);
+    RawPlane from = placed ? RawPlane{to, width, width, height} : unpack(raw.planes[i]);
+    if (!fits_unscaled(from, picture_, i)) {
+      libyuv::ScalePlane(from.samples, from.stride, fits_unscaled(from.width, width) ? width : from.width,
+                         fits_unscaled(from.height, height) ? height : from.height, to, width, width, height,
+                         libyuv::kFilterBox);
+      from = {to, width, width, height};
+    }
+    if (raw.signal.full_range)
+      limit_range(from.samples, from.stride, picture_, i);
+    else if (from.samples != to)
+      libyuv::CopyPlane(from.samples, from.stride, to, width, width, height);
   }
+  convert_to_bt601(picture_, raw.signal.matrix);
   return &picture_;
 }
 
-// Each pass takes every other byte.
+// Gives one byte a sample, side by side.
 RawPlane PictureFitter::unpack(RawPlane plane) {
+  const auto room = [&](size_t half, int width) {
+    halves_[half].resize(std::max(halves_[half].size(), static_cast<size_t>(width) * plane.height));
+    return halves_[half].data();
+  };
+  if (plane.bits > 8) {
+    libyuv::Convert16To8Plane(reinterpret_cast<const uint16_t*>(plane.samples), plane.stride / 2,
+                              room(0, plane.width), plane.width, 1 << (24 - plane.bits), plane.width,
+                              plane.height);
+    return {halves_[0].data(), plane.width, plane.width, plane.height};
+  }
+  // Each pass takes every other byte.
   for (size_t pass = 0; plane.step > 1; pass += 2) {
     const int pairs = plane.width * plane.step / 2;
-    for (const size_t half : {pass, pass + 1})
-      halves_[half].resize(std::max(halves_[half].size(), static_cast<size_t>(pairs) * plane.height));
-    libyuv::SplitUVPlane(plane.samples, plane.stride, halves_[pass].data(), pairs, halves_[pass + 1].data(),
-                         pairs, pairs, plane.height);
+    libyuv::SplitUVPlane(plane.samples, plane.stride, room(pass, pairs), pairs, room(pass + 1, pairs), pairs,
+                         pairs, plane.height);
     plane = {halves_[pass + plane.skip % 2].data(),
              pairs,
              plane.width,

@@ -15,6 +15,7 @@ struct RawPlane {
   int height = 0;
   int step = 1;  // bytes from sample to sample: 1, 2 or 4
   int skip = 0;  // bytes of other planes before the first sample
+  int bits = 8;  // a sample of more takes a 16-bit word, and its plane has no others in it
 };
 
 struct RawPicture {
@@ -30,7 +31,7 @@ class PictureFitter {
  public:
   explicit PictureFitter(PictureSize most) : most_(most) {}
 
-  // In I420 with limited range, at fit_size(). Valid until the next call.
+  // In I420 with limited range and BT.601's colours, at fit_size(). Valid until the next call.
   Result<const Picture*> fit(const RawPicture& raw);
 
  private:

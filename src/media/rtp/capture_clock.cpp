@@ -6,152 +6,149 @@
 #include <utility>
 
 #include "base/frame.h"
-#include "media/rtp/rtp.h"
 
 namespace sidelink::media {
 namespace {
 
-constexpr Duration kSpan = 500ms;
-constexpr Duration kJitter = 6ms;  // of a span's least lag
-// A lag that has stood for this long is not growing faster than a clock can drift.
-constexpr Duration kStood = from_ms(to_ms(kJitter) / ClockDrift::kMax);
-constexpr Duration kRounding = 20us;    // a tick of the timestamps, but not two
-constexpr Duration kSpellError = 20ms;  // of the time lost in one, from the jitter at its ends
-constexpr Duration kJumpMin = 100ms;    // of a timestamp, ahead of the time that has passed
-constexpr Duration kSilenceMax = 30s;   // after a longer one, as over a suspend, the stream is a new one
-constexpr Duration kSettlingMax = 5s;   // frames that outrun their timestamps for longer are no backlog
+constexpr Duration kJumpMin = 100ms;   // of a timestamp, ahead of the time that has passed
+constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend, the stream is a new one
+constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps for longer are no backlog
 // Some servers begin a session with the frames since their last key frame.
 constexpr Duration kReplayMax = 2s;
-constexpr int kPacedRun = 2;
+constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
+// A server may take a frame's timestamp a frame or two away from its true capture.
+constexpr Duration kReportError = 100ms;
 
-Duration part(Duration whole, double share) { return from_ms(to_ms(whole) * share); }
+// One short step between two even ones, though that frame came no sooner than usual, is the camera's clock
+// being set back. A lag would have shown in the arrivals instead.
+Duration clock_set_back(const FrameSpacing& steps, const FrameSpacing& gaps) {
+  const Duration usual = std::min(steps[0], steps[2]);
+  if (steps[1] <= 0us || std::chrono::abs(steps[0] - steps[2]) > kRounding || gaps[1] < usual * 3 / 4)
+    return {};
+  const Duration lost = std::min(gaps[1], usual) - steps[1];
+  return lost > kRounding ? lost : 0us;
+}
+
+// The last frames were neither held up nor hurrying to catch up.
+bool keep_a_pace(const FrameSpacing& gaps, Duration step) {
+  const auto [least, most] = std::minmax({gaps[0], gaps[1], gaps[2]});
+  return least >= step / 2 && most <= gaps.usual_most() * 5 / 4 &&
+         gaps[0] + gaps[1] + gaps[2] >= step * 21 / 8;
+}
 
 }  // namespace
 
+FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
+  const Duration step = rtp_.between(timestamp_, timestamp);
+  const Duration gap = arrived - arrived_;
+  uint32_t skipped = 0;
+  if (gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap))) {
+    skipped = UINT32_MAX;
+    start_afresh(step, arrived);
+  } else {
+    skipped = follow(timestamp, step, arrived);
+  }
+  timestamp_ = timestamp;
+  broken_ = false;
+  if (const std::optional<Duration> age = reports_.age_of(timestamp, due_))
+    delay_reported_ = *age > timing_.delay_min + kReportError ? *age : 0us;
+  answered_ = std::max(due_ - std::max(timing_.delay_min, delay_reported_), answered_ + 1us);
+  return {answered_, skipped};
+}
+
+// A report that only repeats the last frame's timestamp tells when that frame was sent, and not what time it
+// is, so it would excuse any lag. Reports that run with the wall clock would convict counted timestamps.
+void CaptureClock::on_report(const SenderReport& report) {
+  if (report.timestamp != timestamp_ && !timing_.counted) reports_.add(report);
+}
+
+void CaptureClock::forget() {
+  const Instant answered = answered_;
+  *this = CaptureClock(timing_, rtp_);
+  answered_ = answered;
+}
+
 bool CaptureClock::is_behind_last(uint32_t timestamp) const {
-  return due_ != kLongAgo && static_cast<int32_t>(timestamp - timestamp_) < 0;
+  return due_ != kLongAgo && rtp_.between(timestamp_, timestamp) < 0us;
 }
 
 bool CaptureClock::in_first_backlog() const { return !settled_ && gained_ > kFrameDeadline; }
 
-Instant CaptureClock::capture(uint32_t timestamp, Instant arrived) {
-  const auto step = std::chrono::round<Duration>(RtpTicks{static_cast<int32_t>(timestamp - timestamp_)});
-  const Duration gap = arrived - arrived_;
-  if (starts_afresh(step, gap)) {
-    CaptureClock fresh(timing_);
-    fresh.answered_ = answered_;
-    fresh.began_ = fresh.due_ = fresh.arrived_ = fresh.span_.began = arrived;
-    // Timestamps that carry on from before the silence are not given the benefit of the doubt.
-    if (due_ != kLongAgo && !is_jump(step, gap) && step < gap - kJumpMin) fresh.gained_ = gap;
-    *this = fresh;
-  } else {
-    const Duration lag_last = lag();
-    const Duration passed = follow_pace(step, gap);
-    const Duration slip = std::min(part(passed, slip_rate_), lag_last + gap - passed);
-    due_ += passed + slip;
-    arrived_ = arrived;
-    span_.slip = {span_.slip.passed + passed, span_.slip.slipped + slip};
-    gained_ -= std::min(slip, 0us);
-    if (!settled_) settle(lag_last);
-    if (timing_.counted && evenly_spaced()) due_ = arrived;
-    judge_span();
-  }
-  timestamp_ = timestamp;
-  broken_ = false;
-  answered_ = std::max(due_ - timing_.delay_min, answered_ + 1us);
-  return answered_;
-}
-
-bool CaptureClock::starts_afresh(Duration step, Duration gap) const {
-  return gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap));
-}
-
 bool CaptureClock::is_jump(Duration step, Duration gap) const {
-  const bool may_hide_lag = broken_ && gap > kCaptureGapMax && level_ > 0us;
+  const bool may_hide_lag = broken_ && gap > kCaptureGapMax && drift_.lag_stands();
   return step <= (may_hide_lag ? -kReplayMax : 0us) || step > gap + lag() + kJumpMin;
 }
 
-// Gives the time from the last capture to this one.
-Duration CaptureClock::follow_pace(Duration step, Duration gap) {
-  std::shift_right(gaps_.begin(), gaps_.end(), 1);
-  gaps_[0] = gap;
-  paced_frames_ = gap >= step * 3 / 4 ? paced_frames_ + 1 : 0;
-  // A jump of the camera's clock says nothing of this frame, so it is no later than the last one was.
-  if (is_jump(step, gap)) return std::max(gap, std::min(step_, kCaptureGapMax));
-  if (!broken_) {
-    follows_clock_ = follows_clock_ || (step_ != 0us && std::chrono::abs(step - step_) > kRounding);
-    step_ = step;
+void CaptureClock::start_afresh(Duration step, Instant arrived) {
+  // Timestamps that carry on from before the silence are not given the benefit of the doubt.
+  const Duration gap = arrived - arrived_;
+  const bool behind = due_ != kLongAgo && !is_jump(step, gap) && step < gap - kJumpMin;
+  // A camera may send its first report just ahead of its first frame.
+  const SenderReports first_reports = due_ == kLongAgo ? reports_ : SenderReports(rtp_);
+  forget();
+  reports_ = first_reports;
+  began_ = due_ = arrived_ = arrived;
+  gained_ = behind ? gap : 0us;
+  drift_.begin_at(arrived);
+}
+
+// Gives how many frames may have been left out before this one.
+uint32_t CaptureClock::follow(uint32_t timestamp, Duration step, Instant arrived) {
+  const Duration gap = arrived - arrived_;
+  const Duration lag_last = lag();
+  if (is_jump(step, gap)) {
+    // Such a timestamp says nothing of this frame, so the frame is taken to be no later than the last was.
+    step = std::max(gap, std::min(steps_[0], kCaptureGapMax));
+    reports_.note_jump();
   }
-  if (const Duration lost = spell_.follow(step, gap); lost > 0us && !follows_clock_) {
-    spell_lost_ += lost;
-    span_.ended_spell = true;
-  }
-  return step;
+  steps_.add(step);
+  gaps_.add(gap);
+  due_ += step;
+  arrived_ = arrived;
+  const Duration slip = std::clamp(find_slip(timestamp), 0us, std::max(lag(), 0us));
+  due_ += slip;
+  gained_ -= std::min(lag(), 0us);
+  due_ += drift_.follow(step, lag(), arrived);
+  if (!settled_) settle(lag_last);
+  const uint32_t skipped = captures_.skipped_in(step + slip);
+  captures_.add(step + slip);
+  return skipped;
+}
+
+Duration CaptureClock::find_slip(uint32_t timestamp) {
+  if (timing_.counted) return keep_a_pace(gaps_, steps_[0]) ? lag() : 0us;
+  const Duration set_back = clock_set_back(steps_, gaps_);
+  reports_.note_excused(set_back + from_ms(to_ms(steps_[0]) * drift_.likely()));
+  return set_back + reports_.take_slip(timestamp, steps_[0]);
 }
 
 void CaptureClock::settle(Duration lag_last) {
-  if (paced_frames_ < kPacedRun && arrived_ - began_ < kSettlingMax) return;
+  const auto paced = [this](size_t back) {
+    return steps_[back] > 0us && gaps_[back] >= steps_[back] * 3 / 4;
+  };
+  // Frames that are counted evenly and sent unevenly keep their pace only over several.
+  const bool paced_unevenly = timing_.counted && keep_a_pace(gaps_, steps_[0]);
+  if (!(paced(0) && paced(1)) && !paced_unevenly && arrived_ - began_ < kSettlingMax) return;
   settled_ = true;
   // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
   due_ += std::min(lag_last, lag());
-  span_ = {.began = arrived_};
-  trial_ = {};
+  drift_.begin_at(arrived_);
 }
 
-void CaptureClock::judge_span() {
-  span_.least = std::min(span_.least, lag());
-  if (arrived_ - span_.began < kSpan) return;
-  const Span span = std::exchange(span_, {.began = arrived_});
-  const Duration growth = span.least - least_;
-  const bool steady = std::chrono::abs(growth) <= kJitter && !span.ended_spell;
-  least_ = span.least;
-  if (steady) judge_spell(growth);
-  follow_drift(span);
-  if (steady && spell_lost_ == 0us) level_steady_ = level_;
-}
-
-// While frames are on time, due_ slips as fast as drift allows, since the quickest of them hold it back.
-// While a lag stands, it slips so as to keep the lag level. If the lag moves all the same, that was no drift.
-void CaptureClock::follow_drift(const Span& span) {
-  trial_ = {trial_.passed + span.slip.passed, trial_.slipped + span.slip.slipped};
-  const bool moved = least_ <= kJitter ? level_ != 0us : std::chrono::abs(least_ - level_) > kJitter;
-  if (moved) {
-    const Duration unearned = least_ == 0us ? 0us : trial_.slipped - part(trial_.passed, drift_.likely());
-    const Duration given_back = std::max(unearned, -std::min(least_, lag()));
-    due_ -= given_back;
-    least_ += given_back;
-    level_ = least_ <= kJitter ? 0us : least_;
-    level_since_ = arrived_;
-  }
-  const double levelling = drift_.likely() + to_ms(least_ - level_) / to_ms(2 * kSpan);
-  slip_rate_ = level_ == 0us ? drift_.most() : drift_.nearest_to(levelling);
-  const bool held =
-      level_ == 0us ? least_ == 0us : arrived_ - level_since_ >= kStood && slip_rate_ == levelling;
-  if (!moved && !held) return;
-  if (!moved && span.slip.slipped >= -kJitter) drift_.measure(trial_.slipped, trial_.passed);
-  trial_ = {};
-}
-
-// The lag is steady again. One that still shrinks, however slowly, is a queue.
-void CaptureClock::judge_spell(Duration growth) {
-  if (spell_lost_ == 0us || growth < -kJitter / 2) return;
-  const Duration lost = std::exchange(spell_lost_, {});
-  const Duration rise = least_ - level_steady_;
-  if (follows_clock_ || std::chrono::abs(rise - lost) > kSpellError + lost / 16) return;
-  due_ = std::min(due_ + rise, arrived_);
-  least_ = level_steady_;
-}
-
-bool CaptureClock::evenly_spaced() const {
-  const auto [least, most] = std::ranges::minmax(gaps_);
-  return least >= step_ * 3 / 4 && most <= least * 5 / 4;
-}
-
-std::string say_too_old(Duration age) {
+std::string CaptureClock::explain(Duration age) const {
+  constexpr std::string_view kRemedy = "; if its timestamps only count frames, set counted_timestamps = true";
+  const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
+  if (timing_.counted) return fact + ": the camera or its network held them up";
+  if (delay_reported_ > 0us)
+    return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
+                       to_ms(delay_reported_), kRemedy);
+  if (reports_.age_of(timestamp_, arrived_))
+    return fmt::format("{}: the camera or its network is behind, unless its next RTCP report shows a slip{}",
+                       fact, kRemedy);
   return fmt::format(
-      "by their timestamps, frames are already {:.0f} ms old when they arrive; if the camera's timestamps "
-      "only count frames, set counted_timestamps = true",
-      to_ms(age));
+      "{}, by their timestamps: the camera sends no usable RTCP sender reports, so a lag cannot be told from "
+      "a slip of its clock{}",
+      fact, kRemedy);
 }
 
 }  // namespace sidelink::media

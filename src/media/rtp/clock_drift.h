@@ -1,9 +1,8 @@
-// How fast a camera's clock may be drifting from ours, as a share of the time that passes. A camera that is
-// slow has a positive drift. An oscillator keeps its rate from the start, and a queue does not. So the range
-// begins wide, closes in on the rate that is seen, and never opens again.
+// Follows the drift of a camera's clock from ours, without taking a growing lag for it. An oscillator keeps
+// its rate from the start, and a queue does not. So the range of believable rates begins wide, closes in on
+// the rate that is seen, and never opens again. Rates are shares of the time that passes, and are positive
+// for a camera whose clock is slow.
 #pragma once
-
-#include <algorithm>
 
 #include "base/time.h"
 
@@ -13,30 +12,39 @@ class ClockDrift {
  public:
   static constexpr double kMax = 2e-3;  // twice the gap between 29.97 and 30 frames a second
 
-  // The camera's clock lost `slip` during `span`.
-  void measure(Duration slip, Duration span) {
-    slip_ += slip;
-    span_ += span;
-    const double doubt = ratio(kError) + kWander;
-    most_ = std::clamp(ratio(slip_) + doubt, kWander, most_);
-    least_ = std::clamp(ratio(slip_) - doubt, least_, -kWander);
-  }
+  // Takes a frame that came `lag` after it was due, and `passed` after the last by their timestamps. Gives
+  // how much later frames are due from now on. That is negative for a frame that came before it was due.
+  Duration follow(Duration passed, Duration lag, Instant arrived);
+  // What was seen before this instant is no evidence of drift.
+  void begin_at(Instant now);
 
-  double most() const { return most_; }
-  double nearest_to(double drift) const { return std::clamp(drift, least_, most_); }
-  double likely() const { return nearest_to(to_ms(slip_) / to_ms(std::max(span_, kTrustedAfter))); }
+  double likely() const;
+  bool lag_stands() const { return level_ > 0us; }
 
  private:
-  static constexpr double kWander = 1e-4;  // of two crystals, over a car's range of temperature
-  static constexpr Duration kError = 8ms;  // of a measured slip, as an encoder's own delay varies
-  static constexpr Duration kTrustedAfter = 3s;
+  // How far the due time has moved against the timestamps, while they went on by `passed`.
+  struct Slip {
+    Duration passed{};
+    Duration slipped{};
+  };
+  // Lag is judged by its least in each span of half a second.
+  struct Span {
+    Instant began;
+    Duration least = Duration::max();
+    Slip slip;
+  };
 
-  double ratio(Duration part) const { return to_ms(part) / to_ms(span_); }
+  Duration judge(const Span& span, Duration lag, Instant now);
+  void measure(const Slip& slip);
 
-  Duration slip_{};
-  Duration span_ = 1us;
-  double least_ = -kMax;
-  double most_ = kMax;
+  Span span_;
+  Duration level_{};  // at which the lag stands, or none if frames are on time
+  Instant level_since_;
+  Slip trial_;  // which has yet to prove to be drift
+  Slip proved_{.passed = 1us};
+  double rate_least_ = -kMax;
+  double rate_most_ = kMax;
+  double rate_ = kMax;  // at which the due time moves now
 };
 
 }  // namespace sidelink::media

@@ -1,4 +1,4 @@
-// The parts of RTP and RTCP that a gateway for one stream needs (RFC 3550 and 4585).
+// The parts of RTP that a gateway for one stream needs (RFC 3550).
 #pragma once
 
 #include <optional>
@@ -10,6 +10,17 @@
 namespace sidelink::media {
 
 using RtpTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
+
+// The clock of a camera's timestamps.
+struct RtpClock {
+  uint32_t ticks_per_s = RtpTicks::period::den;
+
+  // The shorter way round, so it is negative if `to` is the earlier.
+  Duration between(uint32_t from, uint32_t to) const {
+    return from_seconds(static_cast<double>(static_cast<int32_t>(to - from)) / ticks_per_s);
+  }
+  bool operator==(const RtpClock&) const = default;
+};
 
 enum class CameraCodec : uint8_t { kH264, kH265, kJpeg, kMpeg4 };
 std::string_view name_of(CameraCodec codec);
@@ -29,15 +40,7 @@ struct RtpPacket {
   ByteView payload;  // without extensions or padding
 };
 
-// RTCP may share RTP's port (RFC 5761).
-bool is_rtcp(ByteView datagram);
 std::optional<RtpPacket> parse_rtp(ByteView datagram);
 Bytes write_rtp(const RtpPacket& packet);
-
-// The codec, if this datagram is of a kind that only one of them sends. Every key frame has some.
-std::optional<CameraCodec> recognise_codec(ByteView datagram);
-
-// A compound RTCP packet whose Picture Loss Indication asks that source for a key frame.
-Bytes write_key_request(uint32_t ssrc_own, uint32_t ssrc_source);
 
 }  // namespace sidelink::media

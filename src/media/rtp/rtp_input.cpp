@@ -8,11 +8,18 @@ namespace {
 using h264::UnitType;
 
 constexpr Duration kProblemGap = 1s;
+// A stream's first frames wait this long. If the next comes on their heels, they were a backlog.
+constexpr Duration kBacklogWait = 5ms;
+constexpr size_t kPieceBytesMin = 1500;  // so that each but the last fills a packet on the radio
+constexpr size_t kPiecesMax = 64;
 
 }  // namespace
 
-RtpInput::RtpInput(RtpInputSettings settings) : settings_(std::move(settings)), clock_(settings_.timing) {
-  for (const Bytes& unit : settings_.parameter_sets) sets_.add(unit);
+RtpInput::RtpInput(const RtpInputSettings& settings)
+    : settings_(settings),
+      clock_(settings.timing, settings.video.clock),
+      sequence_(*this, CameraCodec::kH264, settings.video.payload_type) {
+  for (const Bytes& unit : settings.video.parameter_sets) sets_.add(unit);
 }
 
 SourceInfo RtpInput::info() const {
@@ -24,117 +31,203 @@ void RtpInput::on_datagram(ByteView datagram, Instant arrived) {
   sequence_.on_datagram(datagram, arrived);
 }
 
-void RtpInput::on_packet(const RtpPacket& packet, Instant arrived) {
-  if (packet.timestamp != timestamp_ || timestamp_arrived_ == kLongAgo) timestamp_arrived_ = arrived;
-  if (std::exchange(timestamp_, packet.timestamp) != timestamp_ && depacketiser_.inside_unit())
-    on_loss("a NAL unit's last fragment is missing");
-  if (!depacketiser_.inside_unit()) end_finder_.note_unit_begins();
-  const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
-  if (!units) return damage(units.error().message);
-  for (const ByteView unit : *units) {
-    if (units->size() > 1) end_finder_.note_unit_begins();
-    on_unit(unit);
-  }
-  if (depacketiser_.inside_unit()) end_finder_.read_ahead(depacketiser_.unit_so_far(), sets_);
+void RtpInput::tick(Instant now) {
+  sequence_.tick(now_ = now);
+  if (now >= prove_at_) prove();
+}
+
+std::vector<SourceFrame> RtpInput::take_frames() {
+  const bool may_leave =
+      frame_.state == State::kArriving && clock_.settled() && frame_.pieces_out + 1 < kPiecesMax;
+  if (may_leave && frame_.bytes.size() >= frame_.bytes_out + kPieceBytesMin) put_piece();
+  return std::exchange(frames_, {});
 }
 
 std::optional<Bytes> RtpInput::take_key_request(bool receivers_want_key, Instant now) {
-  const bool key_under_way = frame_.key && !frame_.damaged && !frame_.passed;
+  const bool key_under_way = frame_.key && frame_.state == State::kArriving;
   if (!sequence_.ssrc() || (reference_ && !receivers_want_key) || key_under_way || now < key_request_at_)
     return std::nullopt;
   key_request_at_ = now + kKeyRequestGap;
   return write_key_request(settings_.ssrc, *sequence_.ssrc());
 }
 
-void RtpInput::on_new_source(Instant now) {
+void RtpInput::on_new_source(bool after_video, Instant now) {
   key_request_at_ = now + kKeyRequestGap / 2;  // a camera that has just started is sending one
-  clock_ = CaptureClock(settings_.timing);
+  after_video ? clock_.note_break() : clock_.forget();
+  withhold();
   depacketiser_.reset();
-  reference_.reset();
   prelude_ = {};
   frame_ = {};
   timestamp_arrived_ = kLongAgo;
 }
 
+void RtpInput::on_packet(const RtpPacket& packet, Instant arrived) {
+  if (packet.timestamp != timestamp_ || timestamp_arrived_ == kLongAgo) timestamp_arrived_ = arrived;
+  if (std::exchange(timestamp_, packet.timestamp) != timestamp_ && depacketiser_.inside_unit())
+    on_loss("a NAL unit's last fragment is missing");
+  if (!depacketiser_.inside_unit()) slice_begun_ = false;
+  const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
+  if (!units) return on_loss(sequence_.explain_unreadable(units.error().message));
+  for (const ByteView unit : *units) on_unit(unit);
+  if (depacketiser_.inside_unit()) on_part_of_unit(depacketiser_.unit_so_far());
+}
+
 void RtpInput::on_loss(std::string_view cause) {
+  prove();
   depacketiser_.reset();
   damage(cause);
 }
 
 void RtpInput::on_unit(ByteView unit) {
   const UnitType type = h264::type_of(unit[0]);
-  if (h264::is_reserved(type)) return;
-  if (h264::is_slice(unit[0])) return on_slice(unit);
-  if (type < UnitType::kKeySlice) return damage("slices in partitions are not supported");
+  if (h264::is_slice(unit[0])) {
+    if (!std::exchange(slice_begun_, false)) begin_slice(unit);
+    extend_slice(unit);
+    if (frame_.state == State::kArriving) prove_at_ = now_ + (clock_.settled() ? 0us : kBacklogWait);
+    return;
+  }
   // Delimiters say nothing that a frame does not, and streams are never padded.
-  if (type >= UnitType::kDelimiter && type <= UnitType::kFiller) return;
+  if (h264::is_reserved(type) || (type >= UnitType::kDelimiter && type <= UnitType::kFiller)) return;
+  if (type < UnitType::kKeySlice) return on_loss("slices in partitions are not supported");
 
   if (type == UnitType::kSps || type == UnitType::kPps) {
+    prove();  // by the sets that the slice was made with
     const h264::ParameterSets::Change change = sets_.add(unit);
     if (change == h264::ParameterSets::Change::kInvalid) return damage("an SPS or PPS is malformed");
     if (change == h264::ParameterSets::Change::kChanged) end_finder_.note_sets_changed();
     prelude_.sps |= type == UnitType::kSps;
     prelude_.pps |= type == UnitType::kPps;
+    // Some cameras repeat them before every slice, and ffmpeg's players would end the frame there.
+    if (change == h264::ParameterSets::Change::kNone && frame_.state == State::kArriving) return;
   }
   if (fits(prelude_.bytes.size() + unit.size())) h264::append_unit(prelude_.bytes, unit);
 }
 
-void RtpInput::on_slice(ByteView unit) {
-  const std::optional<h264::SliceStart> slice = h264::parse_slice(unit);
+void RtpInput::on_part_of_unit(ByteView so_far) {
+  if (!h264::is_slice(so_far[0]) || so_far.size() < h264::kCountedWithinBytes) return;
+  if (!std::exchange(slice_begun_, true)) begin_slice(so_far);
+  if (frame_.state != State::kArriving) return;
+  // Some cameras send several units as one, so the slice ends at a start code or at zeros that may begin one.
+  const size_t held = frame_.bytes.size() - frame_.slice_at;
+  const ByteView slice = so_far.first(held + h264::unit_length(so_far.subspan(held)));
+  extend_slice(slice);
+  if (frame_.state == State::kArriving) end_finder_.read_ahead(slice, sets_);
+}
+
+// `start` has at least the slice's header.
+void RtpInput::begin_slice(ByteView start) {
+  const std::optional<h264::SliceStart> slice = h264::parse_slice(start);
+  if (slice && slice->first_macroblock == 0 && !clock_.settled() && now_ < prove_at_ && prove_at_ != kNever) {
+    withhold();
+    report(std::string(kFirstBacklog));
+  }
+  prove();
+  end_finder_.note_unit_begins();
   if (!slice) return damage("a slice's header is malformed");
-  const bool key = h264::type_of(unit[0]) == UnitType::kKeySlice;
+  Result<> sound;
   // Timestamps do not part frames, since some cameras give each slice its own.
-  if (slice->first_macroblock == 0) {
-    end_frame();
-    frame_ = {.timestamp = timestamp_, .arrived = timestamp_arrived_};
-    // What was lost came before this picture, and matters only if it was the picture's own parameter sets.
-    const bool own_sets = prelude_.sps && prelude_.pps;
-    frame_.damaged = prelude_.lossy && keys_bring_sets_ && !own_sets;
-    if (key) keys_bring_sets_ = own_sets;
-  } else if (frame_.slices.empty() || (frame_.passed && timestamp_ != frame_.timestamp)) {
-    damage("a frame's first slice is missing");
-  } else if (frame_.passed) {
-    damage("a frame has more slices than its picture holds");
-  }
-  if (!frame_.damaged || frame_.slices.empty()) frame_.slices.push_back(slice->first_macroblock);
-  frame_.key = key;
-  frame_.counted = h264::is_reference(unit[0]);
-  frame_.reference |= h264::is_reference(unit[0]) || prelude_.pps;  // later frames may need that set
-  if (slice->bidirectional) damage(kNoBFrames);
-  if (!sets_.cover(slice->pps))
-    damage("its SPS or PPS has not come: have the encoder repeat them, or give its SDP");
-  if (!frame_.damaged && fits(frame_.bytes.size() + prelude_.bytes.size() + unit.size())) {
-    ByteWriter(frame_.bytes).put_bytes(prelude_.bytes);
-    h264::append_unit(frame_.bytes, unit);
-  }
-  prelude_ = {};
-  if (frame_.damaged) return;
-  if (const auto count = h264::parse_frame_count(unit, sets_.pair_for(slice->pps).sps)) check_count(*count);
-  if (frame_.count && !frame_.damaged && end_finder_.completes_picture(unit, *slice, sets_)) pass_frame();
+  if (slice->first_macroblock == 0)
+    sound = begin_frame(start, *slice);
+  else if (frame_.state == State::kNone || (frame_.state == State::kPassed && timestamp_ != frame_.timestamp))
+    sound = fail("a frame's first slice is missing");
+  else if (frame_.state == State::kPassed)
+    sound = fail("a frame has more slices than its picture holds");
+  else if (frame_.state == State::kArriving)
+    sound = count_of(start, *slice).and_then([this](auto count) { return chain_.continue_frame(count); });
+  if (!sound) damage(sound.error().message);
+
+  const Prelude prelude = std::exchange(prelude_, {});
+  if (frame_.state != State::kArriving) return;
+  frame_.reference |= h264::is_reference(start[0]) || prelude.pps;  // later frames may need that set
+  const bool sets_lead = frame_.key && frame_.bytes.empty();
+  if (sets_lead) sets_.append_to(frame_.bytes);
+  for (const ByteView unit : h264::split_units(prelude.bytes))
+    if (const UnitType type = h264::type_of(unit[0]);
+        !sets_lead || (type != UnitType::kSps && type != UnitType::kPps))
+      h264::append_unit(frame_.bytes, unit);
+  h264::append_unit(frame_.bytes, {});
+  frame_.slice_at = frame_.bytes.size();
+  frame_.slice = *slice;
 }
 
-// A camera that drops its own frames or slices leaves no gap in RTP's numbers.
-void RtpInput::check_count(const h264::FrameCount& count) {
-  const bool follows = count.value == (reference_count_ + 1) % count.modulus || count.gaps_allowed;
-  if (frame_.count ? count.value != frame_.count->value : reference_ && !frame_.key && !follows)
-    damage(frame_.count ? "the camera left out part of a frame" : "the camera left out a frame");
-  frame_.count = count;
+// An error is damage. A frame that is only withheld is not one.
+Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
+  // What was lost came before this picture, and matters only if it was the picture's own parameter sets.
+  const bool own_sets = prelude_.sps && prelude_.pps;
+  const bool sets_lost = prelude_.lossy && keys_bring_sets_ && !own_sets;
+  if (frame_.state == State::kArriving) damage("the camera left out part of a frame");
+  const Instant arrived = std::exchange(timestamp_arrived_, kLongAgo);  // the next frame may share it
+  const FrameTime time = clock_.time_of(timestamp_, arrived == kLongAgo ? now_ : arrived);
+  frame_ = {.state = State::kArriving,
+            .timestamp = timestamp_,
+            .capture = time.capture,
+            .key = h264::type_of(start[0]) == UnitType::kKeySlice};
+  if (frame_.key) keys_bring_sets_ = own_sets;
+  const Result<h264::FrameCount> count = count_of(start, slice);
+  if (!count) return fail(count.error());
+  if (Result<> chained = chain_.begin_frame(start[0], *count, frame_.key || !reference_, time.skipped);
+      !chained)
+    return chained;
+  if (clock_.in_first_backlog())
+    report(std::string(kFirstBacklog));
+  else if (!frame_.key && !reference_)
+    report(
+        "waiting for a key frame (IDR); if the camera sends none, as with intra refresh, set reencode = "
+        "true");
+  else if (const Duration age = now_ - time.capture; age > kFrameDeadline)
+    report(clock_.explain(age));
+  if (sets_lost || clock_.in_first_backlog() || (!frame_.key && !reference_)) withhold();
+  return {};
 }
 
-// The next frame has begun. Of video whose slices we cannot read, all we know is where each began.
-void RtpInput::end_frame() {
-  if (frame_.slices.empty() || frame_.passed || frame_.damaged || !(frame_.key || reference_)) return;
-  const std::vector<uint32_t> before = std::exchange(slices_before_, frame_.slices);
-  if (frame_.count || (before != frame_.slices && std::ranges::includes(before, frame_.slices))) {
-    const bool lossy = prelude_.lossy;
-    damage("the camera left out part of a frame");
-    prelude_.lossy = lossy;
+// Refuses a slice of any kind that cannot be passed through.
+Result<h264::FrameCount> RtpInput::count_of(ByteView start, const h264::SliceStart& slice) const {
+  if (slice.bidirectional) return fail("{}", kNoBFrames);
+  if (!sets_.cover(slice.pps))
+    return fail("its SPS or PPS has not come: have the encoder repeat them, or give its SDP");
+  const ByteView sps = sets_.pair_for(slice.pps).sps;
+  const std::optional<StreamForm> form = h264::parse_form(sps);
+  const std::optional<h264::FrameCount> count = h264::parse_frame_count(start, sps);
+  if (!form || !count) return fail("an SPS or a slice's header is malformed");
+  if (!h264::suits_openh264(*form))
+    return fail(
+        "only progressive 8-bit 4:2:0 H.264 of up to 9 megapixels can be proved whole and passed through: "
+        "have "
+        "the encoder make that, or set reencode = true");
+  return *count;
+}
+
+void RtpInput::extend_slice(ByteView so_far) {
+  if (frame_.state != State::kArriving || !fits(frame_.slice_at + so_far.size())) return;
+  ByteWriter(frame_.bytes).put_bytes(so_far.subspan(frame_.bytes.size() - frame_.slice_at));
+}
+
+void RtpInput::prove() {
+  if (std::exchange(prove_at_, kNever) == kNever ||
+      !end_finder_.completes_picture(ByteView(frame_.bytes).subspan(frame_.slice_at), frame_.slice, sets_))
     return;
-  }
-  report(
-      "each frame waits for the next, as its slices cannot be read: use progressive 8-bit 4:2:0, or set "
-      "reencode = true");
-  pass_frame();
+  frame_.state = State::kPassed;
+  put_piece();
+  bytes_last_[frame_.key ? 1 : 0] = frame_.bytes.size();
+  if (frame_.reference) reference_ = number_;
+  ++number_;
+  sequence_.confirm();
+  // Receivers have yet to answer a key frame.
+  if (frame_.key) key_request_at_ = std::max(key_request_at_, now_ + kKeyRequestGap / 2);
+}
+
+void RtpInput::put_piece() {
+  const bool more = frame_.state == State::kArriving;
+  const size_t expected =
+      std::max(frame_.bytes.size(), prove_at_ == kNever ? bytes_last_[frame_.key ? 1 : 0] : 0);
+  const ByteView piece = ByteView(frame_.bytes).subspan(std::exchange(frame_.bytes_out, frame_.bytes.size()));
+  ++frame_.pieces_out;
+  frames_.push_back({.number = number_,
+                     .reference = frame_.key ? std::nullopt : reference_,
+                     .capture = frame_.capture,
+                     .bytes = {piece.begin(), piece.end()},
+                     .more = more,
+                     .bytes_expected = more ? expected : 0});
 }
 
 bool RtpInput::fits(size_t frame_bytes) {
@@ -142,41 +235,18 @@ bool RtpInput::fits(size_t frame_bytes) {
   return frame_bytes <= kFrameBytesMax;
 }
 
-void RtpInput::pass_frame() {
-  if (frame_.damaged) return;
-  frame_.passed = true;
-  if (timestamp_ == frame_.timestamp) timestamp_arrived_ = kLongAgo;  // the next frame may share it
-  SourceFrame frame{.number = number_, .capture = clock_.capture(frame_.timestamp, frame_.arrived)};
-  if (clock_.in_first_backlog()) {
-    reference_.reset();
-    return report(std::string(kFirstBacklog));
-  }
-  if (frame_.key) {
-    sets_.append_to(frame.bytes);
-    for (const ByteView unit : h264::split_units(frame_.bytes))
-      if (const UnitType type = h264::type_of(unit[0]); type != UnitType::kSps && type != UnitType::kPps)
-        h264::append_unit(frame.bytes, unit);
-    key_request_at_ = std::max(key_request_at_, now_ + kKeyRequestGap / 2);  // receivers have yet to answer
-  } else if (reference_) {
-    frame.reference = reference_;
-    frame.bytes = std::move(frame_.bytes);
-  } else {
-    return report(
-        "waiting for a key frame (IDR); if the camera sends none, as with intra refresh, set reencode = "
-        "true");
-  }
-  if (!fits(frame.bytes.size())) return;
-  if (const Duration age = frame_.arrived - frame.capture; age > kFrameDeadline) report(say_too_old(age));
-  if (frame_.reference) reference_ = number_;
-  if (frame_.count && frame_.counted) reference_count_ = frame_.count->value;
-  ++number_;
-  frames_.push_back(std::move(frame));
-}
-
 void RtpInput::damage(std::string_view cause) {
   report(fmt::format("dropping frames until the next key frame: {}", cause));
-  frame_.damaged = prelude_.lossy = true;
+  prelude_.lossy = true;
   clock_.note_break();
+  withhold();
+}
+
+// A frame of which some pieces have left has used up its number.
+void RtpInput::withhold() {
+  if (frame_.state == State::kArriving && frame_.pieces_out > 0) ++number_;
+  frame_.state = State::kWithheld;
+  prove_at_ = kNever;
   reference_.reset();
 }
 

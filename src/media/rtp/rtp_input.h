@@ -1,6 +1,8 @@
 // H.264 over RTP from a camera's own encoder, as frames for the sender. It has no sockets or clock.
-// A frame comes out only if it is whole, and so is everything back to the key frame before it. Every key
-// frame carries the SPS and PPS, so that a receiver can join at any.
+//
+// A frame leaves in pieces while it is still arriving, and they may end at any byte. Its last piece, without
+// which no receiver shows it, comes out only if the frame is whole, and so is everything back to the key
+// frame before it. Every key frame carries the SPS and PPS, so that a receiver can join at any.
 #pragma once
 
 #include <string>
@@ -10,6 +12,8 @@
 #include "media/rtp/capture_clock.h"
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
+#include "media/rtp/sdp.h"
+#include "media/syntax/frame_chain.h"
 #include "media/syntax/frame_end_finder.h"
 #include "media/syntax/h264.h"
 
@@ -17,41 +21,43 @@ namespace sidelink::media {
 
 struct RtpInputSettings {
   CaptureTiming timing;
-  std::vector<Bytes> parameter_sets;  // from the camera's SDP; needed only if the stream has none
+  VideoDescription video;  // its parameter sets are needed only if the stream has none
   double floor_bytes_per_s = 0.25 * 4e6 / 8;
   uint32_t ssrc = 1;  // ours, in key frame requests
 };
 
 class RtpInput : RtpSequence::Reader {
  public:
-  static constexpr size_t kDatagramBytesMax = 65'535;  // read the socket with this much room
-
-  explicit RtpInput(RtpInputSettings settings);
+  explicit RtpInput(const RtpInputSettings& settings);
   SourceInfo info() const;
 
   void on_datagram(ByteView datagram, Instant arrived);
-  void tick(Instant now) { sequence_.tick(now_ = now); }
-  Instant next_wakeup() const { return sequence_.next_wakeup(); }
+  // Proves the last slice, which takes up to 3 ms. Send what take_frames() gives before this as well as
+  // after, so that the radio is busy meanwhile.
+  void tick(Instant now);
+  Instant next_wakeup() const { return std::min(sequence_.next_wakeup(), prove_at_); }
 
   // Call these three after each batch of datagrams, in this order.
-  std::vector<SourceFrame> take_frames() { return std::exchange(frames_, {}); }
+  std::vector<SourceFrame> take_frames();
   // An RTCP datagram for the camera, if we or the receivers need a key frame and have not just asked.
   std::optional<Bytes> take_key_request(bool receivers_want_key, Instant now);
   // Sentences for the log; at most one a second.
   std::vector<std::string> take_problems() { return std::exchange(problems_, {}); }
 
  private:
+  enum class State : uint8_t { kNone, kArriving, kPassed, kWithheld };
+
   struct Frame {
+    State state = State::kNone;
     uint32_t timestamp = 0;
-    Instant arrived;
-    Bytes bytes;                            // the units that have come
-    std::vector<uint32_t> slices;           // the first macroblock of each
-    std::optional<h264::FrameCount> count;  // set if its slices can be read, which proves it whole or not
+    Instant capture;
     bool key = false;
-    bool reference = false;
-    bool counted = false;  // it moves frame_num on
-    bool damaged = false;
-    bool passed = false;
+    bool reference = false;  // later frames may need it
+    Bytes bytes;             // that have come
+    size_t bytes_out = 0;    // of those, in pieces that have been taken
+    size_t pieces_out = 0;
+    size_t slice_at = 0;  // where the last slice begins in `bytes`
+    h264::SliceStart slice;
   };
 
   // The units since the last slice. They belong to the next one, whatever their timestamp.
@@ -62,38 +68,45 @@ class RtpInput : RtpSequence::Reader {
     bool lossy = false;
   };
 
-  void on_new_source(Instant now) override;
+  void on_new_source(bool after_video, Instant now) override;
   void on_packet(const RtpPacket& packet, Instant arrived) override;
+  void on_report(const SenderReport& report) override { clock_.on_report(report); }
   void on_loss(std::string_view cause) override;
   void on_ignored(std::string what) override { report(std::move(what)); }
 
   void on_unit(ByteView unit);
-  void on_slice(ByteView unit);
-  void check_count(const h264::FrameCount& count);
-  void end_frame();
+  void on_part_of_unit(ByteView so_far);
+  void begin_slice(ByteView start);
+  Result<> begin_frame(ByteView start, const h264::SliceStart& slice);
+  Result<h264::FrameCount> count_of(ByteView start, const h264::SliceStart& slice) const;
+  void extend_slice(ByteView so_far);
+  void prove();
+  void put_piece();
   bool fits(size_t frame_bytes);
-  void pass_frame();
   void damage(std::string_view cause);
+  void withhold();
   void report(std::string problem);
 
   RtpInputSettings settings_;
   CaptureClock clock_;
-  RtpSequence sequence_{*this};
+  RtpSequence sequence_;
   Depacketiser depacketiser_;
   h264::ParameterSets sets_;
+  h264::FrameChain chain_;
   FrameEndFinder end_finder_;
   Instant now_ = kLongAgo;
 
   uint32_t timestamp_ = 0;
   Instant timestamp_arrived_ = kLongAgo;  // with its first packet
-  std::vector<uint32_t> slices_before_;   // of the last frame that could not be counted
+  bool slice_begun_ = false;              // of the unit that is arriving in fragments
+  Instant prove_at_ = kNever;             // set while the last slice is whole, and has not been read
 
   Prelude prelude_;
   bool keys_bring_sets_ = false;
   Frame frame_;
   FrameNumber number_ = 0;
   std::optional<FrameNumber> reference_;  // none: nothing passes until a key frame
-  uint32_t reference_count_ = 0;          // its frame_num
+  std::array<size_t, 2> bytes_last_{};    // of the last frame that was not a key frame, and that was
   Instant key_request_at_ = kLongAgo;
   Instant problem_at_ = kLongAgo;
 

@@ -26,6 +26,7 @@ Media begin_video(Text line, size_t number) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
   Media video{number, fields.size() > 3 ? fields[3] : "", "H264"};
   const int type = parse_number<int>(video.payload_type).value_or(kFreePayloadTypeMin);
+  video.description.payload_type = parse_number<uint8_t>(video.payload_type);
   if (type < kFreePayloadTypeMin)
     video.encoding = type == kJpegPayloadType ? "JPEG" : "of payload type " + video.payload_type;
   return video;
@@ -55,9 +56,18 @@ Result<> read_parameter_sets(Text parameters, size_t line, std::vector<Bytes>& s
 
 }  // namespace
 
+// VLC sends at an even pace, and its sender reports only repeat its last frame's timestamp.
+Result<> check_sender(const VideoDescription& video) {
+  if (!absl::StartsWithIgnoreCase(video.tool, "vlc ")) return {};
+  return fail(
+      "the video comes from VLC, which holds every frame for 250 ms or more, whatever its caching settings: "
+      "have the camera, GStreamer or ffmpeg send it instead");
+}
+
 Result<VideoDescription> parse_sdp(std::string_view text) {
   std::vector<Media> videos;
   std::string session_control;
+  std::string tool;
   bool in_session = true;
   bool in_video = false;
   size_t number = 0;
@@ -72,8 +82,12 @@ Result<VideoDescription> parse_sdp(std::string_view text) {
     } else if (absl::ConsumePrefix(&line, "a=control:")) {
       if (in_session) session_control = std::string(line);
       if (in_video) videos.back().description.control = std::string(line);
+    } else if (absl::ConsumePrefix(&line, "a=tool:")) {
+      tool = std::string(line);
     } else if (in_video && words.size() > 1 && words[0] == "a=rtpmap:" + videos.back().payload_type) {
       videos.back().encoding = absl::AsciiStrToUpper(words[1]);
+      const uint32_t rate = words.size() > 2 ? parse_number<uint32_t>(words[2]).value_or(0) : 0;
+      if (rate > 0) videos.back().description.clock = {rate};
     } else if (in_video && absl::StartsWith(line, "a=fmtp:")) {
       const Result<> read = read_parameter_sets(line, number, videos.back().description.parameter_sets);
       if (!read) return fail(read.error());
@@ -82,6 +96,7 @@ Result<VideoDescription> parse_sdp(std::string_view text) {
   if (videos.empty()) return fail("1: not an SDP with video: it has no m=video line");
   for (Media& video : videos) {
     video.description.session_control = session_control;
+    video.description.tool = tool;
     if (video.encoding == "H265" || video.encoding == "HEVC") video.description.codec = CameraCodec::kH265;
     if (video.encoding == "MP4V-ES") video.description.codec = CameraCodec::kMpeg4;
     if (video.encoding == "JPEG") video.description.codec = CameraCodec::kJpeg;

@@ -48,7 +48,7 @@ bool FrameEndFinder::parser_completes(ByteView slice, const h264::SliceStart& st
   // Only those in use: it would stumble over a garbled set that nothing names.
   if (sets_told_.insert(start.pps).second) {
     const auto [sps, pps] = sets.pair_for(start.pps);
-    h264::append_unit(units, sps);
+    h264::append_unit(units, h264::with_known_level(sps));
     h264::append_unit(units, pps);
   }
   h264::append_unit(units, slice);

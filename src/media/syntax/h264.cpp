@@ -13,6 +13,19 @@ constexpr uint32_t kPpsIdMax = 255;
 constexpr size_t kSetBytesMax = 1024;
 constexpr size_t kSliceStartBytesMax = 40;  // three of the longest codes, escaped
 
+constexpr ByteView kShortCode = ByteView(kStartCode).subspan(1);
+
+ByteView up_to_start_code(ByteView bytes) {
+  const auto* code =
+      static_cast<const uint8_t*>(memmem(bytes.data(), bytes.size(), kShortCode.data(), kShortCode.size()));
+  return bytes.first(code == nullptr ? bytes.size() : code - bytes.data());
+}
+
+ByteView without_trailing_zeros(ByteView unit) {
+  while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);
+  return unit;
+}
+
 }  // namespace
 
 std::optional<SliceStart> parse_slice(ByteView unit) {
@@ -46,15 +59,14 @@ void append_unit(Bytes& frame, ByteView unit) {
   out.put_bytes(unit);
 }
 
+size_t unit_length(ByteView bytes) { return without_trailing_zeros(up_to_start_code(bytes)).size(); }
+
 std::vector<ByteView> split_units(ByteView frame, bool begun) {
-  constexpr ByteView kShortCode = ByteView(kStartCode).subspan(1);
   std::vector<ByteView> units;
   for (bool inside = begun; !frame.empty(); inside = true) {
-    const auto* code =
-        static_cast<const uint8_t*>(memmem(frame.data(), frame.size(), kShortCode.data(), kShortCode.size()));
-    ByteView unit = frame.first(code == nullptr ? frame.size() : code - frame.data());
-    frame = frame.subspan(std::min(frame.size(), unit.size() + kShortCode.size()));
-    while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);
+    const ByteView padded = up_to_start_code(frame);
+    frame = frame.subspan(std::min(frame.size(), padded.size() + kShortCode.size()));
+    const ByteView unit = without_trailing_zeros(padded);
     if (inside && !unit.empty()) units.push_back(unit);
   }
   return units;

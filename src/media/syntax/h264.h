@@ -49,6 +49,8 @@ std::optional<uint32_t> parse_recovery_point(ByteView sei);
 
 // A frame travels as Annex B: each NAL unit behind a start code.
 void append_unit(Bytes& frame, ByteView unit);
+// Of the unit that these bytes start inside: up to the next start code or their end, without trailing zeros.
+size_t unit_length(ByteView bytes);
 // With `begun`, what comes before the first start code is a unit too.
 std::vector<ByteView> split_units(ByteView frame, bool begun = false);
 

@@ -8,11 +8,20 @@
 namespace sidelink::media::h264 {
 namespace {
 
-constexpr uint32_t kSideMax = 1024;  // macroblocks
+constexpr uint32_t kSideMax = 4096;  // macroblocks
 constexpr uint32_t kReferencesMax = 32;
+constexpr uint8_t kLevelKnownMax = 52;
+constexpr uint32_t kMacroblocksKnownMax = 36'864;
 
-void skip_scaling_lists(BitReader& in) {
-  for (int list = 0; list < 8; ++list) {
+struct Sps {
+  SliceFormat format;
+  bool plain = true;
+  bool separate_planes = false;
+  bool progressive = true;
+};
+
+void skip_scaling_lists(BitReader& in, int lists) {
+  for (int list = 0; list < lists; ++list) {
     if (!in.get_flag()) continue;
     uint8_t scale = 8;
     for (int left = list < 6 ? 16 : 64; left > 0 && scale != 0; --left) {
@@ -22,18 +31,29 @@ void skip_scaling_lists(BitReader& in) {
   }
 }
 
-// 7.3.2.1.1
-bool read_sps(BitReader& in, SliceFormat& format) {
+// The start of 7.3.2.1.1
+void read_profile(BitReader& in, Sps& sps) {
+  constexpr std::array kSimple{66U, 77U, 88U};
+  constexpr std::array kHigh{44U, 83U, 86U, 100U, 110U, 118U, 122U, 128U, 244U};
   const uint32_t profile = in.get(8);
-  in.skip(16);         // constraints and level
-  in.skip_golombs(1);  // id
-  if (profile == 100) {
-    // 4:2:0, 8 bits of luma and of chroma, not lossless
-    if (in.get_golomb() != 1 || in.get_golomb() != 0 || in.get_golomb() != 0 || in.get_flag()) return false;
-    if (in.get_flag()) skip_scaling_lists(in);
-  } else if (profile != 66 && profile != 77 && profile != 88) {
-    return false;
-  }
+  in.skip(16);        // constraints and level
+  in.get_golomb(31);  // id
+  if (std::ranges::count(kSimple, profile) > 0) return;
+  if (std::ranges::count(kHigh, profile) == 0) in.reject();
+  const uint32_t chroma = in.get_golomb(3);
+  sps.separate_planes = chroma == 3 && in.get_flag();
+  const uint32_t luma_bits_over_8 = in.get_golomb(6);
+  const uint32_t chroma_bits_over_8 = in.get_golomb(6);
+  const bool lossless = in.get_flag();
+  sps.plain = profile == 100 && chroma == 1 && luma_bits_over_8 + chroma_bits_over_8 == 0 && !lossless;
+  if (in.get_flag()) skip_scaling_lists(in, chroma == 3 ? 12 : 8);
+}
+
+// 7.3.2.1.1, up to the flag for direct prediction
+std::optional<Sps> read_sps(BitReader& in) {
+  Sps sps;
+  SliceFormat& format = sps.format;
+  read_profile(in, sps);
   format.frame_number_bits = static_cast<int>(in.get_golomb(12)) + 4;
   const uint32_t order_type = in.get_golomb(2);
   if (order_type == 0) format.order_bits = static_cast<int>(in.get_golomb(12)) + 4;
@@ -43,10 +63,17 @@ bool read_sps(BitReader& in, SliceFormat& format) {
     in.skip_golombs(in.get_golomb(255));
   }
   in.skip_golombs(1);  // the most references
-  format.frame_number_gaps = in.get_flag();
+  // Many encoders allow gaps in frame_num and make none, so a gap is always taken for a loss.
+  in.skip(1);
   format.width = in.get_golomb(kSideMax) + 1;
   format.macroblocks = format.width * (in.get_golomb(kSideMax) + 1);
-  return in.get_flag() && in.ok();  // progressive
+  sps.progressive = in.get_flag();
+  if (!sps.progressive) {
+    sps.plain = false;
+    format.macroblocks *= 2;
+    in.skip(1);  // whether frames may mix both kinds of macroblock
+  }
+  return in.ok() ? std::optional(sps) : std::nullopt;
 }
 
 // 7.3.2.2
@@ -93,28 +120,45 @@ void skip_reference_marking(BitReader& in, bool key) {
 
 }  // namespace
 
-std::optional<VideoSignal> parse_plain_signal(ByteView sps) {
+std::optional<StreamForm> parse_form(ByteView sps) {
   BitReader in(sps);
-  if (SliceFormat unused; !read_sps(in, unused)) return std::nullopt;
+  const std::optional<Sps> read = read_sps(in);
+  if (!read) return std::nullopt;
   in.skip(1);                             // direct prediction
   if (in.get_flag()) in.skip_golombs(4);  // cropping
-  return read_video_signal(in);
+  const SliceFormat& format = read->format;
+  return StreamForm{uint64_t{16} * format.width, uint64_t{16} * (format.macroblocks / format.width),
+                    read->plain, 1U << format.frame_number_bits, read_video_signal(in)};
+}
+
+bool suits_openh264(const StreamForm& form) {
+  return form.plain && form.width * form.height / 256 <= kMacroblocksKnownMax;
+}
+
+Bytes with_known_level(ByteView sps) {
+  constexpr size_t kLevelAt = 3;
+  Bytes known(sps.begin(), sps.end());
+  if (known.size() > kLevelAt) known[kLevelAt] = std::min(known[kLevelAt], kLevelKnownMax);
+  return known;
 }
 
 std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps) {
-  SliceFormat format;
-  if (BitReader in(sps); !read_sps(in, format)) return std::nullopt;
-  BitReader in(slice.first(std::min<size_t>(slice.size(), 48)));
+  BitReader sps_in(sps);
+  const std::optional<Sps> read = read_sps(sps_in);
+  if (!read) return std::nullopt;
+  BitReader in(slice.first(std::min(slice.size(), kCountedWithinBytes)));
   in.skip_golombs(3);  // first macroblock, type and PPS
-  return FrameCount{in.get(format.frame_number_bits), 1U << format.frame_number_bits,
-                    format.frame_number_gaps};
+  if (read->separate_planes) in.skip(2);
+  const int bits = read->format.frame_number_bits;
+  const FrameCount count{in.get(bits), 1U << bits, !read->progressive && in.get_flag()};
+  return in.ok() ? std::optional(count) : std::nullopt;
 }
 
 std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps) {
-  SliceFormat format;
   BitReader in(sps);
-  if (!read_sps(in, format) || !read_pps(BitReader(pps), format)) return std::nullopt;
-  return format;
+  std::optional<Sps> read = read_sps(in);
+  if (!read || !read->plain || !read_pps(BitReader(pps), read->format)) return std::nullopt;
+  return read->format;
 }
 
 // 7.3.3

@@ -12,7 +12,6 @@ struct SliceFormat {
   uint32_t width = 0;  // in macroblocks
   uint32_t macroblocks = 0;
   int frame_number_bits = 0;
-  bool frame_number_gaps = false;
   int order_bits = 0;         // of a picture's order count, if slices give it so
   bool order_deltas = false;  // or they give it so
   bool bottom_field_order = false;
@@ -23,15 +22,22 @@ struct SliceFormat {
   bool transform_8x8 = false;
 };
 
-// None unless the SPS describes progressive 8-bit 4:2:0 video, which is all that OpenH264 reads.
-std::optional<VideoSignal> parse_plain_signal(ByteView sps);
+// None if the SPS is malformed.
+std::optional<StreamForm> parse_form(ByteView sps);
 
-// A slice's frame_num, which goes up by one after each reference frame. None unless the SPS is plain.
+// OpenH264 reads only plain video, up to the size that level 5.2 allows.
+bool suits_openh264(const StreamForm& form);
+// It refuses an SPS whose level it does not know, however small the pictures, so this lowers that to 5.2.
+Bytes with_known_level(ByteView sps);
+
+// A slice's frame_num, which goes up by one after each reference frame.
 struct FrameCount {
   uint32_t value = 0;
   uint32_t modulus = 0;
-  bool gaps_allowed = false;
+  bool field = false;  // the slice is of a picture that holds only every other row
 };
+inline constexpr size_t kCountedWithinBytes = 48;  // of a slice's start
+// None if the SPS or the slice's header is malformed.
 std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps);
 
 // None unless the sets describe progressive 8-bit 4:2:0 video in CAVLC, with one slice group.

@@ -58,23 +58,43 @@ SliceStart parse_slice(ByteView unit) {
   in.skip(8);  // the header's second byte
   if (!in.get_flag()) return {};
   if (is_key(unit[0])) return {.first = true};
+  const uint32_t pps = in.get_golomb();
+  return {.first = true, .bidirectional = in.get_golomb() == 0, .pps = pps};
+}
+
+// 7.3.2.3.1 and 7.3.6.1
+uint32_t parse_order_count(ByteView slice, ByteView pps, const StreamForm& form) {
+  BitReader set(pps);
+  set.skip(8);          // the header's second byte
+  set.skip_golombs(2);  // its id, and the SPS's
+  set.skip(1);          // dependent slices
+  const bool has_output_flag = set.get_flag();
+  const auto extra_bits = static_cast<int>(set.get(3));
+  BitReader in(slice.first(std::min<size_t>(slice.size(), 16)));
+  in.skip(9);          // the header's second byte, and that this slice is the first
   in.skip_golombs(1);  // PPS
-  return {.first = true, .bidirectional = in.get_golomb() == 0};
+  in.skip(extra_bits);
+  in.skip_golombs(1);  // type
+  in.skip(has_output_flag ? 1 : 0);
+  return in.get(std::countr_zero(form.count_modulus));
 }
 
 // 7.3.2.2
-std::optional<VideoSignal> parse_plain_signal(ByteView sps) {
+std::optional<StreamForm> parse_form(ByteView sps) {
   BitReader in(sps);
   in.skip(12);  // the header's second byte, and the VPS
   const uint32_t sub_layers = in.get(3);
   in.skip(1);
   skip_profiles(in, sub_layers);
-  in.skip_golombs(1);                                                     // id
-  if (in.get_golomb() != 1) return std::nullopt;                          // chroma
-  in.skip_golombs(2);                                                     // size
-  if (in.get_flag()) in.skip_golombs(4);                                  // cropping
-  if (in.get_golomb() != 0 || in.get_golomb() != 0) return std::nullopt;  // depths
+  in.get_golomb(15);  // id
+  const uint32_t chroma = in.get_golomb(3);
+  if (chroma == 3 && in.get_flag()) in.reject();  // planes that are coded apart, which no profile allows
+  StreamForm form{.width = in.get_golomb(), .height = in.get_golomb()};
+  if (in.get_flag()) in.skip_golombs(4);  // cropping
+  const uint32_t luma_bits_over_8 = in.get_golomb(8);
+  form.plain = in.get_golomb(8) + luma_bits_over_8 == 0 && chroma == 1;
   const int order_bits = static_cast<int>(in.get_golomb(12)) + 4;
+  form.count_modulus = 1U << order_bits;
   in.skip_golombs(3 * (in.get_flag() ? sub_layers + 1 : 1));  // buffering
   in.skip_golombs(6);                                         // block sizes
   if (in.get_flag() && in.get_flag()) skip_scaling_lists(in);
@@ -88,7 +108,9 @@ std::optional<VideoSignal> parse_plain_signal(ByteView sps) {
   for (uint32_t long_term = in.get_flag() ? in.get_golomb(32) : 0; long_term > 0; --long_term)
     in.skip(order_bits + 1);
   in.skip(2);
-  return read_video_signal(in);
+  if (!in.ok()) return std::nullopt;
+  form.signal = read_video_signal(in);
+  return form;
 }
 
 }  // namespace sidelink::media::h265

@@ -25,10 +25,14 @@ constexpr bool is_leading(uint8_t header) { return type_of(header) >= 6 && type_
 struct SliceStart {
   bool first = false;
   bool bidirectional = false;  // known only of a first slice
+  uint32_t pps = 0;            // likewise, unless it is of a key frame
 };
 SliceStart parse_slice(ByteView unit);
 
-// None unless the SPS describes 8-bit 4:2:0 video.
-std::optional<VideoSignal> parse_plain_signal(ByteView sps);
+// The low bits of the order count of a picture that is no key frame, from its first slice.
+uint32_t parse_order_count(ByteView slice, ByteView pps, const StreamForm& form);
+
+// None if the SPS is malformed.
+std::optional<StreamForm> parse_form(ByteView sps);
 
 }  // namespace sidelink::media::h265

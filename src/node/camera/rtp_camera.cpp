@@ -7,13 +7,38 @@
 #include "node/io/clock.h"
 
 namespace sidelink::node {
+namespace {
+
+constexpr Duration kReadReportsEvery = 20ms;
+constexpr Duration kReportEvery = 1s;
+
+}  // namespace
+
+Result<RtcpPort> RtcpPort::open(const Address& rtp) {
+  if (rtp.port == UINT16_MAX) return fail("no port follows {}", rtp.port);
+  return UdpSocket::open({.bind = {rtp.ip, static_cast<uint16_t>(rtp.port + 1)}, .buffer_bytes = 16 << 10})
+      .map([](std::unique_ptr<UdpSocket> socket) { return RtcpPort(std::move(socket)); });
+}
+
+Batch RtcpPort::receive() {
+  const Instant now = system_now();
+  if (now < read_at_) return {};
+  read_at_ = now + kReadReportsEvery;
+  return socket_->receive();
+}
+
+void RtcpPort::send(const Address& to, ByteView datagram) {
+  socket_->send(to, datagram);
+  socket_->flush();
+}
 
 RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::VideoDescription& video,
                      const CameraSettings& settings)
     : transport_(std::move(transport)),
       memory_(settings.memory),
       decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
-      heard_(system_now() + kStartAllowance) {
+      heard_(system_now() + kStartAllowance),
+      report_at_(system_now() + kReportEvery) {
   if (memory_->clock) decoder_.resume(*memory_->clock);
 }
 
@@ -25,10 +50,16 @@ Result<Reading> RtpCamera::read() {
     if (!batch) return fail(batch.error());
     for (const Arrival& arrival : batch->arrivals) {
       decoder_.on_datagram(arrival.bytes, arrival.at);
-      heard_ = now;
+      if (!media::is_rtcp(arrival.bytes)) heard_ = now;
     }
     if (!batch->drained && now < until) continue;
     if (batch->drained) decoder_.tick(now);
+    for (const Arrival& arrival : transport_->receive_rtcp().arrivals)
+      if (media::is_rtcp(arrival.bytes)) decoder_.on_datagram(arrival.bytes, arrival.at);
+    if (transport_->wants_reports() && now >= report_at_) {
+      report_at_ = now + kReportEvery;
+      transport_->send_rtcp(decoder_.receiver_report(now));
+    }
     if (const std::optional<Bytes> request = decoder_.take_key_request(now)) transport_->send_rtcp(*request);
     Reading reading{decoder_.take_picture(), decoder_.take_problem()};
     if (now - heard_ > kSilenceMax) {

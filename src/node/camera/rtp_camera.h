@@ -3,6 +3,7 @@
 
 #include "media/decoding/rtp_decoder.h"
 #include "node/camera/live_camera.h"
+#include "node/io/udp_socket.h"
 
 namespace sidelink::node {
 
@@ -10,10 +11,28 @@ class RtpTransport {
  public:
   virtual ~RtpTransport() = default;
 
-  virtual int descriptor() const = 0;  // readable when receive() has something
-  virtual Result<Batch> receive() = 0;
+  virtual int descriptor() const = 0;   // readable when receive() has something
+  virtual Result<Batch> receive() = 0;  // RTP, and any RTCP that comes the same way
+  virtual Batch receive_rtcp() = 0;     // from a port of its own, if it has one
   virtual void send_rtcp(ByteView datagram) = 0;
+  virtual bool wants_reports() const { return false; }  // receiver reports keep its session alive
   virtual PortCounters counters() const { return {}; }
+};
+
+// The port after RTP's. Reports are rare, and bear the time of their arrival, so it is read only now and
+// then.
+class RtcpPort {
+ public:
+  static Result<RtcpPort> open(const Address& rtp);
+
+  Batch receive();
+  void send(const Address& to, ByteView datagram);
+
+ private:
+  explicit RtcpPort(std::unique_ptr<UdpSocket> socket) : socket_(std::move(socket)) {}
+
+  std::unique_ptr<UdpSocket> socket_;
+  Instant read_at_ = kLongAgo;
 };
 
 class RtpCamera final : public LiveCamera {
@@ -31,6 +50,7 @@ class RtpCamera final : public LiveCamera {
   std::shared_ptr<CameraMemory> memory_;
   media::RtpDecoder decoder_;
   Instant heard_;
+  Instant report_at_;
 };
 
 }  // namespace sidelink::node

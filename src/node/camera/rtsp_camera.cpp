@@ -1,5 +1,7 @@
 #include "node/camera/rtsp_camera.h"
 
+#include <absl/strings/match.h>
+
 #include "base/number.h"
 #include "node/camera/rtp_camera.h"
 #include "node/camera/rtsp_connection.h"
@@ -13,6 +15,9 @@ constexpr int kOk = 200;
 constexpr int kRedirectsMax = 3;
 constexpr int kPortTries = 64;
 constexpr Duration kTimeoutDefault = 60s;
+// Cameras lock an address out after a few bad logins, so each refusal doubles the wait before the next.
+constexpr Duration kLoginWaitFirst = 10s;
+constexpr Duration kLoginWaitMax = 10min;
 
 Result<RtspMessage> expect_ok(const Result<RtspMessage>& answer, std::string_view method) {
   if (!answer || answer->status == kOk) return answer;
@@ -24,30 +29,37 @@ uint16_t first_of(const std::string& range) {
   return parse_number<uint16_t>(range.substr(0, range.find('-'))).value_or(0);
 }
 
+std::string session_of(const RtspMessage& answer) {
+  const std::string header = answer.header("session");
+  return header.substr(0, header.find(';'));
+}
+
 class RtspSession final : public RtpTransport {
  public:
   RtspSession(RtspConnection connection, std::string url, bool has_get_parameter)
-      : connection_(std::move(connection)),
-        url_(std::move(url)),
-        keep_alive_(has_get_parameter ? "GET_PARAMETER" : "OPTIONS") {}
+      : connection_(std::move(connection)), url_(std::move(url)), has_get_parameter_(has_get_parameter) {}
 
   // A camera has room for few sessions, and would keep this one until it timed out.
-  ~RtspSession() override { connection_.send_request("TEARDOWN", url_); }
+  ~RtspSession() override {
+    if (!password_refused()) connection_.send_request("TEARDOWN", url_);
+  }
+
+  bool password_refused() const { return connection_.password_refused(); }
 
   Result<> play(const std::string& track) {
     Result<RtspMessage> answer =
         connection_.request("SETUP", track, "Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n");
-    if (answer && answer->status != kOk) answer = set_up_udp(track);
+    if (answer && !password_refused() && !keep_tcp(*answer)) answer = set_up_udp(track);
     if (answer = expect_ok(answer, "SETUP"); !answer) return fail(answer.error());
-    const std::string session = answer->header("session");
     const std::string transport = answer->header("transport");
-    connection_.set_session(session.substr(0, session.find(';')));
+    connection_.set_session(session_of(*answer));
     connection_.set_channel(static_cast<uint8_t>(first_of(parameter_of(transport, "interleaved"))));
     camera_rtcp_ = {connection_.peer().ip,
                     static_cast<uint16_t>(first_of(parameter_of(transport, "server_port")) + 1)};
-    if (const auto seconds = parse_number<uint16_t>(parameter_of(session, "timeout")); seconds > 0)
+    if (const auto seconds = parse_number<uint16_t>(parameter_of(answer->header("session"), "timeout"));
+        seconds > 0)
       timeout_ = *seconds * 1s;
-    keep_alive_at_ = system_now() + timeout_ / 3;
+    keep_alive_at_ = system_now() + timeout_ / 4;
     return expect_ok(connection_.request("PLAY", url_, "Range: npt=0.000-\r\n"), "PLAY").map([](const auto&) {
     });
   }
@@ -56,8 +68,10 @@ class RtspSession final : public RtpTransport {
 
   Result<Batch> receive() override {
     if (const Instant now = system_now(); now >= keep_alive_at_) {
-      keep_alive_at_ = now + timeout_ / 3;
-      if (const Result<> sent = connection_.send_request(keep_alive_, url_); !sent) return fail(sent.error());
+      keep_alive_at_ = now + timeout_ / 4;
+      // Some cameras heed only one of the two, whatever they list.
+      const char* method = has_get_parameter_ && ++keep_alives_ % 2 == 1 ? "GET_PARAMETER" : "OPTIONS";
+      if (const Result<> sent = connection_.send_request(method, url_); !sent) return fail(sent.error());
     }
     Result<Batch> interleaved = connection_.receive();
     return interleaved && rtp_ ? rtp_->receive() : interleaved;
@@ -67,19 +81,34 @@ class RtspSession final : public RtpTransport {
     if (!rtp_)
       return static_cast<void>(connection_.send_rtcp(datagram));  // receive() tells of a broken connection
     rtcp_->send(camera_rtcp_, datagram);
-    rtcp_->flush();
   }
 
+  Batch receive_rtcp() override { return rtcp_ ? rtcp_->receive() : Batch{}; }
+  bool wants_reports() const override { return true; }
   PortCounters counters() const override { return rtp_ ? rtp_->counters() : PortCounters{}; }
 
  private:
-  // RTP has an even port, and RTCP the next. What comes to that one is not needed.
+  // A camera that has only UDP may say so by agreeing, and naming UDP. That session is of no use.
+  bool keep_tcp(const RtspMessage& answer) {
+    if (answer.status != kOk) return false;
+    const std::string transport = answer.header("transport");
+    if (transport.empty() || absl::StrContains(transport, "/TCP") ||
+        !parameter_of(transport, "interleaved").empty())
+      return true;
+    connection_.set_session(session_of(answer));
+    connection_.request("TEARDOWN", url_);  // if it fails, so does the next request
+    connection_.set_session("");
+    return false;
+  }
+
+  // RTP has an even port, and RTCP the next.
   Result<RtspMessage> set_up_udp(const std::string& track) {
     for (int tries = 0; tries < kPortTries; ++tries) {
       auto rtp = UdpSocket::open({});
       if (!rtp) return fail(rtp.error());
       const uint16_t port = (*rtp)->local_address().port;
-      auto rtcp = UdpSocket::open({.bind = {.port = static_cast<uint16_t>(port | 1)}, .buffer_bytes = 4096});
+      if (port % 2 != 0) continue;
+      auto rtcp = RtcpPort::open({.port = port});
       if (!rtcp) continue;
       rtp_ = std::move(*rtp);
       rtcp_ = std::move(*rtcp);
@@ -91,21 +120,28 @@ class RtspSession final : public RtpTransport {
 
   RtspConnection connection_;
   std::string url_;
-  std::string_view keep_alive_;
+  bool has_get_parameter_;
+  uint32_t keep_alives_ = 0;
   Duration timeout_ = kTimeoutDefault;
   Instant keep_alive_at_ = kNever;
   std::unique_ptr<UdpSocket> rtp_;
-  std::unique_ptr<UdpSocket> rtcp_;
+  std::optional<RtcpPort> rtcp_;
   Address camera_rtcp_;
 };
+
+void put_off_login(CameraMemory& memory) {
+  const int doublings = std::min(memory.refusals++, 10);
+  memory.login_at = system_now() + std::min(kLoginWaitFirst * (1 << doublings), kLoginWaitMax);
+}
 
 Result<std::unique_ptr<LiveCamera>> open_at(const RtspAddress& address, const CameraSettings& settings,
                                             int redirects) {
   Result<RtspConnection> connection = RtspConnection::open(address, settings.stop);
   if (!connection) return fail(connection.error());
   const Result<RtspMessage> options = connection->request("OPTIONS", address.url);
-  if (!options) return fail(options.error());
-  Result<RtspMessage> answer = connection->request("DESCRIBE", address.url, "Accept: application/sdp\r\n");
+  Result<RtspMessage> answer =
+      options ? connection->request("DESCRIBE", address.url, "Accept: application/sdp\r\n") : options;
+  if (connection->password_refused()) put_off_login(*settings.memory);
   if (answer && answer->status / 100 == 3 && redirects < kRedirectsMax) {
     Result<RtspAddress> moved = parse_rtsp_address(answer->header("location"));
     if (!moved) return fail(moved.error());
@@ -116,14 +152,17 @@ Result<std::unique_ptr<LiveCamera>> open_at(const RtspAddress& address, const Ca
   if (answer = expect_ok(answer, "DESCRIBE"); !answer) return fail(answer.error());
   const Result<media::VideoDescription> video = media::parse_sdp(answer->body);
   if (!video) return fail("the camera's SDP, line {}", video.error().message);
+  if (const Result<> fresh = media::check_sender(*video); !fresh) return fail(fresh.error());
 
   std::string base = answer->header("content-base");
-  if (base.empty()) base = address.url;
+  base = resolve_base(address.url, base.empty() ? answer->header("content-location") : base);
   if (video->session_control.starts_with("rtsp://")) base = video->session_control;
   const bool has_get_parameter = options->header("public").find("GET_PARAMETER") != std::string::npos;
   const auto session = std::make_shared<RtspSession>(std::move(*connection), base, has_get_parameter);
-  if (const Result<> playing = session->play(join_url(base, video->control)); !playing)
-    return fail(playing.error());
+  const Result<> playing = session->play(join_url(base, video->control));
+  if (session->password_refused()) put_off_login(*settings.memory);
+  if (!playing) return fail(playing.error());
+  settings.memory->refusals = 0;
   return std::make_unique<RtpCamera>(session, *video, settings);
 }
 
@@ -131,6 +170,9 @@ Result<std::unique_ptr<LiveCamera>> open_at(const RtspAddress& address, const Ca
 
 Result<std::unique_ptr<LiveCamera>> open_rtsp_camera(const std::string& address,
                                                      const CameraSettings& settings) {
+  if (const Duration wait = settings.memory->login_at - system_now(); wait > 0us)
+    return fail("the camera refused the user or password, so it is not asked again for {:.0f} s",
+                to_seconds(wait));
   return parse_rtsp_address(address).and_then(
       [&](const RtspAddress& parsed) { return open_at(parsed, settings, 0); });
 }

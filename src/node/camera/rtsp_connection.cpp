@@ -17,6 +17,17 @@ namespace {
 constexpr Duration kPatience = 5s;
 constexpr int kUnauthorised = 401;
 constexpr size_t kFramingBytes = 4;  // a dollar sign, the channel and the length
+constexpr int kForbidden = 403;
+
+// Whether these bytes start as an interleaved packet does, or might once more have come. A dollar sign alone
+// is not enough, since some cameras leave rubbish between their packets.
+bool may_begin_packet(ByteView bytes, uint8_t channel) {
+  const int channel_max = std::max(channel + 1, 15);
+  constexpr uint8_t kRtpVersion = 2;
+  if (bytes[0] != '$') return false;
+  return bytes.size() <= kFramingBytes ||
+         (bytes[1] <= channel_max && bytes[kFramingBytes] >> 6 == kRtpVersion);
+}
 
 void switch_on(int socket, int level, int option) {
   const int on = 1;
@@ -68,6 +79,7 @@ Result<RtspMessage> RtspConnection::request(std::string_view method, const std::
         return parse(true);
       });
     if (!done) return fail(done.error());
+    password_refused_ = answer_->status == kForbidden || (answer_->status == kUnauthorised && again);
     if (answer_->status != kUnauthorised) return *answer_;
     if (address_.user.empty())
       return fail("the camera answers 401: give its user and password in the address");
@@ -128,19 +140,23 @@ Result<> RtspConnection::parse(bool up_to_answer) {
   arrivals_.clear();
   while (begin_ < end_ && !(up_to_answer && answer_)) {
     const ByteView rest = ByteView(buffer_).subspan(begin_, end_ - begin_);
-    if (rest[0] == '\r' || rest[0] == '\n' || rest[0] == 0) {
-      ++begin_;  // after a body whose length was given short
-      continue;
-    }
-    if (ByteReader in(rest); in.get<uint8_t>() == '$') {
-      const auto channel = in.get<uint8_t>();
+    if (may_begin_packet(rest, channel_)) {
+      // Only one track is set up, so the channel does not matter, and some cameras name the wrong one.
+      ByteReader in(rest);
+      in.get<uint16_t>();
       const ByteView packet = in.get_bytes(in.get<uint16_t>());
       if (!in.ok()) break;
-      if (channel == channel_) arrivals_.push_back({peer_, arrived_, packet});
+      arrivals_.push_back({peer_, arrived_, packet});
       begin_ += kFramingBytes + packet.size();
       continue;
     }
-    const auto message = parse_rtsp_message({reinterpret_cast<const char*>(rest.data()), rest.size()});
+    // Until a camera has answered once, anything else shows that it does not speak RTSP.
+    const std::string_view text(reinterpret_cast<const char*>(rest.data()), rest.size());
+    if (!may_begin_message(text) && (sequence_ > 1 || rest[0] <= ' ')) {
+      ++begin_;
+      continue;
+    }
+    const auto message = parse_rtsp_message(text);
     if (!message) return fail(message.error());
     if (!*message) break;
     begin_ += (*message)->size;

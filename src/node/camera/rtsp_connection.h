@@ -17,6 +17,7 @@ class RtspConnection {
   const Address& peer() const { return peer_; }
   void set_session(std::string id) { session_ = std::move(id); }
   void set_channel(uint8_t channel) { channel_ = channel; }
+  bool password_refused() const { return password_refused_; }
 
   // Waits for the answer, and gives the password if that is asked for. Each of `headers` ends in CRLF.
   Result<RtspMessage> request(std::string_view method, const std::string& url, std::string_view headers = "");
@@ -24,7 +25,7 @@ class RtspConnection {
   // These three do not wait.
   Result<> send_request(std::string_view method, const std::string& url, std::string_view headers = "");
   Result<> send_rtcp(ByteView datagram);
-  Result<Batch> receive();  // the RTP packets that have come
+  Result<Batch> receive();  // the RTP and RTCP packets that have come
 
  private:
   RtspConnection(RtspAddress address, std::stop_token stop)
@@ -43,6 +44,7 @@ class RtspConnection {
   uint32_t sequence_ = 0;
   std::optional<RtspMessage> refusal_;  // the last that asked for a password
   uint32_t authorised_ = 0;
+  bool password_refused_ = false;
 
   Bytes buffer_ = Bytes(4 * RtspMessage::kBytesMax);
   size_t begin_ = 0;  // of what is not yet parsed

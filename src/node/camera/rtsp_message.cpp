@@ -12,6 +12,15 @@
 namespace sidelink::node {
 namespace {
 
+constexpr std::string_view kScheme = "rtsp://";
+
+bool is_absolute(const std::string& url) { return absl::StartsWithIgnoreCase(url, kScheme.data()); }
+
+// The part of a whole address before its path.
+std::string origin_of(const std::string& url) {
+  return url.substr(0, url.find_first_of("/?", kScheme.size()));
+}
+
 std::string percent_decoded(const std::string& text) {
   std::string plain;
   for (size_t i = 0; i < text.size(); ++i) {
@@ -56,9 +65,7 @@ std::optional<std::string> answer_digest(const std::string& challenge, const Rts
 }  // namespace
 
 Result<RtspAddress> parse_rtsp_address(const std::string& text) {
-  constexpr std::string_view kScheme = "rtsp://";
-  if (!absl::StartsWithIgnoreCase(text, kScheme.data()))
-    return fail("an address must start with {}", kScheme);
+  if (!is_absolute(text)) return fail("an address must start with {}", kScheme);
   std::string rest = text.substr(kScheme.size());
   RtspAddress address{.port = "554"};
   if (const size_t at = rest.rfind('@', rest.find('/')); at != std::string::npos) {
@@ -83,16 +90,34 @@ Result<RtspAddress> parse_rtsp_address(const std::string& text) {
   return address;
 }
 
+std::string resolve_base(const std::string& url, const std::string& base) {
+  if (base.empty()) return url;
+  if (is_absolute(base)) return base;
+  return (base.starts_with('/') ? origin_of(url) : std::string(kScheme)) + base;
+}
+
+// Cameras expect a control to be appended, query and all, and not resolved as a web link would be. One that
+// starts with a slash may give the whole path, or only the part to append.
 std::string join_url(const std::string& base, const std::string& control) {
   if (control.empty() || control == "*") return base;
-  if (absl::StartsWithIgnoreCase(control, "rtsp://")) return control;
-  return base + (base.ends_with('/') ? "" : "/") + control;
+  if (is_absolute(control)) return control;
+  const std::string stem = base.ends_with('/') ? base : base + "/";
+  if (!control.starts_with('/')) return stem + control;
+  const std::string from_root = origin_of(base) + control;
+  return from_root.starts_with(stem) ? from_root : stem + control.substr(1);
 }
 
 std::string RtspMessage::header(std::string_view name) const {
   for (const auto& [key, value] : headers)
     if (key == name) return value;
   return "";
+}
+
+bool may_begin_message(std::string_view text) {
+  constexpr std::array<std::string_view, 7> kStarts{
+      "RTSP/1.", "OPTIONS ", "GET_PARAMETER ", "SET_PARAMETER ", "ANNOUNCE ", "REDIRECT ", "TEARDOWN "};
+  return std::ranges::any_of(
+      kStarts, [text](std::string_view start) { return text.starts_with(start) || start.starts_with(text); });
 }
 
 Result<std::optional<RtspMessage>> parse_rtsp_message(std::string_view text) {

@@ -18,6 +18,8 @@ struct RtspAddress {
 };
 Result<RtspAddress> parse_rtsp_address(const std::string& text);
 
+// What a Content-Base header means as a whole address, in answer to a request for `url`.
+std::string resolve_base(const std::string& url, const std::string& base);
 // Where an SDP's control attribute points.
 std::string join_url(const std::string& base, const std::string& control);
 
@@ -32,6 +34,8 @@ struct RtspMessage {
 
   std::string header(std::string_view name) const;
 };
+// Whether `text` starts as a message does, or might once more of it has come.
+bool may_begin_message(std::string_view text);
 // The message that `text` starts with, or none if more must come.
 Result<std::optional<RtspMessage>> parse_rtsp_message(std::string_view text);
 

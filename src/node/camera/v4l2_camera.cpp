@@ -32,7 +32,7 @@ class V4l2Camera final : public LiveCamera {
   Result<Reading> read() override {
     const Busy busy("reading the camera");
     Reading reading;
-    if (!wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax)) return silence();
+    if (!await_buffer()) return silence();
     for (int skipped = 0;; ++skipped) {
       const Instant asked = system_now();
       const Result<std::optional<V4l2Buffer>> next = device_->dequeue();
@@ -41,12 +41,15 @@ class V4l2Camera final : public LiveCamera {
       const V4l2Buffer& buffer = **next;
       heard_ = system_now();
       // A driver that made us wait has nothing newer, whatever poll says.
-      const bool queued_up =
-          heard_ - asked < 1ms && heard_ - buffer.stamp > from_seconds(0.5 / settings_.format.fps);
+      if (heard_ - asked >= 1ms) empty_at_ = heard_;
+      // A buffer without a timestamp may have been filled at any time since the queue was last seen empty.
+      const Instant stamp = buffer.stamp.value_or(empty_at_);
+      const bool queued_up = empty_at_ != heard_ && heard_ - stamp > from_seconds(0.5 / settings_.format.fps);
       const bool superseded =
           queued_up && skipped < kSkippedMax && wait_for(device_->descriptor(), POLLIN, heard_);
+      if (!superseded) empty_at_ = heard_;
       if (nal_ || !superseded) {
-        const Result<std::optional<media::TimedPicture>> picture = convert(buffer);
+        const Result<std::optional<media::TimedPicture>> picture = convert(buffer, stamp);
         reading.picture = picture.value_or(std::nullopt);
         if (!picture) reading.problem = picture.error().message;
       }
@@ -61,13 +64,20 @@ class V4l2Camera final : public LiveCamera {
     return format == V4L2_PIX_FMT_MJPEG || format == V4L2_PIX_FMT_JPEG;
   }
 
+  bool await_buffer() {
+    if (wait_for(device_->descriptor(), POLLIN, kLongAgo)) return true;
+    const bool came = wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax);
+    empty_at_ = system_now();
+    return came;
+  }
+
   Result<Reading> silence() const {
     if (system_now() - heard_ < kSilenceMax) return Reading{};
     return fail("the driver has given no picture for {} s", to_seconds(kSilenceMax));
   }
 
-  Result<std::optional<media::TimedPicture>> convert(const V4l2Buffer& buffer) {
-    const Instant capture = buffer.stamp - settings_.timing.delay_min;
+  Result<std::optional<media::TimedPicture>> convert(const V4l2Buffer& buffer, Instant stamp) {
+    const Instant capture = stamp - settings_.timing.delay_min;
     if (nal_ && (buffer.damaged || buffer.sequence > sequence_ + 1)) nal_->note_loss();
     sequence_ = buffer.sequence;
     if (buffer.damaged) return fail("withheld a picture that the driver flagged as damaged");
@@ -79,16 +89,19 @@ class V4l2Camera final : public LiveCamera {
     Result<media::RawPicture> raw = lay_out(device_->mode(), buffer.memory, scratch_);
     if (!raw) return fail(raw.error());
     raw->signal = device_->signal();
-    if (raw->planes[0].samples == scratch_.data()) raw->signal.full_range = false;
+    if (raw->planes[0].samples == scratch_.data())
+      raw->signal = {raw->signal.pixel_aspect};  // we made it from RGB
     return fitter_.fit(*raw).map(timed);
   }
 
   Result<std::optional<media::TimedPicture>> decode_units(ByteView frame, Instant capture) {
+    const Duration span = capture - std::exchange(capture_last_, capture);
+    const media::FrameTime time{capture, spacing_.skipped_in(span)};
+    if (span < kSilenceMax) spacing_.add(span);
     const std::vector<ByteView> units = media::h264::split_units(frame);
     Result<> outcome;
     for (const ByteView& unit : units)
-      if (Result<> pushed = nal_->push(unit, &unit == &units.back(), [capture](bool) { return capture; });
-          !pushed)
+      if (Result<> pushed = nal_->push(unit, &unit == &units.back(), [time](bool) { return time; }); !pushed)
         outcome = std::move(pushed);
     return outcome.map([this] { return nal_->take(); });
   }
@@ -100,6 +113,9 @@ class V4l2Camera final : public LiveCamera {
   std::optional<media::NalDecoder> nal_;  // it must be given every frame
   Bytes scratch_;
   uint32_t sequence_ = 0;
+  media::FrameSpacing spacing_;
+  Instant capture_last_ = kLongAgo;
+  Instant empty_at_ = system_now();
   Instant heard_ = system_now() + kStartAllowance;
 };
 

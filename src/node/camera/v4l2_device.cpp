@@ -37,7 +37,7 @@ struct BufferQuery {
 };
 
 // Drivers should stamp with the monotonic clock and flag that, but some use another clock, or none.
-Instant to_system(const timeval& stamp) {
+std::optional<Instant> to_system(const timeval& stamp) {
   const Instant now = system_now();
   for (const clockid_t clock : {CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_REALTIME}) {
     timespec reading{};
@@ -47,7 +47,16 @@ Instant to_system(const timeval& stamp) {
         seconds(reading.tv_sec, 1e-9 * reading.tv_nsec) - seconds(stamp.tv_sec, 1e-6 * stamp.tv_usec);
     if (stamp.tv_sec != 0 && age_s >= 0 && age_s < to_seconds(kStampAgeMax)) return now - from_seconds(age_s);
   }
-  return now;
+  return std::nullopt;
+}
+
+template <typename Format>
+media::ColourMatrix matrix_of(const Format& format) {
+  const uint32_t encoding = format.ycbcr_enc == V4L2_YCBCR_ENC_DEFAULT
+                                ? static_cast<uint32_t>(V4L2_MAP_YCBCR_ENC_DEFAULT(format.colorspace))
+                                : format.ycbcr_enc;
+  if (encoding == V4L2_YCBCR_ENC_709 || encoding == V4L2_YCBCR_ENC_XV709) return media::ColourMatrix::kBt709;
+  return encoding == V4L2_YCBCR_ENC_BT2020 ? media::ColourMatrix::kBt2020 : media::ColourMatrix::kBt601;
 }
 
 int within(int wanted, uint32_t least, uint32_t most, uint32_t step) {
@@ -162,6 +171,7 @@ Result<> V4l2Device::set_mode(const V4l2Mode& mode) {
   const auto answer = [this](const auto& pix) {
     mode_ = {pix.pixelformat, static_cast<int>(std::min(pix.width, kSideMax)),
              static_cast<int>(std::min(pix.height, kSideMax))};
+    signal_.matrix = matrix_of(pix);
     signal_.full_range =
         pix.quantization == V4L2_QUANTIZATION_FULL_RANGE ||
         (pix.quantization == V4L2_QUANTIZATION_DEFAULT && pix.colorspace == V4L2_COLORSPACE_JPEG);
@@ -220,7 +230,10 @@ Result<std::optional<V4l2Buffer>> V4l2Device::dequeue() {
     return fail("{}", errno == ENODEV ? "the camera was unplugged" : last_error());
   }
   if (filled.index >= buffers_.size()) return fail("the driver filled a buffer that it never gave");
-  V4l2Buffer buffer{filled.index, filled.sequence, to_system(filled.timestamp),
+  // Some drivers give every buffer the time at which they were started.
+  const std::pair<int64_t, int64_t> stamp{filled.timestamp.tv_sec, filled.timestamp.tv_usec};
+  const bool frozen = std::exchange(stamp_last_, stamp) == stamp;
+  V4l2Buffer buffer{filled.index, filled.sequence, frozen ? std::nullopt : to_system(filled.timestamp),
                     (filled.flags & V4L2_BUF_FLAG_ERROR) != 0};
   for (size_t i = 0; i < strides_.size(); ++i) {
     const v4l2_plane plane = query.plane(i);

@@ -13,7 +13,7 @@ namespace sidelink::node {
 struct V4l2Buffer {
   uint32_t index = 0;
   uint32_t sequence = 0;
-  Instant stamp;  // the driver's, on the system clock
+  std::optional<Instant> stamp;  // the driver's, on the system clock; none if it is of no use
   bool damaged = false;
   std::vector<V4l2Memory> memory;
 };
@@ -46,6 +46,7 @@ class V4l2Device {
   uint32_t type_ = 0;
   V4l2Mode mode_;
   media::VideoSignal signal_;
+  std::pair<int64_t, int64_t> stamp_last_;
   std::vector<int> strides_;
   std::vector<std::vector<std::span<uint8_t>>> buffers_;
 };

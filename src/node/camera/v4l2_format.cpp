@@ -5,6 +5,8 @@
 
 #include <cmath>
 
+#include "media/decoding/slice_decoder.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -117,7 +119,9 @@ media::RawPicture convert_rgb(const Format& format, const media::RawPlane& from,
 
 }  // namespace
 
-bool is_readable(uint32_t pixel_format) { return find_format(pixel_format) != nullptr; }
+bool is_readable(uint32_t pixel_format) {
+  return find_format(pixel_format) != nullptr && (pixel_format != V4L2_PIX_FMT_HEVC || media::decodes_h265());
+}
 
 std::string name_of_format(uint32_t pixel_format) {
   std::string name;

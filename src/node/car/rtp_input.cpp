@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "media/rtp/recognition.h"
 #include "media/rtp/rtp_input.h"
 #include "node/camera/rtp_camera.h"
 #include "node/car/thread_feed.h"
@@ -16,11 +17,24 @@ using media::CameraCodec;
 constexpr size_t kSdpBytesMax = 1 << 16;
 constexpr Duration kSilence = 1s;
 
+// An encoder sends its reports to the port after an even one, unless it listens there itself.
+std::optional<RtcpPort> open_report_port(const Address& rtp, const std::optional<Address>& encoder_rtcp) {
+  if (rtp.port % 2 != 0 || (encoder_rtcp && encoder_rtcp->port == rtp.port + 1)) return std::nullopt;
+  Result<RtcpPort> port = RtcpPort::open(rtp);
+  if (port) return std::move(*port);
+  spdlog::warn("the camera's RTCP reports cannot be heard: {}", port.error().message);
+  return std::nullopt;
+}
+
 // The socket that the encoder sends to. It stops giving packets when they turn out to be of another codec.
 class RtpPort final : public RtpTransport {
  public:
   RtpPort(Feed& feed, std::unique_ptr<UdpSocket> socket, std::optional<Address> rtcp, CameraCodec codec)
-      : feed_(feed), socket_(std::move(socket)), rtcp_(rtcp), codec_(codec) {}
+      : feed_(feed),
+        socket_(std::move(socket)),
+        reports_(open_report_port(socket_->local_address(), rtcp)),
+        rtcp_(rtcp),
+        codec_(codec) {}
 
   int descriptor() const override { return socket_->descriptor(); }
   CameraCodec codec() const { return codec_; }
@@ -32,13 +46,21 @@ class RtpPort final : public RtpTransport {
     const Batch batch = socket_->receive();
     feed_.set_counters(socket_->counters());
     for (size_t i = 0; i < batch.arrivals.size(); ++i) {
-      encoder_ = batch.arrivals[i].from;
+      const Arrival& arrival = batch.arrivals[i];
+      if (media::is_rtcp(arrival.bytes)) continue;
       heard_ = now;
-      const std::optional<CameraCodec> seen = media::recognise_codec(batch.arrivals[i].bytes);
-      if (seen == codec_) codec_seen_ = now;
+      const std::optional<CameraCodec> seen = media::recognise_codec(arrival.bytes);
+      // Sound may come to this port too, and may look like video but for the start of a key frame.
+      const std::optional<media::RtpPacket> packet = media::parse_rtp(arrival.bytes);
+      const bool key = seen && media::begins_key_frame(*seen, packet->payload);
+      if (key && seen == codec_) video_ssrc_ = packet->ssrc;
+      const bool video = packet && packet->ssrc == video_ssrc_;
+      if (video || now - codec_seen_ > kCaptureGapMax) encoder_ = arrival.from;
+      if (video && seen == codec_) codec_seen_ = now;
       // MPEG-4 is known only from an SDP, and its packets may look like anything.
-      if (!seen || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
+      if (!key || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
       codec_ = *seen;
+      video_ssrc_ = packet->ssrc;
       codec_seen_ = now;
       keep(batch.arrivals.subspan(i));
       return fail("the camera has changed to {}", name_of(codec_));
@@ -47,6 +69,8 @@ class RtpPort final : public RtpTransport {
       feed_.note_problem(fmt::format("no RTP is arriving at {}", to_string(socket_->local_address())));
     return batch;
   }
+
+  Batch receive_rtcp() override { return reports_ ? reports_->receive() : Batch{}; }
 
   // By custom, an encoder hears RTCP on the port after the one that it sends from.
   void send_rtcp(ByteView datagram) override {
@@ -65,9 +89,11 @@ class RtpPort final : public RtpTransport {
 
   Feed& feed_;
   std::unique_ptr<UdpSocket> socket_;
+  std::optional<RtcpPort> reports_;
   std::optional<Address> rtcp_;
   CameraCodec codec_;
   Instant codec_seen_ = kLongAgo;
+  std::optional<uint32_t> video_ssrc_;  // of the last key frame
   Address encoder_;
   Instant heard_ = system_now();
   bool changed_ = false;
@@ -78,12 +104,13 @@ class RtpPort final : public RtpTransport {
 // Has the port for as long as it lives.
 class PassThrough {
  public:
-  PassThrough(EventLoop& loop, CarProcess& car, Feed& feed, RtpPort& port, media::RtpInputSettings settings)
+  PassThrough(EventLoop& loop, CarProcess& car, Feed& feed, RtpPort& port,
+              const media::RtpInputSettings& settings)
       : loop_(loop),
         car_(car),
         feed_(feed),
         port_(port),
-        input_(std::move(settings)),
+        input_(settings),
         stream_(loop, car, feed, input_.info()) {
     ask(loop_, [this] {
       task_.emplace(loop_, [this] { return cycle(); }).watch(port_.descriptor());
@@ -106,16 +133,26 @@ class PassThrough {
 
  private:
   Instant cycle() {
-    const Instant now = system_now();
+    Instant now = system_now();
     const Result<Batch> batch = port_.receive();
     if (!batch) return end();
-    for (const Arrival& arrival : batch->arrivals) input_.on_datagram(arrival.bytes, arrival.at);
+    for (const Arrival& arrival : batch->arrivals) {
+      input_.on_datagram(arrival.bytes, arrival.at);
+      now = std::max(now, arrival.at);
+    }
+    send_frames();
     if (batch->drained) input_.tick(now);
-    for (const SourceFrame& frame : input_.take_frames())
-      if (const Result<> sent = stream_.send_on_loop(frame); !sent) feed_.note_problem(sent.error().message);
+    send_frames();
+    for (const Arrival& arrival : port_.receive_rtcp().arrivals)
+      if (media::is_rtcp(arrival.bytes)) input_.on_datagram(arrival.bytes, arrival.at);
     ask_for_key(now);
     for (std::string& problem : input_.take_problems()) feed_.note_problem(std::move(problem));
     return batch->drained ? std::min(input_.next_wakeup(), now + kSilence / 2) : kLongAgo;
+  }
+
+  void send_frames() {
+    for (const SourceFrame& frame : input_.take_frames())
+      if (const Result<> sent = stream_.send_on_loop(frame); !sent) feed_.note_problem(sent.error().message);
   }
 
   Instant end() {
@@ -151,7 +188,7 @@ struct RtpStep {
     if (video.codec != CameraCodec::kH264 || config.reencode) return decode(video);
     const media::RtpInputSettings settings{
         .timing = config.timing,
-        .parameter_sets = video.parameter_sets,
+        .video = video,
         .floor_bytes_per_s = config.encoder.floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
     PassThrough(loop, car, feed, *port, settings).wait(feed.settings().stop);
@@ -193,6 +230,7 @@ Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, c
   const VideoConfig& video = config.video;
   const Result<media::VideoDescription> described = read_sdp(video.sdp);
   if (!described) return fail(described.error());
+  if (const Result<> fresh = media::check_sender(*described); !fresh) return fail(fresh.error());
   auto socket = UdpSocket::open({.bind = *video.rtp});
   if (!socket) return fail("the RTP input: {}", socket.error().message);
   auto feed = std::make_unique<ThreadFeed>(config);

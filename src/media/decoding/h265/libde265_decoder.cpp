@@ -11,10 +11,24 @@ namespace {
 
 constexpr uint64_t kUnwritten = 0x9b17'e243'd86c'05fa;
 constexpr int kBlockSide = 16;  // a slice is whole blocks of at least this size
-constexpr int kSideMax = 8192;
 constexpr int kAlignment = 64;
 constexpr int kStepsMax = 8;
 constexpr int kReorderedMax = 16;
+
+int planes_of(const de265_image* image) {
+  return de265_get_chroma_format(image) == de265_chroma_mono ? 1 : Picture::kPlanes;
+}
+
+int sample_bytes(int bits) { return bits > 8 ? 2 : 1; }
+
+// Calls `visit` with where each block's first sample is, from the bottom row up, for as long as it says to.
+template <typename Visit>
+bool each_block(const RawPlane& luma, Visit visit) {
+  for (int y = (luma.height - 1) / kBlockSide * kBlockSide; y >= 0; y -= kBlockSide)
+    for (int x = 0; x < luma.width; x += kBlockSide)
+      if (!visit(y * luma.stride + x * sample_bytes(luma.bits))) return false;
+  return true;
+}
 
 class Libde265Decoder final : public SliceDecoder {
  public:
@@ -42,9 +56,12 @@ class Libde265Decoder final : public SliceDecoder {
     ++held_;
     while (const de265_image* image = de265_peek_next_picture(decoder_)) {
       RawPicture raw{.signal = signal_};
-      for (int i = 0; RawPlane & plane : raw.planes) {
-        plane = {.width = de265_get_image_width(image, i), .height = de265_get_image_height(image, i)};
-        plane.samples = de265_get_image_plane(image, i++, &plane.stride);
+      for (int i = 0; i < planes_of(image); ++i) {
+        RawPlane& plane = raw.planes[i];
+        plane = {.width = de265_get_image_width(image, i),
+                 .height = de265_get_image_height(image, i),
+                 .bits = de265_get_bits_per_pixel(image, i)};
+        plane.samples = de265_get_image_plane(image, i, &plane.stride);
       }
       const Result<const Picture*> picture = fitter_.fit(raw);
       if (!picture) return fail(picture.error());
@@ -77,31 +94,35 @@ class Libde265Decoder final : public SliceDecoder {
   }
 
   bool all_written() const {
-    for (int y = (luma_.height - 1) / kBlockSide * kBlockSide; y >= 0; y -= kBlockSide)
-      for (int x = 0; x < luma_.width; x += kBlockSide)
-        if (std::memcmp(luma_.samples + y * luma_.stride + x, &kUnwritten, sizeof kUnwritten) == 0)
-          return false;
-    return true;
+    return each_block(luma_, [this](int at) {
+      return std::memcmp(luma_.samples + at, &kUnwritten, sizeof kUnwritten) != 0;
+    });
   }
 
   static int allocate(de265_decoder_context*, de265_image_spec* spec, de265_image* image, void* self) {
-    if (std::max(spec->width, spec->height) > kSideMax ||
-        de265_get_chroma_format(image) != de265_chroma_420 || de265_get_bits_per_pixel(image, 0) != 8 ||
-        de265_get_bits_per_pixel(image, 1) != 8)
-      return 0;
-    const int stride = (spec->width / kAlignment + 2) * kAlignment;
-    const size_t area = static_cast<size_t>(stride) * (spec->height + 2);
-    auto* memory = static_cast<uint8_t*>(std::aligned_alloc(kAlignment, 2 * area));
+    if (!check_coded_size(spec->width, spec->height)) return 0;
+    const de265_chroma chroma = de265_get_chroma_format(image);
+    std::array<int, Picture::kPlanes> strides{};
+    std::array<size_t, Picture::kPlanes + 1> starts{};
+    for (int i = 0; i < Picture::kPlanes; ++i) {
+      const int width = spec->width / (i > 0 && chroma != de265_chroma_444 ? 2 : 1);
+      const int height = spec->height / (i > 0 && chroma <= de265_chroma_420 ? 2 : 1);
+      strides[i] = (width / kAlignment + 2) * kAlignment * sample_bytes(de265_get_bits_per_pixel(image, i));
+      starts[i + 1] = starts[i] + static_cast<size_t>(strides[i]) * (height + 2);
+    }
+    auto* memory = static_cast<uint8_t*>(std::aligned_alloc(kAlignment, starts.back()));
     if (memory == nullptr) return 0;
-    de265_set_image_plane(image, 0, memory, stride, memory);
-    de265_set_image_plane(image, 1, memory + area, stride / 2, nullptr);
-    de265_set_image_plane(image, 2, memory + area * 3 / 2, stride / 2, nullptr);
-    for (int y = 0; y < spec->height; y += kBlockSide)
-      for (int x = 0; x < spec->width; x += kBlockSide)
-        std::memcpy(memory + y * stride + x, &kUnwritten, sizeof kUnwritten);
+    for (int i = 0; i < Picture::kPlanes; ++i)
+      de265_set_image_plane(image, i, memory + starts[i], strides[i], i == 0 ? memory : nullptr);
+    const RawPlane made{.samples = memory,
+                        .stride = strides[0],
+                        .width = spec->width,
+                        .height = spec->height,
+                        .bits = de265_get_bits_per_pixel(image, 0)};
+    each_block(made, [memory](int at) { return std::memcpy(memory + at, &kUnwritten, sizeof kUnwritten); });
     // It may go on to make up a missing reference, which is not the picture that it decodes.
     RawPlane& luma = static_cast<Libde265Decoder*>(self)->luma_;
-    if (luma.samples == nullptr) luma = {memory, stride, spec->width, spec->height};
+    if (luma.samples == nullptr) luma = made;
     return 1;
   }
 
@@ -122,7 +143,9 @@ class Libde265Decoder final : public SliceDecoder {
 
 }  // namespace
 
-std::unique_ptr<SliceDecoder> make_libde265_decoder(const VideoSignal& signal, PictureSize most) {
+bool decodes_h265() { return true; }
+
+Result<std::unique_ptr<SliceDecoder>> make_h265_decoder(const VideoSignal& signal, PictureSize most) {
   return std::make_unique<Libde265Decoder>(signal, most);
 }
 

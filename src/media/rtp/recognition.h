@@ -1,0 +1,15 @@
+// Tells video from whatever else may come to a camera's port, and one codec from another, by the bytes alone.
+#pragma once
+
+#include "media/rtp/rtp.h"
+
+namespace sidelink::media {
+
+// The codec, if this datagram is of a kind that only one of them sends. Sound may happen to look like one.
+std::optional<CameraCodec> recognise_codec(ByteView datagram);
+
+// Whether this payload holds the start of a key frame, or of the parameter sets that go before one. It checks
+// enough bits that sound almost never passes.
+bool begins_key_frame(CameraCodec codec, ByteView payload);
+
+}  // namespace sidelink::media

@@ -1,0 +1,58 @@
+#include "media/rtp/sender_reports.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "media/rtp/clock_drift.h"
+
+namespace sidelink::media {
+namespace {
+
+constexpr Duration kRecent = 30s;
+constexpr Duration kTransitError = 20ms;
+constexpr Duration kUnrelated = 30s;  // a report so far from the frames is not of their clock
+// Timestamps that step by 33 ms for 33.3 slip by 1%. A greater rate is a change of frame rate, which may end
+// at any time.
+constexpr double kSteadyRateMax = 0.025;
+
+Duration wall_between(uint64_t from, uint64_t to) {
+  return from_seconds(std::ldexp(static_cast<double>(static_cast<int64_t>(to - from)), -32));
+}
+
+}  // namespace
+
+void SenderReports::add(const SenderReport& report) {
+  const std::optional<SenderReport> before = std::exchange(last_, report);
+  const Duration excused = std::exchange(excused_, {});
+  if (!before) return;
+  // Our clock would be misled by a report that the network held up, so the camera's own is believed, unless
+  // it has been set forward.
+  const Duration ours = report.arrived - before->arrived;
+  const Duration theirs = wall_between(before->wall, report.wall);
+  const Duration passed = theirs > ours + kTransitError ? ours : theirs;
+  const Duration stamped = clock_.between(before->timestamp, report.timestamp);
+  const Duration slip = passed - stamped;
+  const double rate = to_ms(slip) / to_ms(std::max<Duration>(stamped, 1ms));
+  const bool beyond_drift = rate > ClockDrift::kMax;
+  if (beyond_drift) slip_owed_ += std::max(slip - excused, 0us);
+  const bool steady = std::abs(rate - std::exchange(rate_last_, rate)) <= rate / 4;
+  rate_steady_ = beyond_drift && steady && rate <= kSteadyRateMax ? rate : 0;
+}
+
+Duration SenderReports::take_slip(uint32_t timestamp, Duration passed) {
+  if (!last_) return {};
+  const Duration since_report = clock_.between(last_->timestamp, timestamp);
+  if (since_report < 0us || since_report > kRecent) return {};
+  const Duration steady = from_ms(to_ms(passed) * rate_steady_);
+  excused_ += steady;
+  return steady + std::exchange(slip_owed_, {});
+}
+
+std::optional<Duration> SenderReports::age_of(uint32_t timestamp, Instant at) const {
+  if (!last_ || at - last_->arrived > kRecent) return std::nullopt;
+  const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp);
+  return std::chrono::abs(age) < kUnrelated ? std::optional(age) : std::nullopt;
+}
+
+}  // namespace sidelink::media
