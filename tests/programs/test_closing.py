@@ -97,6 +97,14 @@ class ClosingTest(FleetTest):
         self.assertEqual(len(streams.splitlines()), len(released.splitlines()))
         self.assertEqual(self.sidelink("ledger", "close", "--older-than", "0"), "")
 
+    def test_a_months_close_names_the_days_whose_details_an_earlier_archive_has(self) -> None:
+        self.start_relays()
+        self.sidelink("ledger", "close", "2020-03-05")
+        close = [str(SIDELINK), "ledger", "close", "2020-03"]
+        said = subprocess.run(close, cwd=self.folder, capture_output=True, text=True, check=True).stderr
+        self.assertNotIn("its details are in", said)
+        self.assertIn("look for them in its file: 2020-03-05\n", said)
+
     def test_relays_start_and_serve_without_room_on_their_disks(self) -> None:
         self.start_relays()
         for relay in self.relays:
