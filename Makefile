@@ -13,6 +13,11 @@ ARM64_TESTS := base_tests wire_tests car_tests relay_tests security_tests ledger
 TOO_LONG_TO_EMULATE := LedgerModel.*:ClosingModel.*:LongOutage.*:*ForAnHour*
 EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 
+# The tests that take real time come last, so that no other work stalls them. Each takes at least four of the
+# jobs, so with four they run one at a time, as they must where each cannot have a network of its own.
+run_tests = ctest --preset $(1) -j $(JOBS) -LE realtime; status=$$?; \
+  ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime && exit $$status
+
 .PHONY: all demo test test-arm64 sanitize test-programs lint format package benchmarks bench-peers bench-relay clean help
 .NOTPARALLEL:
 
@@ -26,12 +31,12 @@ demo: all  ## Run three relays and a convoy of four; CLIP=file streams that clip
 test: all $(PROMETHEUS)  ## Run the tests
 	@packages/install test
 	cmake --build --preset release -j $(JOBS)
-	ctest --preset release -j $(JOBS)
+	$(call run_tests,release)
 
 sanitize: build/sanitize/build.ninja $(PROMETHEUS)  ## Run the tests under ASan and UBSan
 	@packages/install build test
 	cmake --build --preset sanitize -j $(JOBS)
-	ctest --preset sanitize -j $(JOBS)
+	$(call run_tests,sanitize)
 
 test-programs: all build/sanitize/build.ninja $(PROMETHEUS)  ## Build what those two need, and run nothing
 	@packages/install test

@@ -11,7 +11,7 @@ for that. The test reads the log after the demo has gone, which is stricter.
 | --- | --- |
 | all real-time tests at once, a few cores each | quickest, but they would share cores with the long model tests, and fail on timing |
 | lint while they run | the same risk |
-| **build and lint first, then both passes at once, each on half of the cores with its own loopback** | chosen; a machine with under 16 cores runs them in turn |
+| **build and lint first, then both passes at once, each on half of the cores with its own loopback** | chosen then, and replaced below; a machine with under 16 cores ran them in turn |
 
 ## Two failures under the sanitizers, both from stalls
 
@@ -27,3 +27,22 @@ Our first guess for the second was chance, since the kernel drops at random. But
 To find the rest of the kind, we ran the real-time tests four or five at a time on a loaded machine, and stopped each one's processes every 2 to 8 s. With stops of
 130 ms, only the recording failed, and it passes now. With stops of 300 ms the sender rightly begins a new stream, and the test expected one trace; it now replays them
 all. The test of roles started apart also fails at 300 ms, by counting the frames that the cameras skipped, and we left it. The check from outside was not among them.
+
+## Real-time tests side by side
+
+**Problem.** `make test` ran its real-time tests one after another. At 8df593e they took 705 s together: 457 s in `tests/programs`, 144 s for the check
+from outside and 104 s for `run`. The other 1,006 tests need 276 s of one core, and the longest takes 17 s. So the time was nearly all waiting.
+
+| option | verdict |
+| --- | --- |
+| shorter runs | it would weaken the tests |
+| all at once, unpinned | `run` and the check from outside both keep to the last cores that they may use, so every test would crowd onto those |
+| CTest's `PROCESSOR_AFFINITY` | it pins a test to as many cores as there are jobs at most, so a plain `ctest` would squeeze a convoy onto one core |
+| real-time tests beside the others | it saves about 20 s, but a simulation on many threads would land on their cores |
+| **the others first; then each real-time test on four cores of its own, in its own network namespace** | chosen |
+
+`tests/isolated.py` hands out the cores through lock files, so the isolation holds however `ctest` is started. Without root it uses a user
+namespace that keeps the user's own id, so that tests which need root still skip. With under eight cores, or no namespaces, the tests run one at a
+time on every core, as before. On 32 cores the check from outside is the longest path, and all the rest fit beside it.
+
+`.ci/run` now runs the two passes in turn, since each fills the machine, and lints while it builds the packages and the sanitized programs.

@@ -1,5 +1,19 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+# Tests that take real time have the label "realtime", and each runs through this command.
+set(isolated ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/isolated.py --locks ${CMAKE_CURRENT_BINARY_DIR}/cores)
+
+# sidelink_python_test(NAME CORES FOLDER modules...): those unittest modules, run from that folder.
+# The tests that need the most cores are also the longest, so they start first.
+function(sidelink_python_test name cores folder)
+  add_test(NAME ${name} WORKING_DIRECTORY ${folder}
+    COMMAND ${isolated} --cores ${cores} ${Python3_EXECUTABLE} -B -m unittest -v ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS realtime PROCESSORS ${cores} COST ${cores} TIMEOUT 300
+    ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
+endfunction()
 
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})

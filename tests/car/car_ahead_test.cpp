@@ -164,9 +164,10 @@ TEST_P(Road, ANearerCarInTheNextLaneIsNotTaken) {
 }
 
 TEST_P(Road, ParkedCarsAreNotTaken) {
-  std::vector<Driver> drivers{{steady(0, 8)}};
-  for (const double parks_at : {150, 250, 350})
-    drivers.push_back({shift(parks_at - 40, parks_at, 0, 8), steady(-3)});
+  const std::vector<Driver> drivers{{steady(0, 8)},
+                                    {shift(110, 150, 0, 8), steady(-3)},
+                                    {shift(210, 250, 0, 8), steady(-3)},
+                                    {shift(310, 350, 0, 8), steady(-3)}};
   EXPECT_THAT(drive(drivers, 50s), IsEmpty());
 }
 

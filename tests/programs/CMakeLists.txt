@@ -1,7 +1,4 @@
 # `sidelink car`, `relay` and `status` as their users run them: real processes, in real time.
-set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-
 foreach(example sender receiver h264_sender h264_receiver)
   add_executable(example_${example} ${PROJECT_SOURCE_DIR}/examples/${example}.cpp)
   target_link_libraries(example_${example} PRIVATE sidelink::sidelink)
@@ -21,10 +18,11 @@ target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
-  add_test(NAME programs.${name} COMMAND Python3::Interpreter -B -m unittest -v ${name}
-    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(programs.${name} PROPERTIES LABELS realtime RUN_SERIAL ON TIMEOUT 300
-    ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
+  set(cores 4)
+  if(name STREQUAL test_demo)
+    set(cores 8)  # It has a browser beside the convoy and the relays.
+  endif()
+  sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
 
 add_library(mock_camera MODULE mock_camera.cpp)
