@@ -36,6 +36,13 @@ struct CarContext {
 
   // Whether the codec takes the scenario's times. Otherwise it takes what it really does.
   bool charges_codec() const { return video.file.empty() || options.virtual_time; }
+  // Hands a picture whose pixels have been checked to whoever looks on, masked as a driver would see it.
+  void publish(CarId sender, FrameNumber number, media::Picture& picture, const Coverage& coverage,
+               bool repaired) const {
+    if (!options.on_picture) return;
+    (void)coverage;
+    options.on_picture(plan.id, sender, number, picture, repaired);
+  }
   Instant clock_now() const { return plan.clock.read(host.now()); }
 };
 

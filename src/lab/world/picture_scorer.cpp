@@ -8,20 +8,19 @@
 namespace sidelink::lab {
 
 record::Scored PictureScorer::score(const record::Captured& frame, const media::Picture& original,
-                                    const media::Picture& decoded) {
+                                    const media::DecodedFrame& decoded) {
   if (view_lost_.size() != original.size()) {
     view_lost_ = media::full_view(nullptr, original.size());
     recent_.clear();
   }
   // A frame that was shown at its deadline is still up at this one's if they were captured less far apart.
-  while (!recent_.empty() && frame.at - recent_.back().first > media::kViewLostAfter) recent_.pop_back();
-  recent_.emplace_front(frame.at, decoded);
+  while (!recent_.empty() && frame.at - recent_.back().capture > media::kViewLostAfter) recent_.pop_back();
+  recent_.push_front({frame.at, *decoded.picture, decoded.window});
 
-  const auto score_of = [&](const media::Picture& shown) {
-    return static_cast<uint32_t>(std::lround(100 * media::psnr_db(original, shown)));
-  };
-  record::Scored scored{frame.at, frame.car, frame.number, score_of(view_lost_)};
-  for (const auto& [capture, picture] : recent_) scored.frames.push_back(score_of(picture));
+  const auto hundredths = [](double db) { return static_cast<uint32_t>(std::lround(100 * db)); };
+  record::Scored scored{frame.at, frame.car, frame.number, hundredths(media::psnr_db(original, view_lost_))};
+  for (const Decoded& shown : recent_)
+    scored.frames.push_back(hundredths(media::psnr_db(original, shown.picture, shown.window)));
   return scored;
 }
 

@@ -1,12 +1,13 @@
 // Scores a camera's picture against everything that a screen could be showing in its place: its own frame,
 // those before it for as long as a display keeps one, and VIEW LOST. A shown frame has the pixels of a
 // loss-free decoder, so the checker needs no pictures: it picks the score by what was shown.
+// What a frame leaves out is masked on a screen, and is not scored.
 #pragma once
 
 #include <deque>
 
 #include "lab/record/events.h"
-#include "media/picture/picture.h"
+#include "media/codec/tile_decoder.h"
 
 namespace sidelink::lab {
 
@@ -14,10 +15,16 @@ class PictureScorer {
  public:
   // Takes every frame in turn. `decoded` is what a loss-free decoder makes of it.
   record::Scored score(const record::Captured& frame, const media::Picture& original,
-                       const media::Picture& decoded);
+                       const media::DecodedFrame& decoded);
 
  private:
-  std::deque<std::pair<Instant, media::Picture>> recent_;  // as decoded, by capture, the newest first
+  struct Decoded {
+    Instant capture;
+    media::Picture picture;
+    Window window;
+  };
+
+  std::deque<Decoded> recent_;  // the newest first
   media::Picture view_lost_;
 };
 

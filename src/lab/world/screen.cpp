@@ -8,6 +8,7 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
                                std::vector<Span> spans)
     : context_(context), car_(car), sender_(sender), spans_(std::move(spans)) {
   if (context.video.file.empty() && context.video.stock_player) chain_.emplace();
+  if (!context.video.file.empty()) decoder_.emplace();
 }
 
 void EmulatedScreen::take(const ReceivedFrame& frame) {
@@ -19,7 +20,9 @@ void EmulatedScreen::take(const ReceivedPiece& piece) {
   if (!watching_) return;
   const std::pair frame{piece.stream, piece.number};
   if (std::exchange(begun_, frame) != frame) area_decoded_ = 0;
-  const double area = generated_area(piece.bytes);
+  if (decoder_ && !decoder_->decode_piece(piece.number, piece.reference, piece.bytes))
+    return car_.change().note_decode_failed(sender_);
+  const double area = decoder_ ? media::area_of_piece(piece.bytes) : generated_area(piece.bytes);
   area_decoded_ += area;
   charge(area);
 }
@@ -38,17 +41,16 @@ double EmulatedScreen::area_left(const ReceivedFrame& frame) const {
 }
 
 bool EmulatedScreen::show(const ReceivedFrame& frame) {
-  const media::Picture* picture = nullptr;
+  media::Picture* picture = nullptr;
   const RunTime began = context_.host.now();
-  if (frame.codec == Codec::kVp8) {
-    if (!decoder_) decoder_.emplace();
+  if (decoder_) {
     if (display_.tick_before(decode_time_, context_.plan.clock.read(began))) blank(began);
-    const Result<const media::Picture*> decoded = decoder_->decode(frame.bytes);
+    const Result<media::DecodedFrame> decoded = decoder_->decode(frame.number, frame.reference, frame.bytes);
     if (!decoded) {
       car_.change().note_decode_failed(sender_);
       return false;
     }
-    picture = *decoded;
+    picture = decoded->picture;
   }
   charge(area_left(frame));
   const RunTime shown = busy_until_;
@@ -66,8 +68,7 @@ bool EmulatedScreen::show(const ReceivedFrame& frame) {
   }
   const uint64_t hash = content_hash(picture != nullptr ? picture->bytes() : ByteView(frame.bytes));
   context_.recorder.add(record::Shown{recorded(shown), context_.plan.id, sender_, frame.number, hash});
-  if (picture != nullptr && context_.options.on_picture)
-    context_.options.on_picture(context_.plan.id, sender_, frame.number, *picture, frame.repaired);
+  if (picture != nullptr) context_.publish(sender_, frame.number, *picture, frame.coverage, frame.repaired);
   return true;
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "lab/world/car_context.h"
-#include "media/codec/vp8_decoder.h"
+#include "media/codec/tile_decoder.h"
 #include "media/display/display.h"
 #include "media/display/player_chain.h"
 #include "node/car/car_process.h"
@@ -39,7 +39,7 @@ class EmulatedScreen {
   double area_decoded_ = 0;
   media::Display display_;
   std::optional<media::PlayerChain> chain_;
-  std::optional<media::Vp8Decoder> decoder_;
+  std::optional<media::TileDecoder> decoder_;
 };
 
 }  // namespace sidelink::lab

@@ -5,12 +5,18 @@
 #include <algorithm>
 #include <array>
 
-#include "base/time.h"
+#include "base/frame.h"
 
 namespace sidelink::media {
 
 class EncodingPace {
  public:
+  // Encoding may take half of the time that a picture of that age has left, and must end well before the
+  // next.
+  static Duration time_allowed(Duration age, Duration frame_gap) {
+    return std::min((kFrameDeadline - age) / 2, frame_gap * 3 / 4);
+  }
+
   // For EncodeRequest::area_max. `time` is what encoding may take.
   double area_max(Duration time) const {
     // The middle one of the last few, so that one stall narrows nothing.
