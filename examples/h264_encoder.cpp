@@ -4,11 +4,13 @@
 #include <cmath>
 #include <numeric>
 #include <stdexcept>
+#include <utility>
 
 namespace {
 
 constexpr uint64_t kAcknowledgementFramesMax = 2;  // a marking that is not safe by then was lost
 constexpr double kOldReferenceSteps = 4;           // of the quantiser, to make up for a long-term reference
+constexpr double kQuantiserMax = 30;               // a car 200 m away still shows
 
 enum UnitType { kSlice = 1, kKeySlice = 5, kSequenceParameters = 7 };
 
@@ -43,6 +45,11 @@ class UnitReader {
 
 void check(int status, const char* what) {
   if (status != 0) throw std::runtime_error(std::string("OpenH264 failed to ") + what);
+}
+
+// A frame that must be small aims low, to be sure.
+double bytes_aimed_at(const SidelinkAdvice& advice) {
+  return static_cast<double>(advice.bytes) * (advice.small ? 0.7 : 1);
 }
 
 }  // namespace
@@ -135,14 +142,20 @@ uint32_t H264Encoder::note_references(const std::vector<uint8_t>& frame, bool ke
   return static_cast<uint32_t>(count_ - reference);
 }
 
-H264Encoder::Frame H264Encoder::encode(const sidelink::Image& image, const SidelinkAdvice& advice) {
+// Six steps of the quantiser about halve a frame.
+double H264Encoder::share_max(const SidelinkAdvice& advice) const {
+  return std::min(1.0, bytes_aimed_at(advice) / std::exp2((hardness_[0] - kQuantiserMax) / 6));
+}
+
+H264Encoder::Frame H264Encoder::encode(const sidelink::Image& image, double share,
+                                       const SidelinkAdvice& advice) {
   const bool key = !choose_reference(advice);
   if (key) encoder_->ForceIntraFrame(true);
 
-  // Six steps of the quantiser about halve a frame. One that must be small aims low, to be sure.
-  const double halvings = std::log2(static_cast<double>(advice.bytes) * (advice.small ? 0.7 : 1));
+  const double halvings = std::log2(bytes_aimed_at(advice) / share);
   const double staleness = key || safe(count_ - 1, advice) ? 0 : kOldReferenceSteps;
-  const double quantiser = std::clamp(std::round(hardness_[key] + staleness - 6 * halvings), 1.0, 51.0);
+  const double quantiser =
+      std::clamp(std::round(hardness_[key] + staleness - 6 * halvings), 1.0, kQuantiserMax);
   settings_.sSpatialLayers[0].iDLayerQp = static_cast<int>(quantiser);
   check(encoder_->SetOption(ENCODER_OPTION_SVC_ENCODE_PARAM_EXT, &settings_), "take a quantiser");
 
@@ -164,9 +177,10 @@ H264Encoder::Frame H264Encoder::encode(const sidelink::Image& image, const Sidel
   if (frame.bytes.empty()) throw std::runtime_error("OpenH264 gave no frame");
   frame.reference_distance = note_references(frame.bytes, made.eFrameType == videoFrameTypeIDR);
   // Learning from bytes, and not their logarithm, keeps the mean right when some frames are nearly empty.
-  const double surprise =
-      static_cast<double>(frame.bytes.size()) / std::exp2((hardness_[key] + staleness - quantiser) / 6);
-  if (quantiser < 51)  // at the end of the scale the rule of six no longer holds
+  const double surprise = static_cast<double>(frame.bytes.size()) / share /
+                          std::exp2((hardness_[key] + staleness - quantiser) / 6);
+  // A frame that paints the mask, or takes it away, says little of the road.
+  if (std::exchange(share_last_, share) == share || key)
     hardness_[key] += key ? 6 * std::log2(surprise) : 1.5 * (std::min(surprise, 4.0) - 1);
   ++count_;
   return frame;

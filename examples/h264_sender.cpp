@@ -1,5 +1,6 @@
 // Streams with an H.264 encoder of its own for some seconds: h264_sender CONFIG [SECONDS [chain]]
 // With "chain" it does without long-term references, to show what they are worth.
+#include <algorithm>
 #include <iostream>
 #include <thread>
 
@@ -13,20 +14,26 @@ int main(int argc, char** argv) try {
   constexpr int kHeight = 360;
   H264Encoder encoder(kWidth, kHeight, !chained);
   sidelink::Vehicle car(argv[1]);
-  car.start_encoded(
+  car.start_narrowing(
       {.codec = chained ? SIDELINK_CODEC_H264 : SIDELINK_CODEC_H264_LONG_TERM, .chained = chained});
 
   int sent = 0;
   int keys = 0;
   int recoveries = 0;
-  std::vector<uint8_t> pixels(kWidth * kHeight * 3 / 2, 128);
+  std::vector<uint8_t> pixels(kWidth * kHeight * 3 / 2);
   auto capture = std::chrono::steady_clock::now();
   for (int frame = 0; frame < frames; ++frame) {
+    std::ranges::fill(pixels, 128);
     for (int i = 0; i < kWidth * kHeight; ++i) pixels[i] = (i % kWidth + 3 * frame) ^ (i / kWidth + frame);
     std::this_thread::sleep_until(capture += std::chrono::microseconds(33'333));
     const SidelinkAdvice advice = car.advise(capture);
     if (!advice.watched) continue;
-    const H264Encoder::Frame encoded = encoder.encode({kWidth, kHeight, pixels}, advice);
+    const sidelink::Image image{kWidth, kHeight, pixels};
+    const SidelinkCoverage coverage = car.advise_coverage(image, encoder.share_max(advice));
+    sidelink::mask(pixels, coverage);
+    const double share = 1.0 * coverage.width * coverage.height / (kWidth * kHeight);
+    const H264Encoder::Frame encoded = encoder.encode(image, share, advice);
+    car.declare_coverage(coverage);
     car.send_encoded(encoded.bytes, capture, encoded.reference_distance);
     ++sent;
     keys += encoded.reference_distance == 0 ? 1 : 0;

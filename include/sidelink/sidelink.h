@@ -67,6 +67,39 @@ typedef struct SidelinkImage {
   size_t size;
 } SidelinkImage;
 
+typedef enum SidelinkNarrowing {
+  SIDELINK_NARROWING_NONE,
+  SIDELINK_NARROWING_LOSS,  // a receiver's radio is losing many packets
+  SIDELINK_NARROWING_SLOW_RADIO,
+  SIDELINK_NARROWING_SHARED_CHANNEL,
+  SIDELINK_NARROWING_SLOW_COMPUTER,
+  SIDELINK_NARROWING_HARD_PICTURE
+} SidelinkNarrowing;
+
+// The part of the picture that a frame shows. A frame that must be small covers a window around the horizon
+// at full resolution, and the rest is masked. It is whole if the window is as large as the picture. For a
+// whole frame, all the numbers may be 0.
+typedef struct SidelinkCoverage {
+  int picture_width;
+  int picture_height;
+  int x;  // of the window's top left corner
+  int y;
+  int width;
+  int height;
+  SidelinkNarrowing cause;
+} SidelinkCoverage;
+
+// The point at which the road vanishes, as shares of the picture from its top left corner.
+typedef struct SidelinkHorizon {
+  double x;
+  double y;
+} SidelinkHorizon;
+
+// Narrow frames are centred on this point. With NULL, sidelink finds it from the pictures.
+bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horizon);
+// What the last frame sent covers. It fails while nobody watches.
+bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage);
+
 // Streams the config file's source.
 bool sidelink_start_streaming(SidelinkVehicle* vehicle);
 // Or encodes your picture, on this thread, and streams it. The first call starts the stream.
@@ -78,7 +111,7 @@ bool sidelink_stop_streaming(SidelinkVehicle* vehicle);
 typedef struct SidelinkEncoder {
   SidelinkCodec codec;
   bool chained;     // each frame needs the one before it. It must be true for SIDELINK_CODEC_H264
-  bool fixed_size;  // it cannot change a frame's size at once, so it is never asked to
+  bool fixed_size;  // it cannot change a frame's size at once, so it cannot narrow
 } SidelinkEncoder;
 
 // References are named by their distance: 1 is the last frame sent, 2 the one before it, and 0 is none.
@@ -89,17 +122,35 @@ typedef struct SidelinkAdvice {
   // encoder still holds, and make a key frame if it holds none. For a chained encoder it is just bit 0.
   uint64_t safe;
   size_t bytes;  // come as near to this size as you can
-  bool small;    // it is under the usual size, so that a frame can be repaired: going over costs frames
+  bool small;    // it is under the usual size, so cover less of the picture: going over costs frames
 } SidelinkAdvice;
 
 // Or streams your encoder's frames. For every picture, watched or not, ask for advice just before encoding
-// it.
+// it. An encoder that is started with this call is always advised its usual size.
 bool sidelink_start_encoded(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder);
 bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvice* advice);
 // A frame has 1 to 1,000,000 bytes, which are copied. Send every frame that a later one may refer to, in
 // order of capture. If it needs several frames, name the one whose decoding implies that of the rest.
 bool sidelink_send_encoded(SidelinkVehicle* vehicle, const uint8_t* bytes, size_t size, int64_t capture_ns,
                            uint32_t reference_distance);
+// Sends part of a frame, such as a slice, while the rest is being encoded. The last part goes to
+// sidelink_send_encoded(), with the same capture time and reference, and may then be empty. A frame has at
+// most 256 pieces.
+bool sidelink_send_piece(SidelinkVehicle* vehicle, const uint8_t* bytes, size_t size, int64_t capture_ns,
+                         uint32_t reference_distance);
+
+// As sidelink_start_encoded(), for an encoder that can make a frame smaller by covering less of the picture.
+// It must never do so by blurring. After each advice, ask for the coverage, mask the picture, encode it at
+// its full size, and declare the coverage before you send the frame's last piece.
+bool sidelink_start_narrowing(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder);
+// `share_max` is how much of the picture your encoder can show sharply in the advised bytes, or 1 if it
+// cannot tell. The image's pixels serve to find the horizon, and may be NULL if that has been set.
+bool sidelink_advise_coverage(SidelinkVehicle* vehicle, const SidelinkImage* image, double share_max,
+                              SidelinkCoverage* coverage);
+// Paints everything outside the window in one flat colour.
+bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage);
+// It need not be the one advised. A frame that was advised to be small cannot be sent without this call.
+bool sidelink_declare_coverage(SidelinkVehicle* vehicle, const SidelinkCoverage* coverage);
 
 // ---- Watching
 
@@ -121,9 +172,22 @@ typedef struct SidelinkFrame {
   const uint8_t* bytes;
   size_t size;
   bool key;
-  const SidelinkImage* image;  // if sidelink decoded it, or else NULL
+  const SidelinkImage* image;  // if sidelink decoded it, or else NULL. With one, ignore `bytes`
   int64_t deadline_ns;         // at most 50 ms after capture. Do not put the frame on a screen after this
 } SidelinkFrame;
+
+typedef struct SidelinkFrameDetails {
+  uint32_t car;  // whose camera it is
+  // What lies outside the window is masked already. If sidelink did not encode the frame, your screen should
+  // add why.
+  SidelinkCoverage coverage;
+  // Words for the driver, such as that the view is about to end, or else empty. They are drawn already on
+  // pictures that sidelink has decoded.
+  const char* warning;
+} SidelinkFrameDetails;
+
+// Call it from the callback that was given the frame. The details are valid only during that callback.
+bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details);
 
 // The callbacks come one at a time, on a thread that serves only this viewer, and must be quick. Any may be
 // NULL. For each frame, on_decode comes if the frame is for your decoder; then the clock is read, and either
@@ -153,6 +217,27 @@ bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
 // Whose camera that view shows, and how far ahead along the road it is. With no such car, both are -1.
 bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres);
+
+// One of the pieces in which the sender's own encoder handed over a frame. It is valid only during the
+// callback.
+typedef struct SidelinkPiece {
+  SidelinkCodec codec;
+  const uint8_t* bytes;
+  size_t size;
+  uint32_t index;  // its place in the frame, from 0
+  bool key;
+  bool begins_frame;  // it is the first of its frame to come. Drop what you hold of any unfinished frame
+} SidelinkPiece;
+typedef void (*SidelinkPieceHandler)(void* user, const SidelinkPiece* piece);
+
+enum { SIDELINK_AHEAD = -1 };
+
+// As sidelink_watch(), or with SIDELINK_AHEAD as sidelink_watch_ahead(), for a decoder that can begin before
+// a frame is whole. Each piece comes once, in any order, and on_decode follows the last. A frame may stay
+// unfinished, and must then leave your decoder's references as they were. A frame of SIDELINK_CODEC_H264, or
+// of sidelink's own encoder, comes as one piece.
+bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const SidelinkViewer* viewer,
+                           SidelinkPieceHandler on_piece);
 
 // ---- Status
 

@@ -67,6 +67,12 @@ struct Viewer {
   std::function<void(std::span<const uint8_t> h264)> on_reference;
 };
 
+// Paints everything outside the window in one flat colour, for an encoder that narrows its frames.
+void mask(std::span<uint8_t> i420, const SidelinkCoverage& coverage);
+
+// For Viewer::on_frame: whose camera the frame is from, what it covers, and any warning for the driver.
+SidelinkFrameDetails frame_details();
+
 class Vehicle {
  public:
   // Takes the same file as `sidelink car`.
@@ -97,7 +103,16 @@ class Vehicle {
   SidelinkAdvice advise(std::chrono::steady_clock::time_point capture);
   void send_encoded(std::span<const uint8_t> frame, std::chrono::steady_clock::time_point capture,
                     uint32_t reference_distance);
+  void send_piece(std::span<const uint8_t> piece, std::chrono::steady_clock::time_point capture,
+                  uint32_t reference_distance);
+  // The same for an encoder that can make a frame smaller by covering less of the picture.
+  void start_narrowing(const SidelinkEncoder& encoder);
+  SidelinkCoverage advise_coverage(const Image& image, double share_max = 1);
+  void declare_coverage(const SidelinkCoverage& coverage);
   void stop_streaming();
+
+  void set_horizon(const std::optional<SidelinkHorizon>& horizon);  // none: find it from the pictures
+  std::optional<SidelinkCoverage> sent_coverage();                  // none while nobody watches
 
   std::vector<VideoOffer> offers();
   // Lasts until stop_watching(), through that car's pauses and restarts. No callback follows that call.

@@ -8,6 +8,8 @@
 #include <atomic>
 #include <cmath>
 #include <fstream>
+#include <map>
+#include <span>
 #include <thread>
 
 #include "base/time.h"
@@ -170,6 +172,93 @@ TEST_F(CInterface, CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {
 
   ASSERT_TRUE(sidelink_stop_watching(receiver_, 1));
   EXPECT_TRUE(stream_until([&] { return !advice_.watched; }));
+}
+
+// Puts frames together from their pieces, each of which is filled with its index.
+struct PieceDecoder {
+  std::map<uint32_t, std::vector<uint8_t>> pieces;
+  std::atomic<int> shown = 0;
+  std::atomic<int> wrong = 0;
+
+  void take(const SidelinkPiece& piece) {
+    if (piece.begins_frame) pieces.clear();
+    wrong += pieces.emplace(piece.index, std::vector(piece.bytes, piece.bytes + piece.size)).second ? 0 : 1;
+  }
+
+  void show(const SidelinkFrame& frame) {
+    std::vector<uint8_t> joined;
+    for (const auto& [index, bytes] : pieces) joined.insert(joined.end(), bytes.begin(), bytes.end());
+    SidelinkFrameDetails details{};
+    const bool sound = pieces.size() == 3 && std::ranges::equal(joined, std::span(frame.bytes, frame.size)) &&
+                       sidelink_frame_details(&frame, &details) && details.car == 1 &&
+                       details.coverage.picture_width == 1280 && details.coverage.height < 720 &&
+                       details.coverage.cause == SIDELINK_NARROWING_HARD_PICTURE;
+    ++(sound ? shown : wrong);
+  }
+};
+
+TEST_F(CInterface, AnEncoderNarrowsAndSendsPiecesWhichADecoderTakes) {
+  PieceDecoder decoder;
+  const SidelinkViewer viewer{.user = &decoder,
+                              .codecs = 1 << SIDELINK_CODEC_AV1,
+                              .on_show = [](void* user, const SidelinkFrame* frame) {
+                                static_cast<PieceDecoder*>(user)->show(*frame);
+                              }};
+  ASSERT_TRUE(sidelink_watch_pieces(receiver_, 1, &viewer, [](void* user, const SidelinkPiece* piece) {
+    static_cast<PieceDecoder*>(user)->take(*piece);
+  }));
+  ASSERT_TRUE(sidelink_start_narrowing(sender_, &encoder_));
+  const SidelinkHorizon horizon{0.25, 0.75};
+  ASSERT_TRUE(sidelink_set_horizon(sender_, &horizon));
+  const SidelinkImage size{1280, 720};
+  SidelinkCoverage coverage{};
+  for (int picture = 0; picture < 900 && decoder.shown < 10; ++picture) {
+    std::this_thread::sleep_for(33ms);
+    const int64_t capture = sidelink_now_ns();
+    ASSERT_TRUE(sidelink_advise(sender_, capture, &advice_));
+    if (!advice_.watched) continue;
+    ASSERT_TRUE(sidelink_advise_coverage(sender_, &size, 0.05, &coverage)) << sidelink_error();
+    ASSERT_TRUE(sidelink_declare_coverage(sender_, &coverage));
+    for (uint8_t index = 0; index < 3; ++index) {
+      const std::vector<uint8_t> bytes(2500, index);
+      ASSERT_TRUE((index < 2 ? sidelink_send_piece : sidelink_send_encoded)(sender_, bytes.data(),
+                                                                            bytes.size(), capture, 0));
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  SidelinkCoverage sent{};
+  EXPECT_TRUE(sidelink_sent_coverage(sender_, &sent));
+  ASSERT_TRUE(sidelink_stop_watching(receiver_, 1));
+  EXPECT_GE(decoder.shown, 10);
+  EXPECT_EQ(decoder.wrong, 0);
+  EXPECT_LE(sent.width * sent.height, 0.05 * 1280 * 720);
+  EXPECT_TRUE(sent.x < 320 && 320 < sent.x + sent.width && sent.y < 540 && 540 < sent.y + sent.height);
+}
+
+TEST_F(CInterface, RefusesBadWindowsAndPiecesWithTheCause) {
+  const SidelinkEncoder fixed{.codec = SIDELINK_CODEC_AV1, .fixed_size = true};
+  EXPECT_THAT(refusal(sidelink_start_narrowing(sender_, &fixed)), HasSubstr("fixed size"));
+  const SidelinkHorizon horizon{0.5, NAN};
+  EXPECT_THAT(refusal(sidelink_set_horizon(sender_, &horizon)), HasSubstr("from 0 to 1"));
+  ASSERT_TRUE(sidelink_start_narrowing(sender_, &encoder_));
+  const int64_t now = sidelink_now_ns();
+  ASSERT_TRUE(sidelink_advise(sender_, now, &advice_));
+  const SidelinkImage size{1280, 720};
+  SidelinkCoverage coverage{1280, 720, 1200, 0, 96, 64};
+  EXPECT_THAT(refusal(sidelink_declare_coverage(sender_, &coverage)), HasSubstr("not inside"));
+  EXPECT_THAT(refusal(sidelink_advise_coverage(sender_, &size, 1, &coverage)),
+              HasSubstr("horizon must be given"));
+  std::vector<uint8_t> bytes(600'000);
+  coverage.x = 0;
+  EXPECT_THAT(refusal(sidelink_mask(bytes.data(), bytes.size(), &coverage)), HasSubstr("1382400 bytes"));
+  ASSERT_TRUE(sidelink_send_piece(sender_, bytes.data(), bytes.size(), now, 0));
+  EXPECT_THAT(refusal(sidelink_send_encoded(sender_, bytes.data(), bytes.size(), now, 0)),
+              HasSubstr("1 to 1000000 bytes"));
+  EXPECT_THAT(refusal(sidelink_send_encoded(sender_, bytes.data(), 9, now - 1'000'000, 0)),
+              HasSubstr("same capture time"));
+  const SidelinkFrame frame{};
+  SidelinkFrameDetails details{};
+  EXPECT_THAT(refusal(sidelink_frame_details(&frame, &details)), HasSubstr("only in the callback"));
 }
 
 TEST_F(CInterface, AViewerWithoutTheDecoderIsToldWhy) {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "media/codec/plain_vp8_encoder.h"
 #include "media/codec/vp8_decoder.h"
-#include "media/codec/vp8_encoder.h"
-#include "media/display/side_by_side.h"
+#include "media/display/overlay.h"
 #include "media/h264_camera.h"
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/lost_view.h"
@@ -65,23 +65,23 @@ TEST_F(RtpOutputTest, UnitsOfEverySizeAroundAPacketArriveExactly) {
 TEST_F(RtpOutputTest, ALateReferenceNeverGoesOutAndAKeyFrameIsAskedForAtOnce) {
   offer(0, unit(0x65));
   played();
-  EXPECT_FALSE(output.take_key_wanted());
+  EXPECT_FALSE(output.needs_key());
   EXPECT_FALSE(offer(1, unit(0x41), 51ms));
-  EXPECT_TRUE(output.take_key_wanted());
+  EXPECT_TRUE(output.needs_key());
   EXPECT_FALSE(offer(2, unit(0x41)));
   EXPECT_FALSE(offer(10, unit(0x65), 51ms));
   EXPECT_FALSE(offer(11, unit(0x41)));
   EXPECT_THAT(played(), IsEmpty());
   EXPECT_TRUE(offer(20, unit(0x65)));
   EXPECT_EQ(played(), std::vector<Units>{unit(0x65)});
-  EXPECT_FALSE(output.take_key_wanted());
+  EXPECT_FALSE(output.needs_key());
 }
 
 TEST_F(RtpOutputTest, ALateFrameThatNothingNeedsCostsOnlyItself) {
   offer(0, unit(0x65));
   played();
   EXPECT_FALSE(offer(1, unit(0x01), 51ms));
-  EXPECT_FALSE(output.take_key_wanted());
+  EXPECT_FALSE(output.needs_key());
   EXPECT_TRUE(offer(2, unit(0x41)));
   EXPECT_EQ(played(), std::vector<Units>{unit(0x41)});
 }
@@ -93,10 +93,10 @@ TEST_F(RtpOutputTest, ALostViewIsCoveredUntilAKeyFrame) {
   for (int i = 0; i < 2; ++i) output.tick(output.next_wakeup());
   Bytes stream;
   for (const Units& frame : played()) ByteWriter(stream).put_bytes(annex_b(frame));
-  EXPECT_EQ(decode_h264(stream), std::vector(2, pixel_hash(full_view(nullptr, {256, 144}))));
+  EXPECT_EQ(decode_h264(stream), std::vector(2, pixel_hash(lost_view({256, 144}))));
 
   EXPECT_FALSE(offer(9, unit(2)));
-  EXPECT_TRUE(output.take_key_wanted());
+  EXPECT_TRUE(output.needs_key());
   EXPECT_THAT(played(), IsEmpty());
   EXPECT_TRUE(offer(10, unit(3)));
   EXPECT_EQ(played(), std::vector<Units>{unit(3)});
@@ -114,16 +114,15 @@ class Vp8OutputTest : public testing::Test {
   uint64_t offer(FrameNumber n, Duration age) {
     Picture picture({64, 48});
     std::ranges::fill(picture.bytes(), 20 * n);
-    const SourceFrame frame =
-        encoder->encode(picture, Instant{n * 33ms}, {.key_wanted = n < 2, .newest = n - 1, .decoded = 1})
-            .value();
-    EXPECT_EQ(frame.reference.has_value(), n >= 2);
+    const PlainVp8Frame frame = encoder.encode(picture, n < 2).value();
+    EXPECT_EQ(frame.key, n < 2);
+    const Instant capture{n * 33ms};
     const ReceivedFrame received{.codec = Codec::kVp8,
                                  .number = n,
-                                 .reference = frame.reference,
-                                 .deadline = frame.capture + kFrameDeadline,
+                                 .reference = frame.key ? std::nullopt : std::optional(n - 1),
+                                 .deadline = capture + kFrameDeadline,
                                  .bytes = frame.bytes};
-    EXPECT_EQ(output.on_frame(received, frame.capture + age).value(), age <= kFrameDeadline);
+    EXPECT_EQ(output.on_frame(received, capture + age).value(), age <= kFrameDeadline);
     return pixel_hash(*loss_free.decode(frame.bytes).value());
   }
 
@@ -141,7 +140,7 @@ class Vp8OutputTest : public testing::Test {
     return hashes;
   }
 
-  std::unique_ptr<Vp8Encoder> encoder = Vp8Encoder::create({.format = {.size = {64, 48}}}).value();
+  PlainVp8Encoder encoder;
   RtpOutput output{Codec::kVp8, 1};
   Vp8Decoder loss_free;
   Vp8Decoder player;
@@ -153,7 +152,7 @@ TEST_F(Vp8OutputTest, LateFramesAreDecodedAndNotDrawn) {
   offer(2, 51ms);
   fresh.push_back(offer(3, 20ms));
   EXPECT_EQ(drawn(), fresh);
-  EXPECT_FALSE(output.take_key_wanted());
+  EXPECT_FALSE(output.needs_key());
 }
 
 TEST_F(Vp8OutputTest, ALateKeyFrameBehindALostViewIsNotUndone) {

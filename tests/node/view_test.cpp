@@ -2,15 +2,19 @@
 
 #include <gmock/gmock.h>
 
+#include "media/codec/tile_encoder.h"
+#include "media/sources/road.h"
+#include "node/car/notes.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Key;
 
 struct NotingScreen : Screen {
-  bool wants_pictures() const override { return true; }
+  Takes takes() const override { return Takes::kPictures; }
   bool show(const ReceivedFrame& frame, const media::Picture*) override {
     stuck.wait(true);
     seen.push_back(fmt::format("show {}", frame.number));
@@ -90,6 +94,88 @@ TEST(View, AStuckScreenCostsFramesAndNotMemory) {
   }
   EXPECT_LE(screen.seen.size(), 16U);
   EXPECT_EQ(counters.shown + counters.undecoded, 1000U);
+}
+
+// Keeps what it is shown, and decodes it first if it takes a bitstream.
+struct KeepingScreen : Screen {
+  explicit KeepingScreen(Takes kind) : taken(kind) {}
+  Takes takes() const override { return taken; }
+  bool decode(const ReceivedFrame& frame) override {
+    keys += frame.reference ? 0 : 1;
+    decoded = frame.number == fails_at ? nullptr : decoder.decode(frame.bytes).value_or(nullptr);
+    return decoded != nullptr;
+  }
+  bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
+    shown[frame.number] = picture != nullptr ? *picture : *decoded;
+    return true;
+  }
+  void blank() override {}
+
+  Takes taken;
+  FrameNumber fails_at = 2;
+  int keys = 0;
+  media::Vp8Decoder decoder;
+  const media::Picture* decoded = nullptr;
+  std::map<FrameNumber, media::Picture> shown;
+};
+
+// Six frames of the road, of which the fourth is late and the last two are narrow. Says how often the sender
+// was asked for a key frame.
+int show_tiles(Screen& screen, bool with_pieces) {
+  const media::PictureFormat format{{640, 368}};
+  media::Road road(format);
+  const auto encoder = media::TileEncoder::create({.format = format}).value();
+  ViewCounters counters;
+  int asked = 0;
+  std::optional<View> view(std::in_place, screen, counters, [&] { ++asked; });
+  for (FrameNumber n = 0; n < 6; ++n) {
+    ReferenceState receivers{.key_wanted = n == 0, .newest = n - 1, .decoded = 1};
+    if (n >= 4) receivers = {false, n - 1, 1, kSmallestFrameBytes, true, Narrowing::kLoss};
+    ReceivedFrame whole{
+        .codec = Codec::kVp8Tiles, .number = n, .deadline = system_now() + (n == 3 ? -1h : 1h)};
+    uint8_t index = 0;
+    const auto take = [&](const SourceFrame& piece) {
+      whole.reference = piece.reference;
+      whole.coverage = piece.coverage;
+      ByteWriter(whole.bytes).put_bytes(piece.bytes);
+      if (with_pieces && index++ % 2 == 1)
+        view->offer(ReceivedPiece{{}, {}, whole.codec, n, piece.reference, index, piece.bytes});
+    };
+    EXPECT_TRUE(encoder->encode(*road.read().value(), {Instant{n * 33ms}, receivers}, take));
+    view->offer(std::move(whole));
+  }
+  view.reset();
+  return asked;
+}
+
+TEST(View, PiecesThatComeEarlyChangeNoPixelAndANarrowFrameIsMasked) {
+  KeepingScreen early(Screen::Takes::kPictures);
+  KeepingScreen whole(Screen::Takes::kPictures);
+  EXPECT_EQ(show_tiles(early, true), 0);
+  EXPECT_EQ(show_tiles(whole, false), 0);
+  ASSERT_EQ(whole.shown.size(), 5U);
+  for (const auto& [number, picture] : whole.shown) {
+    EXPECT_EQ(media::pixel_hash(early.shown.at(number)), media::pixel_hash(picture));
+    EXPECT_EQ(picture.row(1, 0)[0] == media::kMask.u, number >= 4);
+  }
+}
+
+TEST(View, ADecoderBeyondTheScreenGetsPlainVp8AndItsKeyFramesAreMadeHere) {
+  KeepingScreen pictures(Screen::Takes::kPictures);
+  KeepingScreen player(Screen::Takes::kBitstream);
+  show_tiles(pictures, true);
+  EXPECT_EQ(show_tiles(player, true), 0);
+  EXPECT_THAT(player.shown, ElementsAre(Key(0), Key(1), Key(4), Key(5)));
+  EXPECT_EQ(player.keys, 2);
+  for (const auto& [number, picture] : player.shown)
+    EXPECT_GT(media::psnr_db(picture, pictures.shown.at(number)), 36) << number;
+}
+
+TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
+  EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kNone), Notes{});
+  EXPECT_EQ(notes_for(CarId{17}, 41.6, SenderTrouble::kNone).caption, "CAR 17, 42 m AHEAD");
+  EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kChannelFull), (Notes{.lost_reason = "CHANNEL FULL"}));
+  EXPECT_THAT(notes_for(CarId{17}, {}, SenderTrouble::kYielding).warning, testing::HasSubstr("ABOUT TO END"));
 }
 
 }  // namespace

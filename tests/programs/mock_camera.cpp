@@ -1,7 +1,8 @@
 // Preloaded into a program, this makes /dev/full a V4L2 camera of one mode, with a frame each 1/30 s of the
 // monotonic clock. MOCK_CAMERA is "FOURCC WIDTH HEIGHT STRIDE PLANES FOLDER"; with 0 planes it is
-// single-planar. FOLDER/picture is what it sees. A file FOLDER/late, damaged, silent or unplugged makes it
-// so.
+// single-planar. FOLDER/picture is what it sees. If FOLDER/picture-1, picture-2 and so on are there too, of
+// the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
+// silent or unplugged makes it so.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/videodev2.h>
@@ -14,14 +15,17 @@
 #include <cstring>
 #include <deque>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <string>
+#include <vector>
 
 namespace {
 
 constexpr long kIntervalNs = 33'333'333;
 constexpr long kSecondNs = 1'000'000'000;
 constexpr long kLateNs = 80'000'000;
+constexpr uint32_t kPlanesMax = 2;
 
 template <typename Function>
 Function* real(const char* name) {
@@ -46,9 +50,13 @@ struct Camera {
     if (mode == nullptr) std::abort();
     std::istringstream(mode) >> name >> width >> height >> stride >> planes >> folder;
     format = v4l2_fourcc(name[0], name[1], name[2], name[3]);
-    std::ostringstream all;
-    all << std::ifstream(folder + "/picture").rdbuf();
-    picture = all.str();
+    for (std::ifstream file(folder + "/picture"); file;
+         file = std::ifstream(folder + "/picture-" + std::to_string(pictures.size()))) {
+      std::ostringstream all;
+      all << file.rdbuf();
+      pictures.push_back(all.str());
+    }
+    picture = pictures.at(0);
   }
 
   bool is(const char* fault) const { return access((folder + "/" + fault).c_str(), F_OK) == 0; }
@@ -59,7 +67,7 @@ struct Camera {
   // With two planes, the first is brightness.
   std::string_view plane(uint32_t index) const {
     const size_t first = planes == 2 ? size_t{stride} * height : picture.size();
-    return index == 0 ? std::string_view(picture).substr(0, first) : std::string_view(picture).substr(first);
+    return index == 0 ? picture.substr(0, first) : picture.substr(first);
   }
 
   int describe(v4l2_format& out) const {
@@ -81,14 +89,22 @@ struct Camera {
   int describe(v4l2_buffer& out) const {
     if (out.type != type() || out.length < planes) return refuse(EINVAL);
     out.memory = V4L2_MEMORY_MMAP;
-    if (planes == 0) out.m.offset = 0;
+    if (planes == 0) out.m.offset = out.index * kPlanesMax;
     out.length = planes > 0 ? planes : picture.size();
     out.bytesused = picture.size();
     for (uint32_t i = 0; i < planes; ++i) {
       const auto size = static_cast<uint32_t>(plane(i).size());
-      out.m.planes[i] = {.bytesused = size, .length = size, .m = {.mem_offset = i}};
+      out.m.planes[i] = {.bytesused = size, .length = size, .m = {.mem_offset = out.index * kPlanesMax + i}};
     }
     return 0;
+  }
+
+  // A sensor's noise makes each picture differ from the last. Here it is one bit of the first sample.
+  void expose(uint32_t buffer) {
+    for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
+      plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
+    if (format != V4L2_PIX_FMT_MJPEG && !is("frozen"))
+      *memory.at(buffer * kPlanesMax) ^= static_cast<char>(sequence % 2);
   }
 
   // The timer is readable while a filled buffer waits.
@@ -108,6 +124,8 @@ struct Camera {
     if (is("silent")) return refuse(EAGAIN);
     out.index = queued.front();
     queued.pop_front();
+    if (!is("frozen")) picture = pictures[stamp / kIntervalNs % pictures.size()];
+    expose(out.index);
     out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;
@@ -173,7 +191,9 @@ struct Camera {
   uint32_t stride = 0;
   uint32_t planes = 0;
   std::string folder;
-  std::string picture;
+  std::vector<std::string> pictures;
+  std::string_view picture;
+  std::map<off64_t, char*> memory;  // of each buffer's planes, by offset
   std::deque<uint32_t> queued;
   long next_ns = 0;
   uint32_t sequence = 0;
@@ -230,6 +250,6 @@ int mock_ioctl(int descriptor, unsigned long request, void* argument) {
 void* mock_mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) {
   if (!is_camera(descriptor)) return mmap(at, size, protection, flags, descriptor, offset);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  camera().plane(offset).copy(static_cast<char*>(memory), size);
+  camera().memory[offset] = static_cast<char*>(memory);
   return memory;
 }

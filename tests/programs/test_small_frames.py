@@ -1,23 +1,46 @@
-"""Stock players follow our encoder down to small frames in a burst, and back."""
+"""In a burst, stock players show a window on the horizon, in its place and with the rest masked."""
 
 import random
-import re
 import shlex
 import subprocess
 import threading
+from typing import IO
 
 from fleet import FleetTest, free_port, until
 from lossy_radio import lossy_radio
 
-FULL_WIDTH = 640
-LOST_VIEW_WIDTH = 256
-# Each prints the size of every picture that it decodes, or every change of size.
+WIDTH, HEIGHT = 640, 360
+HORIZON = (0.3, 0.6)
+MASK_BLUE, LOST_RED = range(168, 185), range(146, 159)
+# Each writes every picture that it decodes to its standard output, in I420 and at one size.
 FFMPEG = (
-    "ffmpeg -nostdin -nostats -protocol_whitelist file,udp,rtp -analyzeduration 0 -probesize 32 -threads 1"
-    " -i ahead.sdp -vf showinfo -f null -"
+    "ffmpeg -nostdin -v error -protocol_whitelist file,udp,rtp -analyzeduration 0 -probesize 32 -threads 1"
+    f" -i ahead.sdp -s {WIDTH}x{HEIGHT} -fps_mode passthrough -pix_fmt yuv420p -f rawvideo -"
 )
-GSTREAMER = "gst-launch-1.0 -v filesrc location=ahead.sdp ! sdpdemux latency=0 ! decodebin ! fakesink"
-WIDTH = re.compile(r" s:(\d+)x\d+ |GstFakeSink.*video/x-raw.*width=\(int\)(\d+)")
+GSTREAMER = (
+    "gst-launch-1.0 -q filesrc location=ahead.sdp ! sdpdemux latency=0 ! decodebin ! videoscale ! videoconvert"
+    f" ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink sync=false"
+)
+
+
+def colour(picture: bytes, plane: int, x: float, y: float) -> int:
+    """The blue (plane 1) or red (plane 2) of a point, which is given in shares of the picture."""
+    start = WIDTH * HEIGHT * (3 + plane) // 4
+    return picture[start + int(y * HEIGHT / 2) * WIDTH // 2 + int(x * WIDTH / 2)]
+
+
+def kind_of(picture: bytes) -> str:
+    if all(colour(picture, 2, x, 0.02) in LOST_RED for x in (0.02, 0.98)):
+        return "lost"
+    if colour(picture, 1, 0.98, 0.98) not in MASK_BLUE and colour(picture, 1, 0.98, 0.02) not in MASK_BLUE:
+        return "whole"
+    return "off the horizon" if colour(picture, 1, *HORIZON) in MASK_BLUE else "narrow"
+
+
+def watch(pipe: IO[bytes], kinds: list[str]) -> None:
+    with pipe:
+        while len(picture := pipe.read(WIDTH * HEIGHT * 3 // 2)) == WIDTH * HEIGHT * 3 // 2:
+            kinds.append(kind_of(picture))
 
 
 class SmallFrames(FleetTest):
@@ -25,27 +48,31 @@ class SmallFrames(FleetTest):
         self.found_city(cars=2)
         self.start_relays()
         output = f'watch = 1\nrtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"\ncodec = "vp8"'
-        self.loopback_car(2, f'[[outputs]]\nname = "ahead"\n{output}').start()
+        receiver = self.loopback_car(2, f'[[outputs]]\nname = "ahead"\n{output}').start()
         burst = threading.Event()
         dice = random.Random(1)
         self.direct[2] = lossy_radio(self, self.direct[2], lambda _: burst.is_set() and dice.random() < 0.5)
-        road = f'source = "road"\nwidth = {FULL_WIDTH}\nheight = 360\nautostart = true'
-        self.loopback_car(1, f"[video]\n{road}").start()
+        road = f'source = "road"\nwidth = {WIDTH}\nheight = {HEIGHT}\nautostart = true'
+        sender = self.loopback_car(1, f"[video]\n{road}\nhorizon = {list(HORIZON)}").start()
 
-        log = self.folder / "player.log"
-        with log.open("w") as out:
-            player = subprocess.Popen(shlex.split(command), cwd=self.folder, stdout=out, stderr=out)
+        player = subprocess.Popen(shlex.split(command), cwd=self.folder, stdout=subprocess.PIPE)
         self.addCleanup(player.wait)
         self.addCleanup(player.kill)
+        kinds: list[str] = []
+        threading.Thread(target=watch, args=(player.stdout, kinds), daemon=True).start()
 
-        def widths() -> list[int]:
-            return [int(one or other) for one, other in WIDTH.findall(log.read_text())]
+        def said_narrow() -> bool:
+            ends = sender.api("GET", "status")["streaming"], receiver.api("GET", "status")["watching"][0]
+            return all((end["covers"] or {}).get("reason") == "radio interference" for end in ends)
 
-        until("the player shows the road", lambda: FULL_WIDTH in widths())
+        until("the player shows the road", lambda: "whole" in kinds)
         burst.set()
-        until("it shows small frames", lambda: set(widths()) - {FULL_WIDTH, LOST_VIEW_WIDTH})
+        until("it shows narrow frames", lambda: "narrow" in kinds)
+        until("both cars say why", said_narrow)
+        self.assertGreater(receiver.metric("narrow_frames_shown_total"), 0)
         burst.clear()
-        until("it shows full ones again", lambda: widths()[-1] == FULL_WIDTH)
+        until("it shows whole ones again", lambda: kinds[-1] == "whole")
+        self.assertNotIn("off the horizon", kinds)
 
     def test_ffmpeg(self) -> None:
         self.expect_player_to_follow(FFMPEG)

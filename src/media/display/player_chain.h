@@ -26,6 +26,7 @@ class PlayerChain {
   // The picture of a lost view is a key frame, and has replaced the player's references.
   void note_view_lost() { intact_ = false; }
 
+  bool intact() const { return intact_; }
   bool key_wanted() const { return key_wanted_; }
   bool take_key_wanted() { return std::exchange(key_wanted_, false); }
 

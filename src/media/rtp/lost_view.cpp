@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "media/codec/vp8_encoder.h"
-#include "media/display/side_by_side.h"
+#include "media/codec/plain_vp8_encoder.h"
+#include "media/display/overlay.h"
 #include "media/syntax/h264.h"
 
 namespace sidelink::media {
@@ -94,10 +94,10 @@ Bytes in_h264(const Picture& picture, bool odd) {
 
 }  // namespace
 
-Bytes lost_view_frame(Codec codec, bool odd) {
-  const Picture picture = full_view(nullptr, kSize);
+Bytes lost_view_frame(Codec codec, bool odd, std::string_view reason) {
+  const Picture picture = lost_view(kSize, reason);
   if (codec == Codec::kH264) return in_h264(picture, odd);
-  return Vp8Encoder::create({.format = {.size = kSize}}).value()->encode(picture, {}, {}).value().bytes;
+  return PlainVp8Encoder().encode(picture, true).value().bytes;
 }
 
 }  // namespace sidelink::media

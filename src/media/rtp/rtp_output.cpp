@@ -63,7 +63,7 @@ void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
 
 void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
-  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_), now + kFrameDeadline / 2);
+  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now + kFrameDeadline / 2);
   lost_view_at_ = now + kLostViewEvery;
   chain_.note_view_lost();
 }

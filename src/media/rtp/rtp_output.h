@@ -33,8 +33,10 @@ class RtpOutput {
 
   std::vector<Bytes> take_datagrams() { return std::exchange(datagrams_, {}); }
 
-  // True once whenever the sender should be asked for a key frame (Car::note_decode_failed).
-  bool take_key_wanted() { return chain_.take_key_wanted(); }
+  // Whether the player has nothing to build on, so that only a key frame can go out.
+  bool needs_key() const { return !chain_.intact(); }
+
+  void set_lost_reason(std::string reason) { lost_reason_ = std::move(reason); }
 
  private:
   void pass_late(const ReceivedFrame& frame, Instant now);
@@ -50,6 +52,7 @@ class RtpOutput {
   PlayerChain chain_;
   Instant lost_view_at_ = kNever;
   bool lost_view_odd_ = false;
+  std::string lost_reason_;
 
   uint16_t sequence_ = 0;
   Instant stamp_ = kLongAgo;

@@ -21,6 +21,12 @@ SidelinkLocation plain_location(const Location& location, double speed, Clock::t
   return {location.latitude, location.longitude, location.heading, speed, nanoseconds_of(fix)};
 }
 
+SidelinkImage plain_image(const Image& image) {
+  return {image.width, image.height, image.i420.data(), image.i420.size()};
+}
+
+thread_local const SidelinkFrame* frame_shown = nullptr;
+
 const Viewer& viewer_of(void* user) { return *static_cast<const Viewer*>(user); }
 
 void on_show(void* user, const SidelinkFrame* frame) {
@@ -29,6 +35,7 @@ void on_show(void* user, const SidelinkFrame* frame) {
     out.image = {image->width, image->height, {image->i420, image->size}};
   else
     out.h264 = {frame->bytes, frame->size};
+  frame_shown = frame;
   if (viewer_of(user).on_frame) viewer_of(user).on_frame(out);
 }
 
@@ -55,6 +62,16 @@ SidelinkViewer plain_viewer(Viewer& viewer) {
 }
 
 }  // namespace
+
+void mask(std::span<uint8_t> i420, const SidelinkCoverage& coverage) {
+  check(sidelink_mask(i420.data(), i420.size(), &coverage));
+}
+
+SidelinkFrameDetails frame_details() {
+  SidelinkFrameDetails details{};
+  check(sidelink_frame_details(frame_shown, &details));
+  return details;
+}
 
 struct Vehicle::State {
   std::mutex watching;
@@ -93,7 +110,7 @@ void Vehicle::start_streaming() { check(sidelink_start_streaming(handle())); }
 void Vehicle::stop_streaming() { check(sidelink_stop_streaming(handle())); }
 
 void Vehicle::send_image(const Image& image, Clock::time_point capture) {
-  const SidelinkImage plain{image.width, image.height, image.i420.data(), image.i420.size()};
+  const SidelinkImage plain = plain_image(image);
   check(sidelink_send_image(handle(), &plain, nanoseconds_of(capture)));
 }
 
@@ -111,6 +128,36 @@ void Vehicle::send_encoded(std::span<const uint8_t> frame, Clock::time_point cap
                            uint32_t reference_distance) {
   check(sidelink_send_encoded(handle(), frame.data(), frame.size(), nanoseconds_of(capture),
                               reference_distance));
+}
+
+void Vehicle::send_piece(std::span<const uint8_t> piece, Clock::time_point capture,
+                         uint32_t reference_distance) {
+  check(
+      sidelink_send_piece(handle(), piece.data(), piece.size(), nanoseconds_of(capture), reference_distance));
+}
+
+void Vehicle::start_narrowing(const SidelinkEncoder& encoder) {
+  check(sidelink_start_narrowing(handle(), &encoder));
+}
+
+SidelinkCoverage Vehicle::advise_coverage(const Image& image, double share_max) {
+  const SidelinkImage plain = plain_image(image);
+  SidelinkCoverage coverage{};
+  check(sidelink_advise_coverage(handle(), &plain, share_max, &coverage));
+  return coverage;
+}
+
+void Vehicle::declare_coverage(const SidelinkCoverage& coverage) {
+  check(sidelink_declare_coverage(handle(), &coverage));
+}
+
+void Vehicle::set_horizon(const std::optional<SidelinkHorizon>& horizon) {
+  check(sidelink_set_horizon(handle(), horizon ? &*horizon : nullptr));
+}
+
+std::optional<SidelinkCoverage> Vehicle::sent_coverage() {
+  SidelinkCoverage coverage{};
+  return sidelink_sent_coverage(handle(), &coverage) ? std::optional(coverage) : std::nullopt;
 }
 
 std::vector<VideoOffer> Vehicle::offers() {

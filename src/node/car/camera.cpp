@@ -71,9 +71,9 @@ class LiveStep {
 };
 
 Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const VideoConfig& config) {
-  auto encoder = media::Vp8Encoder::create(config.encoder);
-  if (!encoder) return fail(encoder.error());
-  const auto stream = std::make_shared<PictureStream>(loop, car, feed, std::move(*encoder));
+  auto opened = PictureStream::open(loop, car, feed, config.encoder);
+  if (!opened) return fail(opened.error());
+  const std::shared_ptr<PictureStream> stream = std::move(*opened);
   if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream);
   LiveStep step(feed, config.source, stream);
   return step.open().map([&] { feed.start(std::move(step)); });

@@ -73,6 +73,14 @@ VideoConfig read_video(const TomlTable& table) {
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
   if (video.autostart && !video.rtp && video.source.empty()) table.reject("autostart", "needs source or rtp");
 
+  if (table.has("horizon")) {
+    const std::vector<double> shares = table.numbers("horizon", 0, 1);
+    if (shares.size() == 2)
+      video.horizon = {shares[0], shares[1]};
+    else
+      table.reject("horizon", "needs two numbers: the shares of the picture to its left and above it");
+  }
+
   media::EncoderSettings& encoder = video.encoder;
   encoder.format.size = read_size(table, encoder.format.size);
   encoder.format.fps = table.number("fps", encoder.format.fps, 10, 120);

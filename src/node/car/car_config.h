@@ -2,7 +2,8 @@
 #pragma once
 
 #include "car/common/config.h"
-#include "media/codec/vp8_encoder.h"
+#include "media/codec/layout.h"
+#include "media/codec/settings.h"
 #include "media/rtp/capture_clock.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
@@ -18,6 +19,7 @@ struct VideoConfig {
   bool reencode = false;        // H.264 that comes there is decoded, not passed through
   media::CaptureTiming timing;  // of a live source
   media::EncoderSettings encoder;
+  std::optional<media::Horizon> horizon;  // none: it is found from the pictures
   bool autostart = false;
   std::optional<TomlTable> table;  // that it was read from
 };

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/car/camera.h"
 #include "node/car/local_api.h"
+#include "node/car/picture_stream.h"
 #include "node/car/raw_output.h"
 #include "node/car/rtp_input.h"
 #include "node/car/rtp_output.h"
@@ -18,7 +20,7 @@ constexpr Duration kClosingPoll = 20ms;
 // An output with nowhere to go, for a car that only measures or records.
 class NoScreen final : public Screen {
  public:
-  bool wants_pictures() const override { return false; }
+  Takes takes() const override { return Takes::kNothing; }
   bool show(const ReceivedFrame&, const media::Picture*) override { return true; }
   void blank() override {}
 };
@@ -87,6 +89,7 @@ Result<> CarService::start_core() {
                             [this] { return !direct_->trouble().empty(); }},
                    car::Config{member_files_.identity, city, policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
+  process_->on_piece([this](ReceivedPiece piece) { watches_->deliver(std::move(piece)); });
   cellular_->on_translation([this, usual = policy.overhead_bytes](bool translated) {
     process_->change().set_overhead_bytes(translated ? std::max(usual, kIpv6HeaderBytes) : usual);
   });
@@ -197,27 +200,37 @@ Result<> CarService::set_fix(const car::Fix& fix) {
   });
 }
 
+Result<> CarService::set_horizon(std::optional<media::Horizon> horizon) {
+  if (horizon && !(horizon->x >= 0 && horizon->x <= 1 && horizon->y >= 0 && horizon->y <= 1))
+    return fail("the horizon's x and y are shares of the picture, from 0 to 1");
+  const std::scoped_lock using_feed(feed_use_);
+  horizon_ = horizon;
+  if (feed_) feed_->set_horizon(horizon);
+  return {};
+}
+
+Result<> CarService::take_feed(Result<std::unique_ptr<Feed>> feed) {
+  if (!feed) return fail(feed.error());
+  const std::scoped_lock using_feed(feed_use_);
+  feed_ = std::move(*feed);
+  feed_->set_horizon(horizon_);
+  return {};
+}
+
 Result<> CarService::start_streaming() {
   const std::scoped_lock changing(feed_change_);
   if (feed_) return {};
   const VideoConfig& video = config_.video;
   if (!video.rtp && video.source.empty()) return fail("the config file's [video] has no source or rtp");
-  Result<std::unique_ptr<Feed>> feed = video.rtp ? open_rtp_input(network_.loop(), *process_, config_)
-                                                 : open_camera(network_.loop(), *process_, config_, own_);
-  if (!feed) return fail(feed.error());
-  const std::scoped_lock using_feed(feed_use_);
-  feed_ = std::move(*feed);
-  return {};
+  return take_feed(video.rtp ? open_rtp_input(network_.loop(), *process_, config_)
+                             : open_camera(network_.loop(), *process_, config_, own_));
 }
 
 Result<> CarService::send_picture(const media::Picture& picture, Instant capture) {
   const std::scoped_lock changing(feed_change_);
   if (!feed_) {
-    auto encoder = media::Vp8Encoder::create(config_.video.encoder);
-    if (!encoder) return fail(encoder.error());
-    auto feed = std::make_unique<PictureFeed>(network_.loop(), *process_, std::move(*encoder));
-    const std::scoped_lock using_feed(feed_use_);
-    feed_ = std::move(feed);
+    Result<> opened = take_feed(PictureFeed::open(network_.loop(), *process_, config_.video.encoder));
+    if (!opened) return opened;
   }
   auto* pictures = dynamic_cast<PictureFeed*>(feed_.get());
   if (pictures == nullptr) return fail("another source is streaming; stop that first");
@@ -227,11 +240,7 @@ Result<> CarService::send_picture(const media::Picture& picture, Instant capture
 Result<> CarService::start_encoded(const OwnEncoder& encoder) {
   const std::scoped_lock changing(feed_change_);
   if (feed_) return fail("another source is streaming; stop that first");
-  auto feed = EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.encoder);
-  if (!feed) return fail(feed.error());
-  const std::scoped_lock using_feed(feed_use_);
-  feed_ = std::move(*feed);
-  return {};
+  return take_feed(EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.encoder));
 }
 
 Result<> CarService::use_encoded(const std::function<Result<>(EncodedFeed&)>& use) {
@@ -312,6 +321,7 @@ CarStatus CarService::status() {
   const std::scoped_lock using_feed(feed_use_);
   status.streaming = feed_ != nullptr;
   if (feed_) status.source_trouble = feed_->trouble();
+  if (feed_ && status.receivers > 0) status.coverage = feed_->coverage();
   return status;
 }
 
@@ -342,9 +352,14 @@ Metrics CarService::metrics() {
   out.catalogue(core.counters());
   out.port("direct", direct_->counters());
   out.port("cellular", cellular_->counters());
-  if (const std::scoped_lock using_feed(feed_use_); feed_) out.port("camera", feed_->counters());
+  if (const std::scoped_lock using_feed(feed_use_); feed_) {
+    out.port("camera", feed_->counters());
+    out.gauge("view_share", "The share of the picture that the last frame sent covers",
+              feed_->coverage().value_or(Coverage{}).share());
+  }
   out.member_files(member_files_, reloaded_);
   clock_monitor_.add_metrics(out);
+  out.counter("narrow_frames_shown", "Frames shown that covered only part of the picture", views.narrow);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
   out.counter("views_lost", "Times that a view was blanked", views.lost);

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "node/car/car_config.h"
 #include "node/car/disk_writer.h"
 #include "node/car/encoded_feed.h"
 #include "node/car/follower.h"
@@ -29,6 +30,7 @@ struct CarStatus {
   bool streaming = false;  // it was asked to
   std::optional<StreamId> stream;
   std::string source_trouble;
+  std::optional<Coverage> coverage;  // of the last frame, while anyone watches
   size_t receivers = 0;
   bool below_floor = false;
   size_t entries_held = 0;
@@ -50,6 +52,7 @@ class CarService {
   void set_service(bool available);               // as the car's software knows it from the modem
   Result<> set_fix(const car::Fix& fix);
 
+  Result<> set_horizon(std::optional<media::Horizon> horizon);  // none: find it from the pictures
   Result<> start_streaming();
   Result<> send_picture(const media::Picture& picture, Instant capture);
   Result<> start_encoded(const OwnEncoder& encoder);
@@ -73,6 +76,7 @@ class CarService {
   Result<> start_video();
   Result<> start_http();
 
+  Result<> take_feed(Result<std::unique_ptr<Feed>> feed);  // under feed_change_
   std::optional<Target> shown_on(const Screen* screen);
 
   // On the loop's thread.
@@ -110,6 +114,7 @@ class CarService {
   std::mutex feed_change_;              // held while a source opens or closes, which can take seconds
   std::mutex feed_use_;
   std::unique_ptr<Feed> feed_;  // changed under both locks, so either is enough to read it
+  std::optional<media::Horizon> horizon_ = config_.video.horizon;  // under feed_use_
   std::unique_ptr<HttpServer> http_;
 };
 

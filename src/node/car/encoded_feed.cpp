@@ -12,15 +12,17 @@ Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car
   const SourceInfo source{.codec = encoder.codec,
                           .floor_bytes_per_s = settings.floor_share * nominal,
                           .chained = encoder.chained,
-                          .nominal_bytes_per_s = encoder.fixed_size ? 0 : nominal};
+                          .nominal_bytes_per_s = encoder.narrows ? nominal : 0};
   return std::unique_ptr<Feed>(
       new EncodedFeed(loop, car, source, static_cast<size_t>(nominal / settings.format.fps)));
 }
 
 Advice EncodedFeed::advise(Instant capture) {
-  advised_ = true;
+  begun_.reset();
+  declared_.reset();
+  cause_ = Narrowing::kNone;
   const std::optional<ReferenceState> state = stream_.references_if_watched(capture);
-  Advice advice{.watched = state.has_value(), .bytes = usual_bytes_};
+  Advice& advice = advice_.emplace(Advice{.watched = state.has_value(), .bytes = usual_bytes_});
   // After such a gap a new stream begins, whose receivers hold nothing.
   if (!state || capture - capture_last_ > kCaptureGapMax) return advice;
 
@@ -29,26 +31,72 @@ Advice EncodedFeed::advise(Instant capture) {
   if (!advice.key_wanted) advice.safe = chained_ ? 1 : state->decoded;
   if (state->bytes_wanted != 0) advice.bytes = state->bytes_wanted;
   advice.small = state->small;
+  cause_ = state->cause;
   return advice;
 }
 
-Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_distance) {
-  if (!advised_) return fail("ask for advice before each frame");
-  if (bytes.empty() || bytes.size() > kFrameBytesMax)
-    return fail("a frame must have 1 to {} bytes, not {}", kFrameBytesMax, bytes.size());
+Result<Coverage> EncodedFeed::advise_coverage(media::PictureSize size, const media::Picture* picture,
+                                              double share_max) {
+  if (!advice_) return fail("ask for advice before each frame");
+  if (!(share_max >= 0 && share_max <= 1))
+    return fail("a share of the picture is from 0 to 1, not {}", share_max);
+  const std::optional<media::Horizon> given = horizon();
+  if (!given && picture == nullptr) return fail("without the picture's pixels, the horizon must be given");
+  if (!given) finder_.learn(*picture);
+  const media::Horizon centre = given.value_or(finder_.horizon());
+
+  const Window usual = media::typical_window(size, centre, static_cast<double>(advice_->bytes),
+                                             static_cast<double>(usual_bytes_));
+  Coverage coverage = media::coverage_of(usual, size, cause_);
+  const std::vector<Window> ladder = media::window_ladder(size, centre);
+  for (auto narrower = ladder.rbegin(); narrower != ladder.rend() && coverage.share() > share_max; ++narrower)
+    coverage = media::coverage_of(*narrower, size, advice_->small ? cause_ : Narrowing::kHardPicture);
+  return coverage;
+}
+
+Result<> EncodedFeed::declare(const Coverage& coverage) {
+  if (!advice_) return fail("ask for advice before each frame");
+  declared_ = coverage;
+  return {};
+}
+
+Result<> EncodedFeed::check_start(Instant capture, uint32_t reference_distance) const {
   if (capture <= capture_last_) return fail("this frame was not captured after the last one");
   if (const uint64_t most = std::min<uint64_t>(sent_, chained_ ? 1 : UINT16_MAX); reference_distance > most)
     return fail("this frame's reference can be at most {} frames back, not {}", most, reference_distance);
+  return {};
+}
 
-  advised_ = false;
-  capture_last_ = capture;
-  if (reference_distance == 0) key_last_ = capture;
-  const auto number = static_cast<FrameNumber>(sent_++);
-  return stream_.send(SourceFrame{
+Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_distance, bool more) {
+  if (!advice_) return fail("ask for advice before each frame");
+  Begun frame = begun_.value_or(Begun{capture, reference_distance});
+  frame.bytes += bytes.size();
+  if (frame.bytes == 0 || frame.bytes > kFrameBytesMax)
+    return fail("a frame must have 1 to {} bytes, not {}", kFrameBytesMax, frame.bytes);
+  if (++frame.pieces == kPiecesMax && more) return fail("a frame can have at most {} pieces", kPiecesMax);
+  if (capture != frame.capture || reference_distance != frame.reference_distance)
+    return fail("the pieces of a frame must have the same capture time and reference");
+  if (!more && advice_->small && !declared_)
+    return fail("this frame was to be small, so declare how much of the picture it covers");
+  if (!begun_) {
+    if (Result<> sound = check_start(capture, reference_distance); !sound) return sound;
+    ++sent_;
+    capture_last_ = capture;
+    if (reference_distance == 0) key_last_ = capture;
+  }
+
+  const auto number = static_cast<FrameNumber>(sent_ - 1);
+  SourceFrame piece{
       .number = number,
       .reference = reference_distance == 0 ? std::nullopt : std::optional(number - reference_distance),
       .capture = capture,
-      .bytes = {bytes.begin(), bytes.end()}});
+      .bytes = {bytes.begin(), bytes.end()},
+      .more = more,
+      .bytes_expected = more ? advice_->bytes : 0,
+      .coverage = declared_.value_or(Coverage{})};
+  begun_ = frame;
+  if (!more) advice_.reset();
+  return stream_.send(std::move(piece));
 }
 
 }  // namespace sidelink::node

@@ -1,14 +1,16 @@
 // Frames that the car's own encoder makes. It is told before each what to refer to and how large to make it.
 #pragma once
 
-#include "node/car/camera.h"
+#include "media/codec/horizon_finder.h"
+#include "media/codec/settings.h"
+#include "node/car/feed.h"
 
 namespace sidelink::node {
 
 struct OwnEncoder {
   Codec codec = Codec::kOther;
   bool chained = false;
-  bool fixed_size = false;
+  bool narrows = false;  // it can make a smaller frame by covering less. If not, it is never asked for one
 };
 
 // As SidelinkAdvice in the library's header, which explains each.
@@ -27,16 +29,34 @@ class EncodedFeed final : public Feed {
                                             const media::EncoderSettings& settings);
 
   Advice advise(Instant capture);
-  Result<> send(ByteView bytes, Instant capture, uint32_t reference_distance);
+  // The window for the picture that was last advised on, with at most that share of its area. The pixels are
+  // needed only while no horizon has been given.
+  Result<Coverage> advise_coverage(media::PictureSize size, const media::Picture* picture, double share_max);
+  Result<> declare(const Coverage& coverage);  // of the frame whose last piece is sent next
+  // A frame, or with `more` a piece of one.
+  Result<> send(ByteView bytes, Instant capture, uint32_t reference_distance, bool more);
 
  private:
+  struct Begun {
+    Instant capture;
+    uint32_t reference_distance = 0;
+    size_t bytes = 0;
+    size_t pieces = 0;
+  };
+
   EncodedFeed(EventLoop& loop, CarProcess& car, const SourceInfo& source, size_t usual_bytes)
       : chained_(source.chained), usual_bytes_(usual_bytes), stream_(loop, car, *this, source) {}
 
+  Result<> check_start(Instant capture, uint32_t reference_distance) const;
+
   const bool chained_;
   const size_t usual_bytes_;
-  uint64_t sent_ = 0;     // frames
-  bool advised_ = false;  // since the last frame
+  uint64_t sent_ = 0;             // frames
+  std::optional<Advice> advice_;  // for the next frame, until that is sent
+  Narrowing cause_ = Narrowing::kNone;
+  std::optional<Coverage> declared_;
+  std::optional<Begun> begun_;  // a frame whose last piece is still to come
+  media::HorizonFinder finder_;
   Instant capture_last_ = kLongAgo;
   Instant key_last_ = kLongAgo;
   StreamHandle stream_;

@@ -22,6 +22,26 @@ void Feed::note_problem(std::string text, SenderTrouble trouble) {
   health_.note_problem({trouble, std::move(text)}, system_now());
 }
 
+void Feed::note_repeats() {
+  const std::scoped_lock lock(mutex_);
+  health_.note_repeats(system_now());
+}
+
+std::optional<Coverage> Feed::coverage() const {
+  const std::scoped_lock lock(mutex_);
+  return coverage_;
+}
+
+std::optional<media::Horizon> Feed::horizon() const {
+  const std::scoped_lock lock(mutex_);
+  return horizon_;
+}
+
+void Feed::set_horizon(std::optional<media::Horizon> horizon) {
+  const std::scoped_lock lock(mutex_);
+  horizon_ = horizon;
+}
+
 PortCounters Feed::counters() const {
   const std::scoped_lock lock(mutex_);
   return counters_;
@@ -53,14 +73,21 @@ StreamHandle::~StreamHandle() {
   });
 }
 
-ReferenceState StreamHandle::references(Instant capture) {
+void StreamHandle::begin_frame() {
   encoding_since_ = system_now();
-  return ask(loop_, [&] { return car_.references(capture); });
+  objection_seen_ = std::exchange(objection_, {});
+}
+
+ReferenceState StreamHandle::references(Instant capture) {
+  return ask(loop_, [&] {
+    begin_frame();
+    return car_.references(capture);
+  });
 }
 
 std::optional<ReferenceState> StreamHandle::references_if_watched(Instant capture) {
-  encoding_since_ = system_now();
   return ask(loop_, [&]() -> std::optional<ReferenceState> {
+    begin_frame();
     if (car_.core().watched()) return car_.references(capture);
     car_.change().skip_frame(car_.now());
     const std::scoped_lock lock(feed_.mutex_);
@@ -71,11 +98,18 @@ std::optional<ReferenceState> StreamHandle::references_if_watched(Instant captur
 
 Result<> StreamHandle::send(Result<SourceFrame> frame) {
   if (!frame) return fail(frame.error());
-  Result<> last = sent_;
   loop_.post([this, frame = std::move(*frame), encoding = std::max(system_now() - encoding_since_, 0us)] {
-    sent_ = send_on_loop(frame, encoding);
+    if (Result<> sent = send_on_loop(frame, encoding); !sent) objection_ = std::move(sent);
   });
-  return last;
+  return std::exchange(objection_seen_, {});
+}
+
+void StreamHandle::withhold(Diagnosis cause) {
+  feed_.note_problem(std::move(cause.text), cause.trouble);
+  ask(loop_, [this] {
+    review();
+    car_.change().skip_frame(car_.now());
+  });
 }
 
 Result<> StreamHandle::send_on_loop(const SourceFrame& frame, Duration encoding) {
@@ -83,6 +117,7 @@ Result<> StreamHandle::send_on_loop(const SourceFrame& frame, Duration encoding)
   return car_.send_frame(frame).map([&] {
     const std::scoped_lock lock(feed_.mutex_);
     feed_.health_.note_frame(frame, encoding, now);
+    if (!frame.more) feed_.coverage_ = frame.coverage;
   });
 }
 
@@ -103,11 +138,6 @@ Instant StreamHandle::review() {
       diagnosis.text = fmt::format("car {} has shown nothing for 2 s: {}", raw(receiver), describe(view));
   feed_.tell(diagnosis.text, now);
   return now + kReviewEvery;
-}
-
-Result<> PictureStream::send(const media::Picture& picture, Instant capture) {
-  const std::optional<ReferenceState> receivers = stream_.references_if_watched(capture);
-  return receivers ? stream_.send(encoder_->encode(picture, capture, *receivers)) : Result<>();
 }
 
 }  // namespace sidelink::node

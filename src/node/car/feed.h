@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "media/codec/vp8_encoder.h"
+#include "media/codec/layout.h"
 #include "node/car/car_process.h"
 #include "node/car/source_health.h"
 #include "node/io/clock.h"
@@ -20,6 +20,13 @@ class Feed {
   // Why video is not flowing as it should; empty if nothing is known to be wrong.
   std::string trouble() const;
   void note_problem(std::string text, SenderTrouble trouble = SenderTrouble::kCamera);
+  void note_repeats();  // a camera that compresses gives one picture over and over
+
+  std::optional<Coverage> coverage() const;  // of the last frame sent
+
+  // Where the road vanishes. None: it is found from the pictures.
+  std::optional<media::Horizon> horizon() const;
+  void set_horizon(std::optional<media::Horizon> horizon);
 
   // Of the socket that the camera sends to, if there is one.
   PortCounters counters() const;
@@ -34,6 +41,8 @@ class Feed {
   RepeatFilter logged_;
   std::string trouble_;
   PortCounters counters_;
+  std::optional<Coverage> coverage_;
+  std::optional<media::Horizon> horizon_;
 };
 
 // Streams for as long as it lives, and keeps its feed's trouble up to date. Made, used and destroyed off the
@@ -48,11 +57,15 @@ class StreamHandle {
   ReferenceState references(Instant capture);
   // The same, unless nobody watches. Then the picture counts as skipped, and need not be encoded.
   std::optional<ReferenceState> references_if_watched(Instant capture);
-  Result<> send(Result<SourceFrame> frame);  // does not wait, so the core's objection comes with the next
+  // A frame or a piece of one. It does not wait, so the core's objection comes with the next frame.
+  Result<> send(Result<SourceFrame> frame);
+  // For a picture that must not be shown. Offers go on, and tell the cars behind why.
+  void withhold(Diagnosis cause);
 
   Result<> send_on_loop(const SourceFrame& frame, Duration encoding = {});
 
  private:
+  void begin_frame();
   Instant review();
 
   EventLoop& loop_;
@@ -61,33 +74,9 @@ class StreamHandle {
   bool chained_;
   Instant encoding_since_ = kNever;
   Instant below_floor_since_ = kNever;
-  Result<> sent_;  // written on the loop, and read after references() has waited for it
+  Result<> objection_;       // the loop's
+  Result<> objection_seen_;  // the caller's copy, made while references() waits for the loop
   std::optional<Task> review_;
-};
-
-// Pictures, through our encoder.
-class PictureStream {
- public:
-  PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::Vp8Encoder> encoder)
-      : encoder_(std::move(encoder)), stream_(loop, car, feed, encoder_->info()) {}
-
-  Result<> send(const media::Picture& picture, Instant capture);
-
- private:
-  std::unique_ptr<media::Vp8Encoder> encoder_;
-  StreamHandle stream_;
-};
-
-// Pictures that the car's own software hands over.
-class PictureFeed final : public Feed {
- public:
-  PictureFeed(EventLoop& loop, CarProcess& car, std::unique_ptr<media::Vp8Encoder> encoder)
-      : stream_(loop, car, *this, std::move(encoder)) {}
-
-  Result<> send(const media::Picture& picture, Instant capture) { return stream_.send(picture, capture); }
-
- private:
-  PictureStream stream_;
 };
 
 }  // namespace sidelink::node

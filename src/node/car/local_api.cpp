@@ -23,6 +23,16 @@ Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json
 
 const char* text_of(Codec codec) { return kCodecNames.at(static_cast<size_t>(codec)); }
 
+Json json_of(const std::optional<Coverage>& coverage) {
+  if (!coverage) return {};
+  const auto [x, y, width, height] = coverage->window;
+  Json covers{{"share", coverage->share()}, {"window", {}}, {"reason", {}}};
+  if (coverage->whole()) return covers;
+  covers["window"] = {{"x", x}, {"y", y}, {"width", width}, {"height", height}};
+  covers["reason"] = text_or_null(std::string(describe(coverage->cause)));
+  return covers;
+}
+
 const char* state_of(const WatchStatus& watch) {
   if (!watch.refusal.empty()) return "refused";
   if (watch.state == car::WatchState::kWatching) return "watching";
@@ -60,7 +70,8 @@ HttpReply status(CarService& service) {
                         {"output", text_or_null(service.name_of_output(watch.screen))},
                         {"state", state_of(watch)},
                         {"reason", text_or_null(watch.reason)},
-                        {"view_lost", watch.view_lost}});
+                        {"view_lost", watch.view_lost},
+                        {"covers", json_of(watch.coverage)}});
   Json ahead;
   if (now.ahead)
     ahead = {{"output", text_or_null(service.name_of_output(now.ahead->screen))},
@@ -73,6 +84,7 @@ HttpReply status(CarService& service) {
         {"stream", now.stream ? Json(text_of(*now.stream)) : Json()},
         {"receivers", now.receivers},
         {"below_floor", now.below_floor},
+        {"covers", json_of(now.coverage)},
         {"trouble", text_or_null(now.radio_trouble.empty() ? now.source_trouble : now.radio_trouble)}};
   return reply({{"car", raw(now.car)},
                 {"site", raw(now.site)},
@@ -143,6 +155,19 @@ HttpReply put_service(CarService& service, const HttpRequest& request) {
   return answer(service, object_of(request, {"available"}).and_then(apply), kBadRequest);
 }
 
+HttpReply put_horizon(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](const Json& body) -> Result<> {
+    if (!body.value("x", Json()).is_number() || !body.value("y", Json()).is_number())
+      return fail("x and y must be numbers");
+    return service.set_horizon(media::Horizon{body["x"], body["y"]});
+  };
+  return answer(service, object_of(request, {"x", "y"}).and_then(apply), kBadRequest);
+}
+
+HttpReply delete_horizon(CarService& service, const HttpRequest&) {
+  return answer(service, service.set_horizon(std::nullopt), kConflict);
+}
+
 HttpReply put_streaming(CarService& service, const HttpRequest& request) {
   if (const Result<Json> body = object_of(request, {}); !body)
     return error_reply(kBadRequest, body.error().message);
@@ -192,6 +217,8 @@ std::vector<Route> local_api_routes(CarService& service) {
           route(Method::kDelete, "/v1/site", delete_site),
           route(Method::kPut, "/v1/position", put_position),
           route(Method::kPut, "/v1/service", put_service),
+          route(Method::kPut, "/v1/horizon", put_horizon),
+          route(Method::kDelete, "/v1/horizon", delete_horizon),
           route(Method::kPut, "/v1/streaming", put_streaming),
           route(Method::kDelete, "/v1/streaming", delete_streaming),
           route(Method::kPut, "/v1/watching/([^/]{1,32})", put_watching),

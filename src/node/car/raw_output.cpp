@@ -7,9 +7,12 @@
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
+#include <thread>
 
 #include "base/descriptor.h"
+#include "media/display/display.h"
 #include "media/display/side_by_side.h"
+#include "node/car/renderer.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -23,7 +26,7 @@ class RawOutput final : public Screen {
   RawOutput(std::filesystem::path path, media::PictureSize size)
       : path_(std::move(path)), size_(size), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-  bool wants_pictures() const override { return true; }
+  Takes takes() const override { return Takes::kPictures; }
 
   bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
     if (picture == nullptr)
@@ -35,7 +38,12 @@ class RawOutput final : public Screen {
 
   void blank() override { put({{}, kNever}); }
 
-  bool shows(Codec codec) const override { return codec == Codec::kVp8; }
+  bool shows(Codec codec) const override { return is_vp8(codec); }
+
+  void annotate(const Notes& notes) override {
+    const std::scoped_lock lock(mutex_);
+    lost_reason_ = notes.lost_reason;
+  }
 
  private:
   struct Next {
@@ -58,18 +66,24 @@ class RawOutput final : public Screen {
     return next.deadline >= system_now() ? std::move(next) : Next{};
   }
 
+  media::Picture lost_view() {
+    std::unique_lock lock(mutex_);
+    const std::string reason = lost_reason_;
+    lock.unlock();
+    return media::lost_view(size_, reason);
+  }
+
   void run(const std::stop_token& stop) {
     sigset_t broken_pipe;
     sigemptyset(&broken_pipe);
     sigaddset(&broken_pipe, SIGPIPE);
     pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
-    const media::Picture lost = media::full_view(nullptr, size_);
     // The last pass leaves the reader with a lost view rather than a frozen road.
     for (bool last = false; !last;) {
-      const Next next = take(stop, system_now() + media::kViewLostAfter);
+      Next next = take(stop, system_now() + media::kViewLostAfter);
       last = stop.stop_requested();
       if (!pipe_ && !connect(stop)) continue;
-      const media::Picture& picture = next.picture && !last ? *next.picture : lost;
+      const media::Picture picture = next.picture && !last ? std::move(*next.picture) : lost_view();
       if (!write_all(bytes_of("FRAME\n"), stop) || !write_all(picture.bytes(), stop)) pipe_ = Descriptor();
     }
   }
@@ -100,6 +114,7 @@ class RawOutput final : public Screen {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<Next> next_;
+  std::string lost_reason_;
   std::jthread thread_;
 };
 

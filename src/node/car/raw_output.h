@@ -5,7 +5,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "node/car/view.h"
+#include "base/result.h"
+#include "node/car/screen.h"
 
 namespace sidelink::node {
 

@@ -196,15 +196,14 @@ struct RtpStep {
   }
 
   Result<> decode(const media::VideoDescription& video) const {
-    auto encoder = media::Vp8Encoder::create(config.encoder);
-    if (!encoder) return fail(encoder.error());
+    const auto stream = PictureStream::open(loop, car, feed, config.encoder);
+    if (!stream) return fail(stream.error());
     spdlog::log(config.reencode ? spdlog::level::info : spdlog::level::warn,
                 "the camera sends {}, which is decoded and goes out as VP8", name_of(video.codec));
-    PictureStream stream(loop, car, feed, std::move(*encoder));
     RtpCamera camera(port, video, feed.settings());
     // The port tells of a silence itself, and there is nothing to open again.
     while (!feed.settings().stop.stop_requested() && port->codec() == video.codec)
-      feed.forward(camera, stream);
+      feed.forward(camera, **stream);
     return {};
   }
 

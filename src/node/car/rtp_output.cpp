@@ -27,18 +27,22 @@ class RtpScreen final : public Screen {
     tick(system_now() + media::kViewLostAfter);  // no later picture will come
   }
 
-  bool shows(Codec codec) const override { return codec == codec_; }
-  bool wants_regular_keys() const override {
-    return codec_ == Codec::kVp8;
-  }  // our encoder makes none unasked
-  bool wants_pictures() const override { return false; }
+  bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
+  Takes takes() const override { return Takes::kBitstream; }
+  // An H.264 camera makes key frames unasked, and a VP8 encoder that follows our advice does not.
+  bool wants_regular_keys() const override { return codec_ == Codec::kVp8; }
   bool show(const ReceivedFrame& frame, const media::Picture*) override { return pass(frame); }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
   void blank() override {}
 
-  bool take_key_wanted() override {
+  bool needs_key() override {
     const std::scoped_lock lock(mutex_);
-    return output_.take_key_wanted();
+    return output_.needs_key();
+  }
+
+  void annotate(const Notes& notes) override {
+    const std::scoped_lock lock(mutex_);
+    output_.set_lost_reason(notes.lost_reason);
   }
 
  private:

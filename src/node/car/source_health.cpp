@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cctype>
+#include <utility>
 
 namespace sidelink::node {
 namespace {
@@ -29,10 +30,14 @@ void SourceHealth::note_problem(Diagnosis problem, Instant now) {
 void SourceHealth::note_skipped(Instant now) { add({now}); }
 
 void SourceHealth::note_frame(const SourceFrame& frame, Duration encoding, Instant now) {
+  auto& [number, bytes] = bytes_so_far_;
+  bytes = frame.bytes.size() + (std::exchange(number, frame.number) == frame.number ? bytes : 0);
+  if (frame.more) return;
+  const size_t size = std::exchange(bytes, 0);
   add({now, now - frame.capture, encoding});
   if (frame.reference) return;
   key_ = samples_.back();
-  key_bytes_ = frame.bytes.size();
+  key_bytes_ = size;
 }
 
 void SourceHealth::add(const Sample& sample) {
@@ -49,6 +54,14 @@ void SourceHealth::note_key_wanted(bool wanted, Instant now) {
 }
 
 Diagnosis SourceHealth::diagnose(Instant now) {
+  Diagnosis diagnosis = diagnose_source(now);
+  if (now - repeats_at_ > kCaptureGapMax) return diagnosis;
+  // This one is drawn on the receivers' pictures, so it goes before any other.
+  return {SenderTrouble::kRepeatedPictures,
+          "the camera repeats one picture: it has frozen, or it compresses a scene in which nothing moves"};
+}
+
+Diagnosis SourceHealth::diagnose_source(Instant now) {
   while (!samples_.empty() && now - samples_.front().at > kExplainAfter) samples_.pop_front();
   if (now - problem_at_ <= kExplainAfter) {
     // Receivers need not hear of a problem that has passed.

@@ -37,8 +37,10 @@ class SourceHealth {
 
   void note_problem(Diagnosis problem, Instant now);
   void note_skipped(Instant now);  // a picture that nobody watched
-  // `encoding` is zero for a frame that is passed through.
+  // A frame or a piece of one. `encoding` is the time since its encoding began, or zero if it is passed
+  // through.
   void note_frame(const SourceFrame& frame, Duration encoding, Instant now);
+  void note_repeats(Instant now) { repeats_at_ = now; }  // a camera that compresses has repeated a picture
   // Call it several times a second for an encoder that is not ours, which may not answer.
   void note_key_wanted(bool wanted, Instant now);
 
@@ -52,6 +54,7 @@ class SourceHealth {
   };
 
   void add(const Sample& sample);
+  Diagnosis diagnose_source(Instant now);
   Diagnosis diagnose_frames() const;
   Diagnosis diagnose_keys(Instant now) const;
 
@@ -62,6 +65,8 @@ class SourceHealth {
   Instant problem_at_ = kLongAgo;
   Sample key_{kLongAgo};
   size_t key_bytes_ = 0;
+  std::pair<FrameNumber, size_t> bytes_so_far_;  // of the newest frame
+  Instant repeats_at_ = kLongAgo;
   Instant key_wanted_since_ = kNever;
   Instant key_wanted_at_ = kLongAgo;
 };

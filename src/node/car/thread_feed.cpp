@@ -47,7 +47,15 @@ Result<> ThreadFeed::forward(LiveCamera& camera, PictureStream& stream) {
           SenderTrouble::kTooOld);
   } else if (capture > capture_last_) {
     capture_last_ = capture;
-    if (const Result<> sent = stream.send(*picture, capture); !sent) note_problem(sent.error().message);
+    const bool frozen = repeats_.frozen(*picture, capture);
+    // Compression removes a sensor's noise, so such a camera can repeat itself while the car is parked.
+    if (frozen && camera.compresses()) note_repeats();
+    if (frozen && !camera.compresses())
+      stream.withhold(
+          {SenderTrouble::kFrozenCamera,
+           "the camera has frozen: it has given one identical picture for 200 ms, which is withheld"});
+    else if (const Result<> sent = stream.send(*picture, capture); !sent)
+      note_problem(sent.error().message);
   }
   return {};
 }

@@ -4,9 +4,10 @@
 #include <condition_variable>
 #include <thread>
 
+#include "media/picture/repeat_detector.h"
 #include "node/camera/live_camera.h"
 #include "node/car/car_config.h"
-#include "node/car/feed.h"
+#include "node/car/picture_stream.h"
 
 namespace sidelink::node {
 
@@ -33,6 +34,7 @@ class ThreadFeed final : public Feed {
   CameraSettings settings_;
   Instant frame_due_ = kLongAgo;
   Instant capture_last_ = kLongAgo;
+  media::RepeatDetector repeats_;
   std::mutex sleep_mutex_;
   std::condition_variable_any never_;
   std::jthread thread_;

@@ -1,10 +1,14 @@
 #include "node/car/view.h"
 
+#include "node/io/busy.h"
+
 namespace sidelink::node {
 namespace {
 
 constexpr int kBacklogMax = 16;
 constexpr Duration kLookEvery = 40ms;
+// A key frame takes longer to encode, so one that can wait is made of a frame with this much time left.
+constexpr Duration kTimeForKey = 20ms;
 
 }  // namespace
 
@@ -18,9 +22,28 @@ View::View(Screen& screen, ViewCounters& counters, std::function<void()> on_key_
 
 View::~View() {
   thread_.loop().post([this] {
+    screen_.annotate({});
     if (!lost_.exchange(true)) screen_.blank();
   });
   thread_.finish();
+}
+
+// A piece that is dropped costs only time, because its frame brings it again.
+void View::offer(ReceivedPiece piece) {
+  const bool ours = piece.codec == Codec::kVp8Tiles;
+  if (!(ours ? renders(piece.codec) : screen_.wants_pieces()) || dropping_ || piece_backlog_ >= kBacklogMax)
+    return;
+  ++piece_backlog_;
+  thread_.loop().post([this, ours, piece = std::move(piece)] {
+    --piece_backlog_;
+    if (broken_ && piece.reference) return;
+    const Busy busy("decoding a picture");
+    if (display_.tick_before(decode_time_, system_now())) blank();
+    if (ours)
+      renderer_.decode_piece(piece);
+    else
+      screen_.decode_piece(piece);
+  });
 }
 
 void View::offer(ReceivedFrame frame) {
@@ -47,32 +70,69 @@ void View::refuse(std::string reason) {
   thread_.loop().post([this, reason = std::move(reason)] { screen_.refuse(reason); });
 }
 
+void View::annotate(Notes notes) {
+  thread_.loop().post([this, notes = std::move(notes)] { screen_.annotate(notes_ = notes); });
+}
+
+// Plain VP8 goes to a decoder beyond the screen as it is, and tiles cannot.
+bool View::renders(Codec codec) const {
+  if (screen_.takes() == Screen::Takes::kPictures) return is_vp8(codec);
+  return screen_.takes() == Screen::Takes::kBitstream && codec == Codec::kVp8Tiles;
+}
+
 void View::present(const ReceivedFrame& frame, Instant offered) {
+  const Busy busy("showing a picture");
   if (broken_ && frame.reference) return give_up();
   broken_ = false;
   if (!frame.reference) ++keys_presented_;
-  const media::Picture* picture = nullptr;
   if (display_.tick_before(decode_time_, system_now())) blank();
-  if (frame.codec == Codec::kVp8 && screen_.wants_pictures()) {
-    picture = decoder_.decode(frame.bytes).value_or(nullptr);
-    if (picture == nullptr) return give_up();
-  } else if (!screen_.decode(frame)) {
-    return give_up();
+  if (!renders(frame.codec)) {
+    if (!screen_.decode(frame)) return give_up();
+    show_if_in_time(frame, nullptr, offered);
+    if (screen_.needs_key()) want_key();
+    return;
   }
+  const Result<const media::Picture*> picture =
+      renderer_.render(frame, screen_.wants_caption() ? notes_.caption : "", notes_.warning);
+  if (!picture) return give_up();
+  if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, offered);
+  present_as_plain_vp8(frame, **picture, offered);
+}
+
+// The screen's decoder builds on our frames and not on the sender's, so its key frames are made here.
+void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, Instant offered) {
   const Instant now = system_now();
+  if (now > frame.deadline) return note_late();
+  const Duration since_key = now - plain_key_at_;
+  const bool key_due = screen_.wants_regular_keys() &&
+                       since_key > (frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap);
+  const Result<ReceivedFrame> plain =
+      renderer_.encode_again(frame, picture, plain_key_at_ == kLongAgo || key_due || screen_.needs_key());
+  if (!plain || !screen_.decode(*plain)) {
+    plain_key_at_ = kLongAgo;
+    return note_undecoded();
+  }
+  if (!plain->reference) plain_key_at_ = now;
+  show_if_in_time(*plain, nullptr, offered);
+}
+
+void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, Instant offered) {
+  const Instant now = system_now();
+  decode_time_ = now - offered;
   if (display_.offer(frame, now) != media::Showing::kShown) {
     screen_.skip(frame);
-    ++counters_.late;
-    late_at_ = now;
-  } else if (screen_.show(frame, picture)) {
-    lost_ = false;
-    shown_at_ = now;
-    ++counters_.shown;
-  } else {
-    note_undecoded();
+    return note_late();
   }
-  decode_time_ = now - offered;
-  if (screen_.take_key_wanted()) want_key();
+  if (!screen_.show(frame, picture)) return note_undecoded();
+  lost_ = false;
+  shown_at_ = now;
+  ++counters_.shown;
+  if (!frame.coverage.whole()) ++counters_.narrow;
+}
+
+void View::note_late() {
+  ++counters_.late;
+  late_at_ = system_now();
 }
 
 void View::give_up() {
@@ -94,6 +154,7 @@ void View::want_key() {
 void View::blank() {
   if (lost_.exchange(true)) return;
   ++counters_.lost;
+  const Busy busy("blanking a view");
   screen_.blank();
 }
 

@@ -6,38 +6,18 @@
 #include <atomic>
 #include <functional>
 
-#include "media/codec/vp8_decoder.h"
 #include "media/display/display.h"
+#include "node/car/renderer.h"
+#include "node/car/screen.h"
 #include "node/car/view_health.h"
 #include "node/io/clock.h"
 #include "node/io/loop_thread.h"
 
 namespace sidelink::node {
 
-// What a view shows on. It is called from the view's thread.
-class Screen {
- public:
-  virtual ~Screen() = default;
-
-  virtual bool shows(Codec /*codec*/) const { return true; }
-  virtual bool wants_pictures() const = 0;
-  // For a screen with a decoder of its own, which is given every frame before the clock is read. False if
-  // it failed.
-  virtual bool decode(const ReceivedFrame& /*frame*/) { return true; }
-  // `picture` is set if the screen wants one and the frame is VP8. False if a decoder beyond the screen
-  // could not be given the frame.
-  virtual bool show(const ReceivedFrame& frame, const media::Picture* picture) = 0;
-  virtual void skip(const ReceivedFrame& /*late*/) {}
-  virtual void blank() = 0;
-  virtual bool take_key_wanted() { return false; }  // a decoder beyond the screen has nothing to build on
-  virtual bool wants_regular_keys() const {
-    return false;
-  }  // such a decoder may start at any time, and cannot ask
-  virtual void refuse(const std::string& /*reason*/) {}
-};
-
 struct ViewCounters {
   std::atomic<uint64_t> shown = 0;
+  std::atomic<uint64_t> narrow = 0;  // of those shown
   std::atomic<uint64_t> late = 0;
   std::atomic<uint64_t> undecoded = 0;
   std::atomic<uint64_t> lost = 0;
@@ -51,7 +31,9 @@ class View {
   ~View();
 
   // All from one thread.
+  void offer(ReceivedPiece piece);
   void offer(ReceivedFrame frame);
+  void annotate(Notes notes);
   void refuse(std::string reason);
 
   // Whether that is still so. A key frame that was offered since has answered it.
@@ -65,7 +47,11 @@ class View {
   Duration decode_time() const { return decode_time_; }  // from offer() to ready, for the last frame
 
  private:
+  bool renders(Codec codec) const;
   void present(const ReceivedFrame& frame, Instant offered);
+  void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, Instant offered);
+  void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, Instant offered);
+  void note_late();
   void give_up();
   void note_undecoded();
   void want_key();
@@ -75,7 +61,9 @@ class View {
   Screen& screen_;
   ViewCounters& counters_;
   std::function<void()> on_key_wanted_;
-  media::Vp8Decoder decoder_;
+  Renderer renderer_;
+  Notes notes_;
+  Instant plain_key_at_ = kLongAgo;  // of the frames encoded again; long ago if the screen needs one
   media::Display display_;
   bool broken_ = false;        // a frame was not decoded, so only one that stands alone can follow
   bool dropping_ = false;      // the offering thread's own
@@ -87,6 +75,7 @@ class View {
   std::atomic<Instant> undecoded_at_ = kLongAgo;
   std::atomic<int> withheld_ = 0;
   std::atomic<int> backlog_ = 0;
+  std::atomic<int> piece_backlog_ = 0;
   std::atomic<bool> lost_ = true;
   std::atomic<Duration> decode_time_{};
   LoopThread thread_;

@@ -17,7 +17,8 @@ std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, S
   std::string said = senders == SenderTrouble::kNone
                          ? ""
                          : fmt::format("car {} says that {}", raw(sender), describe(senders));
-  if (own == ViewTrouble::kNone) return said;
+  // A sender that names its own trouble has explained why no stream begins.
+  if (own == ViewTrouble::kNone || (!said.empty() && state != car::WatchState::kWatching)) return said;
   if (state == car::WatchState::kWaiting)
     return fmt::format(
         "car {} offers no video: it is out of range, is not streaming, or gets no whole and fresh "

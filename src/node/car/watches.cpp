@@ -2,16 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/car/notes.h"
 #include "node/io/ask.h"
 
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kRegularKeyGap = 2s;
 constexpr Duration kReviewEvery = 200ms;
 
 std::string what_it_needs(Codec codec) {
-  if (codec == Codec::kVp8) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
+  if (is_vp8(codec)) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
   if (codec == Codec::kH264) return "H.264, which needs an RTP output with codec = \"h264\"";
   if (codec == Codec::kGenerated) return "generated frames, which can only be counted";
   return fmt::format("{} from its own encoder, which needs the library and a decoder for it",
@@ -54,6 +54,12 @@ bool Watches::remove(CarId sender) {
   return !removed.empty();
 }
 
+void Watches::deliver(ReceivedPiece piece) {
+  const auto found = watches_.find(piece.sender);
+  if (found != watches_.end() && found->second.screen->shows(piece.codec))
+    found->second.view->offer(std::move(piece));
+}
+
 void Watches::deliver(ReceivedFrame frame) {
   const auto found = watches_.find(frame.sender);
   if (found == watches_.end()) return;
@@ -63,7 +69,11 @@ void Watches::deliver(ReceivedFrame frame) {
   if (watch.unfit && system_now() <= frame.deadline) car_.change().note_not_shown(frame.sender);
   if (watch.unfit) return;
   if (!frame.reference) watch.key_at = frame.deadline;
-  if (watch.screen->wants_regular_keys() && frame.deadline - watch.key_at > kRegularKeyGap)
+  watch.coverage = frame.coverage;
+  annotate(frame.sender, watch);
+  // Tiles are encoded again for such a screen, so its key frames are made in this car.
+  if (watch.screen->wants_regular_keys() && frame.codec != Codec::kVp8Tiles &&
+      frame.deadline - watch.key_at > kRegularKeyGap)
     car_.change().ask_for_key_frame(frame.sender);
   // Told a frame late, which saves this thread a wake-up for each.
   if (const Duration spent = watch.view->decode_time(); spent > 0us)
@@ -84,7 +94,8 @@ std::vector<WatchStatus> Watches::status() const {
     if (state == car::WatchState::kRefusedFull)
       refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
     all.push_back({sender, state, refusal, watch.view->lost(), watch.screen.get(),
-                   refusal.empty() ? watch.reason : refusal, watch.metres_ahead});
+                   refusal.empty() ? watch.reason : refusal, watch.metres_ahead,
+                   watch.view->lost() ? std::nullopt : std::optional(watch.coverage)});
   }
   return all;
 }
@@ -94,7 +105,14 @@ Instant Watches::review() {
   return watches_.empty() ? kNever : system_now() + kReviewEvery;
 }
 
+void Watches::annotate(CarId sender, Watch& watch) {
+  const SenderTrouble trouble = car_.troubles().watched[sender].sender.current(system_now());
+  if (Notes notes = notes_for(sender, watch.metres_ahead, trouble); notes != watch.notes)
+    watch.view->annotate(watch.notes = std::move(notes));
+}
+
 void Watches::review(CarId sender, Watch& watch, const WatchStatus& status) {
+  annotate(sender, watch);
   const Instant now = system_now();
   car::Troubles::Watched& link = car_.troubles().watched[sender];
   link.view = diagnose_view(watch.view->history(), link, now);

@@ -16,6 +16,7 @@ struct WatchStatus {
   const Screen* screen = nullptr;
   std::string reason;  // the refusal, or why nothing has been shown for a while, or the sender's own trouble
   std::optional<double> metres_ahead;  // along the road, for the car that is watched as the one ahead
+  std::optional<Coverage> coverage;    // of its last frame, unless the view is lost
 };
 
 class Watches {
@@ -27,6 +28,7 @@ class Watches {
   bool remove(CarId sender);
 
   // On the loop's thread.
+  void deliver(ReceivedPiece piece);
   void deliver(ReceivedFrame frame);
   void set_metres_ahead(CarId sender, std::optional<double> metres);
   std::vector<WatchStatus> status() const;
@@ -42,10 +44,13 @@ class Watches {
     std::string reason;
     RepeatFilter logged;
     std::optional<double> metres_ahead;
+    Coverage coverage;
+    Notes notes;
   };
 
   Instant review();
   void review(CarId sender, Watch& watch, const WatchStatus& status);
+  void annotate(CarId sender, Watch& watch);
 
   EventLoop& loop_;
   CarProcess& car_;

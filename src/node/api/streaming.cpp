@@ -1,0 +1,176 @@
+// The library's C interface to streaming: the config file's source, the car's pictures, or its encoder.
+#include <cstring>
+
+#include "media/display/overlay.h"
+#include "node/api/calls.h"
+
+namespace sidelink::api {
+namespace {
+
+Result<Instant> capture_of(int64_t capture_ns) {
+  if (capture_ns > sidelink_now_ns()) return fail("the capture time is in the future");
+  if (capture_ns < 0) return fail("the capture time is negative");
+  return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns)));
+}
+
+// C lets an enum hold any number, and C++ does not.
+template <typename Enum>
+int64_t number_in(const Enum& value) {
+  std::underlying_type_t<Enum> number = 0;
+  std::memcpy(&number, &value, sizeof number);
+  return number;
+}
+
+Result<media::Picture> picture_of(const SidelinkImage& image) {
+  if (Result<> usable = media::check_size({image.width, image.height}); !usable) return fail(usable.error());
+  media::Picture picture({image.width, image.height});
+  const size_t size = image.i420 == nullptr ? 0 : image.size;
+  if (size != picture.bytes().size())
+    return fail("a {}x{} image has {} bytes, not {}", image.width, image.height, picture.bytes().size(),
+                size);
+  std::copy_n(image.i420, size, picture.bytes().begin());
+  return picture;
+}
+
+Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
+  const media::PictureSize size{plain.picture_width, plain.picture_height};
+  if (size == media::PictureSize{0, 0} && plain.width == 0 && plain.height == 0) return Coverage{};
+  if (Result<> usable = media::check_size(size); !usable) return fail(usable.error());
+  if (plain.x < 0 || plain.y < 0 || plain.width <= 0 || plain.height <= 0 ||
+      plain.x > size.width - plain.width || plain.y > size.height - plain.height)
+    return fail("a window of {}x{} at {}, {} is not inside a picture of {}x{}", plain.width, plain.height,
+                plain.x, plain.y, size.width, size.height);
+  const int64_t cause = number_in(plain.cause);
+  if (cause < 0 || cause > SIDELINK_NARROWING_HARD_PICTURE)
+    return fail("{} is not a cause of narrowing", cause);
+  const auto side = [](int pixels) { return static_cast<uint16_t>(pixels); };
+  return media::coverage_of({side(plain.x), side(plain.y), side(plain.width), side(plain.height)}, size,
+                            static_cast<Narrowing>(cause));
+}
+
+bool start_encoder(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder, bool narrows) {
+  return attempt({vehicle, encoder}, [&]() -> Result<> {
+    const int64_t codec = number_in(encoder->codec);
+    if (codec < SIDELINK_CODEC_VP8 || codec > SIDELINK_CODEC_OTHER)
+      return fail("{} is not an encoder's codec", codec);
+    if (narrows && encoder->fixed_size) return fail("an encoder with a fixed size cannot narrow its frames");
+    return vehicle->service->start_encoded({static_cast<Codec>(codec), encoder->chained, narrows});
+  });
+}
+
+bool send_bytes(SidelinkVehicle* vehicle, ByteView bytes, int64_t capture_ns, uint32_t reference_distance,
+                bool more) {
+  return attempt({vehicle, bytes.data()}, [&] {
+    return capture_of(capture_ns).and_then([&](Instant capture) {
+      return vehicle->service->use_encoded(
+          [&](node::EncodedFeed& feed) { return feed.send(bytes, capture, reference_distance, more); });
+    });
+  });
+}
+
+}  // namespace
+}  // namespace sidelink::api
+
+using namespace sidelink;
+using namespace sidelink::api;
+
+bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
+  return attempt({vehicle}, [&] { return vehicle->service->start_streaming(); });
+}
+
+bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns) {
+  return attempt({vehicle, image}, [&] {
+    return picture_of(*image).and_then([&](const media::Picture& picture) {
+      return capture_of(capture_ns).and_then([&](Instant capture) {
+        return vehicle->service->send_picture(picture, capture);
+      });
+    });
+  });
+}
+
+bool sidelink_stop_streaming(SidelinkVehicle* vehicle) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->stop_streaming();
+    return Result<>();
+  });
+}
+
+bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horizon) {
+  return attempt({vehicle}, [&] {
+    return vehicle->service->set_horizon(
+        horizon == nullptr ? std::nullopt : std::optional(media::Horizon{horizon->x, horizon->y}));
+  });
+}
+
+bool sidelink_start_encoded(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder) {
+  return start_encoder(vehicle, encoder, false);
+}
+
+bool sidelink_start_narrowing(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder) {
+  return start_encoder(vehicle, encoder, true);
+}
+
+bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvice* advice) {
+  return attempt({vehicle, advice}, [&] {
+    return capture_of(capture_ns).and_then([&](Instant capture) {
+      return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
+        const node::Advice given = feed.advise(capture);
+        *advice = {given.watched, given.key_wanted, given.safe, given.bytes, given.small};
+        return Result<>();
+      });
+    });
+  });
+}
+
+bool sidelink_advise_coverage(SidelinkVehicle* vehicle, const SidelinkImage* image, double share_max,
+                              SidelinkCoverage* coverage) {
+  return attempt({vehicle, image, coverage}, [&]() -> Result<> {
+    const media::PictureSize size{image->width, image->height};
+    if (Result<> usable = media::check_size(size); !usable) return usable;
+    const Result<media::Picture> picture = image->i420 == nullptr ? media::Picture() : picture_of(*image);
+    if (!picture) return fail(picture.error());
+    return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
+      return feed.advise_coverage(size, image->i420 == nullptr ? nullptr : &*picture, share_max)
+          .map([&](const Coverage& advised) { *coverage = plain_coverage(advised); });
+    });
+  });
+}
+
+bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage) {
+  return attempt({i420, coverage}, [&]() -> Result<> {
+    const Result<Coverage> checked = coverage_of(*coverage);
+    if (!checked || checked->whole()) return checked.map([](const Coverage&) {});
+    return picture_of({checked->picture_width, checked->picture_height, i420, size})
+        .map([&](media::Picture picture) {
+          media::mask(picture, *checked);
+          std::ranges::copy(picture.bytes(), i420);
+        });
+  });
+}
+
+bool sidelink_declare_coverage(SidelinkVehicle* vehicle, const SidelinkCoverage* coverage) {
+  return attempt({vehicle, coverage}, [&] {
+    return coverage_of(*coverage).and_then([&](const Coverage& checked) {
+      return vehicle->service->use_encoded([&](node::EncodedFeed& feed) { return feed.declare(checked); });
+    });
+  });
+}
+
+bool sidelink_send_piece(SidelinkVehicle* vehicle, const uint8_t* bytes, size_t size, int64_t capture_ns,
+                         uint32_t reference_distance) {
+  return send_bytes(vehicle, {bytes, size}, capture_ns, reference_distance, true);
+}
+
+bool sidelink_send_encoded(SidelinkVehicle* vehicle, const uint8_t* bytes, size_t size, int64_t capture_ns,
+                           uint32_t reference_distance) {
+  return send_bytes(vehicle, {bytes, size}, capture_ns, reference_distance, false);
+}
+
+bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage) {
+  return attempt({vehicle, coverage}, [&]() -> Result<> {
+    const std::optional<Coverage> last = vehicle->service->status().coverage;
+    if (!last) return fail("no frames are being sent");
+    *coverage = plain_coverage(*last);
+    return {};
+  });
+}

@@ -1,0 +1,97 @@
+#include "node/api/viewer_screen.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "node/api/calls.h"
+
+namespace sidelink::api {
+namespace {
+
+struct Calling {
+  const SidelinkFrame* frame = nullptr;
+  SidelinkFrameDetails details{};
+};
+thread_local Calling calling;
+
+// H.264 that is passed through is cut wherever its packets happened to end, so no piece can be decoded alone.
+bool pieces_stand_alone(Codec codec) { return codec != Codec::kH264; }
+
+}  // namespace
+
+Result<SidelinkFrameDetails> ViewerScreen::details_of(const SidelinkFrame* frame) {
+  if (frame != calling.frame)
+    return fail("a frame's details can be read only in the callback that was given it");
+  return calling.details;
+}
+
+bool ViewerScreen::shows(Codec codec) const { return node::is_vp8(codec) || decodes(codec); }
+
+bool ViewerScreen::decodes(Codec codec) const {
+  return codec != Codec::kGenerated && (viewer_.codecs >> codec_of(codec) & 1) != 0;
+}
+
+template <typename Callback>
+auto ViewerScreen::call(Callback callback, const ReceivedFrame& frame, const media::Picture* picture) {
+  SidelinkImage image{};
+  if (picture != nullptr)
+    image = {picture->width(), picture->height(), picture->bytes().data(), picture->bytes().size()};
+  const SidelinkFrame out{.codec = codec_of(frame.codec),
+                          .bytes = frame.bytes.data(),
+                          .size = frame.bytes.size(),
+                          .key = !frame.reference,
+                          .image = picture != nullptr ? &image : nullptr,
+                          .deadline_ns = nanoseconds_of(node::to_steady(frame.deadline))};
+  calling = {&out, {raw(frame.sender), plain_coverage(frame.coverage), warning_.c_str()}};
+  const absl::Cleanup forget = [] { calling = {}; };
+  return callback(viewer_.user, &out);
+}
+
+template <typename Frame>
+void ViewerScreen::give_piece(const Frame& frame, size_t index, ByteView bytes) {
+  const std::pair id{frame.stream, frame.number};
+  if (std::exchange(begun_, id) != id) given_.reset();
+  if (given_[index] || bytes.empty()) return;
+  const SidelinkPiece out{.codec = codec_of(frame.codec),
+                          .bytes = bytes.data(),
+                          .size = bytes.size(),
+                          .index = static_cast<uint32_t>(index),
+                          .key = !frame.reference,
+                          .begins_frame = given_.none()};
+  given_[index] = true;
+  on_piece_(viewer_.user, &out);
+}
+
+void ViewerScreen::decode_piece(const ReceivedPiece& piece) {
+  if (decodes(piece.codec) && pieces_stand_alone(piece.codec)) give_piece(piece, piece.index, piece.bytes);
+}
+
+bool ViewerScreen::decode(const ReceivedFrame& frame) {
+  if (wants_pieces()) {
+    const ByteView bytes = frame.bytes;
+    const std::span ends(frame.piece_ends.data(),
+                         pieces_stand_alone(frame.codec) ? frame.piece_ends.size() : 0);
+    if (ends.empty()) give_piece(frame, 0, bytes);
+    for (size_t index = 0, start = 0; index < ends.size(); start = ends[index++])
+      give_piece(frame, index, bytes.subspan(start, ends[index] - start));
+  }
+  return viewer_.on_decode == nullptr || call(viewer_.on_decode, frame);
+}
+
+bool ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture) {
+  if (viewer_.on_show != nullptr) call(viewer_.on_show, frame, picture);
+  return true;
+}
+
+void ViewerScreen::skip(const ReceivedFrame& frame) {
+  if (viewer_.on_late != nullptr) call(viewer_.on_late, frame);
+}
+
+void ViewerScreen::blank() {
+  if (viewer_.on_view_lost != nullptr) viewer_.on_view_lost(viewer_.user);
+}
+
+void ViewerScreen::refuse(const std::string& reason) {
+  if (viewer_.on_refused != nullptr) viewer_.on_refused(viewer_.user, reason.c_str());
+}
+
+}  // namespace sidelink::api

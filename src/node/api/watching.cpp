@@ -1,0 +1,55 @@
+// The library's C interface to watching other cars.
+#include "node/api/calls.h"
+#include "node/api/viewer_screen.h"
+
+using namespace sidelink;
+using namespace sidelink::api;
+
+bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer) {
+  return attempt({vehicle, viewer}, [&] {
+    return vehicle->service->watch({CarId{car}}, std::make_shared<ViewerScreen>(*viewer));
+  });
+}
+
+bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->unwatch({CarId{car}});
+    return Result<>();
+  });
+}
+
+bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer) {
+  return attempt({vehicle, viewer},
+                 [&] { return vehicle->service->watch({}, std::make_shared<ViewerScreen>(*viewer)); });
+}
+
+bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->unwatch({});
+    return Result<>();
+  });
+}
+
+bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres) {
+  return attempt({vehicle, car, metres}, [&] {
+    const node::FollowerStatus ahead = vehicle->service->status().ahead.value_or(node::FollowerStatus{});
+    *car = ahead.car ? int64_t{raw(*ahead.car)} : -1;
+    *metres = ahead.metres.value_or(-1);
+    return Result<>();
+  });
+}
+
+bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const SidelinkViewer* viewer,
+                           SidelinkPieceHandler on_piece) {
+  return attempt({vehicle, viewer}, [&]() -> Result<> {
+    if (car < SIDELINK_AHEAD || car > UINT32_MAX) return fail("{} is not a car's number", car);
+    const node::Target target{car == SIDELINK_AHEAD ? std::nullopt : std::optional(static_cast<CarId>(car))};
+    return vehicle->service->watch(target, std::make_shared<ViewerScreen>(*viewer, on_piece));
+  });
+}
+
+bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details) {
+  return attempt({frame, details}, [&] {
+    return ViewerScreen::details_of(frame).map([&](const SidelinkFrameDetails& found) { *details = found; });
+  });
+}

@@ -1,0 +1,55 @@
+#include "node/car/picture_stream.h"
+
+#include "node/io/busy.h"
+
+namespace sidelink::node {
+
+Result<std::unique_ptr<PictureStream>> PictureStream::open(EventLoop& loop, CarProcess& car, Feed& feed,
+                                                           const media::EncoderSettings& settings) {
+  return media::TileEncoder::create(settings).map([&](std::unique_ptr<media::TileEncoder> encoder) {
+    return std::unique_ptr<PictureStream>(
+        new PictureStream(loop, car, feed, std::move(encoder), from_seconds(1 / settings.format.fps)));
+  });
+}
+
+PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
+                             std::unique_ptr<media::TileEncoder> encoder, Duration frame_gap)
+    : feed_(feed),
+      encoder_(std::move(encoder)),
+      frame_gap_(frame_gap),
+      stream_(loop, car, feed, encoder_->info()) {}
+
+Result<> PictureStream::send(const media::Picture& picture, Instant capture) {
+  const Busy busy("encoding a picture");
+  // Nobody joins a car whose picture is empty, so it must find out unwatched that the road is back.
+  const std::optional<ReferenceState> receivers =
+      empty_ ? stream_.references(capture) : stream_.references_if_watched(capture);
+  if (!receivers) return {};
+
+  const Instant began = system_now();
+  const Duration time = media::EncodingPace::time_allowed(began - capture, frame_gap_);
+  Result<> sent;
+  const Result<media::EncodedFrame> encoded = encoder_->encode(
+      picture, {capture, *receivers, feed_.horizon(), pace_.area_max(time)}, [&](SourceFrame piece) {
+        if (Result<> outcome = stream_.send(std::move(piece)); !outcome) sent = std::move(outcome);
+      });
+  if (!encoded) return fail(encoded.error());
+  empty_ = encoded->empty;
+  if (empty_)
+    withhold({SenderTrouble::kEmptyPicture,
+              "withheld a picture that is too empty to show a road, as from a covered lens"});
+  else
+    pace_.learn(encoded->coverage.share(), system_now() - began);
+  return sent;
+}
+
+Result<std::unique_ptr<Feed>> PictureFeed::open(EventLoop& loop, CarProcess& car,
+                                                const media::EncoderSettings& settings) {
+  auto feed = std::make_unique<PictureFeed>();
+  auto stream = PictureStream::open(loop, car, *feed, settings);
+  if (!stream) return fail(stream.error());
+  feed->stream_ = std::move(*stream);
+  return feed;
+}
+
+}  // namespace sidelink::node

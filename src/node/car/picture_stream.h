@@ -1,0 +1,42 @@
+// Uncompressed pictures on their way through our encoder. Each piece is sent while the next is being made.
+#pragma once
+
+#include "media/codec/encoding_pace.h"
+#include "media/codec/tile_encoder.h"
+#include "node/car/feed.h"
+
+namespace sidelink::node {
+
+class PictureStream {
+ public:
+  static Result<std::unique_ptr<PictureStream>> open(EventLoop& loop, CarProcess& car, Feed& feed,
+                                                     const media::EncoderSettings& settings);
+
+  Result<> send(const media::Picture& picture, Instant capture);
+  void withhold(Diagnosis cause) { stream_.withhold(std::move(cause)); }
+
+ private:
+  PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::TileEncoder> encoder,
+                Duration frame_gap);
+
+  Feed& feed_;
+  std::unique_ptr<media::TileEncoder> encoder_;
+  const Duration frame_gap_;
+  media::EncodingPace pace_;
+  bool empty_ = false;  // the last picture that was encoded
+  StreamHandle stream_;
+};
+
+// Pictures that the car's own software hands over.
+class PictureFeed final : public Feed {
+ public:
+  static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car,
+                                            const media::EncoderSettings& settings);
+
+  Result<> send(const media::Picture& picture, Instant capture) { return stream_->send(picture, capture); }
+
+ private:
+  std::unique_ptr<PictureStream> stream_;
+};
+
+}  // namespace sidelink::node

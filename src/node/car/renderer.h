@@ -1,0 +1,38 @@
+// Turns one watched car's VP8 frames into what a screen takes: a picture with its mask and labels, or that
+// picture as one ordinary bitstream. It has no thread or clock.
+#pragma once
+
+#include "media/codec/plain_vp8_encoder.h"
+#include "media/codec/tile_decoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/display/overlay.h"
+
+namespace sidelink::node {
+
+constexpr bool is_vp8(Codec codec) { return codec == Codec::kVp8 || codec == Codec::kVp8Tiles; }
+
+class Renderer {
+ public:
+  // Gets ahead with a frame that is not whole yet.
+  void decode_piece(const ReceivedPiece& piece);
+
+  // The picture is valid until the next call.
+  Result<const media::Picture*> render(const ReceivedFrame& frame, std::string caption, std::string warning);
+
+  // The same frame in plain VP8. It is a key frame, or else refers to the one that this made before it.
+  Result<ReceivedFrame> encode_again(const ReceivedFrame& frame, const media::Picture& picture,
+                                     bool key_wanted);
+
+ private:
+  media::TileDecoder& tiles_of(StreamId stream);
+  Result<const media::Picture*> render_plain(ByteView frame, const media::Overlay& overlay);
+
+  StreamId stream_{};
+  media::TileDecoder tiles_;
+  media::Vp8Decoder plain_;
+  media::Picture canvas_;
+  media::PlainVp8Encoder encoder_;
+  FrameNumber encoded_last_ = 0;
+};
+
+}  // namespace sidelink::node

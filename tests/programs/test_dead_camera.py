@@ -1,0 +1,54 @@
+"""A camera that has frozen, or that sees nothing, is never passed off as a live road."""
+
+import subprocess
+
+from fleet import SIDELINK, FleetTest, Member, until, watching
+
+
+class DeadCamera(FleetTest):
+    def start(self, mode: str, scene: str, options: str) -> None:
+        self.found_city(cars=2)
+        shoot = f"ffmpeg -v error -f lavfi -i {scene} -frames:v 1 {options} {self.folder}/picture"
+        subprocess.check_call(shoot.split())
+        self.receiver = self.loopback_car(2, watching(1)).start()
+        self.sender = self.loopback_car(1, '[video]\nsource = "/dev/full"\nautostart = true\nbitrate_mbps = 1')
+        self.sender.prefix = [
+            "env",
+            f"LD_PRELOAD={SIDELINK.with_name('mock_camera.so')}",
+            f"MOCK_CAMERA={mode} {self.folder}",
+            "ASAN_OPTIONS=verify_asan_link_order=0",
+        ]
+        self.sender.start()
+
+    def expect_both_to_say(self, words: str) -> None:
+        def says(car: Member) -> bool:
+            return words in car.call("GET", "/v1/status")[1] and words in car.log.read_text()
+
+        until(f"both cars say {words}", lambda: says(self.sender) and says(self.receiver))
+
+    def view_lost(self) -> bool:
+        return bool(self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+
+    def test_an_uncompressed_camera_that_freezes_is_withheld_until_it_recovers(self) -> None:
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo")
+        self.receiver.await_more("frames_shown_total", 30)
+        (self.folder / "frozen").touch()
+        self.expect_both_to_say("has frozen")
+        until("the view is lost", self.view_lost)
+        sent = self.sender.metric("frames_sent_total")
+        until("the stream has ended", lambda: self.sender.metric("receivers") == 0)
+        self.expect_both_to_say("has frozen")
+        self.assertEqual(self.sender.metric("frames_sent_total"), sent)
+        (self.folder / "frozen").unlink()
+        self.receiver.await_more("frames_shown_total", 10)
+
+    def test_a_compressing_camera_that_repeats_itself_is_shown_with_a_warning(self) -> None:
+        self.start("MJPG 320 180 0 0", "testsrc2=s=320x180", "-pix_fmt yuvj422p -f mjpeg")
+        self.expect_both_to_say("repeats one picture")
+        self.receiver.await_more("frames_shown_total", 10)
+
+    def test_an_empty_picture_is_withheld(self) -> None:
+        self.start("NV12 320 180 320 0", "color=black:s=320x180", "-pix_fmt nv12 -f rawvideo")
+        self.expect_both_to_say("empty")
+        self.assertTrue(self.view_lost())
+        self.assertEqual(self.sender.metric("frames_sent_total"), 0)
