@@ -32,6 +32,7 @@ class RandomScenario {
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
     draw_closes();
+    draw_codec();
     add_clock_stories(scenario_, trouble_s_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
@@ -56,6 +57,17 @@ class RandomScenario {
     const double first_s = round_ms(dice[1].within({0.5, trouble_s_}));
     const double second_s = dice[2].chance(0.5) ? first_s : round_ms(dice[3].within({first_s, trouble_s_}));
     scenario_.city.close_at_s = {first_s, second_s};
+  }
+
+  // A real camera, and frames in pieces from an encoder that may be too slow for them.
+  void draw_codec() {
+    const Dice dice = dice_.of("codec");
+    VideoSpec& video = scenario_.groups.front().video;
+    if (video.keyframe_every > 0 || !dice[0].chance(0.4)) return;
+    video.built_in = true;
+    video.capture_ms = round_ms(dice[1].within({0, 10}));
+    video.encode_ms = round_ms(dice[2].within({2, dice[3].chance(0.2) ? 30.0 : 9.0}));
+    video.decode_ms = round_ms(dice[4].within({1, 4}));
   }
 
   void draw_city() {
