@@ -69,6 +69,7 @@ std::optional<DirectDatagram> parse_direct(ByteView datagram) {
   ByteReader in(datagram.subspan(1));
   DirectDatagram parsed{.kind = *kind, .stream = in.get<StreamId>()};
   if (names_receiver(*kind)) parsed.receiver = in.get<CarId>();
+  if (*kind == Kind::kVideo) parsed.mark = get_turn_mark(in);
   if (!in.ok()) return {};
   parsed.header = datagram.first(datagram.size() - in.remaining());
   parsed.body = in.get_rest();
@@ -82,7 +83,15 @@ Bytes begin_direct(Kind kind, StreamId stream, CarId receiver) {
   out.put(first_byte(kind));
   out.put(stream);
   if (names_receiver(kind)) out.put(receiver);
+  if (kind == Kind::kVideo) put_turn_mark(out, {});
   return bytes;
+}
+
+void set_turn_mark(Bytes& video, const TurnMark& mark) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  put_turn_mark(out, mark);
+  std::ranges::copy(bytes, video.begin() + 1 + sizeof(StreamId));
 }
 
 std::optional<Feedback> parse_feedback(ByteView sealed) {
@@ -108,6 +117,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
     for (int i = 0; i < count; ++i) feedback.requests.push_back(get_request(in));
   }
   if (in.remaining() > 0) feedback.trouble = in.get<ViewTrouble>();
+  if (in.remaining() > 0) feedback.sightings = get_sightings(in);
   if (!in.ok()) return {};
   return feedback;
 }
@@ -128,7 +138,8 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   }
   if (feedback.delivered) put_delivered(out, *feedback.delivered);
   if (!feedback.requests.empty()) put_requests(out, feedback);
-  if (feedback.trouble != ViewTrouble::kNone) out.put(feedback.trouble);
+  if (feedback.trouble != ViewTrouble::kNone || !feedback.sightings.empty()) out.put(feedback.trouble);
+  if (!feedback.sightings.empty()) put_sightings(out, feedback.sightings);
 }
 
 std::optional<Notice> parse_notice(ByteView sealed) {

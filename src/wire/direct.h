@@ -9,20 +9,23 @@
 #include "base/trouble.h"
 #include "wire/clock_bound.h"
 #include "wire/packet.h"
+#include "wire/sharing.h"
 
 namespace sidelink::wire {
 
 // Every direct datagram starts with its kind and its stream. Feedback, notices, joins and welcomes then
-// name the receiver that they are from or for.
+// name the receiver that they are from or for, and video has its turn mark.
 struct DirectDatagram {
   Kind kind{};
   StreamId stream{};
   CarId receiver{};
+  TurnMark mark;
   ByteView header;
   ByteView body;  // a packet for video and resends; sealed feedback; a sealed notice; a handshake; an offer
 };
 std::optional<DirectDatagram> parse_direct(ByteView datagram);
 Bytes begin_direct(Kind kind, StreamId stream, CarId receiver = {});
+void set_turn_mark(Bytes& video, const TurnMark& mark);  // in a datagram that begin_direct() began
 
 // Everything that a receiver misses of one frame and has given up on. A later request replaces it.
 struct Request {
@@ -68,7 +71,8 @@ struct Feedback {
   Duration since_shown{};  // from the capture of its last whole frame, up to 2 s
   std::vector<Request> requests;
 
-  ViewTrouble trouble{};  // why it has shown nothing for a while; only on the direct link
+  ViewTrouble trouble{};            // why it has shown nothing for a while; only on the direct link
+  std::vector<Sighting> sightings;  // only on the direct link
 };
 std::optional<Feedback> parse_feedback(ByteView sealed);
 void put_feedback(ByteWriter& out, const Feedback& feedback);

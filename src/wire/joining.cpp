@@ -61,6 +61,8 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   }
   out.put(offer.revocation_version);
   put_credential(out, identity.credential);
+  out.put(offer.trouble);
+  put_claim(out, offer.claim);
   out.put_bytes(identity.sign(datagram));
   return datagram;
 }
@@ -76,7 +78,9 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   if (has_pose) offer.pose = pose;
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
-  if (in.remaining() < sizeof(Signature) || offer.codec > Codec::kOther) return {};
+  offer.trouble = in.get<SenderTrouble>();
+  offer.claim = get_claim(in);
+  if (in.remaining() < sizeof(Signature) || raw(offer.codec) >= kCodecNames.size()) return {};
   return offer;
 }
 
@@ -147,7 +151,7 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   welcome.wall = get_wall_time(in);
   while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
     welcome.tags.push_back(in.get_array<kTagBytes>());
-  if (!in.ok() || welcome.codec > Codec::kOther) return {};
+  if (!in.ok() || raw(welcome.codec) >= kCodecNames.size()) return {};
   return welcome;
 }
 

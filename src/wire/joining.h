@@ -17,6 +17,8 @@ struct Offer {
   std::optional<Pose> pose;  // its instant counts back from zero, which is when the offer was signed
   uint32_t revocation_version = 0;
   Credential credential;
+  SenderTrouble trouble{};
+  Claim claim;
 };
 Bytes sign_offer(const Offer& offer, const Identity& identity);
 std::optional<Offer> parse_offer(ByteView datagram);

@@ -7,6 +7,7 @@
 #include "base/frame.h"
 #include "base/ledger_entry.h"
 #include "base/pose.h"
+#include "car/channel/settings.h"
 #include "wire/city.h"
 
 namespace sidelink::car {
@@ -19,6 +20,7 @@ struct Policy {
   double resend_airtime_share = 0.1;  // the cap on those resends, as a share of video bytes
   double budget_share = 0.08;
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram
+  ChannelSettings channel;
 };
 
 struct Config {
@@ -43,6 +45,7 @@ enum class WatchState : uint8_t {
   kWaiting,  // the car offers no video now
   kJoining,
   kWatching,
+  kChannelFull,  // its stream waits for a place on the radio channel
   kRefusedFull,  // it already has three receivers, and is asked again until one leaves
 };
 

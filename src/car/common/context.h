@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "car/channel/shared_channel.h"
 #include "car/common/calendar.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
@@ -26,9 +27,13 @@ struct Context {
   Troubles troubles;
   Output output;
   Counters<Counter> counters;
+  SharedChannel channel{config.policy.channel, raw(writer)};
 
   CarId id() const { return CarId{config.identity.credential.id}; }
   const Policy& policy() const { return config.policy; }
+  SenderTrouble own_trouble() const {
+    return channel.trouble() != SenderTrouble::kNone ? channel.trouble() : troubles.own;
+  }
   void note_peer_overhead(size_t bytes) { peers_overhead_bytes = std::max(peers_overhead_bytes, bytes); }
 
   // The most that a carrier bills for a datagram with a body of that size, to us or to a peer.

@@ -16,7 +16,7 @@ struct Troubles {
     Kind kind{};
     Instant at = kLongAgo;
 
-    Kind current(Instant now) const { return now - at < 1s ? kind : Kind{}; }
+    Kind current(Instant now) const { return now - at < 2s ? kind : Kind{}; }
   };
 
   struct Watched {

@@ -10,9 +10,20 @@ constexpr Duration kListedFor = 1500ms;
 // A sender signs anew sooner than this, so the same bytes after it are a replay.
 constexpr Duration kRepeatMax = wire::kOfferSignedFor + 2s;
 
+// The checks of offers that bring nothing but a new position are this far apart, over all cars in range.
+constexpr Duration kRefreshGap = 6ms;
+constexpr Duration kCountedFor = 250ms;
+
+bool only_refreshes(const wire::Offer& next, const wire::Offer& known) {
+  return next.stream == known.stream && next.writer == known.writer && next.full == known.full &&
+         next.trouble == known.trouble && next.claim.standing == known.claim.standing &&
+         next.revocation_version == known.revocation_version;
+}
+
 }  // namespace
 
-std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived) {
+std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived,
+                                          std::span<const CarId> watched) {
   const std::optional<wire::Offer> offer = wire::parse_offer(datagram);
   if (!offer) {
     context_.counters.add(Counter::kMalformed);
@@ -26,8 +37,15 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived) {
     Entry& entry = known->second;
     if (std::ranges::equal(datagram, entry.datagram) && arrived - entry.first_heard <= kRepeatMax) {
       entry.last_heard = arrived;
+      note_heard(entry);
       compare_records(*offer, arrived);
       return car;
+    }
+    if (only_refreshes(*offer, entry.offer) && offer->number > entry.offer.number &&
+        std::ranges::count(watched, car) == 0 && arrived - entry.first_heard < check_gap(arrived)) {
+      entry.last_heard = arrived;
+      note_heard(entry);
+      return {};
     }
     // An earlier run is believed again once the later one falls silent, in case that one was the replay.
     replayed = offer->writer == entry.offer.writer
@@ -58,7 +76,25 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived) {
   }
   entries_[car] = {*offer, Bytes(datagram.begin(), datagram.end()), arrived, arrived,
                    std::move(earlier_runs)};
+  note_heard(entries_[car]);
   return car;
+}
+
+// For how long one car's offer goes unchecked after the last that was.
+Duration OfferBoard::check_gap(Instant now) {
+  if (now - counted_at_ >= kCountedFor) {
+    counted_at_ = now;
+    check_gap_ = kRefreshGap * std::ranges::count_if(entries_, [&](const auto& each) {
+                   return now - each.second.last_heard <= kListedFor;
+                 });
+  }
+  return check_gap_;
+}
+
+void OfferBoard::note_heard(const Entry& entry) {
+  const wire::Offer& offer = entry.offer;
+  context_.channel.note_offer(CarId{offer.credential.id}, offer.stream, offer.claim, entry.first_heard,
+                              entry.last_heard);
 }
 
 void OfferBoard::compare_records(const wire::Offer& offer, Instant now) {

@@ -21,8 +21,9 @@ class OfferBoard {
 
   explicit OfferBoard(Context& context) : context_(context), exchange_(context.id()) {}
 
-  // The car that made it, if the offer is genuine and current.
-  std::optional<CarId> on_offer(ByteView datagram, Instant arrived);
+  // The car that made it, if the offer is genuine and current. Among many cars, not every offer that only
+  // brings a new position is checked and taken in, unless its car is one of those `watched`.
+  std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {});
   void on_records(ByteView datagram) { send(exchange_.on_datagram(context_.trust, datagram)); }
 
   const Entry* find(CarId car) const;
@@ -30,12 +31,16 @@ class OfferBoard {
   void drop_invalid();
 
  private:
+  Duration check_gap(Instant now);
+  void note_heard(const Entry& entry);
   void compare_records(const wire::Offer& offer, Instant now);
   void send(std::optional<Bytes> datagram);
 
   Context& context_;
   wire::RecordExchange exchange_;
   std::map<CarId, Entry> entries_;
+  Duration check_gap_{};
+  Instant counted_at_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

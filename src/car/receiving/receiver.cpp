@@ -4,7 +4,8 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
-constexpr Duration kFeedbackGapYoung = 20ms;  // until the clock bound is tight and credit has come
+constexpr Duration kFeedbackGapCrowded = 225ms;  // a little longer than between two acknowledgements
+constexpr int kYoungFeedbacks = 5;  // times as many, until the clock bound is tight and credit has come
 constexpr Duration kYouth = 300ms;
 constexpr Duration kDirectTrip = 2500us;
 
@@ -159,15 +160,33 @@ void Receiver::tick(Instant now) {
     path_.probe(via, seal(std::move(probe)), now);
   }
 
-  const bool searching = path_.searching(now);
-  const bool news = std::exchange(searching_told_, searching) != searching ||
-                    (acknowledges_ && assembler_.delivered_count() != delivered_told_) ||
-                    (assembler_.key_wanted() && !key_wanted_told_);
-  if (news || now >= feedback_at_) send_direct(compose(now), now);
-  for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
-  key_wanted_told_ = assembler_.key_wanted();
+  keep_sender_told(now);
+  wakeup_ = std::min(
+      {deliver_at, detector_.next_wakeup(), router_.repeat_at(), gap_at_ != kNever ? gap_at_ : feedback_at_});
+}
 
-  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.repeat_at(), feedback_at_});
+void Receiver::keep_sender_told(Instant now) {
+  const uint32_t every = context_.channel.frames_per_feedback(now);
+  const FrameNumber decoded = assembler_.decoded().value_or(wire::Feedback::Decoded{}).newest;
+  const bool acknowledges = acknowledges_ && assembler_.delivered_count() != delivered_told_ &&
+                            (every == 1 || decoded / every != acknowledged_ / every);
+  const bool searching = path_.searching(now);
+  const bool news = std::exchange(searching_told_, searching) != searching || acknowledges ||
+                    (assembler_.key_wanted() && !key_wanted_told_);
+  key_wanted_told_ = assembler_.key_wanted();
+  if (gap_at_ == kNever ? news || now >= feedback_at_ : now >= gap_at_) {
+    gap_at_ = gap_at_ == kNever ? context_.channel.next_gap(now) : now;
+    if (gap_at_ <= now) {
+      gap_at_ = kNever;
+      acknowledged_ = decoded;
+      // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
+      if (every > 1) feedback_at_ = now;
+      wire::Feedback feedback = compose(now);
+      feedback.sightings = context_.channel.sightings(stream_, now);
+      send_direct(std::move(feedback), now);
+    }
+  }
+  for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
 }
 
 Journey Receiver::journey() const {
@@ -234,11 +253,12 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
   if (now >= feedback_at_) {
     // Airtime is not free, so on a settled link every second one is answered.
     const Duration since_notice = now - last_direct_notice_;
-    feedback.notice_wanted = since_notice > kFeedbackGap || now - joined_at_ < kYouth || feedback.searching;
-    const bool unanswered = since_notice > kFeedbackGap * 5 / 2;
-    feedback_at_ = now + (now - joined_at_ < kYouth ? kFeedbackGapYoung
-                          : unanswered              ? kFeedbackGap / 3
-                                                    : kFeedbackGap);
+    const bool crowded = context_.channel.is_crowded(now);
+    const Duration gap = crowded ? kFeedbackGapCrowded : kFeedbackGap;
+    const bool young = now - joined_at_ < kYouth;
+    feedback.notice_wanted = since_notice > gap || young || feedback.searching;
+    const bool unanswered = since_notice > gap * 5 / 2;
+    feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
   feedback.delivered = cellular_arrivals_.newest();
   delivered_told_ = assembler_.delivered_count();

@@ -45,6 +45,7 @@ class Receiver {
   Journey journey() const;
   void ask(bool fresh, Instant now);
   wire::Feedback compose(Instant now) const;
+  void keep_sender_told(Instant now);
   void send_direct(wire::Feedback feedback, Instant now);
   Bytes seal(wire::Feedback feedback, Bytes datagram = {});
 
@@ -75,6 +76,8 @@ class Receiver {
   Instant last_notice_;
   Instant last_direct_notice_;
   Instant feedback_at_;
+  Instant gap_at_ = kNever;  // on a shared channel, when the feedback that is due can go
+  FrameNumber acknowledged_ = 0;
   Instant wakeup_ = kLongAgo;
 };
 

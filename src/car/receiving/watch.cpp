@@ -15,9 +15,25 @@ constexpr Duration kOfferLife = 3s;
 constexpr Duration kForgottenAfter = 2s;
 constexpr Duration kSilenceMax = kCreditLease;
 
+// A join is answered with a frame, so there is no hurry while the sender says that it has none.
+Duration retry_gap(Duration waited, bool crowded, SenderTrouble trouble) {
+  if (waited < kJoinHurry) return crowded ? kJoinRetryGapSlow : kJoinRetryGap;
+  return crowded || trouble != SenderTrouble::kNone ? kJoinHurry : kJoinRetryGapSlow;
+}
+
 }  // namespace
 
+void Watch::note_offer() {
+  wakeup_ = kLongAgo;
+  const OfferBoard::Entry& entry = *offers_.find(sender_);
+  // A repeated offer may be older than the last notice, which has the same news.
+  if (Troubles::Watched* watched = context_.troubles.find(sender_);
+      watched && (!receiver_ || entry.first_heard == entry.last_heard))
+    watched->sender = {entry.offer.trouble, entry.last_heard};
+}
+
 WatchState Watch::state() const {
+  if (channel_full_) return WatchState::kChannelFull;
   if (refused_at_ != kLongAgo) return WatchState::kRefusedFull;
   if (receiver_) return WatchState::kWatching;
   return join_ ? WatchState::kJoining : WatchState::kWaiting;
@@ -104,12 +120,16 @@ Instant Watch::keep_joining(Instant now) {
       entry != nullptr && now - entry->last_heard < kOfferLife && entry->offer.stream != ended_;
   const bool settled = offered && receiver_ && receiver_->stream() == entry->offer.stream &&
                        entry->last_heard - receiver_->last_notice() < kForgottenAfter;
+  const bool waits = offered && entry->offer.claim.standing == wire::Standing::kWaiting;
+  if (std::exchange(channel_full_, waits) && !waits) join_.reset();
   if (!offered || settled) {
     join_.reset();
     if (!offered) refused_at_ = kLongAgo;
     return kNever;
   }
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
+  if (waits && join_ && now < join_->began + kWaitingJoinGap)
+    return std::min(join_->began + kWaitingJoinGap, entry->last_heard + kOfferLife);
   const bool current = join_ && join_->stream == entry->offer.stream &&
                        now - join_->began <= wire::kJoinLife &&
                        entry->last_heard - join_->offer_heard <= wire::kJoinLife;
@@ -117,7 +137,7 @@ Instant Watch::keep_joining(Instant now) {
   if (now >= join_->due) {
     context_.output.direct.push_back(
         wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
-    join_->due = now + (now - join_->began < kJoinHurry ? kJoinRetryGap : kJoinRetryGapSlow);
+    join_->due = now + retry_gap(now - join_->began, context_.channel.is_crowded(now), entry->offer.trouble);
   }
   return join_->due;
 }

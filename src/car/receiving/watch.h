@@ -11,7 +11,7 @@ class Watch {
   Watch(Context& context, RelayLink& link, const OfferBoard& offers, CarId sender)
       : context_(context), link_(link), offers_(offers), sender_(sender) {}
 
-  void note_offer() { wakeup_ = kLongAgo; }
+  void note_offer();
 
   // False if the datagram belongs to none of this watch's streams.
   bool on_direct(const wire::DirectDatagram& datagram, Instant arrived, Instant now);
@@ -59,6 +59,7 @@ class Watch {
   std::unique_ptr<Receiver> receiver_;
   wire::Credential credential_;  // of the receiver's sender
   std::optional<StreamId> ended_;
+  bool channel_full_ = false;
   Instant refused_at_ = kLongAgo;
   Instant wakeup_ = kLongAgo;
 };

@@ -3,37 +3,46 @@
 namespace sidelink::car {
 namespace {
 
-constexpr int kFirstOffers = 4;  // one for each picture: a new stream's receivers may be waiting
-constexpr Duration kOfferGap = 125ms;
-constexpr Duration kOfferGapUnneeded = 4 * kOfferGap;
+constexpr Duration kOfferGapQuick = 125ms;
 
 // A signature costs every car in range a check, so the same bytes are repeated while they are true.
-constexpr Duration kSignGapMin = 4 * kOfferGap;
+constexpr Duration kOfferGap = 480ms;
 
 }  // namespace
 
 void Advertiser::advertise(Vacancy vacancy, Instant now) {
-  const bool full = vacancy != Vacancy::kForAnyone;
+  const wire::Claim claim = context_.channel.claim(now);
+  const bool new_standing = claim.standing != offer_.claim.standing;
+  // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
+  const bool in_company = context_.channel.hears_offers(now);
+  if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
-  const Duration gap = vacancy != Vacancy::kNone || placed ? kOfferGap : kOfferGapUnneeded;
-  if (sent_count_ >= kFirstOffers && now - sent_at_ < gap) return;
+  const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
+  if (quick_left_ == 0 && !new_standing && now - sent_at_ < (quick ? kOfferGapQuick : kOfferGap)) return;
+
+  const bool full = vacancy != Vacancy::kForAnyone;
+  const bool changed =
+      full != offer_.full || context_.own_trouble() != offer_.trouble ||
+      std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100;
   // A position is true only for the moment at which it is signed.
-  if (placed || offer_.pose ||
-      now - signed_at_ >= (full != offer_.full ? kSignGapMin : wire::kOfferSignedFor)) {
+  if (placed || offer_.pose || new_standing ||
+      now - signed_at_ >= (changed ? kOfferGap : wire::kOfferSignedFor)) {
     offer_.pose = placed ? context_.pose : std::nullopt;
     if (placed) offer_.pose->at -= now.time_since_epoch();
-    sign(full, now);
+    offer_.full = full;
+    offer_.trouble = context_.own_trouble();
+    offer_.claim = claim;
+    sign(now);
   }
   context_.output.direct.push_back(datagram_);
   sent_at_ = now;
-  sent_count_ = std::min(sent_count_ + 1, kFirstOffers);
+  quick_left_ = std::max(quick_left_ - 1, 0);
 }
 
-void Advertiser::sign(bool full, Instant now) {
-  if (sent_count_ > 0) replaced_.push_back({offer_.number, sent_at_});
+void Advertiser::sign(Instant now) {
+  if (!datagram_.empty()) replaced_.push_back({offer_.number, sent_at_});
   while (!replaced_.empty() && now - replaced_.front().at > wire::kJoinAcceptedFor) replaced_.pop_front();
   offer_.number = ++context_.offers_made;
-  offer_.full = full;
   offer_.revocation_version = context_.trust.revocation_version();
   datagram_ = wire::sign_offer(offer_, context_.config.identity);
   signed_at_ = now;

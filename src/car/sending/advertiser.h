@@ -21,20 +21,24 @@ class Advertiser {
   Advertiser(Context& context, StreamId stream, Codec codec)
       : context_(context), offer_{.stream = stream, .writer = context.writer, .codec = codec} {}
 
-  // Call it for each picture. It sends an offer if one is due. Offers cost airtime, so they are
-  // rarer while no car needs one, either to join or to follow our position.
+  // Call it for each picture. It sends an offer if one is due. Offers cost airtime and checks, so
+  // there are two a second, except while a car is alone, has room for a receiver, and gives no position.
   void advertise(Vacancy vacancy, Instant now);
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
   bool is_recent(uint32_t number, Instant now) const;
 
  private:
+  // One for each picture: a new stream's receivers may be waiting, and neighbours must learn its standing at
+  // once.
+  static constexpr int kFirstOffers = 4;
+
   struct Replaced {
     uint32_t number = 0;
     Instant at;
   };
 
-  void sign(bool full, Instant now);
+  void sign(Instant now);
 
   Context& context_;
   wire::Offer offer_;
@@ -42,7 +46,7 @@ class Advertiser {
   std::deque<Replaced> replaced_;
   Instant signed_at_ = kLongAgo;
   Instant sent_at_ = kLongAgo;
-  int sent_count_ = 0;
+  int quick_left_ = kFirstOffers;
 };
 
 }  // namespace sidelink::car

@@ -13,6 +13,17 @@ int64_t failover_bytes(double upkeep_bytes_per_s) {
   return std::max<int64_t>(3000, static_cast<int64_t>(1.25 * upkeep_bytes_per_s));
 }
 
+// The least rate in the range that passes the test, near enough. Higher rates pass if it does.
+template <typename Test>
+double least_rate(double low, double high, Test passes) {
+  if (passes(low)) return low;
+  for (int halving = 0; halving < 6; ++halving) {
+    const double middle = (low + high) / 2;
+    (passes(middle) ? high : low) = middle;
+  }
+  return high;
+}
+
 }  // namespace
 
 void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
@@ -34,6 +45,7 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   const Mark& newest = marks_.back();
   const double span = newest.usual_seconds - marks_.front().usual_seconds;
   rate_ = span > 0 ? static_cast<double>(newest.usual_bytes - marks_.front().usual_bytes) / span : floor_;
+  if (narrowed_) rate_ = std::max(*narrowed_, counted_);
   shortfall_ = std::max(0.0, shortfall_ + floor_ * seconds - static_cast<double>(usual_bytes));
   if (!below_floor()) return;
   // What fell short before the oldest open window is forgiven.
@@ -45,6 +57,26 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
 }
 
 bool Budget::below_floor() const { return shortfall_ > floor_ * to_seconds(kCaptureGapMax); }
+
+std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, double upkeep_bytes_per_s,
+                                        Instant now) {
+  narrowed_ = bytes_per_s;
+  const double wanted = std::min(floor_, bytes_per_s.value_or(floor_));
+  const auto keeps_cap = [&](double rate) { return room_in_windows(share_ * rate, now) >= 0; };
+  const auto keeps_upkeep = [&](double rate) {
+    return room_in_windows(share_ * rate - upkeep_bytes_per_s, now) >= failover_bytes(upkeep_bytes_per_s);
+  };
+  if (!bytes_per_s || marks_.empty() || wanted >= counted_) {
+    counted_ = wanted;
+  } else if (keeps_upkeep(counted_)) {
+    counted_ = least_rate(wanted, counted_, keeps_upkeep);
+  }
+  if (!bytes_per_s || keeps_cap(counted_))
+    return bytes_per_s.has_value() ? std::optional(std::max(*bytes_per_s, counted_)) : std::nullopt;
+  // The frames have been smaller than was counted on.
+  counted_ = least_rate(counted_, floor_, keeps_cap);
+  return keeps_cap(counted_) ? std::optional(std::max(*bytes_per_s, counted_)) : std::nullopt;
+}
 
 int64_t Budget::room(double future_bytes_per_s, Instant now) const {
   return std::min(room_in_life(), room_in_windows(future_bytes_per_s, now));
@@ -73,12 +105,12 @@ int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool exc
 int64_t Budget::available(Instant now) const {
   // A window keeps whatever the floor promised it if the source then falls short, unless we had a hand in
   // that. Only upkeep uses this, so that a dark camera keeps its repair path.
-  return std::min(room_in_life(), room_in_windows(share_ * floor_, now, below_floor()));
+  return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor()));
 }
 
 double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) const {
   // Video above the floor is not counted on, so it is likely to pay for the upkeep of a young window.
-  const double surplus = std::max(0.0, share_ * (rate_ - floor_) / 2);
+  const double surplus = std::max(0.0, share_ * (rate_ - counted_) / 2);
   return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s - surplus);
 }
 
@@ -87,17 +119,19 @@ int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) co
 }
 
 int64_t Budget::available_for_guarantee(double upkeep_bytes_per_s, Instant now) const {
-  return room(future_income(expected_, upkeep_bytes_per_s), now);
+  return room(
+      future_income(std::min({expected_, counted_, narrowed_.value_or(counted_)}), upkeep_bytes_per_s), now);
 }
 
 int64_t Budget::available_for_shrinking(double upkeep_bytes_per_s, Instant now) const {
-  return room_in_windows(future_income(floor_, upkeep_bytes_per_s), now) - failover_bytes(upkeep_bytes_per_s);
+  return room_in_windows(future_income(counted_, upkeep_bytes_per_s), now) -
+         failover_bytes(upkeep_bytes_per_s);
 }
 
 int64_t Budget::available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const {
   const double coming = share_ * rate_ * to_seconds(horizon);
   const double upkeep = upkeep_bytes_per_s * to_seconds(horizon);
-  return room(share_ * floor_, now + horizon) + static_cast<int64_t>(coming - upkeep) -
+  return room(share_ * counted_, now + horizon) + static_cast<int64_t>(coming - upkeep) -
          failover_bytes(upkeep_bytes_per_s);
 }
 

@@ -14,7 +14,7 @@ inline constexpr Duration kBudgetWindow = 10s;
 class Budget final : public Allowance {
  public:
   Budget(double share, double floor_bytes_per_s)
-      : share_(share), floor_(floor_bytes_per_s), expected_(floor_bytes_per_s) {}
+      : share_(share), floor_(floor_bytes_per_s), counted_(floor_bytes_per_s), expected_(floor_bytes_per_s) {}
 
   // A frame that was asked to be `small` earns only what it holds, but says nothing of the source's rate.
   void on_frame(Instant capture, size_t bytes, Instant now, bool small = false);
@@ -29,6 +29,10 @@ class Budget final : public Allowance {
   void expect_at_most(std::optional<double> bytes_per_s) {
     expected_ = std::min(floor_, bytes_per_s.value_or(floor_));
   }
+
+  // Frames are to be kept to this rate until further notice. Open windows may have counted on more, and the
+  // cap wins: this gives the least rate that they allow now, or none if they need the source's full rate.
+  std::optional<double> narrow_to(std::optional<double> bytes_per_s, double upkeep_bytes_per_s, Instant now);
 
   // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
   int64_t available(Instant now) const override;
@@ -81,7 +85,9 @@ class Budget final : public Allowance {
 
   double share_;
   double floor_;
+  double counted_;  // the floor, or the lower one that the stream keeps while it is narrowed
   double expected_;
+  std::optional<double> narrowed_;
   double rate_ = 0;
   int64_t streamed_ = 0;
   int64_t spent_ = 0;

@@ -51,7 +51,7 @@ Instant Sender::next_wakeup() const {
 
 bool Sender::wanted(const SourceFrame& frame, Instant now) const {
   const bool stale = !frame.reference && now > frame.capture + kFrameDeadline;
-  return (begun() || watched()) && !stale;
+  return (begun() || (watched() && context_.channel.has_place())) && !stale;
 }
 
 void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
@@ -77,6 +77,7 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
 
 void Sender::open_frame(const SourceFrame& frame, Instant now) {
   audience_.expire(now);
+  if (watched()) context_.channel.note_wanted(now);
   outlet_ = Outlet::kNone;
   if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
       follows(held_.back().number))
@@ -122,7 +123,8 @@ void Sender::number_frame(const SourceFrame& frame, Instant now) {
 }
 
 void Sender::earn(size_t bytes, Instant now) {
-  budget_.on_frame(newest_capture_, bytes, now, granter_.asked_small(newest_capture_));
+  budget_.on_frame(newest_capture_, bytes, now,
+                   granter_.asked_small(newest_capture_) || newest_capture_ <= narrowed_capture_);
   context_.counters.add(Counter::kFramesSent);
   context_.counters.add(Counter::kStreamBytes, bytes);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
@@ -157,28 +159,46 @@ void Sender::finish_frame(size_t bytes, Instant now) {
 }
 
 ReferenceState Sender::references(Instant capture) {
-  if (!begun()) return {};
-  ReferenceState state{.key_wanted = granter_.chain_broken(),
-                       .newest = newest_,
-                       .decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX};
+  ReferenceState state;
+  narrow_to_fair_share(state, capture);
+  if (!begun()) return state;
+  state.key_wanted = granter_.chain_broken();
+  state.newest = newest_;
+  state.decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX;
   for (const Watcher& watcher : audience_.watchers()) {
     if (capture - watcher.last_heard > kAcknowledgerSilenceMax) continue;
     if (watcher.key_wanted_at - last_key_capture_ > kKeyFrameFlight) state.key_wanted = true;
     const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
     state.decoded &= behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
   }
-  state.bytes_wanted = granter_.size_wanted(capture);
-  state.small = state.bytes_wanted > 0;
-  if (state.small) state.cause = granter_.narrowing();
+  if (const size_t bytes = granter_.size_wanted(capture);
+      bytes > 0 && (!state.small || bytes < state.bytes_wanted)) {
+    state.bytes_wanted = bytes;
+    state.small = true;
+    state.cause = granter_.narrowing();
+  }
   return state;
+}
+
+void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
+  const SharedChannel& channel = context_.channel;
+  const std::optional<double> rate =
+      budget_.narrow_to(channel.fair_bytes_per_s(capture), audience_.upkeep_bytes_per_s(), capture);
+  if (!rate) return;
+  state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
+  state.small = true;
+  state.cause = Narrowing::kSharedChannel;
+  narrowed_capture_ = capture;
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
   audience_.on_join(join, advertiser_, arrived, now);
+  if (watched()) context_.channel.note_wanted(now);
   // A welcome vouches only for finished frames, so it waits for one that is being encoded.
   if (outlet_ != Outlet::kNone) return;
   if (begun()) return answer_joins(now);
-  if (watched() && !held_.empty() && now < held_.back().capture + kFrameDeadline / 2) transmit_held(now);
+  if (!held_.empty() && wanted(held_.back(), now) && now < held_.back().capture + kFrameDeadline / 2)
+    transmit_held(now);
 }
 
 void Sender::answer_joins(Instant now) {
@@ -208,6 +228,8 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct) {
     watcher->last_direct = arrived;
+    context_.channel.note_sightings(
+        feedback->sightings, arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent));
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
   } else {
     update_path(now);
@@ -246,7 +268,7 @@ void Sender::answer_probes(Instant now) {
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
-  if (direct) notice.trouble = context_.troubles.own;
+  if (direct) notice.trouble = context_.own_trouble();
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
   notice.site = path_.named();

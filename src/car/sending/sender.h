@@ -51,6 +51,7 @@ class Sender {
 
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
+  void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void open_frame(const SourceFrame& frame, Instant now);
   void transmit_held(Instant now);
   void number_frame(const SourceFrame& frame, Instant now);
@@ -83,6 +84,7 @@ class Sender {
   Instant last_capture_;          // of a frame that may not have been sent
   Instant gap_seen_at_ = kNever;  // when a tick first found no capture within kCaptureGapMax
   Instant last_key_capture_ = kLongAgo;
+  Instant narrowed_capture_ = kLongAgo;  // the last that was kept to a fair share of the channel
   // What becomes of the pieces of the frame that is being encoded. A stream's first frame is gathered,
   // because its welcomes go before it and lend from all that it earns.
   enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;

@@ -54,6 +54,8 @@ Step step_reached(const Frame& frame, const FrameAtReceiver& delivery, uint16_t 
 
 const char* cause_of_miss(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
+  if (frame.sent == nullptr && convoy.channel().waits(frame.stream->sender, frame.capture()))
+    return kChannelFull;
   if (frame.deadline() > viewing.closed && delivery.whole > viewing.closed) return "stopped_watching";
   if (frame.capture() + kFrameDeadline / 2 < viewing.first_shown) return "not_joined";
   if (delivery.reception == nullptr) return "not_sent";

@@ -85,7 +85,12 @@ std::span<const Frame> Stream::frames_in(Instant from, Instant until) const {
 Convoy::Convoy(const RunInfo& run, uint32_t number, ConvoyRecords records)
     : run_(run), number_(number), records_(std::move(records)) {
   find_streams({});
-  if (const Beginnings beginnings = find_unwatched_ends(); !beginnings.empty()) find_streams(beginnings);
+  Beginnings beginnings = find_unwatched_ends();
+  const Beginnings waits = find_yields();
+  beginnings.insert(waits.begin(), waits.end());
+  if (!beginnings.empty()) find_streams(beginnings);
+  for (size_t i = 1; i < streams_.size(); ++i)
+    streams_[i - 1].yielded = waits.contains(streams_[i].frames.front().captured);
   place_direct_messages();
   place_cellular();
   for (Stream& stream : streams_)
@@ -146,6 +151,21 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
           std::ranges::none_of(stream.viewings, watched_across))
         beginnings.insert((last + 1)->captured);
       last = &frame;
+    }
+  }
+  return beginnings;
+}
+
+// A sender that gives up its place on a full channel dismisses its receivers, which ends its stream. Gives
+// the first capture of each wait that follows.
+Convoy::Beginnings Convoy::find_yields() const {
+  Beginnings beginnings;
+  for (const Stream& stream : streams_) {
+    for (size_t i = 1; i < stream.frames.size(); ++i) {
+      const Frame& frame = stream.frames[i];
+      if (frame.sent == nullptr && stream.frames[i - 1].sent != nullptr &&
+          channel_.waits(stream.sender, frame.capture()))
+        beginnings.insert(frame.captured);
     }
   }
   return beginnings;

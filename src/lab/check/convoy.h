@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 
+#include "lab/check/channel_use.h"
 #include "lab/record/records.h"
 #include "lab/record/run_info.h"
 
@@ -98,6 +99,7 @@ struct Stream {
   CarId sender{};
   double floor_bytes_per_s = 0;
   bool chained = false;
+  bool yielded = false;  // it ended by giving up its place on a full channel
   // Never empty. With those that were captured and not sent, as while nobody watched.
   std::vector<Frame> frames;
   std::vector<const MeteredDatagram*> cellular;  // that it pays for, in the order sent
@@ -133,6 +135,7 @@ class Convoy {
   const record::RunInfo& run() const { return run_; }
   const record::ConvoyInfo& info() const { return run_.convoys[number_]; }
   const record::GroupInfo& group() const { return run_.groups[info().group]; }
+  const ChannelUse& channel() const { return channel_; }
   const std::deque<Stream>& streams() const { return streams_; }
 
   // Billed datagrams that name no stream of their car's.
@@ -155,6 +158,7 @@ class Convoy {
 
   void find_streams(const Beginnings& beginnings);
   Beginnings find_unwatched_ends() const;
+  Beginnings find_yields() const;
   bool drove_away(const Viewing& viewing, Instant at) const;
   void cut_streams(CarId car, const Beginnings& beginnings);
   void index_frames();
@@ -177,6 +181,7 @@ class Convoy {
   const record::RunInfo& run_;
   const uint32_t number_;
   const record::ConvoyRecords records_;
+  ChannelUse channel_{all<record::Claimed>(), all<record::Crowd>()};
   std::deque<Stream> streams_;
   absl::flat_hash_map<std::pair<CarId, FrameNumber>, absl::InlinedVector<Frame*, 1>> frames_;
   // The sender does not decide where streams end, so a name on the wire may cover several, or share one.

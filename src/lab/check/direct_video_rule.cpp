@@ -73,6 +73,7 @@ bool link_good(const Convoy& convoy, const Frame& frame, CarId receiver) {
   const FrameAtReceiver& delivery = frame.delivery(receiver);
   if (delivery.reception != nullptr)
     return !delivery.in_burst() && delivery.whole_first_sent <= frame.deadline();
+  if (convoy.channel().waits(frame.stream->sender, frame.capture())) return false;
   const auto& messages = convoy.all<DirectMessage>();
   auto message = std::ranges::upper_bound(messages, frame.capture(), {}, &DirectMessage::at);
   while (message != messages.begin()) {

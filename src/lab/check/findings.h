@@ -114,11 +114,20 @@ struct DirectSums {
                   beacons_heard)
 };
 
+struct ChannelSums {
+  std::map<uint32_t, uint64_t>
+      served_while_waiting;  // slots in which a stream waited, by the streams on the air
+  Peak neighbours_over_own;  // the mean rate in a stream's range, over its own
+  uint64_t yields = 0;
+  SIDELINK_FIELDS(served_while_waiting, neighbours_over_own, yields)
+};
+
 struct GroupSums {
   FrameSums frames;
   CellularSums cellular;
   DirectSums direct;
-  SIDELINK_FIELDS(frames, cellular, direct)
+  ChannelSums channel;
+  SIDELINK_FIELDS(frames, cellular, direct, channel)
 };
 
 struct LedgerSums {

@@ -50,6 +50,8 @@ inline constexpr Rule kNoAnswer{"ledger", "no_settled_answer"};
 
 inline constexpr Rule kDirectInterrupted{"failover", "direct_video_interrupted"};
 inline constexpr Rule kNeverStarted{"failover", "stream_did_not_start"};
+inline constexpr Rule kWaitedWithRoom{"failover", "waited_though_channel_had_room"};
+inline constexpr Rule kYieldedEarly{"failover", "yielded_early"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
 inline constexpr Rule kNoRescues{"failover", "no_rescues"};
 inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
@@ -72,6 +74,7 @@ void check_days(const Convoy& convoy, Findings& findings);
 void add_ledger_video(const Convoy& convoy, Findings& findings);
 void check_answers(const Convoy& convoy, Findings& findings);
 void check_direct_video(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
+void check_channel(const Convoy& convoy, Findings& findings);
 void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 
 void conclude_late_sent(const record::RunInfo& run, Findings& findings);

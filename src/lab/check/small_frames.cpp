@@ -20,6 +20,7 @@ bool is_small(const Convoy& convoy, const Frame& frame) {
 
 bool in_trouble(const Convoy& convoy, const Frame& frame, CarId receiver) {
   if (frame.sent == nullptr) return false;
+  if (convoy.channel().has_company(frame.stream->sender, frame.capture())) return true;
   const FrameAtReceiver& delivery = frame.delivery(receiver);
   return delivery.in_burst() || (frame.asked != nullptr && frame.asked->radio_queue >= kRadioQueueTrouble) ||
          delivery.missing_at(frame.deadline()).size() * kTroubleLosesOneIn >= frame.sent->packets ||

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/check/rules.h"
+#include "lab/check/figures.h"
 #include "lab/check/stages.h"
 
 namespace sidelink::lab::check {
@@ -126,11 +126,34 @@ Json describe(const DirectSums& direct) {
           {"beacon_loss", beacons == 0 ? Json() : Json(share_of(beacons - direct.beacons_heard, beacons))}};
 }
 
+// Null unless streams shared a channel.
+Json describe_channel(const GroupSums& group) {
+  const ChannelSums& channel = group.channel;
+  if (channel.neighbours_over_own.value == 0 && channel.served_while_waiting.empty()) return {};
+  const FrameSums& frames = group.frames;
+  const auto full = frames.causes_outside_bursts.find(kChannelFull);
+  const uint64_t waited = full == frames.causes_outside_bursts.end() ? 0 : full->second;
+  uint64_t slots = 0;
+  uint64_t served = 0;
+  for (const auto& [streams, count] : channel.served_while_waiting) {
+    slots += count;
+    served += streams * count;
+  }
+  return {{"waiting_share", share_of(waited, frames.due)},
+          {"served_missed_share", share_of(frames.due - frames.shown - waited, frames.due - waited)},
+          {"served_min", slots == 0 ? Json() : Json(channel.served_while_waiting.begin()->first)},
+          {"served_mean", slots == 0 ? Json() : Json(share_of(served, slots))},
+          {"fairness_min",
+           channel.neighbours_over_own.value == 0 ? Json() : Json(1 / channel.neighbours_over_own.value)},
+          {"yields", channel.yields}};
+}
+
 Json describe(const GroupSums& group) {
   return {{"frames", describe(group.frames)},
           {"video", describe_video(group.cellular)},
           {"cellular", describe(group.cellular, group.frames.rescued)},
-          {"direct", describe(group.direct)}};
+          {"direct", describe(group.direct)},
+          {"channel", describe_channel(group)}};
 }
 
 Json describe(const record::RunInfo& run) {

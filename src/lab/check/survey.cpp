@@ -25,6 +25,8 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_closed_days(convoy, findings);
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
+  check_channel(convoy, findings);
+  measure_channel(convoy, findings);
   measure_frames(convoy, findings);
   measure_stages(convoy, findings);
   measure_pictures(convoy, findings);

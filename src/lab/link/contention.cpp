@@ -31,7 +31,16 @@ double margin_at(double rate_mbps) {
   return from_decibels(rate != kDecibels.end() ? rate->second : 22);
 }
 
+Duration time_on_air(const DirectSpec& spec, size_t bytes) {
+  return kPreamble +
+         Duration{std::llround(static_cast<double>(bytes + Contention::kHeaderBytes) * 8 / spec.rate_mbps)};
+}
+
 }  // namespace
+
+Duration Contention::mean_time(const DirectSpec& spec, size_t bytes) {
+  return kIdleWait + kSlot * (kBackoffSlots - 1) / 2 + time_on_air(spec, bytes);
+}
 
 Contention::Contention(const DirectSpec& spec, Propagation propagation, Dice dice)
     : spec_(&spec),
@@ -43,8 +52,7 @@ Contention::Contention(const DirectSpec& spec, Propagation propagation, Dice dic
 
 void Contention::offer(uint32_t from, RunTime at, size_t bytes) {
   Station& station = stations_[from];
-  const Duration airtime{std::llround(static_cast<double>(bytes + kHeaderBytes) * 8 / spec_->rate_mbps)};
-  station.queue.push_back({std::max(at, now_), kPreamble + airtime});
+  station.queue.push_back({std::max(at, now_), time_on_air(*spec_, bytes)});
   plan(station);
   next_ = std::min(next_, station.sends_at);
 }

@@ -21,6 +21,9 @@ class Contention {
     std::vector<uint32_t> heard_by;  // ascending
   };
 
+  // What one datagram takes of the channel, with the mean wait for access.
+  static Duration mean_time(const DirectSpec& spec, size_t bytes);
+
   static constexpr size_t kHeaderBytes = 48 + 38;  // of UDP over IPv6, and of the link
 
   Contention(const DirectSpec& spec, Propagation propagation, Dice dice);

@@ -15,11 +15,11 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // By tag.
-constexpr std::array kRecordNames{"source_started", "captured",     "watching",       "shown",
-                                  "blanked",        "moved",        "car_fault",      "ledger_answer",
-                                  "held_entry",     "direct_frame", "direct_message", "direct_totals",
-                                  "cellular",       "size_asked",   "leg_delays",     "scored",
-                                  "closed_day",     "ledger_video", "beacon",         "narrowed"};
+constexpr std::array kRecordNames{
+    "source_started", "captured",      "watching",   "shown",        "blanked",        "moved",
+    "car_fault",      "ledger_answer", "held_entry", "direct_frame", "direct_message", "direct_totals",
+    "cellular",       "size_asked",    "leg_delays", "scored",       "closed_day",     "ledger_video",
+    "beacon",         "claimed",       "crowd",      "narrowed"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {
@@ -36,6 +36,9 @@ struct Describer {
   static Json of(Instant at) { return at == kNever ? Json() : of(at.time_since_epoch()); }
   static Json of(CarTrouble trouble) { return name_of(trouble); }
   static Json of(Narrowing cause) { return describe(cause); }
+  static Json of(Standing standing) {
+    return pick(standing, std::array{"idle", "waiting", "sending", "yielding"});
+  }
   static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend", "notice"}); }
   static Json of(Direction direction) { return pick(direction, std::array{"up", "down"}); }
   static Json of(CellularFate fate) { return pick(fate, std::array{"delivered", "lost", "unbilled"}); }

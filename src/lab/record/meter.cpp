@@ -1,7 +1,7 @@
 #include "lab/record/meter.h"
 
 #include "wire/cellular.h"
-#include "wire/direct.h"
+#include "wire/joining.h"
 
 namespace sidelink::lab::record {
 namespace {
@@ -119,6 +119,8 @@ DirectReading read_direct(ByteView datagram) {
                        static_cast<uint16_t>(header->count_least()), datagram.size()};
   } else if (direct->kind == Kind::kOffer) {
     reading.kind = DirectKind::kOffer;
+    if (const auto offer = wire::parse_offer(datagram))
+      reading.standing = Standing{raw(offer->claim.standing)};
   } else if (direct->kind == Kind::kNotice) {
     reading.kind = DirectKind::kNotice;
   } else if (direct->kind == Kind::kFeedback) {

@@ -8,7 +8,8 @@ namespace sidelink::lab::record {
 
 struct DirectReading {
   std::optional<VideoPacket> video;
-  std::optional<DirectKind> kind;  // none for what the checker has no use for
+  std::optional<DirectKind> kind;    // none for what the checker has no use for
+  std::optional<Standing> standing;  // of an offer
   StreamId stream{};
   std::vector<PacketRange> packets;
 };

@@ -87,6 +87,32 @@ struct Beacon {
   SIDELINK_FIELDS(at, car, due, heard)
 };
 
+// What a car's offers say of its place on the channel, whenever that changes.
+enum class Standing : uint8_t { kIdle, kWaiting, kSending, kYielding };
+struct Claimed {
+  Instant at;
+  CarId car{};
+  Standing standing{};
+  SIDELINK_FIELDS(at, car, standing)
+};
+
+// The streams around a sender on a shared channel, as the emulator counts them over the second before.
+inline constexpr Duration kCrowdSlot = 250ms;
+struct Crowd {
+  Instant at;
+  CarId car{};
+  uint32_t streams_on_channel = 0;  // in the last slot alone
+  uint32_t streams_in_earshot = 0;  // other than its own
+  bool full = false;                // those are so many that a new stream may have to wait
+  uint64_t equal_bytes_per_s = 0;   // an equal split of the channel's share among those and its own
+  // Of the streams that were on the air throughout: its own video datagrams, and those of all in its range.
+  uint64_t own_bytes = 0;
+  uint64_t range_bytes = 0;
+  uint32_t streams_in_range = 0;
+  SIDELINK_FIELDS(at, car, streams_on_channel, streams_in_earshot, full, equal_bytes_per_s, own_bytes,
+                  range_bytes, streams_in_range)
+};
+
 enum class Direction : uint8_t { kUp, kDown };
 
 enum class CellularFate : uint8_t {

@@ -34,6 +34,8 @@ void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<con
     reading.kind = DirectKind::kResend;
     reading.packets.push_back({packet.frame, packet.index, packet.index});
   }
+  if (reading.standing && std::exchange(radio.standing, *reading.standing) != *reading.standing)
+    writer_.add(Claimed{sent, from, *reading.standing});
   radio.totals.other_bytes += datagram.size();
   if (reading.kind)
     writer_.add(DirectMessage{

@@ -58,6 +58,7 @@ class Recorder {
   struct Radio {
     FrameFold fold;
     DirectTotals totals;
+    Standing standing{};
   };
 
   void finish_frame(Radio& radio);

@@ -99,6 +99,8 @@ struct DirectSpec {
   Range burst_level{0.2, 1.0};
   double shared = 0.5;
   double crowding = 0.0;
+  double channel_share = 0.7;  // the next two are settings of the cars on a shared channel
+  bool turns = true;
   Traces traces;
 };
 

@@ -20,6 +20,7 @@ std::map<std::string, Setting> settings_of(car::Policy& car, relay::Config& rela
   return {
       {"request_copy", &car.request_copy},
       {"resend_airtime_share", &car.resend_airtime_share},
+      {"ring", &car.channel.ring},
       {"overload_control", &relay.overload_control},
   };
 }
@@ -90,6 +91,8 @@ car::Config Product::car_config(CarId car) const {
   const Group& group = scenario_->groups[place_of(*scenario_, car).group];
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
+  config.policy.channel = {group.direct.rate_mbps, group.direct.channel_share, group.direct.turns,
+                           group.channel > 0, car_policy_.channel.ring};
   return config;
 }
 

@@ -2,6 +2,7 @@
 
 #include "lab/scenario/keys.h"
 #include "lab/world/convoy.h"
+#include "wire/format.h"
 
 namespace sidelink::lab {
 namespace {
@@ -57,6 +58,20 @@ void SharedRadio::send_beacon() {
   if (next < scenario_.duration()) beacons_.add(next, car);
 }
 
+void SharedRadio::take_census() {
+  for (uint32_t car = 0; car < queued_.size(); ++car) {
+    const CarPlan& plan = convoys_[car / group_.cars]->plan().cars[car % group_.cars];
+    if (plan.sessions.empty()) continue;
+    record::Crowd crowd = census_.around(car);
+    crowd.at = recorded(census_at_);
+    crowd.car = plan.id;
+    recorder_.add(crowd);
+  }
+  census_.next_slot();
+  census_at_ =
+      census_at_ + record::kCrowdSlot <= scenario_.duration() ? census_at_ + record::kCrowdSlot : kEndOfTime;
+}
+
 void SharedRadio::count_beacon(const Contention::Outcome& outcome, RunTime sent) {
   const auto near = [&](uint32_t car) {
     return car != outcome.from && channel_.propagation().distance_m(outcome.from, car) < kBeaconReachM;
@@ -73,6 +88,8 @@ void SharedRadio::count_beacon(const Contention::Outcome& outcome, RunTime sent)
 void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queued) {
   EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
   const uint32_t position = outcome.from % group_.cars;
+  if (wire::kind_of(queued.datagram) == wire::Kind::kVideo)
+    census_.note_video(outcome.from, queued.datagram.size());
   const double street_loss = home.loss_chance(position, outcome.start);
   const Dice dice = dice_[outcome.from][outcome.start.count()];
   std::array<RunTime, kConvoyCarsMax> at_home{};
@@ -93,7 +110,9 @@ void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queu
 
 void SharedRadio::advance(RunTime now) {
   while (next_wakeup() <= now) {
-    if (beacons_.next() <= channel_.next_event()) {
+    if (census_at_ == next_wakeup()) {
+      take_census();
+    } else if (beacons_.next() <= channel_.next_event()) {
       send_beacon();
     } else if (const std::optional<Contention::Outcome> outcome = channel_.step()) {
       const Queued& queued = queued_[outcome->from].front();

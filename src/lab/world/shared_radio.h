@@ -6,6 +6,7 @@
 #include "lab/record/recorder.h"
 #include "lab/scenario/plan.h"
 #include "lab/world/agenda.h"
+#include "lab/world/census.h"
 
 namespace sidelink::lab {
 
@@ -24,7 +25,7 @@ class SharedRadio {
 
   // Gives the convoys what is off the air by then, which may bring their next wake-ups forward.
   void advance(RunTime now);
-  RunTime next_wakeup() const { return std::min(channel_.next_event(), beacons_.next()); }
+  RunTime next_wakeup() const { return std::min({channel_.next_event(), beacons_.next(), census_at_}); }
 
   // Nothing that a car sends reaches its radio sooner, so the convoys can be run this far out of step.
   Duration lookahead() const { return lookahead_; }
@@ -38,6 +39,7 @@ class SharedRadio {
   Duration socket_delay(Dice dice) const;
   void queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes);
   void send_beacon();
+  void take_census();
   void count_beacon(const Contention::Outcome& outcome, RunTime sent);
   void deliver(const Contention::Outcome& outcome, const Queued& queued);
 
@@ -47,6 +49,8 @@ class SharedRadio {
   record::Recorder& recorder_;
   Dice dice_;
   Contention channel_;
+  Census census_{group_, channel_.propagation()};
+  RunTime census_at_ = record::kCrowdSlot;
   Duration lookahead_;
   std::vector<EmulatedConvoy*> convoys_;
   std::vector<std::deque<Queued>> queued_;  // for each car

@@ -1,0 +1,47 @@
+// How much of the channel's time datagrams and frames take, on 802.11p at best effort.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/frame.h"
+#include "wire/format.h"
+
+namespace sidelink::car {
+
+class Airtime {
+ public:
+  explicit Airtime(double rate_mbps)
+      : byte_us_(8 / rate_mbps),
+        fixed_us_(kAccessUs * std::min(1.0, kNarrowChannelMbps / rate_mbps) + kLinkHeaderBytes * byte_us_) {}
+
+  // With the usual wait for access.
+  Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }
+
+  Duration of_frame(double video_bytes) const {
+    return span(std::ceil(video_bytes / kPacketVideoBytes) * packet_fixed_us() + video_bytes * byte_us_);
+  }
+
+  // The most video that fits, and never less than one packet's.
+  double frame_bytes_in(Duration time) const {
+    const double packet_us = packet_fixed_us() + kPacketVideoBytes * byte_us_;
+    const double full = std::floor(static_cast<double>(time.count()) / packet_us);
+    const double rest_us = static_cast<double>(time.count()) - full * packet_us - packet_fixed_us();
+    return std::max(kPacketVideoBytes, full * kPacketVideoBytes + std::max(0.0, rest_us / byte_us_));
+  }
+
+ private:
+  static constexpr double kAccessUs = 250;          // the idle wait, the mean backoff and the preamble
+  static constexpr double kNarrowChannelMbps = 27;  // a faster radio has a wider channel, with shorter waits
+  static constexpr double kLinkHeaderBytes = 86;    // with IPv6 and UDP
+  static constexpr double kPacketVideoBytes = kSmallestFrameBytes;
+  static constexpr double kPacketWrapBytes = 78;
+
+  static Duration span(double microseconds) { return Duration{std::llround(microseconds)}; }
+  double packet_fixed_us() const { return fixed_us_ + kPacketWrapBytes * byte_us_; }
+
+  double byte_us_;
+  double fixed_us_;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,116 @@
+#include "car/channel/neighbours.h"
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+constexpr size_t kNeighboursMax = 256;
+constexpr Duration kOnAirFor = 1s;  // a distant stream is decoded only now and then
+constexpr Duration kWaitsFor = 2s;
+constexpr Duration kRememberedFor = 20s;
+
+// From a car's socket to its radio, and from another's radio to its socket.
+constexpr Duration kSocketToSocket = 600us;
+
+// A key frame may take this many times its stream's usual turn.
+constexpr double kTurnStretchMax = 3;
+
+Instant last_news(const Neighbour& each) {
+  return std::max({each.offered_at, each.overheard_at, each.reported_at});
+}
+
+// `marked` is when the marked datagram was off the air.
+Turn turn_of(const wire::TurnMark& mark, const wire::Need& need, Instant marked) {
+  const Duration longest =
+      std::chrono::round<Duration>(need.period * std::min(1.0, kTurnStretchMax * need.load_most));
+  const Duration elapsed = std::min(mark.elapsed, longest);
+  const Duration left = std::min(mark.left, longest - elapsed);
+  return {marked - elapsed - mark.waited, marked - elapsed, marked + left, elapsed + left};
+}
+
+}  // namespace
+
+bool Neighbour::on_air(Instant now) const { return has_place() && now - last_news(*this) < kOnAirFor; }
+
+bool Neighbour::waits(Instant now) const {
+  return standing == wire::Standing::kWaiting && now - offered_at < kWaitsFor;
+}
+
+Neighbour* Neighbours::find(StreamId stream) {
+  const auto found = std::ranges::find(all_, stream, &Neighbour::stream);
+  return found == all_.end() ? nullptr : &*found;
+}
+
+Neighbour& Neighbours::add(StreamId stream, Instant now) {
+  std::erase_if(all_, [&](const Neighbour& each) { return now - last_news(each) > kRememberedFor; });
+  if (all_.size() == kNeighboursMax) all_.erase(std::ranges::min_element(all_, {}, last_news));
+  return all_.emplace_back(Neighbour{stream});
+}
+
+void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                            Instant arrived) {
+  // A car has one stream, so it cannot claim several shares.
+  std::erase_if(all_, [&](const Neighbour& each) { return each.car == car && each.stream != stream; });
+  Neighbour* known = find(stream);
+  Neighbour& neighbour = known != nullptr ? *known : add(stream, arrived);
+  if (neighbour.car.value_or(car) != car) return;
+  // The first copies of an offer may have been lost, so the earliest reckoning is the best.
+  const bool same_spell = std::min(neighbour.standing, wire::Standing::kSending) ==
+                          std::min(claim.standing, wire::Standing::kSending);
+  neighbour.since = std::min(same_spell ? neighbour.since : kNever, signed_at - claim.age);
+  neighbour.car = car;
+  neighbour.standing = claim.standing;
+  neighbour.need = claim.need;
+  neighbour.offered_at = arrived;
+}
+
+bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
+  Neighbour* neighbour = find(stream);
+  if (neighbour == nullptr || !neighbour->has_place()) return false;
+  Turn turn = turn_of(mark, neighbour->need, arrived - kSocketToSocket);
+  // Whatever holds a datagram up makes the turn seem to have begun later.
+  if (const Turn& known = neighbour->turn;
+      turn.ready > known.ready && turn.ready - known.ready < neighbour->need.period / 2) {
+    turn.ready = known.ready;
+    turn.start = known.start;
+  }
+  neighbour->turn = turn;
+  neighbour->overheard_at = arrived;
+  return true;
+}
+
+void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent) {
+  if (sighting.ago > kOnAirFor) return;
+  Neighbour* known = find(sighting.stream);
+  Neighbour& neighbour = known != nullptr ? *known : add(sighting.stream, sent);
+  const Turn turn = turn_of(sighting.mark, sighting.need, sent - kSocketToSocket - sighting.ago);
+  if (turn.start - neighbour.offered_at > kOnAirFor) {
+    neighbour.need = sighting.need;
+    neighbour.standing = std::max(neighbour.standing, wire::Standing::kSending);
+  }
+  if (turn.ready - neighbour.turn.ready > sighting.need.period / 2) neighbour.turn = turn;
+  neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
+}
+
+std::vector<wire::Sighting> Neighbours::sightings(StreamId except, Instant now) {
+  std::vector<wire::Sighting> seen;
+  for (size_t tried = 0; tried < all_.size() && seen.size() < wire::kSightingsMax; ++tried) {
+    const Neighbour& each = all_[next_reported_++ % all_.size()];
+    if (each.stream == except || !each.car || !each.has_place() || now - each.overheard_at > kOnAirFor)
+      continue;
+    const Turn& turn = each.turn;
+    const Instant marked = std::min(turn.start + turn.length, now);
+    seen.push_back({each.stream,
+                    each.need,
+                    now - marked,
+                    {turn.start - turn.ready, marked - turn.start, turn.start + turn.length - marked}});
+  }
+  return seen;
+}
+
+size_t Neighbours::count_on_air(Instant now) const {
+  return std::ranges::count_if(all_, [&](const Neighbour& each) { return each.on_air(now); });
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,64 @@
+// The other streams on the channel, as this car has overheard them or its receivers have reported them.
+//
+// Anyone can forge a video header, so a stream counts only if a signed offer says that it has a place. The
+// offer also gives its period and its greatest load, which bound what its headers can claim.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "wire/sharing.h"
+
+namespace sidelink::car {
+
+// One frame's time on the air. Its instants are those at which its sender hands datagrams to its socket, so a
+// car that begins at another's end reaches the air just behind it.
+struct Turn {
+  Instant ready = kLongAgo;
+  Instant start = kLongAgo;
+  Instant end = kLongAgo;
+  Duration length{};  // had nothing else been on the air
+
+  Turn after(Duration span) const { return {ready + span, start + span, start + span + length, length}; }
+};
+
+struct Neighbour {
+  StreamId stream{};
+  std::optional<CarId> car;  // none if only our receivers have heard its offer
+  wire::Standing standing = wire::Standing::kSending;
+  wire::Need need;
+  Instant since = kNever;  // when it began to wait, or got its place
+  Turn turn;               // the newest known
+  Instant offered_at = kLongAgo;
+  Instant overheard_at = kLongAgo;
+  Instant reported_at = kLongAgo;
+
+  bool has_place() const { return standing >= wire::Standing::kSending; }
+  bool on_air(Instant now) const;  // it has a place, and has lately shown that it uses it
+  bool waits(Instant now) const;
+};
+
+class Neighbours {
+ public:
+  // `signed_at` is when these bytes were first heard.
+  void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
+  // Whether the stream counts.
+  bool note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
+  // `sent` is when the report would have arrived, had nothing held it up.
+  void note_sighting(const wire::Sighting& sighting, Instant sent);
+
+  // A few of the streams that this car overhears, other than that one. Each call moves on to the next few.
+  std::vector<wire::Sighting> sightings(StreamId except, Instant now);
+
+  std::span<const Neighbour> all() const { return all_; }
+  size_t count_on_air(Instant now) const;
+
+ private:
+  Neighbour* find(StreamId stream);
+  Neighbour& add(StreamId stream, Instant now);
+
+  std::vector<Neighbour> all_;
+  size_t next_reported_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,102 @@
+#include "car/channel/place.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sidelink::car {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
+constexpr Duration kUnusedMax = 1s;
+constexpr Duration kWarningFlight = 300ms;  // for the warning to reach every viewer
+
+// A free place is left for this long to each stream that has waited longer. That one may not take it, because
+// the channel is full where it stands.
+constexpr Duration kFirstRefusal = 150ms;
+
+// Streams that begin at the same moment can overfill the channel a little, which is no reason to end one.
+constexpr int kExcessBorne = 2;
+
+}  // namespace
+
+void Place::become(Standing standing, Instant now) {
+  standing_ = standing;
+  since_ = used_at_ = now;
+  room_since_ = kNever;
+}
+
+// Negative if the channel is overfull. A stream that is alone always has a place.
+int Place::places_free(const wire::Need& need, Instant now) const {
+  double taken = held() ? need.load_least : 0;
+  for (const Neighbour& each : neighbours_.all()) taken += each.on_air(now) ? each.need.load_least : 0;
+  const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
+  return neighbours_.count_on_air(now) == 0 ? std::max(places, held() ? 0 : 1) : places;
+}
+
+void Place::note_wanted(const wire::Need& need, Instant now) {
+  wanted_at_ = now;
+  if (standing_ != Standing::kIdle) return;
+  become(Standing::kWaiting, now);
+  review_wait(need, now);
+}
+
+void Place::review_wait(const wire::Need& need, Instant now) {
+  if (!need.narrows()) return become(Standing::kSending, now);
+  const int places = places_free(need, now);
+  room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
+  const auto ahead = std::ranges::count_if(
+      neighbours_.all(), [&](const Neighbour& each) { return each.waits(now) && each.since < since_; });
+  if (places > 0 && now - room_since_ >= (ahead + 1 - places) * kFirstRefusal)
+    become(Standing::kSending, now);
+}
+
+bool Place::must_make_way(const wire::Need& need, Instant now) const {
+  if (!need.narrows() || now - since_ < kTenure) return false;
+  const int places = places_free(need, now);
+  int lacking = places < 0 ? std::max(0, -places - kExcessBorne) : -places;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (each.waits(now)) ++lacking;
+    if (each.on_air(now) && each.need.narrows() && each.since < since_) --lacking;
+  }
+  return lacking > 0;
+}
+
+void Place::review(const wire::Need& need, Instant now) {
+  if (standing_ == Standing::kWaiting)
+    return now - wanted_at_ > kWantedFor ? become(Standing::kIdle, now) : review_wait(need, now);
+  if (!held()) return;
+  if (now - used_at_ > kUnusedMax) return become(Standing::kIdle, now);
+  if (!must_make_way(need, now)) {
+    standing_ = Standing::kSending;
+  } else if (standing_ == Standing::kSending) {
+    standing_ = Standing::kYielding;
+    warned_at_ = now;
+  } else if (now - warned_at_ >= kYieldWarning + kWarningFlight) {
+    become(Standing::kWaiting, now);
+    wanted_at_ = now;
+  }
+}
+
+double Place::fair_load(const wire::Need& need, Instant now) const {
+  std::vector<wire::Need> needs{need};
+  for (const Neighbour& each : neighbours_.all()) {
+    if (each.on_air(now)) needs.push_back(each.need);
+  }
+  const auto fits = [&](double level) {
+    double total = 0;
+    for (const wire::Need& each : needs) total += std::clamp(level, each.load_least, each.load_most);
+    return total <= share_;
+  };
+  double low = need.load_least;
+  double high = need.load_most;
+  if (fits(high)) return high;
+  for (int halving = 0; halving < 12; ++halving) {
+    const double middle = (low + high) / 2;
+    (fits(middle) ? low : high) = middle;
+  }
+  return low;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,53 @@
+// One stream's place on the channel: whether it may send, how much, and when it must make way. Every car
+// works this out alone, from its neighbours' signed offers.
+//
+//   idle -> waiting -> sending -> yielding -> waiting
+//
+// A stream that somebody wants gets a place if all can still have their narrowest frames, and otherwise waits
+// in order of arrival. After its tenure it yields to one that waits, the oldest first. A stream that cannot
+// narrow its picture neither waits nor yields.
+#pragma once
+
+#include "car/channel/neighbours.h"
+
+namespace sidelink::car {
+
+inline constexpr Duration kTenure = 30s;
+inline constexpr Duration kYieldWarning = 5s;
+
+// A car that waits to watch a stream says so this often.
+inline constexpr Duration kWaitingJoinGap = 3s;
+
+class Place {
+ public:
+  // `share` is what all streams together may take of the channel's time.
+  Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
+
+  void note_wanted(const wire::Need& need, Instant now);
+  void note_used(Instant now) { used_at_ = now; }
+  void review(const wire::Need& need, Instant now);  // at each picture
+
+  wire::Standing standing() const { return standing_; }
+  bool held() const { return standing_ >= wire::Standing::kSending; }
+  Instant since() const { return since_; }
+
+  // The most that any stream may take, if streams that need less leave the rest to the others.
+  double fair_load(const wire::Need& need, Instant now) const;
+
+ private:
+  int places_free(const wire::Need& need, Instant now) const;
+  void review_wait(const wire::Need& need, Instant now);
+  bool must_make_way(const wire::Need& need, Instant now) const;
+  void become(wire::Standing standing, Instant now);
+
+  const Neighbours& neighbours_;
+  double share_;
+  wire::Standing standing_ = wire::Standing::kIdle;
+  Instant since_;
+  Instant wanted_at_ = kLongAgo;
+  Instant used_at_ = kLongAgo;
+  Instant room_since_ = kNever;
+  Instant warned_at_;
+};
+
+}  // namespace sidelink::car

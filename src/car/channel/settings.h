@@ -1,0 +1,26 @@
+// What a car is told about its radio channel, and what it reports of it.
+#pragma once
+
+#include <optional>
+
+#include "wire/sharing.h"
+
+namespace sidelink::car {
+
+struct ChannelSettings {
+  double rate_mbps = 24;
+  double share = 0.7;  // of the channel's time, for all streams together
+  bool turns = true;   // false for a radio that schedules for itself
+  bool shared = true;  // false if each car has a channel to itself, as in some of the lab's scenarios
+  bool ring = false;   // turns are taken in a ring, and not foreseen
+};
+
+struct ChannelStatus {
+  wire::Standing standing = wire::Standing::kIdle;
+  size_t streams = 0;  // on the air, this car's included
+  size_t streams_waiting = 0;
+  std::optional<double> fair_bytes_per_s;  // if that is less than this car's stream would take
+  Duration turn_wait{};                    // of its last frame
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,210 @@
+#include "car/channel/shared_channel.h"
+
+#include <utility>
+
+namespace sidelink::car {
+namespace {
+
+// What a stream's feedback, notices and offers take of the channel, with its part of what waiting streams
+// send.
+constexpr double kUpkeepLoad = 0.012;
+
+// From a frame's last datagram until it is on a display.
+constexpr Duration kShowingTime = 6ms;
+
+// For how long a datagram waits for a gap. A request is in a race, and the rest are not.
+constexpr Duration kRequestWaitMax = 3ms;
+constexpr Duration kRoutineWaitMax = 25ms;
+constexpr size_t kHeldMax = 64;
+
+// Cars that wait for the same gap spread out over this much of it.
+constexpr Duration kGapSpread = 1500us;
+
+constexpr double kPeriodMemory = 256;  // frames
+constexpr Duration kOffersHeardFor = 2s;
+
+// A join and its welcome bound the two cars' clocks, so a wait would cost every later frame as much.
+Duration wait_allowed(wire::Kind kind) {
+  if (kind == wire::Kind::kOffer || kind == wire::Kind::kNotice || kind == wire::Kind::kRecords)
+    return kRoutineWaitMax;
+  return kind == wire::Kind::kFeedback || kind == wire::Kind::kResend ? kRequestWaitMax : 0us;
+}
+
+bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
+
+}  // namespace
+
+void SharedChannel::note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                               Instant arrived) {
+  if (settings_.shared) neighbours_.note_offer(car, stream, claim, signed_at, arrived);
+}
+
+void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
+  if (neighbours_.note_video(stream, mark, arrived) && !pieces_.empty()) turn_at_ = kLongAgo;
+}
+
+void SharedChannel::note_sightings(std::span<const wire::Sighting> sightings, Instant sent) {
+  for (const wire::Sighting& sighting : sightings) {
+    if (settings_.shared && sighting.stream != stream_) neighbours_.note_sighting(sighting, sent);
+  }
+}
+
+void SharedChannel::set_source(double full_bytes_per_s, bool narrows) {
+  full_bytes_per_s_ = full_bytes_per_s;
+  narrows_ = narrows && full_bytes_per_s > 0 && settings_.shared;
+}
+
+void SharedChannel::note_picture(Instant capture, Instant now) {
+  const Duration interval = capture - std::exchange(last_capture_, capture);
+  if (interval > 0us && interval <= kCaptureGapMax) {
+    // One dropped picture must not pass for a new rate, but a few in a row do.
+    const bool odd = std::chrono::abs(interval - period_) > period_ / 4;
+    periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
+    if (!odd || periods_seen_ == 0)
+      period_ += std::chrono::round<Duration>((interval - period_) / std::max(periods_seen_, 1.0));
+  }
+  place_.review(need(), now);
+}
+
+double SharedChannel::load_of(double frame_bytes) const {
+  return to_seconds(airtime_.of_frame(frame_bytes)) / to_seconds(period_) + kUpkeepLoad;
+}
+
+wire::Need SharedChannel::need() const {
+  const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * to_seconds(period_) : frame_bytes_);
+  return {narrows_ ? std::min(load_of(kSmallestFrameBytes), most) : most, most, period_};
+}
+
+std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
+  if (!narrows_) return {};
+  const wire::Need own = need();
+  const double load = place_.fair_load(own, now);
+  if (load >= own.load_most) return {};
+  return airtime_.frame_bytes_in(std::chrono::round<Duration>((load - kUpkeepLoad) * period_)) /
+         to_seconds(period_);
+}
+
+SenderTrouble SharedChannel::trouble() const {
+  if (place_.standing() == wire::Standing::kWaiting) return SenderTrouble::kChannelFull;
+  return place_.standing() == wire::Standing::kYielding ? SenderTrouble::kYielding : SenderTrouble::kNone;
+}
+
+Instant SharedChannel::start_for(const SourceFrame& frame, Instant ready, Instant now) const {
+  const Duration length =
+      frame.more ? usual_length_ : airtime_.of_frame(static_cast<double>(frame.bytes.size()));
+  const WaitingFrame waiting{stream_, ready,   frame.capture + kFrameDeadline - kShowingTime - length,
+                             length,  period_, turn_};
+  return settings_.ring ? choose_start_in_ring(waiting, neighbours_.all(), now)
+                        : choose_start(waiting, neighbours_.all(), now);
+}
+
+bool SharedChannel::hold(const SourceFrame& piece, uint8_t index, Instant now) {
+  if (pieces_.empty()) {
+    if (index > 0 || !settings_.turns || neighbours_.all().empty()) return false;
+    const Instant start = start_for(piece, now, now);
+    if (start <= now) return false;
+    turn_at_ = start;
+  }
+  pieces_.push_back({piece, index, now});
+  return true;
+}
+
+std::optional<SharedChannel::Piece> SharedChannel::take_piece(Instant now, bool at_once) {
+  if (pieces_.empty() || (now < turn_at_ && !at_once)) return {};
+  if (const Piece& first = pieces_.front(); first.index == 0) {
+    turn_at_ = at_once ? now : start_for(first.frame, first.ready, now);
+    if (turn_at_ > now) return {};
+    ready_ = first.ready;
+  }
+  Piece piece = std::move(pieces_.front());
+  pieces_.pop_front();
+  if (pieces_.empty()) turn_at_ = kNever;
+  return piece;
+}
+
+bool SharedChannel::in_late_turn(Instant capture) const {
+  return turn_.start > turn_.ready && turn_.end > capture;
+}
+
+void SharedChannel::mark_video(std::span<Bytes> datagrams, Instant now) {
+  Duration left{};
+  for (const Bytes& datagram : datagrams)
+    left += is_video(datagram) ? airtime_.of_datagram(datagram.size()) : 0us;
+  for (Bytes& datagram : datagrams) {
+    if (!is_video(datagram)) continue;
+    const wire::DirectDatagram video = *wire::parse_direct(datagram);
+    const wire::PacketHeader header = *wire::parse_packet(video.body);
+    if (header.index == 0) {
+      const Instant start = std::max(now, turn_.end);
+      turn_ = {std::min(std::exchange(ready_, kNever), now), start, start};
+      turn_bytes_ = 0;
+      stream_ = video.stream;
+      place_.note_used(now);
+    }
+    const Duration airtime = airtime_.of_datagram(datagram.size());
+    left -= airtime;
+    turn_bytes_ += video.body.size();
+    turn_.end = std::max(turn_.end, now) + airtime;
+    turn_.length = turn_.end - turn_.start;
+    const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;
+    wire::set_turn_mark(datagram, {turn_.start - turn_.ready, turn_.length, expected});
+    if (!header.is_last()) continue;
+    usual_length_ += (turn_.length - usual_length_) / 2;
+    frame_bytes_ += (static_cast<double>(turn_bytes_) - frame_bytes_) / 32;
+  }
+}
+
+Instant SharedChannel::gap_within(Instant now, Instant latest) {
+  const Gap gap = find_gap(neighbours_.all(), turn_, period_, now, latest);
+  if (gap.from == now) return now;
+  const Duration spread = std::min({gap.until - gap.from, kGapSpread, latest - gap.from});
+  return gap.from + Duration(jitter_.next() % static_cast<uint64_t>(spread.count() + 1));
+}
+
+Instant SharedChannel::next_gap(Instant now) {
+  return settings_.turns && is_crowded(now) ? gap_within(now, now + kRoutineWaitMax) : now;
+}
+
+void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant now) {
+  if (first == datagrams.size() && now < gap_at_) return;
+  mark_video(std::span(datagrams).subspan(first), now);
+  if (held_.empty() && !(settings_.turns && is_crowded(now))) return;
+
+  // What follows our own frame into the radio's queue is part of its turn.
+  const bool own_turn = now < turn_.end;
+  const auto made = datagrams.begin() + static_cast<std::ptrdiff_t>(first);
+  const auto kept = std::remove_if(made, datagrams.end(), [&](const Bytes& datagram) {
+    const Duration wait = wait_allowed(*wire::kind_of(datagram));
+    if (wait > 0us) held_.push_back({datagram, now + wait});
+    return wait > 0us;
+  });
+  datagrams.erase(kept, datagrams.end());
+  if (held_.empty()) return;
+  const Instant latest = std::max(now, std::ranges::min_element(held_, {}, &Held::latest)->latest);
+  gap_at_ = own_turn || held_.size() > kHeldMax ? now : gap_within(now, latest);
+  if (gap_at_ > now) return;
+  for (Held& each : std::exchange(held_, {})) datagrams.push_back(std::move(each.datagram));
+  gap_at_ = kNever;
+}
+
+// Each count divides the next, so a stream's receivers acknowledge the same frames even if they hear
+// different numbers of streams. The encoder can refer only to a frame that all of them have acknowledged.
+uint32_t SharedChannel::frames_per_feedback(Instant now) const {
+  const size_t streams = streams_on_air(now);
+  return streams <= 1 ? 1 : streams <= 3 ? 3 : 6;
+}
+
+bool SharedChannel::hears_offers(Instant now) const {
+  return std::ranges::any_of(neighbours_.all(),
+                             [&](const Neighbour& each) { return now - each.offered_at < kOffersHeardFor; });
+}
+
+ChannelStatus SharedChannel::status(Instant now) const {
+  const auto waiting =
+      std::ranges::count_if(neighbours_.all(), [&](const Neighbour& each) { return each.waits(now); });
+  return {place_.standing(), streams_on_air(now),
+          static_cast<size_t>(waiting) + (place_.standing() == wire::Standing::kWaiting ? 1 : 0),
+          has_place() ? fair_bytes_per_s(now) : std::nullopt, has_place() ? turn_.start - turn_.ready : 0us};
+}
+
+}  // namespace sidelink::car

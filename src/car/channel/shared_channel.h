@@ -1,0 +1,105 @@
+// Makes one car a good neighbour on a radio channel that other streams use too. It stands between the car's
+// protocol and its radio, and works from what it overhears: no driver, leader or relay is involved.
+//
+// It holds a frame until its turn and any other datagram until a gap between turns, says how large frames may
+// be, and whether the stream may be sent at all. While it hears no other stream it holds nothing back.
+#pragma once
+
+#include <deque>
+
+#include "base/random.h"
+#include "base/trouble.h"
+#include "car/channel/airtime.h"
+#include "car/channel/place.h"
+#include "car/channel/settings.h"
+#include "car/channel/turns.h"
+#include "wire/direct.h"
+
+namespace sidelink::car {
+
+class SharedChannel {
+ public:
+  struct Piece {
+    SourceFrame frame;
+    uint8_t index = 0;
+    Instant ready;
+  };
+
+  SharedChannel(const ChannelSettings& settings, uint64_t seed) : settings_(settings), jitter_(seed) {}
+  SharedChannel(const SharedChannel&) = delete;
+  SharedChannel& operator=(const SharedChannel&) = delete;
+
+  // What the car hears. The offer's signature has been checked.
+  void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
+  void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
+  void note_sightings(std::span<const wire::Sighting> sightings, Instant sent);
+  std::vector<wire::Sighting> sightings(StreamId except, Instant now) {
+    return neighbours_.sightings(except, now);
+  }
+
+  // The car's own stream. `full_bytes_per_s` is 0 if the source does not declare it.
+  void set_source(double full_bytes_per_s, bool narrows);
+  void note_picture(Instant capture, Instant now);  // each one, sent or not
+  void note_wanted(Instant now) { place_.note_wanted(need(), now); }
+  bool has_place() const { return place_.held(); }
+  std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
+  Duration period() const { return period_; }
+  wire::Claim claim(Instant now) const { return {place_.standing(), now - place_.since(), need()}; }
+  SenderTrouble trouble() const;
+
+  // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
+  bool hold(const SourceFrame& piece, uint8_t index, Instant now);
+  std::optional<Piece> take_piece(Instant now, bool at_once = false);
+  bool in_late_turn(Instant capture) const;  // the radio may still have the frame before, through no fault
+
+  // Takes the datagrams from `first` on that the protocol has just made. It marks video, keeps what must wait
+  // for a gap, and adds what has waited enough.
+  void pass(std::vector<Bytes>& datagrams, size_t first, Instant now);
+  Instant next_wakeup() const { return std::min(turn_at_, gap_at_); }
+
+  // For a receiver's routine feedback.
+  Instant next_gap(Instant now);
+  uint32_t frames_per_feedback(Instant now) const;  // 1 while at most one stream is on the air
+  bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
+  bool hears_offers(Instant now) const;
+
+  ChannelStatus status(Instant now) const;
+
+ private:
+  struct Held {
+    Bytes datagram;
+    Instant latest;
+  };
+
+  wire::Need need() const;
+  double load_of(double frame_bytes) const;
+  size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
+  Instant start_for(const SourceFrame& frame, Instant ready, Instant now) const;
+  void mark_video(std::span<Bytes> datagrams, Instant now);
+  Instant gap_within(Instant now, Instant latest);
+
+  ChannelSettings settings_;
+  Airtime airtime_{settings_.rate_mbps};
+  SeededEntropy jitter_;
+  Neighbours neighbours_;
+  Place place_{neighbours_, settings_.share};
+
+  double full_bytes_per_s_ = 0;
+  bool narrows_ = false;
+  Duration period_ = 33'333us;
+  double periods_seen_ = 0;
+  Instant last_capture_ = kLongAgo;
+  double frame_bytes_ = kSmallestFrameBytes;  // smoothed
+
+  StreamId stream_{};
+  Turn turn_;  // the newest of our own
+  size_t turn_bytes_ = 0;
+  Duration usual_length_{};
+  Instant ready_ = kNever;  // of a frame that has waited, and is about to be passed
+  std::deque<Piece> pieces_;
+  Instant turn_at_ = kNever;
+  std::vector<Held> held_;
+  Instant gap_at_ = kNever;
+};
+
+}  // namespace sidelink::car

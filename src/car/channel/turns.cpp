@@ -1,0 +1,115 @@
+#include "car/channel/turns.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+// Cars see each other's instants with an error, so two frames that are ready this close together keep the
+// order that they have. Two turns that begin this close together are colliding, and the streams' names part
+// them.
+constexpr Duration kSameReady = 2ms;
+constexpr Duration kSameStart = 500us;
+
+// After each turn there is room for its receivers' requests, and for what could not be foreseen.
+constexpr Duration kGuardMax = 1200us;
+constexpr double kGuardsShare = 0.25;  // of the channel's time
+
+constexpr Duration kShortDatagram = 300us;
+constexpr Duration kForeseenFor = 1s;
+
+using Spans = absl::InlinedVector<Gap, 48>;
+
+// Visits a stream's known turn, and those expected of it, as far as they touch the span.
+template <typename Visit>
+void for_each_turn(const Turn& known, Duration period, Gap span, Visit visit) {
+  if (span.from - known.end > kForeseenFor) return;
+  if (known.end > span.from) visit(known, true);
+  for (int64_t count = std::max<int64_t>(1, (span.from - known.end) / period);
+       known.start + count * period < span.until; ++count) {
+    if (const Turn turn = known.after(count * period); turn.end > span.from) visit(turn, false);
+  }
+}
+
+bool is_ahead(const Turn& turn, StreamId stream, const WaitingFrame& frame) {
+  if (std::chrono::abs(turn.ready - frame.ready) > kSameReady) return turn.ready < frame.ready;
+  const Instant own_start = frame.ready + (frame.last.start - frame.last.ready);
+  if (std::chrono::abs(turn.start - own_start) > kSameStart) return turn.start < own_start;
+  return stream < frame.stream;
+}
+
+Duration overlap(const Spans& taken, Instant start, Duration length) {
+  Duration sum{};
+  for (const Gap& span : taken)
+    sum += std::max(0us, std::min(span.until, start + length) - std::max(span.from, start));
+  return sum;
+}
+
+}  // namespace
+
+Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now) {
+  const auto streams =
+      1 + std::ranges::count_if(neighbours, [&](const Neighbour& each) { return each.on_air(now); });
+  const Duration guard =
+      std::min(kGuardMax, std::chrono::round<Duration>(frame.period * kGuardsShare) / streams);
+  Spans taken;
+  for (const Neighbour& each : neighbours) {
+    if (!each.has_place()) continue;
+    for_each_turn(each.turn, each.need.period, {now - guard, frame.latest + frame.length},
+                  [&](const Turn& turn, bool begun) {
+                    if (begun || is_ahead(turn, each.stream, frame))
+                      taken.push_back({turn.start, turn.end + guard});
+                  });
+  }
+  std::ranges::sort(taken, {}, &Gap::until);
+  Instant best = now;
+  Duration least = overlap(taken, now, frame.length);
+  for (const Gap& span : taken) {
+    if (least == 0us || span.until > frame.latest) break;
+    if (const Duration met = overlap(taken, span.until, frame.length); met < least) {
+      best = span.until;
+      least = met;
+    }
+  }
+  return best;
+}
+
+Instant choose_start_in_ring(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now) {
+  constexpr Duration kGap = 1500us;
+  Instant free = std::max(frame.ready, frame.last.end);
+  int rank = 0;
+  for (const Neighbour& each : neighbours) {
+    if (!each.has_place() || now - each.overheard_at > 3 * frame.period) continue;
+    free = std::max(free, each.turn.end);
+    const bool tied = std::chrono::abs(each.turn.start - frame.last.start) < kGap / 2;
+    rank += (tied ? each.stream < frame.stream : each.turn.start < frame.last.start) ? 1 : 0;
+  }
+  return std::min(free + rank * kGap, frame.latest);
+}
+
+Gap find_gap(std::span<const Neighbour> neighbours, const Turn& own, Duration own_period, Instant now,
+             Instant latest) {
+  Spans taken;
+  const Gap searched{now, latest + kGuardMax};
+  const auto take = [&](const Turn& turn, bool /*begun*/) {
+    taken.push_back({turn.start - kShortDatagram, turn.end});
+  };
+  for_each_turn(own, own_period, searched, take);
+  for (const Neighbour& each : neighbours) {
+    if (each.has_place()) for_each_turn(each.turn, each.need.period, searched, take);
+  }
+  std::ranges::sort(taken, {}, &Gap::from);
+  Gap gap{now, searched.until};
+  for (const Gap& span : taken) {
+    if (span.from > gap.from) {
+      gap.until = span.from;
+      break;
+    }
+    gap.from = std::max(gap.from, span.until);
+  }
+  return gap.from < latest ? gap : Gap{latest, latest};
+}
+
+}  // namespace sidelink::car

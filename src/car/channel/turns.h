@@ -1,0 +1,38 @@
+// When to use the channel, given the turns that other streams have taken. These are functions of what is
+// known.
+//
+// Cameras are regular, so each stream is expected to take its last turn again one period later. Frames go in
+// the order in which they become ready, which keeps waits short and leaves no unusable gaps. No car leads:
+// each yields to the turns that are ahead of its own, and counts on the others to yield to it.
+#pragma once
+
+#include "car/channel/neighbours.h"
+
+namespace sidelink::car {
+
+struct WaitingFrame {
+  StreamId stream{};
+  Instant ready;
+  Instant latest;  // if it begins later, it cannot be shown
+  Duration length{};
+  Duration period{};
+  Turn last;  // of the stream's frame before it
+};
+
+// The first moment from now on at which the frame meets no turn that is ahead of it. If there is none by its
+// latest, the moment at which it meets the least.
+Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now);
+
+// The other design: a ring, in which a stream waits one gap for each that has not had a turn since its own.
+Instant choose_start_in_ring(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now);
+
+struct Gap {
+  Instant from;
+  Instant until;
+};
+
+// The first time from now on in which a short datagram meets no turn. It begins at `latest` at the latest.
+Gap find_gap(std::span<const Neighbour> neighbours, const Turn& own, Duration own_period, Instant now,
+             Instant latest);
+
+}  // namespace sidelink::car

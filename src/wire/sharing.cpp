@@ -1,0 +1,77 @@
+#include "wire/sharing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace sidelink::wire {
+namespace {
+
+constexpr double kLoadUnits = 10'000;
+constexpr Duration kPeriodUnit = 4us;
+constexpr Duration kPeriodMin = 1ms;
+constexpr Duration kAgeUnit = 100ms;
+constexpr Duration kMarkUnit = 150us;
+constexpr Duration kAgoUnit = 50us;
+
+template <typename Field>
+void put_nearest(ByteWriter& out, Duration span, Duration unit) {
+  out.put(static_cast<Field>(
+      std::clamp<int64_t>((span + unit / 2) / unit, 0, std::numeric_limits<Field>::max())));
+}
+
+void put_need(ByteWriter& out, const Need& need) {
+  for (const double load : {need.load_least, need.load_most})
+    out.put(static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadUnits)));
+  put_nearest<uint16_t>(out, need.period, kPeriodUnit);
+}
+
+Need get_need(ByteReader& in) {
+  const Need need{in.get<uint16_t>() / kLoadUnits, in.get<uint16_t>() / kLoadUnits,
+                  in.get<uint16_t>() * kPeriodUnit};
+  return {std::min(need.load_least, need.load_most), need.load_most, std::max(need.period, kPeriodMin)};
+}
+
+}  // namespace
+
+void put_claim(ByteWriter& out, const Claim& claim) {
+  out.put(claim.standing);
+  put_nearest<uint16_t>(out, claim.age, kAgeUnit);
+  put_need(out, claim.need);
+}
+
+Claim get_claim(ByteReader& in) {
+  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in)};
+  if (claim.standing > Standing::kYielding) in.reject();
+  return claim;
+}
+
+void put_turn_mark(ByteWriter& out, const TurnMark& mark) {
+  for (const Duration span : {mark.waited, mark.elapsed, mark.left})
+    put_nearest<uint8_t>(out, span, kMarkUnit);
+}
+
+TurnMark get_turn_mark(ByteReader& in) {
+  return {in.get<uint8_t>() * kMarkUnit, in.get<uint8_t>() * kMarkUnit, in.get<uint8_t>() * kMarkUnit};
+}
+
+void put_sightings(ByteWriter& out, const std::vector<Sighting>& sightings) {
+  out.put(static_cast<uint8_t>(sightings.size()));
+  for (const Sighting& sighting : sightings) {
+    out.put(sighting.stream);
+    put_need(out, sighting.need);
+    put_nearest<uint16_t>(out, sighting.ago, kAgoUnit);
+    put_turn_mark(out, sighting.mark);
+  }
+}
+
+std::vector<Sighting> get_sightings(ByteReader& in) {
+  const auto count = in.get<uint8_t>();
+  if (count > kSightingsMax) in.reject();
+  std::vector<Sighting> sightings;
+  while (in.ok() && sightings.size() < count)
+    sightings.push_back({in.get<StreamId>(), get_need(in), in.get<uint16_t>() * kAgoUnit, get_turn_mark(in)});
+  return sightings;
+}
+
+}  // namespace sidelink::wire

@@ -1,0 +1,61 @@
+// What cars tell their neighbours so that streams can share one radio channel.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace sidelink::wire {
+
+// A stream's standing on the channel.
+enum class Standing : uint8_t {
+  kIdle,      // nobody wants it
+  kWaiting,   // somebody does, but the channel is full
+  kSending,   // it has a place
+  kYielding,  // it will give its place up within seconds
+};
+
+// What a stream needs of the channel. A load is a share of the channel's time, in units of 0.0001 on the
+// wire. A stream that cannot narrow its picture has one load for both.
+struct Need {
+  double load_least = 0;
+  double load_most = 0;
+  Duration period{};  // between its frames, in units of 4 us
+
+  bool narrows() const { return load_least < load_most; }
+};
+
+// Part of an offer, and so signed.
+struct Claim {
+  Standing standing = Standing::kIdle;
+  Duration age{};  // for which it has been waiting, or has had its place; in units of 0.1 s
+  Need need;
+};
+void put_claim(ByteWriter& out, const Claim& claim);
+Claim get_claim(ByteReader& in);
+
+// Where a video datagram stands in its frame's turn, as its sender reckons it. Each span is one byte, in
+// units of 0.15 ms. Nothing authenticates it.
+struct TurnMark {
+  Duration waited{};   // from when the frame was ready until its turn began
+  Duration elapsed{};  // from then until this datagram is off the air
+  Duration left{};     // from then until the turn ends
+};
+void put_turn_mark(ByteWriter& out, const TurnMark& mark);
+TurnMark get_turn_mark(ByteReader& in);
+inline constexpr size_t kTurnMarkBytes = 3;
+
+// Another stream's newest turn, as a receiver overheard it and reports it to a sender that may not hear it.
+struct Sighting {
+  StreamId stream{};
+  Need need;
+  Duration ago{};  // from the moment that the mark is of until the report was sent, in units of 0.05 ms
+  TurnMark mark;
+};
+inline constexpr size_t kSightingsMax = 6;
+void put_sightings(ByteWriter& out, const std::vector<Sighting>& sightings);
+std::vector<Sighting> get_sightings(ByteReader& in);
+
+}  // namespace sidelink::wire
