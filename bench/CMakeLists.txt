@@ -11,6 +11,7 @@ endfunction()
 
 add_subdirectory(cameras)
 add_subdirectory(car)
+add_subdirectory(contenders)
 add_subdirectory(far_cars)
 add_subdirectory(ledger)
 add_subdirectory(media)

@@ -1,98 +1,94 @@
-// What the encoder costs in time, buys in sharpness, and how near it comes to the size wanted, with three
-// receivers that lose frames: at each speed, and in bursts for which it is asked for small frames.
-// Usage: codec_speed SOURCE [LOSS [SPEED...]], where SOURCE is "road" or a clip.
+// What the built-in codec costs in time and buys in sharpness, for frames of the usual size and for smaller
+// ones, with three receivers that each lose 8% of frames. Times are processor time, in milliseconds. Usage:
+// codec_speed SOURCE [WIDTH HEIGHT [SPEED]], where SOURCE is "road" or a clip.
 #include <fmt/core.h>
 
 #include <ctime>
 #include <numeric>
 
 #include "base/random.h"
-#include "media/audience.h"
-#include "media/codec/vp8_decoder.h"
-#include "media/codec/vp8_encoder.h"
+#include "media/codec/plain_vp8_encoder.h"
+#include "media/tiled_stream.h"
 #include "quantile.h"
 
 namespace sidelink::media {
 namespace {
 
-constexpr FrameNumber kFrames = 300;
+constexpr int kFrames = 240;
 constexpr double kUsualBytes = 4e6 / 8 / 30;
-// Of each 30 frames, 20 are in a burst, where the loss is twice the usual.
-constexpr FrameNumber kBurstEvery = 30;
-constexpr FrameNumber kBurstStart = 10;
+constexpr double kLoss = 0.08;
 
-// This thread's processor time, so that other work on the machine matters less.
+// This thread's, so that other work on the machine matters less.
 double cpu_ms() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
 }
 
+double mean(const std::vector<double>& values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+}
+
 struct Samples {
-  std::vector<double> encode_ms, decode_ms, size_shares, sharpness;
-  int keys = 0;
+  std::vector<double> first_piece, last_piece, encoding, decoding, plain, sharpness, view, size_shares;
   uint64_t hash = 0;  // the same in every run, if the encoder is deterministic
 
   void print(const std::string& name) const {
-    const auto mean = [](const std::vector<double>& values) {
-      return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
-    };
     fmt::print(
-        "| {} | {:.1f} / {:.1f} | {:.1f} / {:.1f} | {:.1f} | {:.2f} | {:.2f} / {:.2f} / {:.2f} | {} of {} | "
+        "| {} | {:.1f} | {:.1f} / {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.0f}% | {:.2f} / {:.2f} | "
         "{:08x} |\n",
-        name, quantile(encode_ms, 0.5), quantile(encode_ms, 0.99), quantile(decode_ms, 0.5),
-        quantile(decode_ms, 0.99), mean(sharpness), mean(size_shares), quantile(size_shares, 0.05),
-        quantile(size_shares, 0.95), quantile(size_shares, 1), keys, sharpness.size(), hash >> 32);
+        name, quantile(first_piece, 0.5), quantile(last_piece, 0.5), quantile(last_piece, 0.99),
+        mean(encoding), quantile(decoding, 0.5), quantile(plain, 0.5), mean(sharpness), 100 * mean(view),
+        mean(size_shares), quantile(size_shares, 0.99), hash >> 32);
   }
 };
 
-// With `small_bytes` of 0 there are no bursts.
-Result<> measure(const std::string& name, double loss, int speed, size_t small_bytes) {
-  const EncoderSettings settings{.speed = speed};
-  const auto pictures = open_pictures(name, settings.format);
-  if (!pictures) return fail(pictures.error());
-  const auto encoder = Vp8Encoder::create(settings);
-  if (!encoder) return fail(encoder.error());
-  Vp8Decoder decoder;
-  Audience audience(kReceiversMax, 0);
+// With `small_bytes` of 0 frames have the usual size.
+Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t small_bytes) {
+  TiledStream stream(settings, kReceiversMax);
+  PlainVp8Encoder plain;
   SeededEntropy entropy(1);
-  Samples usual;
-  Samples small;
-  for (FrameNumber n = 0; n < kFrames; ++n) {
-    const Picture& picture = *(*pictures)->read().value();
-    ReferenceState receivers = audience.state(n - 1);
-    receivers.small = small_bytes != 0 && n % kBurstEvery >= kBurstStart;
-    receivers.bytes_wanted = receivers.small ? small_bytes : 0;
-    Samples& samples = receivers.small ? small : usual;
+  Samples samples;
+  for (int i = 0; i < kFrames; ++i) {
+    const Picture& picture = *pictures.read().value();
     const double began = cpu_ms();
-    const SourceFrame frame = (*encoder)->encode(picture, Instant{n * 33'333us}, receivers).value();
+    std::vector<double> ready;
+    const SentFrame frame =
+        stream.encode(picture, small_bytes, [&](const SourceFrame&) { ready.push_back(cpu_ms() - began); });
+    if (frame.encoded.empty) continue;
     const double encoded = cpu_ms();
-    const Picture& decoded = *decoder.decode(frame.bytes).value();
-    samples.decode_ms.push_back(cpu_ms() - encoded);
-    samples.encode_ms.push_back(encoded - began);
+    const DecodedFrame shown = stream.decode(frame);
+    const double decoded = cpu_ms();
+    SIDELINK_ASSERT(plain.encode(*shown.picture, false));
+    samples.plain.push_back(cpu_ms() - decoded);
+    samples.first_piece.push_back(ready.front());
+    samples.last_piece.push_back(ready.back());
+    samples.encoding.push_back(encoded - began);
+    samples.decoding.push_back(decoded - encoded);
+    samples.sharpness.push_back(psnr_db(picture, *shown.picture, shown.window));
+    samples.view.push_back(frame.encoded.coverage.share());
     samples.size_shares.push_back(static_cast<double>(frame.bytes.size()) /
-                                  (receivers.small ? static_cast<double>(small_bytes) : kUsualBytes));
-    samples.sharpness.push_back(psnr_db(picture, decoded));
+                                  (small_bytes != 0 ? static_cast<double>(small_bytes) : kUsualBytes));
     samples.hash = mix(samples.hash ^ content_hash(frame.bytes));
-    samples.keys += frame.reference ? 0 : 1;
     for (size_t receiver = 0; receiver < kReceiversMax; ++receiver)
-      if (static_cast<double>(entropy.next()) * 0x1p-64 >= (receivers.small ? 2 * loss : loss))
-        audience.deliver(receiver, n, frame.reference);
+      if (static_cast<double>(entropy.next()) * 0x1p-64 >= kLoss)
+        stream.audience.deliver(receiver, frame.number, frame.reference);
   }
-  if (small_bytes != 0) small.print(fmt::format("{} bytes", small_bytes));
-  usual.print(small_bytes != 0 ? "between those bursts" : fmt::format("speed {}", speed));
-  return {};
+  return samples;
 }
 
-Result<> measure_all(const std::string& name, double loss, const std::vector<int>& speeds) {
+Result<> measure_all(const std::string& name, const EncoderSettings& settings) {
+  if (const auto encoder = TileEncoder::create(settings); !encoder) return fail(encoder.error());
   fmt::print(
-      "| frames | encode ms, p50 / p99 | decode ms | PSNR dB | size over that wanted | p5 / p95 / max "
-      "| key frames | hash |\n");
-  for (const int speed : speeds)
-    if (Result<> measured = measure(name, loss, speed, 0); !measured) return measured;
-  for (const size_t packets : {1, 2, 5})
-    if (Result<> measured = measure(name, loss, speeds.back(), packets * kSmallestFrameBytes); !measured)
-      return measured;
+      "| frames | first piece | last piece, p50 / p99 | all encoding | decoding | encoding again for a "
+      "player | dB | view "
+      "| size over that wanted, mean / p99 | hash |\n");
+  for (const size_t packets : {0, 7, 3, 1}) {
+    const auto pictures = open_pictures(name, settings.format);
+    if (!pictures) return fail(pictures.error());
+    measure(**pictures, settings, packets * kSmallestFrameBytes)
+        .print(packets == 0 ? "4 Mbps" : fmt::format("{} bytes", packets * kSmallestFrameBytes));
+  }
   return {};
 }
 
@@ -100,12 +96,11 @@ Result<> measure_all(const std::string& name, double loss, const std::vector<int
 }  // namespace sidelink::media
 
 int main(int count, char** words) {
-  const std::string name = count > 1 ? words[1] : "road";
-  const double loss = count > 2 ? std::atof(words[2]) : 0.08;
-  std::vector<int> speeds;
-  for (int i = 3; i < count; ++i) speeds.push_back(std::atoi(words[i]));
-  if (speeds.empty()) speeds = {4, 6, 8, 12, 16};
-  if (const auto measured = sidelink::media::measure_all(name, loss, speeds); !measured) {
+  sidelink::media::EncoderSettings settings;
+  if (count > 3) settings.format.size = {std::atoi(words[2]), std::atoi(words[3])};
+  if (count > 4) settings.speed = std::atoi(words[4]);
+  if (const auto measured = sidelink::media::measure_all(count > 1 ? words[1] : "road", settings);
+      !measured) {
     fmt::print(stderr, "{}\n", measured.error().message);
     return 2;
   }

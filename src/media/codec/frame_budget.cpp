@@ -11,8 +11,8 @@ namespace {
 // The coarsest steps at 1280 by 720. The first keeps a car 200 m away in sight. Only a frame of the usual
 // size has the second, away from the horizon: the smaller a frame, the less coarseness it may trade for
 // width.
-constexpr double kHorizonStepMax = 96;
-constexpr double kStepMax = 131;
+constexpr double kHorizonStepMax = 114;
+constexpr double kStepMax = 177;
 // That car has more pixels in a larger picture, and so outlasts a larger step.
 constexpr double kModelWidth = 1280;
 constexpr double kScaleMin = 0.7;
@@ -25,7 +25,7 @@ struct Leeway {
   double limit;
 };
 // Each packet of a small frame may have to be repaired, and such a frame is quick to encode again.
-constexpr double kStrictBytesMax = 4.0 * kSmallestFrameBytes;
+constexpr double kStrictBytesMax = 3.0 * kSmallestFrameBytes;
 constexpr Leeway kStrict{0.9, 0.9, 1};
 constexpr Leeway kSmall{0.97, 1, 1.2};
 // A hard moment, such as a key frame or the end of a burst, borrows bytes so as to keep the whole view.
@@ -61,7 +61,8 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
   usual_ = receivers.bytes_wanted == 0;
   const double wanted = usual_ ? usual_bytes() : static_cast<double>(receivers.bytes_wanted);
   const double share = receivers.small ? std::min(1.0, wanted / usual_bytes()) : 1;
-  const Leeway leeway = usual_ ? kUsual : receivers.small && wanted <= kStrictBytesMax ? kStrict : kSmall;
+  const bool strict = !usual_ && receivers.small && wanted <= kStrictBytesMax;
+  const Leeway leeway = usual_ ? kUsual : strict ? kStrict : kSmall;
   const double aim = leeway.aim * wanted * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
   return {.wanted = wanted,
@@ -69,6 +70,7 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
           .room = usual_ && debt_ > kBorrowingMax ? aim : leeway.room * wanted,
           .limit = leeway.limit * wanted,
           .floor = share * floor_bytes(settings_, size, interval_),
+          .one_tile = strict,
           .horizon_quantiser_max = quantiser_for_step(scale * kHorizonStepMax),
           .quantiser_max = quantiser_for_step(scale * std::lerp(kHorizonStepMax, kStepMax, share))};
 }

@@ -13,6 +13,7 @@ struct FrameBudget {
   double room = 0;   // the window is narrowed if it is expected to need more
   double limit = 0;  // a tile is encoded again if the frame would have more
   double floor = 0;
+  bool one_tile = false;  // the limit is strict, so nothing may leave before the whole size is known
   int horizon_quantiser_max = 0;
   int quantiser_max = 0;  // for the other tiles
 };

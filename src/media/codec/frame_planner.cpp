@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "media/codec/tile_format.h"
+
 namespace sidelink::media {
 namespace {
 
@@ -84,7 +86,8 @@ std::vector<TilePlan> FramePlanner::plan_narrower(const Scene& scene, const Limi
 size_t FramePlanner::widest_for_bytes(std::span<const Window> ladder, const Scene& scene,
                                       const FrameBudget& budget) const {
   const auto least_bytes = [&](size_t rung) {
-    return bytes_of(tiles_of(ladder[rung], scene, budget), kQuantiserMax);
+    const std::vector<TilePlan> tiles = tiles_of(ladder[rung], scene, budget);
+    return budget.one_tile && tiles.size() > 1 ? INFINITY : bytes_of(tiles, kQuantiserMax);
   };
   size_t rung = std::min(rung_, ladder.size() - 1);
   const double present = least_bytes(rung);
@@ -119,6 +122,8 @@ std::vector<TilePlan> FramePlanner::tiles_of(Window window, const Scene& scene,
                   .quantiser_max = place == 0 ? budget.horizon_quantiser_max : budget.quantiser_max,
                   .difficulty = scene.difficulty.of(tile),
                   .scales = {std::exp(levels[0]), std::exp(levels[1])}};
+    // What was learnt is mostly how well motion is followed, and an old reference allows none of that.
+    if (joined(window_last_, tile) != window_last_) plan.scales[0] = std::max(plan.scales[0], 1.0);
     const auto typical = [&](bool key) { return plan.difficulty.typical_bytes(plan.quantiser_max, key); };
     plan.key = scene.key || (place == 0 && typical(false) > kKeySavingMin * typical(true));
     plans.push_back(plan);

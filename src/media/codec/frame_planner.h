@@ -53,6 +53,9 @@ class FramePlanner {
 
   std::vector<TilePlan> tiles_of(Window window, const Scene& scene, const FrameBudget& budget) const;
 
+  // Says what the frame of the last plan covered in the end.
+  void sent(Window window) { window_last_ = window; }
+
   // Why the last plan covers less than the whole picture, if it does.
   Narrowing cause() const { return cause_; }
 
@@ -70,6 +73,7 @@ class FramePlanner {
   std::array<std::array<double, 2>, kPlaces> levels_{};  // the logarithms of TilePlan::scales, for each place
   size_t rung_ = kUnset;                                 // of the ladder of windows
   Narrowing cause_ = Narrowing::kNone;
+  Window window_last_;
   double wanted_last_ = 0;
   int frames_to_hold_ = 0;  // before the window may widen again
 };

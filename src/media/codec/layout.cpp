@@ -10,8 +10,16 @@ namespace {
 // Sizes are given for a picture of 1280 by 720, and are scaled to others.
 constexpr PictureSize kModel{1280, 720};
 constexpr int kBandHeight = 96;
-constexpr std::array<PictureSize, 9> kNarrowWindows{
-    {{192, 48}, {256, 64}, {384, 64}, {512, 64}, {640, 80}, {768, 80}, {896, 96}, {1088, 96}, {1280, 96}}};
+constexpr std::array<PictureSize, 10> kNarrowWindows{{{192, 64},
+                                                      {256, 64},
+                                                      {320, 64},
+                                                      {384, 64},
+                                                      {512, 64},
+                                                      {640, 80},
+                                                      {768, 80},
+                                                      {896, 96},
+                                                      {1088, 96},
+                                                      {1280, 96}}};
 // How far the wider windows reach above and below the band. The road is worth more than the sky.
 struct Reach {
   int above;
@@ -22,8 +30,8 @@ constexpr std::array<Reach, 7> kReaches{
 constexpr int kTileHeight = 144;
 
 // What a hard picture needs. A narrow window has only the busiest part, and often an old reference.
-constexpr double kBandBytesShare = 0.2;     // of a frame at the full rate
-constexpr double kNarrowBytesShare = 0.27;  // the same for a band's worth of narrower windows
+constexpr double kBandBytesShare = 0.2;    // of a frame at the full rate
+constexpr double kNarrowBytesShare = 0.3;  // the same for a band's worth of narrower windows
 constexpr double kWholeBytesShare = 0.9;
 // A tile's bytes for its area, against those of the road.
 constexpr double kBandWeight = 2;

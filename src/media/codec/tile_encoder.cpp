@@ -170,6 +170,7 @@ struct TileEncoder::State {
     ++number;
     return send_tiles(job, sink).map([&](Window window) {
       references.keep(job.header.number, reference, window);
+      planner.sent(window);
       fell_short = job.spent < job.limits.budget.floor;
       const auto bytes = static_cast<size_t>(job.spent);
       budgeter.spend(bytes);

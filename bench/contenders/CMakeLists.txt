@@ -1,0 +1,1 @@
+sidelink_benchmark(codec_contenders sidelink_media)
