@@ -1,9 +1,9 @@
 #include "ledger/history.h"
 
 #include "ledger/bill.h"
-#include "ledger/late_entries.h"
 #include "ledger/packing.h"
 #include "ledger/sqlite/ledger_file.h"
+#include "ledger/tallies.h"
 
 namespace sidelink::bench {
 namespace {
@@ -11,13 +11,21 @@ namespace {
 using namespace ledger;
 
 constexpr uint64_t kSites = 60;
-constexpr Ballot kBallot = uint64_t{1} << 32;
-constexpr int kDetailDays = kSettlingTime.count() + kLaterReports;
+constexpr Ballot kBallot = kFirstTallyingBallot;
 
-// Each car both sends and watches, with 6% of the stream's bytes on cellular, and the two ends 0.1% apart.
+// Each stream is a drive of its own, and so has a new writer. Each car both sends and watches, with 6% of the
+// stream's bytes on cellular, and the two ends 0.1% apart.
 std::vector<Row> entries_of(CarId car, Day day, uint64_t streams, Entropy& entropy) {
   std::vector<Row> rows;
+  std::array<Tally, kSites> of_relays;
+  for (Tally& tally : of_relays) tally.name = static_cast<uint32_t>(entropy.next()) | 2;
+  const auto add = [&](LedgerEntry entry, Tally& tally) {
+    entry.tally = tally = {tally.name, tally.up + entry.up, tally.down + entry.down};
+    rows.push_back(to_row(entry));
+  };
   for (uint64_t stream = 0; stream < streams; ++stream) {
+    const WriterId drive{entropy.next()};
+    Tally of_drive{kOwnTally};
     for (uint64_t site = 0; site < kSites; ++site) {
       const auto about = [&](uint64_t mean) { return mean / 2 + entropy.next() % (mean + 1); };
       const uint64_t seconds = about(86'400 / kSites / streams);
@@ -26,12 +34,9 @@ std::vector<Row> entries_of(CarId car, Day day, uint64_t streams, Entropy& entro
       const StreamId id = make_stream_id(day, mix(uint64_t{raw(car)} << 32 | stream));
       const Video video{30 * seconds, 30 * seconds - about(seconds), about(2 * seconds),
                         about(500'000 * seconds)};
-      rows.push_back(to_row({{car, id, SiteId(site), Side::kCar, WriterId{mix(raw(car))}},
-                             up,
-                             down - about(down / 1000),
-                             video}));
-      rows.push_back(
-          to_row({{car, id, SiteId(site), Side::kRelay, WriterId{mix(site)}}, up - about(up / 1000), down}));
+      add({{car, id, SiteId(site), Side::kCar, drive}, up, down - about(down / 1000), video}, of_drive);
+      add({{car, id, SiteId(site), Side::kRelay, WriterId{entropy.next()}}, up - about(up / 1000), down},
+          of_relays[site]);
     }
   }
   normalize(rows);
@@ -49,12 +54,10 @@ std::map<Day, uint64_t> seed_history(const History& history, const std::filesyst
   for (int age = history.closed_days + kOpenDays; age >= 0; --age) {
     const Day day = history.today - age * kOneDay;
     const StreamId id = statement_id(day, kBallot);
-    const bool detailed = age <= kOpenDays + kDetailDays;
+    const bool detailed = age <= kOpenDays + kDetailsLast.count();
     Transaction transaction(ledger.database());
     for (const CarId car : history.cars) {
-      // A statement is the same for any number of streams.
-      const std::vector<Row> entries =
-          entries_of(car, day, detailed && age > 0 ? history.streams : 1, entropy);
+      const std::vector<Row> entries = entries_of(car, day, age > 0 ? history.streams : 1, entropy);
       Bill bill({.stream = false});
       for (const Row& entry : entries) bill.add(entry);
       const std::vector<BillLine> lines = bill.take();
@@ -65,7 +68,8 @@ std::map<Day, uint64_t> seed_history(const History& history, const std::filesyst
       }
       ledger.merge(std::array{ballot_row(shard_of(car), day, kBallot, CloseStage::kArchived, {kBallot, {}})});
       ledger.merge(pack_statement(car, id, lines));
-      if (detailed) ledger.merge(pack_details(car, id, entries));
+      if (detailed) ledger.merge(pack_details(car, id, entries, ClosedDays()));
+      ledger.merge(pack_tallies(car, id, tally_up(entries)));
     }
     transaction.commit();
   }

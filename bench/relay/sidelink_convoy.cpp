@@ -111,8 +111,7 @@ class SidelinkConvoy final : public Convoy {
     Car& car = cars_[position];
     if (!car.secret) car.secret = wire::PairSecret::agree(car.identity.exchange_keys(), relay_key_);
     const Bytes datagram = car.secret->write_attach(
-        stream_, day_, site_,
-        {id_of(position), writer_, ++car.attach_number, 0, {node::Clock().wall()}, car.identity.credential});
+        stream_, day_, site_, {id_of(position), writer_, ++car.attach_number, 0, car.identity.credential});
     car.attach_name = wire::attach_name(datagram);
     send(position, datagram, node::system_now());
     flush(position);

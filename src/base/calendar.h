@@ -9,6 +9,9 @@ using Day = std::chrono::sys_days;
 
 constexpr Day day_of(WallTime time) { return std::chrono::floor<std::chrono::days>(time); }
 
+// Names the day of bytes that a car counted before it knew the date.
+inline constexpr Day kNoDay{std::chrono::days{0xffff}};
+
 // Readings are whole seconds, and each may be a second or two old.
 inline constexpr std::chrono::seconds kClocksAgreeWithin = 5s;
 
@@ -19,6 +22,12 @@ inline constexpr std::chrono::seconds kClockWrongBeyond = 30s;
 inline constexpr WallTime kClockUnsetBefore = Day{std::chrono::year{2025} / 1 / 1};
 
 constexpr bool is_set(WallTime reading) { return reading >= kClockUnsetBefore; }
+
+// Only a clock that is unset or absurd gives a day outside these.
+inline constexpr Day kFirstPlausibleDay = day_of(kClockUnsetBefore);
+inline constexpr Day kLastPlausibleDay{std::chrono::year{2099} / 12 / 31};
+
+constexpr bool is_plausible(Day day) { return kFirstPlausibleDay <= day && day <= kLastPlausibleDay; }
 
 constexpr bool clocks_agree(WallTime a, WallTime b) {
   return is_set(a) && is_set(b) && std::chrono::abs(a - b) <= kClocksAgreeWithin;

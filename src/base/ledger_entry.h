@@ -24,12 +24,26 @@ struct EntryKey {
   friend auto operator<=>(const EntryKey&, const EntryKey&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
+// A running total of all that one process has counted for one car and day, over every stream and site. Each
+// entry carries its writer's tally, so the ledger can tell new bytes from repeats after it has dropped the
+// day's entries.
+struct Tally {
+  uint32_t name = 0;  // tells a site's tallies apart, since the writer of a relay's entry is only a session
+  uint64_t up = 0;
+  uint64_t down = 0;
+
+  friend bool operator==(const Tally&, const Tally&) = default;
+};
+inline constexpr uint32_t kNoTally = 0;   // the entry was written before release 0.3.0
+inline constexpr uint32_t kOwnTally = 1;  // a car wrote it, and its key names the process
+
 // Totals only grow, so two copies of an entry merge by taking the larger of each.
 struct LedgerEntry {
   EntryKey key;
   uint64_t up = 0;
   uint64_t down = 0;
   Video video{};
+  Tally tally{};
 
   friend bool operator==(const LedgerEntry&, const LedgerEntry&) = default;
 };

@@ -278,9 +278,7 @@ std::optional<SiteId> Car::relay() const {
 }
 
 std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
-std::vector<LedgerEntry> Car::entries_to_store(bool last_stored) {
-  return parts_->usage.to_store(last_stored);
-}
+std::vector<LedgerEntry> Car::entries_to_store() { return parts_->usage.to_store(); }
 bool Car::closed() const { return parts_->link.closed(); }
 std::optional<RoundTripSample> Car::last_round_trip() const {
   return parts_->link.sessions().round_trip().last();

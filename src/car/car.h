@@ -77,9 +77,8 @@ class Car {
   std::optional<SiteId> relay() const;
 
   std::vector<LedgerEntry> held_entries() const;  // totals that no relay has acknowledged
-  // The same, to be stored about once a second for Config::held_entries. Say whether the last are on the
-  // disk.
-  std::vector<LedgerEntry> entries_to_store(bool last_stored);
+  // The same, to be stored about once a second for Config::held_entries.
+  std::vector<LedgerEntry> entries_to_store();
   bool closed() const;  // no stream is under way, and no closing report is still waiting for its answer
   std::optional<RoundTripSample> last_round_trip() const;  // to the relay
   // How far its wall clock is ahead of the time that other clocks agree on, once that is known.

@@ -13,6 +13,7 @@ using namespace ledger;
 
 constexpr size_t kCarsNamedMax = 50;
 constexpr Duration kStatusTimeout = 3s;
+constexpr int kStatusTries = 3;
 
 struct Options {
   std::string period;
@@ -79,15 +80,34 @@ Result<int> close_and_report(const QueryClient& client, const Options& options, 
   });
 }
 
-// This machine's clock alone must not close a day that is still running.
-Day today_by_all(const QueryClient& client, const wire::City& city) {
-  const WallTime own = node::Clock().wall();
+// The day that this machine and a majority of the city's relays have all reached, each by its own clock. So
+// no single clock closes a day that is still running, even if a relay shares it with this machine.
+Result<Day> today_by_all(const QueryClient& client, const wire::City& city) {
+  const size_t majority = city.sites.size() / 2 + 1;
   std::vector<WallTime> times;
-  for (const RelayReport& report : ask_all_relays(client, city)) {
-    if (report.status) times.emplace_back(std::chrono::seconds{report.status->time_s});
+  for (int tries = 0; tries < kStatusTries && times.size() < majority; ++tries) {
+    times.clear();
+    for (const RelayReport& report : ask_all_relays(client, city)) {
+      if (report.status) times.emplace_back(std::chrono::seconds{report.status->time_s});
+    }
   }
-  std::ranges::sort(times);
-  return std::chrono::floor<std::chrono::days>(times.empty() ? own : std::min(own, times[times.size() / 2]));
+  if (times.size() < majority)
+    return fail("the ledger cannot be sure of the date: that takes {} of the {} relays, and {} answered",
+                majority, city.sites.size(), times.size());
+  std::ranges::sort(times, std::greater{});
+  return day_of(std::min(node::Clock().wall(), times[majority - 1]));
+}
+
+// Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
+void warn_of_future_days(const QueryClient& client, Day today) {
+  const auto lines = client.bill({today + 2 * kOneDay, kLastPlausibleDay}, {false, false, false, true});
+  if (!lines || lines->empty()) return;
+  uint64_t bytes = 0;
+  for (const BillLine& line : *lines) bytes += line.billed.total();
+  fmt::print(stderr,
+             "sidelink: {} bytes are dated ahead, and will be billed on their days; see `sidelink ledger "
+             "--from {}`\n",
+             bytes, to_string(lines->front().day));
 }
 
 Result<int> close(const LedgerOptions& shared, const Options& options) {
@@ -98,7 +118,13 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const Result<node::MemberFiles> member = load_operator(shared.city, shared.identity);
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
-  const Day today = today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city);
+  if (!options.older_than && !is_plausible(period->first))
+    return fail("{} cannot be closed: the bytes of such a date are billed in the next open day",
+                options.period);
+  const Result<Day> agreed =
+      today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city);
+  if (!agreed) return unsure(agreed.error());
+  const Day today = *agreed;
   if (period->first > today)
     return fail("{} has not begun; it is {} in UTC", options.period, to_string(today));
   if (period->last >= today && !options.early)
@@ -108,6 +134,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (std::error_code error; !std::filesystem::create_directories(options.archive, error) && error)
     return fail("{}: {}", options.archive.string(), error.message());
 
+  warn_of_future_days(client, today);
   if (!options.older_than) return close_and_report(client, options, options.period, *period, shared.format);
   const auto days = days_to_close(client.layout(), today - kOneDay * (*options.older_than + 1), client.ask());
   if (!days) return unsure(days.error());

@@ -29,6 +29,36 @@ ClosedDays::ClosedDays(std::span<const Row> ballots) {
       day.proposal = {row.down, Day{std::chrono::days{row.up & 0xffff}}};
     day.stage = std::max(day.stage, stage);
   }
+  closed_count_ =
+      std::ranges::count_if(days_, [](const auto& day) { return day.second.stage >= CloseStage::kDecided; });
+  mark_rolled_up(CloseStage::kDecided, &State::rolled_up);
+  // An archived day's decision is on a majority.
+  mark_rolled_up(CloseStage::kArchived, &State::details_dropped);
+}
+
+// It counts only the days that have reached `stage`.
+void ClosedDays::mark_rolled_up(CloseStage stage, bool State::*mark) {
+  Day complete_from = kNoDay;
+  auto later = days_.rbegin();
+  for (auto day = days_.rbegin(); day != days_.rend(); ++day) {
+    for (; later->first >= day->first + kDetailsLast; ++later) {
+      if (later->second.stage >= stage)
+        complete_from = std::min(complete_from, later->second.proposal.complete_from);
+    }
+    day->second.*mark =
+        day->second.stage >= stage && complete_from <= day->first && keeps_tallies(day->first);
+  }
+}
+
+bool ClosedDays::keeps_tallies(Day day) const {
+  return is_plausible(day) && (!closed(day) || state(day).proposal.statement >= kFirstTallyingBallot);
+}
+
+std::optional<Day> ClosedDays::last_closed() const {
+  for (auto day = days_.rbegin(); day != days_.rend(); ++day) {
+    if (is_plausible(day->first) && day->second.stage >= CloseStage::kDecided) return day->first;
+  }
+  return std::nullopt;
 }
 
 ClosedDays::State ClosedDays::state(Day day) const {
@@ -54,11 +84,6 @@ Day ClosedDays::next_short_of(CloseStage stage, Day day) const {
 Day ClosedDays::previous_open(Day day) const {
   while (closed(day)) day -= kOneDay;
   return day;
-}
-
-bool ClosedDays::being_dropped(const RowKey& key) const {
-  if (key.section() == Section::kEntries) return closed(key.day());
-  return key.section() == Section::kDetails && state(key.day()).stage == CloseStage::kArchived;
 }
 
 }  // namespace sidelink::ledger

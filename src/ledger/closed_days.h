@@ -18,6 +18,12 @@ std::string to_string(Day day);
 // A round, and below it 32 random bits. A statement is known by the ballot in which it was made.
 using Ballot = uint64_t;
 
+// Release 0.2.0 had only lower ballots, and its statements have no tallies.
+inline constexpr Ballot kFirstTallyingBallot = Ballot{1} << 47;
+
+// A day is rolled up once a day this much later is closed, and has taken in all that had come for it.
+inline constexpr std::chrono::days kDetailsLast{7};
+
 enum class CloseStage : uint8_t { kOpen, kPrepared, kAccepted, kDecided, kArchived };
 
 // The stream field in the keys of a statement's rows, and of its details'.
@@ -39,7 +45,9 @@ class ClosedDays {
   struct State {
     CloseStage stage = CloseStage::kOpen;  // the furthest that any ballot has come
     Ballot highest = 0;
-    Proposal proposal;  // the one decided; before that, the one accepted in the highest ballot
+    Proposal proposal;             // the one decided; before that, the one accepted in the highest ballot
+    bool rolled_up = false;        // late entries are judged by their tallies
+    bool details_dropped = false;  // or may be: they are archived, and every query finds the day rolled up
   };
 
   explicit ClosedDays(std::span<const Row> ballots = {});
@@ -50,15 +58,20 @@ class ClosedDays {
   StreamId statement(Day day) const { return statement_id(day, state(day).proposal.statement); }
   std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
 
+  size_t closed_count() const { return closed_count_; }
+  std::optional<Day> last_closed() const;  // of the plausible days
+  // Whether that day's entries are, or will be, summed into tallies. If not, their details last for good.
+  bool keeps_tallies(Day day) const;
+
   // The nearest days after and before which have not reached that stage; `day` itself if it has not.
   Day next_short_of(CloseStage stage, Day day) const;
   Day previous_open(Day day) const;
 
-  // Whether homes may have dropped rows of this day's branch, so that copying them back would be in vain.
-  bool being_dropped(const RowKey& key) const;
-
  private:
+  void mark_rolled_up(CloseStage stage, bool State::*mark);
+
   std::map<Day, State> days_;
+  size_t closed_count_ = 0;
 };
 
 }  // namespace sidelink::ledger

@@ -4,6 +4,7 @@
 #include "ledger/late_entries.h"
 #include "ledger/packing.h"
 #include "ledger/read.h"
+#include "ledger/tallies.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -18,8 +19,13 @@ class Attempt {
 
   Result<bool> run(Entropy& entropy) {
     if (const Result<> read = read_ballots(); !read) return fail(read.error());
-    Ballot highest = 0;
-    for (const auto& [day, proposal] : proposals_) highest = std::max(highest, known_.state(day).highest);
+    Ballot highest = kFirstTallyingBallot;
+    for (const auto& [day, proposal] : proposals_) {
+      highest = std::max(highest, known_.state(day).highest);
+      if (!is_plausible(day) && !known_.begun().contains(day))
+        return fail("{} cannot be closed: the bytes of such a date are billed in the next open day",
+                    to_string(day));
+    }
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
     for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
@@ -65,38 +71,51 @@ class Attempt {
     return {};
   }
 
-  Result<> write_statement(Day day, std::span<const RowKey> car_days) const {
-    Result<std::map<CarId, LateEntries>> late;
-    if (known_.closed(day - kOneDay)) late = read_late_entries(layout_, shard_, known_, day, {}, ask_);
-    if (!late) return fail(late.error());
+  // Two days that are closed at once could both take in the undated entries. Each closer writes its ballots
+  // before it reads the others, so at least one of them sees the other here, and leaves those entries to a
+  // later day.
+  bool closing_alone() const {
+    return std::ranges::all_of(known_.begun(), [&](const auto& each) {
+      const auto& [day, state] = each;
+      return known_.closed(day) || (proposals_.contains(day) && state.proposal.statement == 0);
+    });
+  }
 
+  Result<> write_statement(Day day, std::span<const RowKey> car_days) const {
+    const Question question{layout_.fingerprint(), shard_, {day, day}};
+    LateEntriesByCar late;
+    Result<> read = read_late_entries(layout_, question, known_, ask_, late);
+    if (read && is_plausible(day) && closing_alone())
+      read = read_undated_entries(layout_, question, known_, ask_, late);
+    if (!read) return read;
+
+    const StreamId id = statement_id(day, ballot_);
     std::vector<Row> packed;
     const auto pack = [&](CarId car, std::span<const Row> entries) {
-      auto [details, lines] = std::exchange((*late)[car], {});
+      LateEntries kept = std::exchange(late[car], {});
       Bill by_site({.stream = false});
       for (const Row& entry : entries) by_site.add(entry);
-      std::ranges::copy(by_site.take(), std::back_inserter(lines));
-      details.insert(details.end(), entries.begin(), entries.end());
-      std::ranges::move(pack_statement(car, statement_id(day, ballot_), lines), std::back_inserter(packed));
-      std::ranges::move(pack_details(car, statement_id(day, ballot_), details), std::back_inserter(packed));
+      std::ranges::copy(by_site.take(), std::back_inserter(kept.adjustments));
+      kept.details.insert(kept.details.end(), entries.begin(), entries.end());
+      if (is_plausible(day)) std::ranges::move(tally_up(entries), std::back_inserter(kept.tallies));
+      std::ranges::move(pack_statement(car, id, kept.adjustments), std::back_inserter(packed));
+      std::ranges::move(pack_details(car, id, kept.details, known_), std::back_inserter(packed));
+      std::ranges::move(pack_tallies(car, id, kept.tallies), std::back_inserter(packed));
     };
     const auto flush = [&] {
       normalize(packed);
       return write_rows(layout_, shard_, std::exchange(packed, {}), ask_);
     };
     const auto take = [&](std::span<const Row> rows) {
-      while (!rows.empty()) {
-        const RowKey last = branch(rows.front().key, Level::kCar).last;
-        const size_t count = std::ranges::upper_bound(rows, last, std::less{}, &Row::key) - rows.begin();
-        pack(to_entry_key(last).car, rows.first(count));
-        rows = rows.subspan(count);
-      }
+      for_each_branch(rows, Level::kCar, [&](std::span<const Row> entries) {
+        pack(to_entry_key(entries.front().key).car, entries);
+      });
       return flush();
     };
     std::vector<Row> held_by_the_details;
     return merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_details)
         .and_then([&] {
-          for (const auto& [car, entries] : *late) pack(car, {});
+          for (const auto& [car, entries] : late) pack(car, {});
           return flush();
         });
   }

@@ -1,8 +1,5 @@
 #include "ledger/late_entries.h"
 
-#include <set>
-
-#include "ledger/bill.h"
 #include "ledger/packing.h"
 
 namespace sidelink::ledger {
@@ -17,135 +14,153 @@ RowSink sort_into(RowsByCar& cars) {
   };
 }
 
-std::vector<BillLine> lines_of(std::span<const Row> entries) {
-  Bill bill({});
-  for (const Row& row : entries) bill.add(row);
-  return bill.take();
-}
+// One look at some of a shard's entries. Most are repeats, or about to be dropped, so only those that count
+// are written back.
+class LateReader {
+ public:
+  LateReader(const Layout& layout, const Question& question, const ClosedDays& days, const AskSite& ask,
+             LateEntriesByCar& late)
+      : layout_(layout), asked_(question), days_(days), ask_(ask), late_(late) {}
 
-// `history` is one car's statements and then its details, from the day of its first entry on.
-LateEntries judge(std::vector<Row> entries, std::span<const Row> history, const ClosedDays& days, Day open) {
-  const std::span<const Row> details(
-      std::ranges::find(history, Section::kDetails, [](const Row& row) { return row.key.section(); }),
-      history.end());
-  std::map<Day, uint64_t> details_held;
-  std::set<Day> details_whole;
-  for (const Row& row : details) {
-    if (++details_held[row.key.day()] == row.up) details_whole.insert(row.key.day());
+  Result<> read_due_in(Day open) {
+    const Day last = open - kOneDay;
+    const Day first = std::max(days_.previous_open(last) + kOneDay, kFirstPlausibleDay);
+    if (Result<> found = find(first, last); !found) return found;
+    Question question = about(first, last);
+    question.filter.closed = days_.statements(first, last);
+    for (auto next = found_.begin(); next != found_.end();) {
+      const auto batch = next;
+      std::vector<RowKey> car_days;
+      for (; next != found_.end() && car_days.size() < kCarDaysAtOnce; ++next) {
+        for (Day day = next->second.front().key.day(); day <= last; day += kOneDay) {
+          for (const Section section : kPackedSections)
+            car_days.push_back(car_day_key(asked_.shard, section, day, next->first));
+        }
+      }
+      std::ranges::sort(car_days, std::less{});
+      RowsByCar packed;
+      std::vector<Row> on_a_majority_already;
+      Result<> read =
+          merge_rows(layout_, question, car_days, ask_, sort_into(packed), &on_a_majority_already);
+      if (!read) return read;
+      for (auto car = batch; car != next; ++car) judge(car->first, packed[car->first], open);
+    }
+    return write_back();
   }
-  std::set<Day> reported;
-  std::set<Day> details_gone;
-  for (const Row& row : history.first(history.size() - details.size())) {
-    if (car_reported_in(row)) reported.insert(row.key.day());
-    if (!details_whole.contains(row.key.day())) details_gone.insert(row.key.day());
-  }
-  // Details go only once they are settled. A backup of one period lacks the later days that would show it.
-  const auto settled = [&](Day day) {
-    const auto held_it = [&](Day gone) {
-      return days.state(gone).proposal.complete_from <= day && day <= gone;
-    };
-    return std::ranges::any_of(details_gone, held_it) ||
-           is_settled(day, days, CloseStage::kDecided, [&](Day later) { return reported.contains(later); });
-  };
 
-  LateEntries late;
-  std::vector<Row> closed = closed_entries(details);
-  for (Row& entry : entries) {
-    if (exceeds(closed, entry) && !settled(entry.key.day())) late.entries.push_back(entry);
+  Result<> read_undated() {
+    const std::optional<Day> last_closed = days_.last_closed();
+    if (last_closed && !wanted(*last_closed + kOneDay)) return {};
+    Result<> read = find(Day{}, kFirstPlausibleDay - kOneDay).and_then([&] {
+      return find(kLastPlausibleDay + kOneDay, kNoDay);
+    });
+    for (auto car = found_.begin(); read && car != found_.end(); ++car) {
+      read = (last_closed ? Result<std::optional<Day>>(*last_closed + kOneDay) : first_day_of(car->first))
+                 .and_then([&](std::optional<Day> due) { return judge_undated(car->first, due); });
+    }
+    return read.and_then([&] { return write_back(); });
   }
-  if (late.entries.empty()) return late;
-  const std::vector<BillLine> before = lines_of(closed);
-  closed.insert(closed.end(), late.entries.begin(), late.entries.end());
-  normalize(closed);
-  auto old = before.begin();
-  for (const BillLine& line : lines_of(closed)) {
-    const bool known = old != before.end() && old->stream == line.stream && old->site == line.site;
-    const BillLine was = known ? *old++ : BillLine{};
-    if (line == was) continue;
-    BillLine& adjustment = late.adjustments.emplace_back(growth(was, line));
-    adjustment.day = open;
-    adjustment.adjustment = adjustment.billed.total();
+
+ private:
+  bool wanted(Day day) const { return asked_.filter.day_first <= day && day <= asked_.filter.day_last; }
+
+  Question about(Day first, Day last, std::optional<CarId> car = {}) const {
+    const Filter& cars = asked_.filter;
+    return {.layout = layout_.fingerprint(),
+            .shard = asked_.shard,
+            .filter = {.day_first = first,
+                       .day_last = last,
+                       .car = car ? car : cars.car,
+                       .car_first = cars.car_first,
+                       .car_last = cars.car_last},
+            .launch = asked_.launch};
   }
-  return late;
-}
+
+  Result<> find(Day first, Day last) {
+    return read_rows(layout_, about(first, last), ask_, sort_into(found_), &unheld_);
+  }
+
+  Result<std::optional<Day>> first_day_of(CarId car) const {
+    return list_car_days(layout_, about(kFirstPlausibleDay, kLastPlausibleDay, car), ask_)
+        .map([](const std::vector<RowKey>& keys) {
+          return keys.empty() ? std::nullopt : std::optional(keys.front().day());
+        });
+  }
+
+  // Any closed day may have taken them in. They are among its lasting details, unless 0.2.0 closed their own
+  // day.
+  Result<> judge_undated(CarId car, std::optional<Day> due) {
+    if (due && !wanted(*due)) return {};
+    RowsByCar packed;
+    std::vector<Row> on_a_majority_already;
+    for (const auto& [section, last] : {std::pair(Section::kStatements, kFirstPlausibleDay - kOneDay),
+                                        std::pair(Section::kDetails, kNoDay)}) {
+      Question question = about(Day{}, last, car);
+      question.filter.section = section;
+      question.filter.closed = days_.statements({}, last);
+      if (question.filter.closed.empty()) continue;
+      if (Result<> read = read_rows(layout_, question, ask_, sort_into(packed), &on_a_majority_already);
+          !read)
+        return read;
+    }
+    judge(car, packed[car], due);
+    return {};
+  }
+
+  // With no day in which they are due, they are shown under their own.
+  void judge(CarId car, std::span<const Row> packed, std::optional<Day> due) {
+    const ClosedEntries closed(days_, packed);
+    LateEntries judged;
+    for_each_branch(found_.at(car), Level::kCar, [&](std::span<const Row> entries) {
+      if (wanted(due.value_or(entries.front().key.day()))) closed.judge(entries, judged);
+    });
+    if (judged.entries.empty()) return;
+    LateEntries& late = late_[car];
+    for (BillLine& line : judged.adjustments) {
+      line.day = due.value_or(line.day);
+      if (!due) line.adjustment = 0;
+      late.adjustments.push_back(line);
+    }
+    std::ranges::move(judged.entries, std::back_inserter(counting_));
+    std::ranges::move(judged.details, std::back_inserter(late.details));
+    std::ranges::move(judged.tallies, std::back_inserter(late.tallies));
+  }
+
+  Result<> write_back() {
+    normalize(counting_);
+    std::erase_if(unheld_, [&](const Row& row) {
+      return !std::ranges::binary_search(counting_, row.key, std::less{}, &Row::key);
+    });
+    return write_rows(layout_, asked_.shard, unheld_, ask_);
+  }
+
+  const Layout& layout_;
+  const Question& asked_;
+  const ClosedDays& days_;
+  const AskSite& ask_;
+  LateEntriesByCar& late_;
+  RowsByCar found_;
+  std::vector<Row> unheld_;    // of those, the ones that too few homes hold
+  std::vector<Row> counting_;  // and the ones that add something
+};
 
 }  // namespace
 
-bool is_settled(Day day, const ClosedDays& days, CloseStage stage,
-                const std::function<bool(Day)>& car_reported_on) {
-  Day last = days.next_short_of(stage, day) - kOneDay;
-  while (last > day && days.state(last).proposal.complete_from > day) last -= kOneDay;
-  int reports = 0;
-  for (Day later = last - kSettlingTime; later > day; later -= kOneDay) {
-    if (car_reported_on(later) && ++reports == kLaterReports) return true;
+Result<> read_late_entries(const Layout& layout, const Question& question, const ClosedDays& days,
+                           const AskSite& ask, LateEntriesByCar& late) {
+  for (const auto& [day, state] : days.begun()) {
+    const Day next = day + kOneDay;
+    if (!is_plausible(day) || !days.closed(day) || days.closed(next) || next < question.filter.day_first ||
+        next > question.filter.day_last)
+      continue;
+    if (Result<> read = LateReader(layout, question, days, ask, late).read_due_in(next); !read) return read;
   }
-  return false;
+  return {};
 }
 
-bool car_reported_in(const Row& statement) {
-  return std::ranges::any_of(unpack_statement(statement), [](const BillLine& line) {
-    return !is_adjustment(line) && line.by_cars.total() > 0;
-  });
-}
-
-std::vector<Row> closed_entries(std::span<const Row> details) {
-  std::vector<Row> entries;
-  for (const Row& row : details) std::ranges::move(unpack_details(row), std::back_inserter(entries));
-  normalize(entries);
-  return entries;
-}
-
-bool exceeds(std::span<const Row> closed, Row& entry) {
-  const auto found = std::ranges::lower_bound(closed, entry.key, std::less{}, &Row::key);
-  Row merged = found != closed.end() && found->key == entry.key ? *found : Row{entry.key};
-  if (!merge(merged, entry)) return false;
-  entry = std::move(merged);
-  return true;
-}
-
-Result<std::map<CarId, LateEntries>> read_late_entries(const Layout& layout, Shard shard,
-                                                       const ClosedDays& days, Day open,
-                                                       std::optional<CarId> car, const AskSite& ask,
-                                                       std::launch launch) {
-  const Day last = open - kOneDay;
-  const Day first = days.previous_open(last) + kOneDay;
-  Question question{layout.fingerprint(), shard, {first, last, car}};
-  question.launch = launch;
-  RowsByCar found;
-  // Most are repeats, or about to be dropped. Only those that count are written back.
-  std::vector<Row> unheld;
-  if (const Result<> read = read_rows(layout, question, ask, sort_into(found), &unheld); !read)
-    return fail(read.error());
-
-  question.filter = {.closed = days.statements(first, last)};
-  std::map<CarId, LateEntries> late;
-  for (auto next = found.begin(); next != found.end();) {
-    const auto batch = next;
-    std::vector<RowKey> car_days;
-    for (; next != found.end() && car_days.size() < kCarDaysAtOnce; ++next) {
-      for (Day day = next->second.front().key.day(); day <= last; day += kOneDay) {
-        for (const Section section : {Section::kStatements, Section::kDetails})
-          car_days.push_back(car_day_key(shard, section, day, next->first));
-      }
-    }
-    std::ranges::sort(car_days, std::less{});
-    RowsByCar histories;
-    std::vector<Row> on_a_majority_already;
-    if (const Result<> read =
-            merge_rows(layout, question, car_days, ask, sort_into(histories), &on_a_majority_already);
-        !read)
-      return fail(read.error());
-    for (auto it = batch; it != next; ++it) {
-      LateEntries judged = judge(std::move(it->second), histories[it->first], days, open);
-      if (!judged.entries.empty()) late[it->first] = std::move(judged);
-    }
-  }
-  std::erase_if(unheld, [&](const Row& row) {
-    const auto judged = late.find(to_entry_key(row.key).car);
-    return judged == late.end() ||
-           !std::ranges::binary_search(judged->second.entries, row.key, std::less{}, &Row::key);
-  });
-  return write_rows(layout, shard, unheld, ask).map([&] { return std::move(late); });
+Result<> read_undated_entries(const Layout& layout, const Question& question, const ClosedDays& days,
+                              const AskSite& ask, LateEntriesByCar& late) {
+  return LateReader(layout, question, days, ask, late).read_undated();
 }
 
 }  // namespace sidelink::ledger

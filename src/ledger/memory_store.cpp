@@ -56,14 +56,13 @@ Page MemoryStore::list(const Listing& listing) const {
   PageBuilder builder(listing);
   visit_range(disk_, listing.range, [&](const Row& row) { return builder.add(row); });
   Page page = builder.take();
-  page.closed = sweeper_.closed_days(listing.range.first.shard());
+  sweeper_.describe(listing.range.first.shard(), page);
   return page;
 }
 
 StoreOutcome MemoryStore::perform(const StoreJob& job) {
   if (!full_ && sweeper_.has_work()) {
     for (const Row& row : sweeper_.step()) disk_.totals.erase(row.key);
-    entries_too_late_ += sweeper_.take_too_late().size();
   }
   if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
   if (full_) return {false};
@@ -76,7 +75,10 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
     if (job.kind == StoreJob::Kind::kKeep) disk_.outbox[row.key] = row;
     if (job.kind == StoreJob::Kind::kForget) disk_.outbox.erase(row.key);
   }
-  return {true};
+  StoreOutcome outcome{true};
+  if (job.kind == StoreJob::Kind::kSave) outcome.refused = sweeper_.refused(job.rows);
+  entries_too_late_ += outcome.refused.size();
+  return outcome;
 }
 
 Result<> MemoryStore::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const {

@@ -43,13 +43,17 @@ class ShardReader {
   const Filter& filter() const { return question_.filter; }
 
   void add(const BillLine& line) {
-    if (line.car < filter().car_first || line.car > filter().car_last) return;
     if (filter().admits(line.stream, line.site)) bill_.add(line);
   }
 
   Result<> add_lines(Section section) {
-    question_.filter.section = section;
-    return read_shard(layout_, question_, ask_).map([&](const std::vector<BillLine>& lines) {
+    Question question = question_;
+    question.filter.section = section;
+    if (section == Section::kEntries) {
+      question.filter.day_first = std::max(filter().day_first, kFirstPlausibleDay);
+      question.filter.day_last = std::min(filter().day_last, kLastPlausibleDay);
+    }
+    return read_shard(layout_, question, ask_).map([&](const std::vector<BillLine>& lines) {
       for (const BillLine& line : lines) bill_.add(line);
     });
   }
@@ -72,7 +76,7 @@ class ShardReader {
             is_adjustment(line) ? add(line) : stated.add(line);
           continue;
         }
-        for (const Row& entry : unpack_details(row)) {
+        for (const Row& entry : unpack_entries(row)) {
           if (entry.key.day() == row.key.day()) streams.add(entry);
         }
       }
@@ -96,18 +100,14 @@ class ShardReader {
   }
 
   Result<> add_adjustments_due() {
-    for (const auto& [day, state] : days_.begun()) {
-      const Day next = day + kOneDay;
-      if (!days_.closed(day) || days_.closed(next) || next < filter().day_first || next > filter().day_last)
-        continue;
-      const auto late =
-          read_late_entries(layout_, question_.shard, days_, next, filter().car, ask_, question_.launch);
-      if (!late) return fail(late.error());
-      for (const auto& [car, entries] : *late) {
-        for (const BillLine& line : entries.adjustments) add(line);
-      }
-    }
-    return {};
+    LateEntriesByCar late;
+    return read_late_entries(layout_, question_, days_, ask_, late)
+        .and_then([&] { return read_undated_entries(layout_, question_, days_, ask_, late); })
+        .map([&] {
+          for (const auto& [car, entries] : late) {
+            for (const BillLine& line : entries.adjustments) add(line);
+          }
+        });
   }
 
   const Layout& layout_;
@@ -212,7 +212,7 @@ Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSe
     if (!days) return fail(days.error());
     const ClosedDays closed(ballots);
     for (const RowKey& key : *days) {
-      if (!closed.closed(key.day())) note(key.day());
+      if (is_plausible(key.day()) && !closed.closed(key.day())) note(key.day());
     }
     for (const auto& [day, state] : closed.begun()) {
       if (state.stage < CloseStage::kArchived) note(day);

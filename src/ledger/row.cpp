@@ -22,7 +22,9 @@ Words words_of(const RowKey& key) {
   return words;
 }
 
-bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
+bool has_extra(const Row& row) {
+  return row.tally.name != kNoTally || row.video != Video{} || !row.payload.empty();
+}
 
 size_t shared_bytes(const RowKey& a, const RowKey& b) {
   return std::ranges::mismatch(a.bytes, b.bytes).in1 - a.bytes.begin();
@@ -30,27 +32,37 @@ size_t shared_bytes(const RowKey& a, const RowKey& b) {
 
 size_t varint_bytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
-size_t extra_bytes(const Row& row) {
-  if (!has_extra(row)) return 0;
-  if (!row.payload.empty()) return varint_bytes(row.payload.size()) + row.payload.size();
-  size_t size = 1;
-  uint64_t present = 0;
-  for (size_t i = 0; i < kVideoCounts.size(); ++i) {
-    const uint64_t count = row.video.*kVideoCounts[i];
-    if (count == 0) continue;
-    size += varint_bytes(count);
-    present |= uint64_t{1} << i;
-  }
-  return size + varint_bytes(present);
+// How an entry's tally is written. It is never zero.
+enum class TallyForm : uint8_t { kNone = 1, kOwnTotals = 2, kWhole = 3 };
+constexpr uint8_t kHasVideo = 4;
+
+void put_counts(ByteWriter& out, const Row& row) {
+  const TallyForm form = row.tally.name == kNoTally                        ? TallyForm::kNone
+                         : row.tally == Tally{kOwnTally, row.up, row.down} ? TallyForm::kOwnTotals
+                                                                           : TallyForm::kWhole;
+  const bool has_video = row.video != Video{};
+  out.put(uint8_t{0});
+  out.put(static_cast<uint8_t>(raw(form) | (has_video ? kHasVideo : 0)));
+  if (has_video) put_video(out, row.video);
+  if (form != TallyForm::kWhole) return;
+  for (const uint64_t part : {uint64_t{row.tally.name}, row.tally.up, row.tally.down}) out.put_varint(part);
 }
 
 // Format 2 stored four counts, which begin with the frames due and shown. No frame is shown unless one was
-// due, so a zero and then another number mark what put_video() has written.
-Video get_stored_video(ByteReader& in) {
+// due, so a zero and then another number mark what put_counts() has written.
+void get_counts(ByteReader& in, Row& row) {
   const uint64_t first = in.get_varint();
   const uint64_t second = in.get_varint();
-  if (first == 0 && second != 0) return get_video(in, second);
-  return {first, second, in.get_varint(), in.get_varint()};
+  if (first != 0 || second == 0) {
+    row.video = {first, second, in.get_varint(), in.get_varint()};
+    return;
+  }
+  if ((second & kHasVideo) != 0) row.video = get_video(in);
+  const auto form = static_cast<TallyForm>(second % kHasVideo);
+  if (form == TallyForm::kOwnTotals) row.tally = {kOwnTally, row.up, row.down};
+  if (form != TallyForm::kWhole) return;
+  row.tally = {static_cast<uint32_t>(in.get_varint()), in.get_varint(), in.get_varint()};
+  if (row.tally.name == kNoTally || std::max(row.tally.up, row.tally.down) > kTotalMax) in.reject();
 }
 
 constexpr uint64_t kStreamRest = (uint64_t{1} << 48) - 1;
@@ -110,10 +122,15 @@ Row to_row(const LedgerEntry& entry) {
   const Section section = entry.key.side == Side::kStanding ? Section::kStandings : Section::kEntries;
   Row row{to_key(entry.key, section), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
   for (const auto count : kVideoCounts) row.video.*count = std::min(entry.video.*count, kTotalMax);
+  if (section == Section::kEntries && entry.tally.name != kNoTally)
+    row.tally = {entry.tally.name, std::min(entry.tally.up, kTotalMax),
+                 std::min(entry.tally.down, kTotalMax)};
   return row;
 }
 
-LedgerEntry to_entry(const Row& row) { return {to_entry_key(row.key), row.up, row.down, row.video}; }
+LedgerEntry to_entry(const Row& row) {
+  return {to_entry_key(row.key), row.up, row.down, row.video, row.tally};
+}
 
 uint64_t digest(const Row& row) {
   const auto [high, middle, low] = words_of(row.key);
@@ -129,18 +146,25 @@ uint64_t digest(const Row& row) {
       }
     }
   }
+  if (row.tally.name != kNoTally) {
+    for (const uint64_t part : {uint64_t{row.tally.name}, row.tally.up, row.tally.down})
+      value = mix(value ^ part);
+  }
   return row.payload.empty() ? value : XXH3_64bits_withSeed(row.payload.data(), row.payload.size(), value);
 }
 
 bool merge(Row& into, const Row& copy) {
   bool grows = false;
-  const auto raise = [&](uint64_t& total, uint64_t other) {
+  const auto raise = [&](auto& total, auto other) {
     grows |= other > total;
     total = std::max(total, other);
   };
   raise(into.up, copy.up);
   raise(into.down, copy.down);
   for (const auto count : kVideoCounts) raise(into.video.*count, copy.video.*count);
+  raise(into.tally.name, copy.tally.name);
+  raise(into.tally.up, copy.tally.up);
+  raise(into.tally.down, copy.tally.down);
   if (into.payload >= copy.payload) return grows;
   into.payload = copy.payload;
   return true;
@@ -182,14 +206,13 @@ void put_extra(ByteWriter& out, const Row& row) {
     out.put_varint(row.payload.size());
     out.put_bytes(row.payload);
   } else if (has_extra(row)) {
-    out.put_varint(0);
-    put_video(out, row.video);
+    put_counts(out, row);
   }
 }
 
 void get_extra(ByteReader& in, Row& row) {
   if (row.key.section() == Section::kEntries) {
-    row.video = get_stored_video(in);
+    get_counts(in, row);
     for (const auto count : kVideoCounts) {
       if (row.video.*count > kTotalMax) in.reject();
     }
@@ -234,9 +257,13 @@ std::vector<Row> get_rows(ByteReader& in) {
 size_t rows_fitting(std::span<const Row> rows, size_t bytes) {
   size_t count = 0;
   RowKey before;
+  Bytes extra;
+  ByteWriter out(extra);
   for (const Row& row : rows) {
+    extra.clear();
+    put_extra(out, row);
     const size_t size = 1 + kKeyBytes - shared_bytes(row.key, before) + varint_bytes(2 * row.up) +
-                        varint_bytes(row.down) + extra_bytes(row);
+                        varint_bytes(row.down) + extra.size();
     if (size > bytes) break;
     bytes -= size;
     before = row.key;

@@ -30,6 +30,7 @@ enum class Section : uint8_t {
   kBallots,     // the ballots by which a day is closed
   kStatements,  // the lines of closed days, packed
   kDetails,     // the entries from which those were made, packed
+  kTallies,     // their sums for each writer, packed; see tallies.h
   kStandings,   // each car's credential and software, as it last reported them
   kLosses,      // see losses.h
 };
@@ -70,6 +71,7 @@ struct Row {
   uint64_t up = 0;
   uint64_t down = 0;
   Video video{};    // only in entries
+  Tally tally{};    // likewise
   Bytes payload{};  // only in the other sections. A key is never written with two payloads
 
   friend bool operator==(const Row&, const Row&) = default;
@@ -96,12 +98,23 @@ bool merge(Row& into, const Row& copy);
 // Sorts by key, and merges copies of one entry.
 void normalize(std::vector<Row>& rows);
 
+// Gives `visit` the rows of each branch at that level in turn. They are in key order.
+template <typename Visit>
+void for_each_branch(std::span<const Row> rows, Level level, const Visit& visit) {
+  while (!rows.empty()) {
+    const RowKey last = branch(rows.front().key, level).last;
+    const size_t count = std::ranges::upper_bound(rows, last, std::less{}, &Row::key) - rows.begin();
+    visit(rows.first(count));
+    rows = rows.subspan(count);
+  }
+}
+
 // Rows as bytes: each key leaves out what it shares with the one before it.
 void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level);
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 std::vector<Row> get_rows(ByteReader& in);  // to the end of the input; an impossible row rejects it
-// A row's video or payload, which takes no bytes if it has neither.
+// A row's video and tally, or its payload. It takes no bytes if the row has none of them.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);
 // How many of the first rows put_rows() fits into that many bytes.

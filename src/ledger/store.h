@@ -25,6 +25,8 @@ struct Page {
   std::vector<Row> rows;                       // at Level::kEntry
   bool more = false;                           // the limit cut it short
   std::shared_ptr<const ClosedDays> closed{};  // of the shard, if any are; it does not travel
+  // How many closed days the store has swept, if it has finished: any entries left in those are late ones.
+  uint16_t days_swept = 0;
 };
 
 struct StoreJob {
@@ -46,6 +48,7 @@ struct StoreJob {
 struct StoreOutcome {
   bool ok = false;  // for a write: it is synced
   Page page;
+  std::vector<size_t> refused{};  // for kSave: as Sweeper::refused()
 };
 
 using RowVisitor = std::function<void(const Row&)>;
@@ -85,7 +88,7 @@ class Store : public RowSource {
   virtual std::vector<Row> take_outbox() = 0;  // likewise; only once
   // Rises when the file is found damaged. Any thread may read it.
   virtual uint64_t generation() const = 0;
-  // Entries dropped unbilled, since they came after their day's details were gone.
+  // How many entries it has refused.
   virtual uint64_t entries_too_late() const = 0;
   virtual FileState file_state() const { return FileState::kSound; }
   // Lets the store set a damaged file aside, and carry on empty.

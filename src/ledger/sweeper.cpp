@@ -1,18 +1,53 @@
 #include "ledger/sweeper.h"
 
-#include "ledger/late_entries.h"
+#include "ledger/closed_entries.h"
+#include "ledger/packing.h"
+#include "ledger/tallies.h"
 
 namespace sidelink::ledger {
+namespace {
+
+bool is_late(const RowKey& entry, const ClosedDays& days) {
+  return is_plausible(entry.day()) ? days.closed(entry.day()) : days.closed_count() > 0;
+}
+
+}  // namespace
 
 void Sweeper::note_written(const RowKey& key) {
   const Shard shard = key.shard();
-  if (key.section() == Section::kStandings) return;
-  if (key.section() != Section::kEntries) {
+  if (key.section() == Section::kBallots) ballots_changed_.set(shard);
+  if (key.section() == Section::kBallots || std::ranges::count(kPackedSections, key.section()) > 0) {
     details_due_.set(shard);
     entries_due_.set(shard);
-  } else if (closed_[shard] && closed_[shard]->closed(key.day())) {
+  } else if (key.section() == Section::kEntries && closed_[shard] && is_late(key, *closed_[shard])) {
     entries_due_.set(shard);
   }
+}
+
+const ClosedDays& Sweeper::closed_days(Shard shard) {
+  if (!closed_[shard] || ballots_changed_[shard])
+    closed_[shard] = std::make_shared<const ClosedDays>(rows_in(ballots_of(shard)));
+  ballots_changed_.reset(shard);
+  return *closed_[shard];
+}
+
+void Sweeper::describe(Shard shard, Page& page) const {
+  page.closed = closed_[shard];
+  const bool busy = entries_due_[shard] || (shard == shard_ && !car_days_.empty());
+  page.days_swept = closed_[shard] && !busy ? closed_[shard]->closed_count() : 0;
+}
+
+std::vector<size_t> Sweeper::refused(std::span<const Row> rows) {
+  std::vector<size_t> places;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const RowKey& key = rows[i].key;
+    if (has_tally(rows[i]) || key.section() != Section::kEntries) continue;
+    const ClosedDays& days = closed_days(key.shard());
+    if (days.closed(key.day()) && !days.keeps_tallies(key.day()) &&
+        ClosedEntries(days, packed_rows_for(key)).details_lost(key.day()))
+      places.push_back(i);
+  }
+  return places;
 }
 
 std::vector<Row> Sweeper::step() {
@@ -24,20 +59,22 @@ std::vector<Row> Sweeper::step() {
   }
   const RowKey car_day = car_days_.back();
   car_days_.pop_back();
-  return car_day.section() == Section::kEntries ? needless_entries(car_day) : needless_packed_rows(car_day);
+  if (car_day.section() != Section::kEntries) return needless_packed_rows(car_day);
+  const std::vector<Row> entries = rows_in(branch(car_day, Level::kCar));
+  if (entries.empty()) return {};
+  return ClosedEntries(closed_days(shard_), packed_rows_for(car_day)).needless(entries);
 }
 
 void Sweeper::begin(Shard shard) {
-  if (const std::vector<Row> ballots = rows_in(ballots_of(shard)); !ballots.empty())
-    closed_[shard] = std::make_shared<const ClosedDays>(ballots);
+  const ClosedDays& days = closed_days(shard);
   for (const Section section : {Section::kDetails, Section::kEntries}) {
     ShardSet& due = section == Section::kEntries ? entries_due_ : details_due_;
     if (!due[shard]) continue;
     due.reset(shard);
-    if (!closed_[shard]) continue;
+    if (days.closed_count() == 0) continue;
     const KeyRange range = branch(car_day_key(shard, section, {}), Level::kSection);
     for (const Summary& day : list_({range, Level::kDay, SIZE_MAX}).summaries) {
-      if (!closed_[shard]->closed(day.key.day())) continue;
+      if (section == Section::kEntries ? !is_late(day.key, days) : !days.closed(day.key.day())) continue;
       for (const Summary& car : list_({branch(day.key, Level::kDay), Level::kCar, SIZE_MAX}).summaries)
         car_days_.push_back(car.key);
     }
@@ -48,49 +85,37 @@ std::vector<Row> Sweeper::rows_in(const KeyRange& range) const {
   return list_({range, Level::kEntry, SIZE_MAX}).rows;
 }
 
-KeyRange Sweeper::decided_rows(Section section, Day day, CarId car) const {
-  return branch(to_key({.car = car, .stream = closed_[shard_]->statement(day)}, section), Level::kStream);
-}
-
-// It counts only archived days. Their decisions are on a majority, so every query finds the day settled too.
-bool Sweeper::settled(const RowKey& car_day) const {
-  const CarId car = to_entry_key(car_day).car;
-  const auto reported = [&](Day later) {
-    return std::ranges::any_of(rows_in(decided_rows(Section::kStatements, later, car)), car_reported_in);
-  };
-  return is_settled(car_day.day(), *closed_[shard_], CloseStage::kArchived, reported);
-}
-
-std::vector<Row> Sweeper::needless_entries(const RowKey& car_day) {
-  std::vector<Row> entries = rows_in(branch(car_day, Level::kCar));
-  std::vector<Row> details;
-  for (Day day = car_day.day(); closed_[shard_]->closed(day); day += kOneDay) {
-    std::ranges::move(rows_in(decided_rows(Section::kDetails, day, to_entry_key(car_day).car)),
-                      std::back_inserter(details));
-  }
-  const std::vector<Row> closed = closed_entries(details);
-  const auto uncovered = [&](Row entry) { return exceeds(closed, entry); };
-  if (settled(car_day)) {
-    std::ranges::copy_if(entries, std::back_inserter(too_late_), uncovered);
-  } else {
-    std::erase_if(entries, uncovered);
-  }
-  return entries;
-}
-
-std::vector<Row> Sweeper::needless_packed_rows(const RowKey& car_day) const {
-  const CarId car = to_entry_key(car_day).car;
+// The car's decided rows of every day that may have taken in its entries of that one.
+std::vector<Row> Sweeper::packed_rows_for(const RowKey& car_day) {
+  const ClosedDays& days = closed_days(car_day.shard());
+  const Day day = car_day.day();
+  const std::vector<StreamId> statements =
+      is_plausible(day) ? days.statements(day, days.next_short_of(CloseStage::kDecided, day))
+                        : days.statements({}, kNoDay);
   std::vector<Row> rows;
-  for (const Section section : {Section::kStatements, Section::kDetails}) {
-    const KeyRange decided = decided_rows(section, car_day.day(), car);
-    const KeyRange all = branch(decided.first, Level::kCar);
-    std::vector<KeyRange> needless{all};
-    if (section == Section::kStatements || !settled(car_day)) {
-      // No row has the last key of a branch.
-      const StreamId lower{raw(closed_[shard_]->statement(car_day.day())) - 1};
-      needless = {{all.first, branch(to_key({.car = car, .stream = lower}, section), Level::kStream).last},
-                  {decided.last, all.last}};
+  for (const StreamId statement : statements) {
+    for (const Section section : kPackedSections) {
+      const RowKey key = to_key({.car = to_entry_key(car_day).car, .stream = statement}, section);
+      std::ranges::move(rows_in(branch(key, Level::kStream)), std::back_inserter(rows));
     }
+  }
+  return rows;
+}
+
+std::vector<Row> Sweeper::needless_packed_rows(const RowKey& car_day) {
+  const ClosedDays& days = closed_days(shard_);
+  const CarId car = to_entry_key(car_day).car;
+  const StreamId statement = days.statement(car_day.day());
+  std::vector<Row> rows;
+  for (const Section section : kPackedSections) {
+    const KeyRange decided = branch(to_key({.car = car, .stream = statement}, section), Level::kStream);
+    const KeyRange all = branch(decided.first, Level::kCar);
+    // No row has the last key of a branch.
+    const RowKey lower = to_key({.car = car, .stream = StreamId{raw(statement) - 1}}, section);
+    std::vector<KeyRange> needless{{all.first, branch(lower, Level::kStream).last}};
+    if (section == Section::kDetails && days.state(car_day.day()).details_dropped)
+      needless.push_back(passing_details(car, statement));
+    needless.push_back({decided.last, all.last});
     for (const KeyRange& range : needless) std::ranges::move(rows_in(range), std::back_inserter(rows));
   }
   return rows;

@@ -1,8 +1,8 @@
 // Finds the rows of one store that closing has made needless:
 //
-//   an entry of a closed day            once this store's details cover it, or the day is settled for its car
-//   details                             once their day is archived and settled
-//   a statement that lost, and details  once another is decided
+//   an entry of a closed day      once this store's details or tallies have all that it adds
+//   details that are not lasting  once their day is rolled up and archived
+//   a statement that lost         once another is decided, with its details and tallies
 //
 // No answer depends on those rows, so each home drops them in its own time, and again if they come back.
 #pragma once
@@ -25,28 +25,26 @@ class Sweeper {
   bool has_work() const { return !car_days_.empty() || entries_due_.any() || details_due_.any(); }
   // Looks at one car's day, or begins on a shard. Gives the rows to drop, in key order.
   std::vector<Row> step();
-  // Of those, the entries of settled days that no details cover. They are not billed, and nothing is left to
-  // show whether they were repeats.
-  std::vector<Row> take_too_late() { return std::exchange(too_late_, {}); }
 
-  // As of its last look at the shard. None if nothing was closed.
-  std::shared_ptr<const ClosedDays> closed_days(Shard shard) const { return closed_[shard]; }
+  // Adds what a page of that shard says about closed days.
+  void describe(Shard shard, Page& page) const;
+  // The places among these rows of the entries that cannot be told from repeats, and so are never billed.
+  std::vector<size_t> refused(std::span<const Row> rows);
 
  private:
+  const ClosedDays& closed_days(Shard shard);
   void begin(Shard shard);
   std::vector<Row> rows_in(const KeyRange& range) const;
-  bool settled(const RowKey& car_day) const;
-  KeyRange decided_rows(Section section, Day day, CarId car) const;
-  std::vector<Row> needless_entries(const RowKey& car_day);
-  std::vector<Row> needless_packed_rows(const RowKey& car_day) const;
+  std::vector<Row> packed_rows_for(const RowKey& car_day);
+  std::vector<Row> needless_packed_rows(const RowKey& car_day);
 
   List list_;
   ShardSet entries_due_ = ~ShardSet();
   ShardSet details_due_ = ~ShardSet();
-  std::array<std::shared_ptr<const ClosedDays>, kShards> closed_;
+  std::array<std::shared_ptr<const ClosedDays>, kShards> closed_;  // none until the ballots are read
+  ShardSet ballots_changed_;
   Shard shard_ = 0;
   std::vector<RowKey> car_days_;  // of that shard, still to look at
-  std::vector<Row> too_late_;
 };
 
 }  // namespace sidelink::ledger

@@ -8,7 +8,10 @@ constexpr size_t kTicketsMax = 400'000;
 constexpr Duration kIdleMax = 30s;
 constexpr size_t kIdleAccountsKept = 32;  // for one session: far more streams than a car is in at once
 constexpr int kAccountsPerTick = 64;
-constexpr Duration kDateEvery = 250ms;
+constexpr Duration kClockCheckLife = 10min;
+
+// Over two days of a whole fleet. A car's day that is forgotten and then goes on only gets a second tally.
+constexpr size_t kTalliesKept = 100'000;
 
 // What a relay has not saved dies with it, and nobody else knows of a downlink that was lost. So it saves as
 // often as a small, fixed load on the ledger allows. From 200 busy accounts on, that is once a second.
@@ -26,11 +29,24 @@ constexpr Duration kRoundSlack = 2ms;
 
 }  // namespace
 
+std::shared_ptr<Tally> Accounts::tally_for(CarId car, StreamId stream_on_day) {
+  const CarDay key{car, day_of(stream_on_day).time_since_epoch().count()};
+  if (const auto found = tallies_.find(key); found != tallies_.end()) return found->second;
+  if (tallies_.size() == kTalliesKept) {
+    tallies_.erase(tallies_by_age_.front());
+    tallies_by_age_.pop_front();
+  }
+  tallies_by_age_.push_back(key);
+  const uint32_t name = std::max(static_cast<uint32_t>(context_.entropy.next()), kOwnTally + 1);
+  return tallies_[key] = std::make_shared<Tally>(Tally{name});
+}
+
 void Accounts::count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now) {
-  const auto [found, is_new] = accounts_.try_emplace({payer.car, stream_on_day, payer.handshake});
+  const auto [found, is_new] = accounts_.try_emplace(key_of(payer, stream_on_day));
   Account& account = found->second;
   if (is_new) {
     account.session = payer.id;
+    account.tally = tally_for(payer.car, stream_on_day);
     rounds_.emplace_back(now, found->first);
     auto& opened = opened_[payer.id];
     if (opened.size() == kIdleAccountsKept) opened.erase(opened.begin());
@@ -45,18 +61,20 @@ void Accounts::count(const Payer& payer, StreamId stream_on_day, uint64_t up, ui
   context_.counters.add(Counter::kCellularBytes, up + down);
 }
 
-void Accounts::count_sent(const Payer& payer, StreamId stream, size_t datagram_bytes, Instant now) {
-  count(payer, on_day(stream, today_), 0, context_.billed(datagram_bytes), now);
+void Accounts::count_sent(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes, Instant now) {
+  count(payer, stream_on_day, 0, context_.billed(datagram_bytes), now);
 }
 
-void Accounts::count_received(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes,
+// What a car sends before it knows the date is counted by that car alone, since it may yet give it one. An
+// honest car uploads only after it has heard our clock.
+void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t datagram_bytes,
                               Instant now) {
-  follow_clocks(now);
-  count(payer, stream_on_day, context_.billed(datagram_bytes), 0, now);
+  if (parsed.day != kNoDay || parsed.kind == wire::Kind::kUpload)
+    count(payer, parsed.stream_on_day(), context_.billed(datagram_bytes), 0, now);
 }
 
 void Accounts::take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes) {
-  const auto found = accounts_.find({payer.car, stream_on_day, payer.handshake});
+  const auto found = accounts_.find(key_of(payer, stream_on_day));
   if (found != accounts_.end())
     found->second.down -= std::min(context_.billed(datagram_bytes), found->second.down);
 }
@@ -66,44 +84,33 @@ uint64_t Accounts::down_sent(const Account& account) const {
   return account.down - std::min(queued ? account.down_queued : 0, account.down);
 }
 
-uint64_t Accounts::down_count(const Payer& payer, StreamId stream) const {
-  const auto found = accounts_.find(key_of(payer, stream, today_));
+uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const {
+  const auto found = accounts_.find(key_of(payer, stream_on_day));
   return found == accounts_.end() ? 0 : down_sent(found->second);
-}
-
-void Accounts::follow_clocks(Instant now) {
-  if (now < date_due_) return;
-  date_due_ = now + kDateEvery;
-  today_ = day_of(agreed_time(now));
-}
-
-void Accounts::note_car_clocks(CarId car, const wire::CarClocks& clocks, Instant now) {
-  const ClockVote::Ballot ballot = ClockVote::ballot_of(car, clocks, now);
-  answering_.emplace(Handshake{ballot, vote_.result(context_.wall, now, &ballot)});
 }
 
 void Accounts::count_handshake(const Payer& payer, StreamId stream_on_day, HandshakeBytes bytes,
                                Instant now) {
-  // Only the car counts an attach that it sent without a date, or with one that is far from ours.
-  if (may_name(day_of(stream_on_day), answering_->time)) {
-    answering_->attach_stream = stream_on_day;
-    answering_->attach_bytes = context_.billed(bytes.up);
-  }
-  count(payer, on_day(stream_on_day, day_of(answering_->time)), 0, context_.billed(bytes.down), now);
-  unproved_.insert_or_assign(payer.id, *answering_);
+  const Day day = day_of(stream_on_day);
+  if (day != kNoDay) unproved_[payer.id] = {stream_on_day, context_.billed(bytes.up)};
+  count_sent(payer, on_day(stream_on_day, day_for(day)), bytes.down, now);
 }
 
 void Accounts::note_handshake_proved(const Payer& payer, Instant now) {
-  const auto proved = unproved_.extract(payer.id);
-  if (!proved) return;
-  const auto& [ballot, time, attach_stream, attach_bytes] = proved.mapped();
-  vote_.cast(ballot);
-  if (std::chrono::abs(ballot.own.read(ballot.cast) - time) > kClockWrongBeyond) {
-    context_.counters.add(Counter::kCarClocksWrong);
-    car_with_wrong_clock_ = ballot.car;
-  }
-  date_due_ = kLongAgo;
-  if (attach_bytes > 0) count(payer, attach_stream, attach_bytes, 0, now);
+  if (const auto proved = unproved_.extract(payer.id))
+    count(payer, proved.mapped().stream_on_day, proved.mapped().bytes, 0, now);
+}
+
+void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
+  agreed_.emplace(check.agreed, now);
+  agreed_until_ = now + kClockCheckLife;
+  if (!check.own_is_wrong) return;
+  context_.counters.add(Counter::kCarClocksWrong);
+  car_with_wrong_clock_ = car;
+}
+
+WallTime Accounts::agreed_time(Instant now) const {
+  return agreed_ && now < agreed_until_ ? agreed_->read(now) : context_.wall;
 }
 
 void Accounts::note_session_ended(uint32_t id) {
@@ -124,6 +131,7 @@ void Accounts::count_video(Video& known, const Video& reported) {
 
 void Accounts::submit_report(const Payer& payer, WriterId writer, const wire::UsageReport& report,
                              const Receipt& receipt, Instant now) {
+  if (report.clock) note_clock_check(payer.car, *report.clock, now);
   if (report.entries.empty()) return;
   const wire::ReportEntry& first = report.entries.front();
   if (first.site == context_.config.site && !first.writer &&
@@ -141,9 +149,15 @@ void Accounts::submit_report(const Payer& payer, WriterId writer, const wire::Us
       context_.output.submissions.emplace_back(Submission{ticket_first_ + tickets_.size()});
   for (const wire::ReportEntry& entry : report.entries) {
     const EntryKey key{payer.car, entry.stream, entry.site, entry.side, entry.writer.value_or(writer)};
-    submission.entries.push_back({key, entry.up, entry.down, entry.video});
+    submission.entries.push_back({key, entry.up, entry.down, entry.video, entry.tally});
   }
   tickets_.push_back({now, receipt});
+}
+
+void Accounts::on_refused(uint64_t ticket) {
+  if (ticket - ticket_first_ >= tickets_.size()) return;
+  if (std::optional<Receipt>& receipt = tickets_[ticket - ticket_first_].receipt)
+    receipt->report |= wire::kUntalliedRefused;
 }
 
 std::optional<Accounts::Receipt> Accounts::on_saved(uint64_t ticket) {
@@ -170,11 +184,12 @@ bool Accounts::may_grow(const Key& key, const Account& account, Instant now) con
 void Accounts::hand_over(Key key, Instant now) {
   Account& account = accounts_.at(key);
   const uint64_t down = down_sent(account);
-  if (account.up + down > account.handed_over) {
-    account.handed_over = account.up + down;
+  if (account.up > account.up_handed_over || down > account.down_handed_over) {
+    account.tally->up += account.up - std::exchange(account.up_handed_over, account.up);
+    account.tally->down += down - std::exchange(account.down_handed_over, down);
     spare_from_ = std::clamp(spare_from_ + kEntryGap, now - kPeriodMin, now + kPeriodMax);
     const EntryKey entry{key.car, key.stream, context_.config.site, Side::kRelay, WriterId{key.handshake}};
-    context_.output.submissions.push_back({.entries = {{entry, account.up, down}}});
+    context_.output.submissions.push_back({.entries = {{entry, account.up, down, {}, *account.tally}}});
   } else if (!may_grow(key, account, now)) {
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
@@ -185,7 +200,6 @@ void Accounts::hand_over(Key key, Instant now) {
 }
 
 void Accounts::tick(Instant now) {
-  follow_clocks(now);
   for (; !tickets_.empty() && now - tickets_.front().issued > kTicketLife; ++ticket_first_)
     tickets_.pop_front();
   for (int i = 0; i < kAccountsPerTick && now >= round_due(); ++i) {
@@ -199,7 +213,7 @@ Instant Accounts::next_wakeup() const { return rounds_.empty() ? kNever : round_
 
 size_t Accounts::unsaved_count() const {
   return std::ranges::count_if(accounts_, [](const auto& entry) {
-    return entry.second.up + entry.second.down > entry.second.handed_over;
+    return entry.second.up > entry.second.up_handed_over || entry.second.down > entry.second.down_handed_over;
   });
 }
 

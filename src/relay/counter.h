@@ -25,8 +25,7 @@
   X(kFramesDue, "frames_due", "Frames that this site's receivers should have shown, by their reports") \
   X(kFramesShown, "frames_shown", "Frames that they showed") \
   X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
-  X(kCarClocksWrong, "car_clocks_wrong", "Sessions begun by a car whose wall clock is wrong") \
-  X(kMisdated, "misdated", "Datagrams dropped for naming a day far from their session's") \
+  X(kCarClocksWrong, "car_clocks_wrong", "Reports from a car whose wall clock is wrong") \
   X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
   X(kOldVersion, "old_version", "Datagrams in an older version of the wire") \

@@ -28,7 +28,7 @@ void Lookahead::fetch() {
   }
   for (const End& end : ends_) {
     if (end.session == nullptr) continue;
-    accounts_.prefetch(end.session->payer(), end.stream);
+    accounts_.prefetch(end.session->payer(), on_day(end.stream, end.session->day));
     if (end.from != 0) end.session->channel.prefetch_to_open();
     if (end.from != 0 && !end.answered) continue;
     end.session->channel.prefetch_to_seal();

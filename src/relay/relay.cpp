@@ -188,6 +188,8 @@ void Relay::clear_sends() {
 
 void Relay::note_unsent(const Send& send) { parts_->sessions.note_unsent(send); }
 
+void Relay::on_ledger_refused(uint64_t ticket) { parts_->accounts.on_refused(ticket); }
+
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   const std::optional<Accounts::Receipt> receipt = parts_->accounts.on_saved(ticket);
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;

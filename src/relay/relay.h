@@ -39,6 +39,7 @@ class Relay {
   void note_unsent(const Send& send);
 
   // Both may add to output().sends at once; neither needs a tick after it.
+  void on_ledger_refused(uint64_t ticket);  // its entries without a tally; on_ledger_saved() follows
   void on_ledger_saved(uint64_t ticket, Instant now);
   void send_ledger(SiteId to, ByteView message, Instant now);  // may be lost or overtaken, never repeated
   bool reaches(SiteId peer, Instant now) const;                // both ways, lately
@@ -47,7 +48,7 @@ class Relay {
   void drain(Instant now);
   bool drained(Instant now) const;
 
-  WallTime agreed_time(Instant now) const;  // by which it dates bytes: its own, unless its cars outvote that
+  WallTime agreed_time(Instant now) const;  // as its cars have reported it, or else by its own clock
   CarId car_with_wrong_clock() const;       // the last one counted
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes

@@ -42,22 +42,19 @@ void Sessions::attach(const Waiting& waiting, Instant now) {
 
   uint32_t id = 0;
   while (id == 0 || sessions_.contains(id)) id = static_cast<uint32_t>(context_.entropy.next());
-  accounts_.note_car_clocks(attach->car, attach->clocks, now);
-  wire::Attached answer{id, static_cast<uint32_t>(context_.entropy.next()), accounts_.time(),
+  const Day day = accounts_.day_for(parsed.day);
+  wire::Attached answer{id, static_cast<uint32_t>(context_.entropy.next()), context_.wall,
                         status(attach->revocation_version, now)};
   answer.reply.echo = static_cast<uint16_t>(attach->number);
   answer.reply.held = now - waiting.arrived;
-  Bytes datagram = wire::begin_cellular({.kind = wire::Kind::kAttached,
-                                         .stream = parsed.stream,
-                                         .site = context_.config.site,
-                                         .day = day_of(answer.time)});
+  Bytes datagram = wire::begin_cellular(
+      {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = context_.config.site, .day = day});
   sessions_.emplace(id, Session{.id = id,
                                 .car = attach->car,
                                 .channel = proof->secret.write_attached(name, answer, datagram),
                                 .address = waiting.from,
                                 .last_heard = now,
-                                .wall = {answer.time, now},
-                                .outvoted = !clocks_agree(answer.time, context_.wall),
+                                .day = day,
                                 .echo = UINT16_MAX,
                                 .revocation_version = attach->revocation_version,
                                 .writer = attach->writer,
@@ -82,7 +79,7 @@ wire::Reply Sessions::take_reply(Session& session, StreamId stream, Instant now)
   reply.echo = session.echo;
   reply.held = now - session.echo_arrived;
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
-  reply.down_count = accounts_.down_count(session.payer(), stream);
+  reply.down_count = accounts_.down_count(session.payer(), on_day(stream, session.day));
   return reply;
 }
 
@@ -102,22 +99,18 @@ Session* Sessions::open(const Address& from, const wire::CellularDatagram& parse
     context_.counters.add(Counter::kUnauthentic);
     return nullptr;
   }
-  // A car that is alone here can outvote our clock. Its date must not outlast that vote, or it could go on
-  // filing its bytes under a day that is never billed.
-  const bool overruled = session->proved && session->outvoted && !may_name(parsed.day, accounts_.today());
-  if (overruled || !may_name(parsed.day, session->wall.read(now))) {
-    context_.counters.add(Counter::kMisdated);
-    return nullptr;
-  }
   if (!std::exchange(session->proved, true)) {
     accounts_.note_handshake_proved(session->payer(), now);
     context_.counters.add(Counter::kAttaches);
   }
-  if (parsed.counter == session->channel.newest()) session->address = from;
+  if (parsed.counter == session->channel.newest()) {
+    session->address = from;
+    session->day = accounts_.day_for(parsed.day);
+  }
   route_to(*session);
   session->last_heard = std::max(session->last_heard, arrived);
   last_heard_ = std::max(last_heard_, arrived);
-  accounts_.count_received(session->payer(), parsed.stream_on_day(), datagram.size(), now);
+  accounts_.count_received(session->payer(), parsed, datagram.size(), now);
   return session;
 }
 
@@ -144,14 +137,13 @@ size_t Sessions::sender_count() const {
 }
 
 Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) const {
-  return wire::begin_cellular(
-      {kind, stream, context_.config.site, 0, session.channel.counter(), accounts_.today()},
-      context_.buffers.take());
+  return wire::begin_cellular({kind, stream, context_.config.site, 0, session.channel.counter(), session.day},
+                              context_.buffers.take());
 }
 
 void Sessions::send(Session& session, StreamId stream, Send send, Instant now) {
   session.channel.seal(send.bytes);
-  accounts_.count_sent(session.payer(), stream, send.bytes.size(), now);
+  accounts_.count_sent(session.payer(), on_day(stream, session.day), send.bytes.size(), now);
   send.to = session.address;
   send.session = session.id;
   context_.send(std::move(send));

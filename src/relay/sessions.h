@@ -29,8 +29,7 @@ struct Session {
   wire::Channel channel;
   Address address;
   Instant last_heard;
-  RemoteClock wall;       // the time that the handshake gave, by which the car dates what it sends
-  bool outvoted = false;  // our own clock disagreed with that time
+  Day day{};                                 // which its downlinks name
   absl::InlinedVector<Binding, 2> bindings;  // oldest first
 
   // For the next reply.
@@ -61,7 +60,7 @@ class Sessions {
   // batches of repairs.
   void on_attach(const Address& from, ByteView datagram, Instant arrived);
 
-  // The session that sealed this datagram, unless it is forged, a copy or misdated. Bills it.
+  // The session that sealed this datagram, unless it is forged or a copy. Bills it.
   Session* open(const Address& from, const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived,
                 Instant now);
 

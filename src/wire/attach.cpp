@@ -14,7 +14,7 @@ ByteView without_tag(ByteView datagram) { return datagram.first(datagram.size() 
 std::optional<Attach> parse_attach(ByteView body) {
   ByteReader in(body);
   Attach attach{in.get<CarId>(), in.get<WriterId>(), static_cast<uint32_t>(in.get_varint()),
-                static_cast<uint32_t>(in.get_varint()), get_car_clocks(in)};
+                static_cast<uint32_t>(in.get_varint())};
   bool has_credential = false;
   get_flags(in, has_credential);
   if (has_credential) attach.credential = get_credential(in);
@@ -27,7 +27,6 @@ void put_attach(ByteWriter& out, const Attach& attach) {
   out.put(attach.writer);
   out.put_varint(attach.number);
   out.put_varint(attach.revocation_version);
-  put_car_clocks(out, attach.clocks);
   put_flags(out, attach.credential.has_value());
   if (attach.credential) put_credential(out, *attach.credential);
 }

@@ -16,15 +16,14 @@ struct Attach {
   WriterId writer{};
   uint32_t number = 0;  // counts the run's attaches, so that the newest session wins
   uint32_t revocation_version = 0;
-  CarClocks clocks;
   std::optional<Credential> credential;  // without it, only a relay that knows the car can answer
 };
 
 struct Attached {
   uint32_t session = 0;
   uint32_t salt = 0;
-  WallTime time{};
-  Reply reply;  // it echoes the attach's number
+  WallTime time{};  // by the relay's own clock
+  Reply reply;      // it echoes the attach's number
 };
 inline constexpr size_t kAttachedBytes = 11 + 8 + kWallTimeBytes + 10 + kTagBytes;
 

@@ -10,6 +10,11 @@ namespace {
 // Far above any real total, and low enough that sums of totals cannot overflow.
 constexpr uint64_t kTotalMax = uint64_t{1} << 44;
 
+// The byte that follows a report's number.
+constexpr int kCountMask = 0x1f;
+constexpr int kHasClock = 0x80;
+constexpr int kOwnClockWrong = 0x40;
+
 uint64_t get_total(ByteReader& in) {
   const uint64_t total = in.get_varint();
   if (total > kTotalMax) in.reject();
@@ -37,7 +42,9 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   bool has_day = false;
   bool has_video = false;
   bool is_relays = false;
-  get_flags(in, has_stream, has_writer, has_day, has_video, is_relays);
+  bool untallied = false;
+  bool has_other_legs = false;
+  get_flags(in, has_stream, has_writer, has_day, has_video, is_relays, untallied, has_other_legs);
   if (has_stream) stream = in.get<StreamId>();
   if (has_day) stream = on_day(stream, Day{std::chrono::days{in.get<uint16_t>()}});
   ReportEntry entry{.stream = stream, .site = in.get<SiteId>()};
@@ -45,6 +52,11 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   entry.up = get_total(in);
   entry.down = get_total(in);
   if (has_video) entry.video = get_reported_video(in);
+  entry.tally = {untallied ? kNoTally : kOwnTally};
+  if (!untallied && !is_relays) {
+    entry.tally.up = entry.up + (has_other_legs ? get_total(in) : 0);
+    entry.tally.down = entry.down + (has_other_legs ? get_total(in) : 0);
+  }
   if (is_relays) {
     entry.side = Side::kRelay;
     if (!has_writer || entry.up > 0 || entry.video != Video{}) in.reject();
@@ -55,8 +67,11 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
 void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   const bool has_stream = !same_stream(entry.stream, stream);
   const bool has_day = !has_stream && entry.stream != stream;
+  const uint64_t other_up = entry.tally.up - std::min(entry.up, entry.tally.up);
+  const uint64_t other_down = entry.tally.down - std::min(entry.down, entry.tally.down);
+  const bool has_other_legs = other_up > 0 || other_down > 0;
   put_flags(out, has_stream, entry.writer.has_value(), has_day, entry.video != Video{},
-            entry.side == Side::kRelay);
+            entry.side == Side::kRelay, entry.tally.name == kNoTally, has_other_legs);
   if (has_stream) out.put(entry.stream);
   if (has_day) out.put(static_cast<uint16_t>(day_of(entry.stream).time_since_epoch().count()));
   out.put(entry.site);
@@ -64,6 +79,9 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   out.put_varint(entry.up);
   out.put_varint(entry.down);
   if (entry.video != Video{}) put_video(out, swap_shown_and_missed(entry.video));
+  if (!has_other_legs) return;
+  out.put_varint(other_up);
+  out.put_varint(other_down);
 }
 
 }  // namespace
@@ -74,28 +92,22 @@ void put_wall_time(ByteWriter& out, WallTime time) {
   out.put(static_cast<uint32_t>(std::clamp(time, WallTime{}, kWallTimeMax).time_since_epoch().count()));
 }
 
-CarClocks get_car_clocks(ByteReader& in) {
-  CarClocks clocks{.own = get_wall_time(in)};
-  if (const WallTime witness = get_wall_time(in); witness != WallTime{}) clocks.witness = witness;
-  return clocks;
-}
-
-void put_car_clocks(ByteWriter& out, const CarClocks& clocks) {
-  put_wall_time(out, clocks.own);
-  put_wall_time(out, clocks.witness.value_or(WallTime{}));
-}
-
 UsageReport get_usage_report(ByteReader& in, StreamId stream) {
   UsageReport report{.number = in.get<ReportNumber>()};
-  const auto count = in.get<uint8_t>();
-  if (count > kReportEntriesMax) in.reject();
+  const auto count_and_flags = in.get<uint8_t>();
+  const int count = count_and_flags & kCountMask;
+  if (report.number >= kUntalliedRefused || count > int{kReportEntriesMax}) in.reject();
+  if ((count_and_flags & kHasClock) != 0)
+    report.clock = {get_wall_time(in), (count_and_flags & kOwnClockWrong) != 0};
   for (int i = 0; i < count && in.ok(); ++i) report.entries.push_back(get_entry(in, stream));
   return report;
 }
 
 void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId stream) {
   out.put(report.number);
-  out.put(static_cast<uint8_t>(report.entries.size()));
+  const int flags = !report.clock ? 0 : kHasClock | (report.clock->own_is_wrong ? kOwnClockWrong : 0);
+  out.put(static_cast<uint8_t>(report.entries.size() | flags));
+  if (report.clock) put_wall_time(out, report.clock->agreed);
   for (const ReportEntry& entry : report.entries) put_entry(out, entry, stream);
 }
 

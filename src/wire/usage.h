@@ -1,5 +1,4 @@
-// What cars and relays tell each other about bytes used, and about the date that they are filed under.
-// docs/protocol.md has the layouts.
+// What cars tell relays about the bytes that they used. docs/protocol.md has the layouts.
 #pragma once
 
 #include <optional>
@@ -10,18 +9,6 @@
 #include "base/ledger_entry.h"
 
 namespace sidelink::wire {
-
-// Stands for the day of what a car counts before it knows the date.
-inline constexpr Day kNoDay{std::chrono::days{0xffff}};
-
-// What a car says of the date when it first reaches a relay.
-struct CarClocks {
-  WallTime own{};
-  std::optional<WallTime> witness;  // what another car's clock read at the same moment
-};
-
-CarClocks get_car_clocks(ByteReader& in);
-void put_car_clocks(ByteWriter& out, const CarClocks& clocks);
 
 inline constexpr size_t kWallTimeBytes = 4;
 inline constexpr WallTime kWallTimeMax{std::chrono::seconds{UINT32_MAX}};
@@ -38,14 +25,24 @@ struct ReportEntry {
   uint64_t down = 0;
   Video video{};
   Side side = Side::kCar;  // a relay's count has a writer and `down`, and nothing else
+  Tally tally{kOwnTally};  // one that is below the entry's own totals is read as those
 };
 inline constexpr size_t kReportEntriesMax = 16;
 
+// It has 15 bits. In an acknowledgement, the 16th says that the entries without a tally were refused.
 using ReportNumber = uint16_t;
+inline constexpr ReportNumber kUntalliedRefused = 0x8000;
+
+// What a car has found by comparing its clock with its peer's and its relay's.
+struct ClockCheck {
+  WallTime agreed{};
+  bool own_is_wrong = false;
+};
 
 struct UsageReport {
   ReportNumber number = 0;
   std::vector<ReportEntry> entries;
+  std::optional<ClockCheck> clock{};
 };
 // `stream` is that of the datagram that carries the report, on that datagram's day.
 UsageReport get_usage_report(ByteReader& in, StreamId stream);

@@ -2,37 +2,42 @@
 
 #include <gtest/gtest.h>
 
-#include "relay/clock_vote.h"
-
 namespace sidelink::car {
 namespace {
 
 constexpr WallTime kTruth{1'800'000'000s};
-constexpr WallTime kWrong = kTruth - 72h;
 constexpr Instant kNow{1h};
 
-// The time that a relay with no other cars answers this one with.
-WallTime answer_of_relay(WallTime relay, const Calendar& calendar, WallTime own) {
-  const auto ballot = relay::ClockVote::ballot_of(CarId{1}, {own, calendar.witness()}, kNow);
-  return relay::ClockVote().result(relay, kNow, &ballot);
+Calendar calendar_with(WallTime own, WallTime peer, std::optional<WallTime> relay) {
+  Calendar calendar;
+  calendar.note_witness(peer, kNow);
+  if (relay) calendar.note_relay_time(*relay, kNow);
+  calendar.update(own + 1min, kNow + 1min);
+  return calendar;
 }
 
-TEST(Calendar, AClockThatWasConfirmedOutvotesAWrongRelayWhateverThePeerSaid) {
-  for (const WallTime peer : {kWrong, kTruth + 100h, WallTime{}}) {
-    Calendar calendar;
-    calendar.note_witness(peer, kNow);
-    calendar.note_relay_time(kTruth, kNow);
-    calendar.update(kTruth, kNow);
-    EXPECT_EQ(answer_of_relay(kWrong, calendar, kTruth), kTruth);
+TEST(Calendar, NoSingleWrongClockDecidesTheDay) {
+  for (const WallTime wrong : {kTruth - 72h, kTruth + 100h, WallTime{}}) {
+    for (const Calendar& calendar :
+         {calendar_with(wrong, kTruth, kTruth), calendar_with(kTruth, wrong, kTruth),
+          calendar_with(kTruth, kTruth, wrong)}) {
+      EXPECT_EQ(calendar.today(), day_of(kTruth));
+      EXPECT_EQ(calendar.agreed(), kTruth + 1min);
+    }
+    EXPECT_EQ(calendar_with(wrong, kTruth, kTruth).error(), wrong - kTruth);
   }
 }
 
-TEST(Calendar, AWrongRelayCannotConfirmItselfThroughACar) {
-  Calendar calendar;
-  calendar.note_witness(kTruth, kNow);
-  calendar.note_relay_time(kWrong, kNow);
-  calendar.update(kTruth, kNow);
-  EXPECT_EQ(answer_of_relay(kWrong, calendar, kTruth), kTruth);
+TEST(Calendar, TwoCarsNeedARelayOnlyIfTheyDifferOnTheDay) {
+  EXPECT_EQ(calendar_with(kTruth, kTruth + 1h, {}).today(), day_of(kTruth));
+  EXPECT_EQ(calendar_with(kTruth, kTruth + 72h, {}).today(), kNoDay);
+  EXPECT_EQ(calendar_with(WallTime{}, WallTime{}, {}).today(), kNoDay);
+}
+
+TEST(Calendar, WithNoTwoAgreedItTakesTheRelaysClockIfThatIsSet) {
+  EXPECT_EQ(calendar_with(kTruth - 72h, kTruth + 72h, kTruth).today(), day_of(kTruth));
+  EXPECT_EQ(calendar_with(WallTime{}, kTruth, WallTime{}).today(), day_of(kTruth));
+  EXPECT_EQ(calendar_with(WallTime{}, kTruth, WallTime{}).error(), std::nullopt);
 }
 
 }  // namespace

@@ -31,8 +31,9 @@ struct Usage : testing::Test {
   }
 
   void attach(WallTime relay_time) {
-    usage->count_handshake_answer({.stream = kStream, .site = kSite, .day = day_of(relay_time)}, kPayload,
-                                  WriterId{7}, relay_time);
+    usage->note_relay_time(relay_time);
+    usage->count_received({.stream = kStream, .site = kSite, .day = day_of(relay_time)}, kPayload,
+                          WriterId{7}, {});
   }
 
   CellularSend send() {
@@ -53,35 +54,53 @@ struct Usage : testing::Test {
   Instant now{};
 };
 
-TEST_F(Usage, ACarWithAWrongClockTakesItsRelaysDateBackToWhenItSent) {
-  send();
-  pass(60s);
+TEST_F(Usage, ACarWithAWrongClockGivesItsFirstBytesTheRelaysDate) {
+  context.calendar.note_witness(kToday + 30s, now);
   send();
   attach(kToday + 30s);
-  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday - days{1}, 100, 0), std::tuple(kToday, 100, 100)));
-  EXPECT_EQ(context.calendar.error(), WallTime{80s} - (kToday + 30s));
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 100)));
+  EXPECT_EQ(context.calendar.error(), WallTime{20s} - (kToday + 30s));
 }
 
-TEST_F(Usage, WhatWasStoredWithoutADateIsReportedOnlyOnceItHasBeenStoredWithOne) {
-  for (const bool restarted : {false, true}) {
-    context.calendar = {};
+TEST_F(Usage, AStoredEntryKeepsItsKeyInEveryLaterRun) {
+  send();
+  const std::vector<LedgerEntry> stored = usage->to_store();
+  ASSERT_EQ(day_of(stored.at(0).key.stream), kNoDay);
+  for (const int run : {0, 1, 2}) {
+    attach(kToday + days{run});
+    EXPECT_THAT(usage->to_store(), testing::Contains(stored[0]));
+    context.config.held_entries = stored;
+    context.writer = static_cast<WriterId>(run + 1);
     usage.emplace(context);
-    send();
-    const std::vector<LedgerEntry> undated = usage->to_store(false);
-    if (restarted) {
-      context.config.held_entries = undated;
-      usage.emplace(context);
-    }
-    attach(kToday + 1h);
-    for (const bool last_stored : {true, false, false}) {
-      usage->to_store(last_stored);
-      pass(60s);
-      EXPECT_LT(reported_up(), 100);
-    }
-    usage->to_store(true);
-    pass(1s);
-    EXPECT_GT(reported_up(), 100);
   }
+}
+
+TEST_F(Usage, AReportHasTheTallyOfAllLegsButNotOfARepairThatMayYetBeDropped) {
+  attach(kToday + 1h);
+  send();
+  CellularSend queued = send();
+  queued.send_by = now + 10ms;
+  context.output.cellular.push_back(queued);
+  const wire::UsageReport report = usage->report(on_day(kStream, kToday), SiteId{9}, 0, 1);
+  const wire::ReportEntry& entry = report.entries.at(0);
+  EXPECT_EQ(entry.tally, (Tally{kOwnTally, entry.up + 100, 100}));
+}
+
+TEST_F(Usage, RefusedEntriesOfAnOlderReleaseAreHeldAndKeepNoOthersBack) {
+  const auto older = [&](Day day) {
+    return LedgerEntry{{context.id(), on_day(kStream, day), kSite, Side::kCar, WriterId{3}}, 55};
+  };
+  context.config.held_entries = {older(kToday - days{20}), older(kToday - days{2})};
+  usage.emplace(context);
+  attach(kToday + 1h);
+  for (const wire::ReportNumber answer :
+       {wire::kUntalliedRefused, wire::ReportNumber{0}, wire::ReportNumber{0}}) {
+    const wire::UsageReport report = usage->report(on_day(kStream, kToday), kSite, 0, 16);
+    usage->note_reported(report);
+    usage->note_saved(report.number | answer);
+  }
+  EXPECT_THAT(usage->held(), ElementsAre(older(kToday - days{20})));
+  EXPECT_EQ(context.counters[Counter::kEntriesRefused], 1);
 }
 
 TEST_F(Usage, WhatWasDatedBeforeItWasEverStoredIsReportedAtOnce) {
@@ -98,16 +117,6 @@ TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayNamed) {
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 200), std::tuple(kToday + days{1}, 100, 0)));
 }
 
-TEST_F(Usage, EachSessionKeepsTheDateThatItsRelayGave) {
-  const RemoteClock first(kToday + 24h - 1s, now);
-  attach(first.read(now));
-  attach(kToday + days{40});
-  EXPECT_EQ(usage->day_by(first), kToday);
-  pass(2s);
-  EXPECT_EQ(usage->day_by(first), kToday + days{1});
-  EXPECT_EQ(usage->today(), kToday + days{40});
-}
-
 TEST_F(Usage, WhatWasNotSentComesOffItsOwnDayThoughTheDateHasChanged) {
   const CellularSend undated = context.output.cellular.emplace_back(send());
   attach(kToday + 1h);
@@ -116,14 +125,9 @@ TEST_F(Usage, WhatWasNotSentComesOffItsOwnDayThoughTheDateHasChanged) {
   send();
   usage->take_back(undated);
   usage->take_back(dated);
+  context.output.cellular.clear();
+  pass(1s);
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 100), std::tuple(kToday + days{40}, 100, 100)));
-}
-
-TEST_F(Usage, NothingIsDatedBefore1970WhereItWouldReadAsUndated) {
-  send();
-  pass(60s);
-  attach(WallTime{30s});
-  EXPECT_THAT(filed(), ElementsAre(std::tuple(Day{}, 100, 100)));
 }
 
 TEST_F(Usage, ACarThatNeverReachedARelayAndWasParkedReportsTheDayOfItsDrive) {
@@ -133,6 +137,8 @@ TEST_F(Usage, ACarThatNeverReachedARelayAndWasParkedReportsTheDayOfItsDrive) {
   send();
   context.config.held_entries = usage->held();
   context.writer = WriterId{5};
+  context.wall += days{9};
+  context.calendar = {};
   usage.emplace(context);
   attach(kToday + days{9});
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 0), std::tuple(kToday + days{9}, 0, 100)));
@@ -155,7 +161,7 @@ TEST_F(Usage, AReportReadsBackWholeAndVideoAddsAFewBytes) {
   const size_t without = round_trip().first;
   const Video minute{1800, 1700, 120, 0};
   usage->count_video(kStream, minute);
-  EXPECT_EQ(round_trip(), std::pair(without + 4, minute));
+  EXPECT_EQ(round_trip(), std::pair(without + 5, minute));
 }
 
 TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {

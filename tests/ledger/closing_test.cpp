@@ -4,12 +4,8 @@
 #include <deque>
 #include <thread>
 
-#include "ledger/bill.h"
-#include "ledger/closer.h"
-#include "ledger/late_entries.h"
-#include "ledger/model_city.h"
+#include "ledger/closing_city.h"
 #include "ledger/open_store.h"
-#include "ledger/read.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/close.h"
 #include "support/scratch_folder.h"
@@ -18,57 +14,6 @@ namespace sidelink::ledger {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr CarId kCar{7};
-constexpr Shard kShard = shard_of(kCar);
-constexpr Grouping kBySite{.stream = false};
-
-Day day(int number) { return Day{std::chrono::days{20'000 + number}}; }
-
-LedgerEntry count(int on, Side side, uint64_t up, uint64_t down, uint64_t stream = 1, CarId car = kCar) {
-  return {{car, make_stream_id(day(on), stream << 16), site(0), side, WriterId{1}}, up, down};
-}
-
-BillLine sum_of(const std::vector<BillLine>& lines) {
-  Bill total({false, false, false, false});
-  total.add(BillLine{});
-  for (const BillLine& line : lines) total.add(line);
-  return total.take().front();
-}
-
-class Closing : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 10s));
-  }
-
-  void save(std::vector<LedgerEntry> entries) {
-    const Ticket ticket = city_.submit(site(0), std::move(entries));
-    ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
-  }
-  void close(int first, int last, bool archived = true) {
-    for (int number = first; number <= last; ++number) {
-      ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask()).value());
-      ASSERT_TRUE(!archived || mark_archived(layout_, kShard, std::array{day(number)}, city_.ask()));
-    }
-    city_.run_for(25s);  // for every home to copy the statement, and drop what it can
-  }
-  Result<std::vector<BillLine>> lines(int first, int last, const Grouping& by = kBySite) {
-    return read_bill(layout_, {day(first), day(last), kCar}, by, city_.ask());
-  }
-  BillLine total(int first, int last) { return sum_of(lines(first, last).value()); }
-  size_t rows_held(Section section, int on) const {
-    size_t rows = 0;
-    for (const auto& [id, node] : city_.nodes) {
-      for (const auto& [key, row] : node.disk.totals)
-        rows += key.section() == section && key.day() == day(on) ? 1 : 0;
-    }
-    return rows;
-  }
-
-  ModelCity city_{5, 1};
-  const Layout layout_{first_sites(5)};
-};
 
 TEST_F(Closing, AStatementHasTheDaysFiguresWithoutItsEntries) {
   std::vector<LedgerEntry> entries;
@@ -114,24 +59,6 @@ TEST_F(Closing, LateBytesAreOneAdjustmentOfTheLargerCountInTheNextOpenDay) {
   EXPECT_EQ(total(0, 1), closed);
 }
 
-TEST_F(Closing, DetailsGoOnceArchivedAndSettledAndThenARestoredEntryIsARepeat) {
-  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 20, 0), count(2, Side::kCar, 40, 0)});
-  close(0, 9, false);
-  EXPECT_GT(rows_held(Section::kDetails, 0), 0);
-  close(0, 9);
-  EXPECT_EQ(rows_held(Section::kDetails, 0), 0);
-  EXPECT_THAT(lines(0, 0, {}).error().message, HasSubstr("2024-10-04 is rolled up"));
-  const auto too_late = [&] { return city_.nodes[site(0)].store->entries_too_late(); };
-  EXPECT_EQ(too_late(), 0);
-
-  save({count(0, Side::kCar, 10, 0)});
-  EXPECT_EQ(total(0, 99).billed.up, 70);
-  close(10, 10);
-  EXPECT_EQ(total(0, 99).billed.up, 70);
-  EXPECT_EQ(rows_held(Section::kEntries, 0), 0);
-  EXPECT_GT(too_late(), 0) << "nothing shows that it was a repeat, so it is counted";
-}
-
 // The city grows to ten sites, and then loses a home of the shard each day, so former homes get it back.
 TEST_F(Closing, StatementsAndAdjustmentsOutlastChangesOfSites) {
   std::vector<SiteId> sites = first_sites(5);
@@ -139,7 +66,7 @@ TEST_F(Closing, StatementsAndAdjustmentsOutlastChangesOfSites) {
   std::vector<BillLine> stated;
   for (int on = 0; on < 14; ++on) {
     sent.push_back(count(on, Side::kCar, 1000, 0));
-    if (on > 0) sent[on - 1].up += 10;
+    if (on > 0) sent[on - 1] = count(on - 1, Side::kCar, 1010, 0);
     const Ticket ticket = city_.submit(sites.front(), sent);
     ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
 
@@ -208,7 +135,7 @@ TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
     return city_.ask()(home, question);
   };
   ASSERT_FALSE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, stopping));
-  EXPECT_THAT(lines(0, 1).error().message, HasSubstr("`sidelink ledger close 2024-10-04`"));
+  EXPECT_THAT(lines(0, 1).error().message, HasSubstr("`sidelink ledger close 2027-07-01`"));
   EXPECT_EQ(total(1, 1).billed.up, 5);
   close(0, 0);
   EXPECT_EQ(total(0, 1).billed.up, 15);
@@ -278,7 +205,7 @@ TEST_F(Closing, TheOldestOpenDayIsTheFirstWithEntriesOrWithoutItsArchive) {
 class ClosingStorm {
  public:
   explicit ClosingStorm(uint64_t seed) : city_(5, seed) {
-    for (uint32_t car = 0; cars_.size() < 3; ++car) {
+    for (uint32_t car = 0; cars_.size() < 4; ++car) {
       if (shard_of(CarId{car}) == kShard) cars_.push_back(CarId{car});
     }
     city_.loss_percent = 10;
@@ -294,21 +221,24 @@ class ClosingStorm {
     calm_ = true;
     city_.loss_percent = 0;
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 60s));
+    if (tallying_) let_senders_count_all();
     std::vector<LedgerEntry> everything;
     Bill expected({false, false, false, false});
-    for (const auto& [key, row] : city_.submitted) {
-      everything.push_back(to_entry(row));
-      expected.add(row);
+    for (const auto& [key, entry] : writers_.entries) {
+      everything.push_back(as_written(entry));
+      expected.add(to_row(entry));
     }
     const Ticket ticket = city_.submit(site(0), everything);
     ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
     for (int number = 0; number < kDays; ++number)
       ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, ask()).value());
-    for (const CarId car : cars_) read(car, 0, kDays);
+    for (const CarId car : std::span(cars_).first(3)) read(car, 0, kDays);
     const BillLine found = sum_of(read_bill(layout_, {}, kBySite, ask()).value());
     const BillLine all = expected.take().at(0);
-    EXPECT_EQ(std::tie(found.billed, found.by_cars, found.by_relays, found.video),
-              std::tie(all.billed, all.by_cars, all.by_relays, all.video));
+    EXPECT_EQ(std::tie(found.billed, found.by_cars, found.by_relays),
+              std::tie(all.billed, all.by_cars, all.by_relays));
+    EXPECT_LE(found.video.due, all.video.due);  // a tally has no frames
+    EXPECT_TRUE(tallying_ || found.video == all.video);
   }
 
  private:
@@ -340,17 +270,28 @@ class ClosingStorm {
     };
   }
 
-  // Counts grow for a week after their day. Any of them may be repeated for ever.
+  LedgerEntry as_written(LedgerEntry entry) const {
+    if (!tallying_) entry.tally = {};
+    return entry;
+  }
+
+  // In the end each direction's sender has counted at least what arrived, as it has unless it crashed.
+  void let_senders_count_all() {
+    for (const auto& [key, entry] : std::map(writers_.entries)) {
+      const bool is_cars = key.side == Side::kCar;
+      writers_.add({key.car, key.stream, key.site, is_cars ? Side::kRelay : Side::kCar, key.writer},
+                   is_cars ? 0 : entry.up, is_cars ? entry.down : 0);
+    }
+  }
+
+  // Counts may grow at any time after their day, wait long to be submitted, and be repeated for ever.
   void write() {
-    const int on = std::max(0, today_ - draw(2) * draw(7));
-    LedgerEntry entry = count(on, Side(draw(2)), 0, 0, draw(2), cars_[draw(3)]);
-    entry.key.writer = static_cast<WriterId>(draw(2));
-    if (const auto known = city_.submitted.find(to_key(entry.key)); known != city_.submitted.end())
-      entry = to_entry(known->second);
-    entry.up += draw(1000);
-    entry.down += draw(1000);
-    entry.video.due += draw(30);
-    std::vector entries{entry};
+    const CarId car = cars_[draw(4)];
+    const Day on = car == cars_.back() && draw(2) == 0 ? kNoDay : day(today_ - draw(2) * draw(today_ + 1));
+    const EntryKey key{car, make_stream_id(on, static_cast<uint64_t>(1 + draw(2)) << 16), site(draw(2)),
+                       Side(draw(2)), WriterId(draw(2))};
+    std::vector entries{as_written(writers_.add(key, draw(1000), draw(1000), draw(30)))};
+    if (draw(5) == 0) return;
     if (!city_.acknowledged.empty())
       entries.push_back(to_entry(
           std::next(city_.acknowledged.begin(), draw(static_cast<int>(city_.acknowledged.size())))->second));
@@ -403,8 +344,10 @@ class ClosingStorm {
 
   ModelCity city_;
   const Layout layout_{first_sites(5)};
-  std::vector<CarId> cars_;
-  const bool diligent_ = draw(2) == 0;  // old days are closed, so that details get settled and dropped
+  std::vector<CarId> cars_;  // the last has undated bytes, whose day may move until they are closed
+  Writers writers_;
+  const bool tallying_ = draw(4) > 0;   // or else entries are as release 0.2.0 wrote them
+  const bool diligent_ = draw(2) == 0;  // old days are closed, so that details get dropped
   int today_ = 0;
   int depth_ = 0;
   bool calm_ = false;

@@ -11,7 +11,7 @@
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
 #include "ledger/sqlite/backup.h"
-#include "ledger/sqlite/database.h"
+#include "ledger/sqlite/schema.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -76,13 +76,13 @@ TEST_F(Migration, ARelaysFileKeepsItsEntriesLogSitesAndDigests) {
       ASSERT_EQ(store.run(days).page.summaries, fresh.run(days).page.summaries);
     }
   }
-  EXPECT_EQ(version_of(relay_ / "ledger.db"), 2);
+  EXPECT_EQ(version_of(relay_ / "ledger.db"), kFileVersion);
   expect_released_bill(relay_ / "ledger.db");
 }
 
 TEST_F(Migration, ItCanBeKilledOrLoseItsPowerAtAnyMoment) {
   std::set<int64_t> versions_left;
-  for (Duration wait{}; !versions_left.contains(2); wait += 100us + wait / 8) {
+  for (Duration wait{}; !versions_left.contains(kFileVersion); wait += 100us + wait / 8) {
     const ScratchFolder disk;
     fs::copy(relay_, disk / "kept");
     const pid_t child = fork();

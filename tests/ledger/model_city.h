@@ -13,7 +13,7 @@ namespace sidelink::ledger {
 
 inline SiteId site(size_t number) { return static_cast<SiteId>(number); }
 std::vector<SiteId> first_sites(size_t count);
-LedgerEntry entry_of(uint32_t car, uint64_t up, uint64_t down = 0, uint64_t stream = 1, int day = 20'000);
+LedgerEntry entry_of(uint32_t car, uint64_t up, uint64_t down = 0, uint64_t stream = 1, int day = 21'000);
 
 class ModelCity {
  public:

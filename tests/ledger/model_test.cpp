@@ -100,7 +100,7 @@ class Storm {
   void write() {
     const SiteId id = any_site();
     if (!node(id).replica) return;
-    LedgerEntry entry = entry_of(draw(16), 0, 0, draw(4), 20'000 + static_cast<int>(draw(2)));
+    LedgerEntry entry = entry_of(draw(16), 0, 0, draw(4), 21'000 + static_cast<int>(draw(2)));
     entry.key.site = site(draw(2));
     Row& total = totals_[to_key(entry.key)];
     entry.up = total.up += 1 + draw(1000);

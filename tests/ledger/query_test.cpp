@@ -62,7 +62,7 @@ TEST(Query, AnyMajorityOfDifferingHomesGivesTheBillOfTheirUnion) {
     SeededEntropy entropy(seed);
     const auto draw = [&](uint64_t bound) { return entropy.next() % bound; };
     const Layout layout(first_sites(7));
-    const Filter filter{.day_first = sys_days{days{20'000 + draw(3)}},
+    const Filter filter{.day_first = sys_days{days{21'000 + draw(3)}},
                         .day_last = sys_days{days{20'040}},
                         .car = seed % 3 == 0 ? std::optional(CarId{3}) : std::nullopt,
                         .site = seed % 2 == 0 ? std::optional(site(1)) : std::nullopt};
@@ -70,7 +70,7 @@ TEST(Query, AnyMajorityOfDifferingHomesGivesTheBillOfTheirUnion) {
     std::vector<LedgerEntry> wanted;
     for (int i = 0; i < 3000; ++i) {
       LedgerEntry entry =
-          entry_of(draw(20), draw(1000), draw(1000), draw(2), 20'000 + static_cast<int>(draw(45)));
+          entry_of(draw(20), draw(1000), draw(1000), draw(2), 21'000 + static_cast<int>(draw(45)));
       entry.key.site = site(draw(2));
       entry.key.side = static_cast<Side>(draw(2));
       const size_t first = draw(5);

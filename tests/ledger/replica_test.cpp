@@ -22,7 +22,7 @@ std::vector<LedgerEntry> many_entries(uint32_t count) {
   std::vector<LedgerEntry> entries;
   entries.reserve(count);
   for (uint32_t i = 0; i < count; ++i)
-    entries.push_back(entry_of(i % 500, 100 + i, 7, i, 20'000 + static_cast<int>(i % 3)));
+    entries.push_back(entry_of(i % 500, 100 + i, 7, i, 21'000 + static_cast<int>(i % 3)));
   return entries;
 }
 

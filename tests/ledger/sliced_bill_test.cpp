@@ -20,7 +20,7 @@ class SlicedBill : public testing::TestWithParam<uint64_t> {
       if (shard_of(CarId{car}) > 1) continue;
       for (uint64_t count = draw(5) == 0 ? 80 : draw(6); count > 0; --count)
         entries.push_back(
-            entry_of(car, 1 + draw(999), draw(999), draw(30), 20'000 + static_cast<int>(draw(4))));
+            entry_of(car, 1 + draw(999), draw(999), draw(30), 21'000 + static_cast<int>(draw(4))));
     }
     const Ticket ticket = city_.submit(site(0), entries);
     ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 1s));

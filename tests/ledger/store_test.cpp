@@ -39,7 +39,7 @@ TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
   std::optional<OpenStore> sqlite;
   const auto random_row = [&] {
     Row row = to_row(entry_of(entropy.next() % 600, entropy.next() % 1000, entropy.next() % 1000,
-                              entropy.next() % 3, 20'000 + static_cast<int>(entropy.next() % 3)));
+                              entropy.next() % 3, 21'000 + static_cast<int>(entropy.next() % 3)));
     if (entropy.next() % 4 == 0) {
       row.key = to_key(to_entry_key(row.key), Section::kDetails);
       row.payload.assign(1 + row.key.bytes[3], row.key.shard());
@@ -161,7 +161,7 @@ TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {
     const OpenStore store(folder.path());
     EXPECT_THAT(open_sqlite_store({folder.path()}).error().message, HasSubstr("a running relay is using"));
   }
-  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 3");
+  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 4");
   EXPECT_THAT(open_sqlite_store({folder.path()}).error().message,
               HasSubstr("ledger.db: its format is version 3"));
   EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));

@@ -15,7 +15,11 @@ constexpr CarId kCar{7};
 CarState some_state() {
   return {{{{kCar, StreamId{UINT64_MAX}, SiteId{3}, Side::kCar, WriterId{9}}, 1ULL << 40, 5},
            {{kCar, StreamId{1}, SiteId{0}, Side::kRelay, WriterId{11}}, 0, 400},
-           {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}}, 0, 300, {900, 800, 70, 1ULL << 33}}},
+           {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}},
+            0,
+            300,
+            {900, 800, 70, 1ULL << 33},
+            {kOwnTally, 12, 345}}},
           {Bytes{1, 2, 3}, Bytes(190, 4)}};
 }
 

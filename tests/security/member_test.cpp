@@ -17,7 +17,7 @@ using wire::Role;
 class Caller {
  public:
   Caller(Street& street, const wire::Identity& identity, StreamId stream, WriterId writer = {},
-         bool with_credential = true, const wire::CarClocks& clocks = {})
+         bool with_credential = true)
       : street_(street), stream_(stream) {
     const auto secret = wire::PairSecret::agree(identity.exchange_keys(), street.city.sites[0].key).value();
     const Bytes bytes = secret.write_attach(
@@ -25,7 +25,6 @@ class Caller {
         {.car = CarId{identity.credential.id},
          .writer = writer,
          .number = static_cast<uint32_t>(street.entropy.next()),
-         .clocks = clocks,
          .credential = with_credential ? std::optional(identity.credential) : std::nullopt});
     for (const Datagram& answer : transmit(bytes)) {
       channel_.emplace(secret.read_attached(wire::attach_name(bytes), answer.bytes).value());
@@ -54,7 +53,7 @@ class Caller {
   }
 
   uint32_t session = 0;
-  Day day = wire::kNoDay;
+  Day day = kNoDay;
 
  private:
   std::vector<Datagram> transmit(const Bytes& bytes) {
@@ -127,27 +126,18 @@ TEST_F(Member, OnlyARelayCanSpeakForItsSite) {
   }
 }
 
-TEST_F(Member, ACarIsNotServedOnADayFarFromTheOneThatItWasGiven) {
+TEST_F(Member, ACarIsServedAndBilledWhateverDayItNames) {
   Caller car(street, issue(Role::kCar, 9), stream());
   const Day given = car.day;
-  for (const int apart : {-400, -2, -1, 0, 1, 2, 3}) {
+  for (const int apart : {-4000, -30, -1, 0, 2, 4000}) {
     car.day = given + std::chrono::days{apart};
-    EXPECT_EQ(car.is_answered(), std::abs(apart) <= 1) << apart;
-  }
-  EXPECT_EQ(street.core(SiteId{0}).relay().counters()[relay::Counter::kMisdated], 4);
-}
-
-// Bytes under a day that is settled are not billed, and neither are those under one that is years ahead.
-TEST_F(Member, ACarThatMisledARelayKeepsItsDateOnlyWhileItIsAloneThere) {
-  for (const int days_out : {-30, 4000}) {
-    street.start_relay(SiteId{0});
-    const WallTime claimed = street.wall + std::chrono::days{days_out};
-    Caller car(street, issue(Role::kCar, 9), stream(), {}, true, {claimed, claimed});
-    ASSERT_EQ(car.day, day_of(claimed));
-    EXPECT_TRUE(car.is_answered());
-    street.run(4s);
-    ASSERT_EQ(street.car(kSender).relay(), SiteId{0});
-    EXPECT_FALSE(car.is_answered()) << days_out;
+    const auto billed = [&] {
+      return street.core(SiteId{0}).relay().counters()[relay::Counter::kCellularBytes];
+    };
+    const uint64_t before = billed();
+    EXPECT_TRUE(car.is_answered()) << apart;
+    EXPECT_GT(billed() - before,
+              wire::kUplinkWrapBytes + wire::kDownlinkWrapBytes + 2 * car::Policy{}.overhead_bytes);
   }
 }
 

@@ -202,8 +202,8 @@ TEST(Layout, Notice) {
 
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
-  expect_layout(Attach{kCar, kWriter, 300, 6, {WallTime{7s}, WallTime{8s}}}, with(put_attach), parse_attach,
-                hex("0a0b0c0d 1112131415161718 ac02 06 00000007 00000008 00"));
+  expect_layout(Attach{kCar, kWriter, 300, 6}, with(put_attach), parse_attach,
+                hex("0a0b0c0d 1112131415161718 ac02 06 00"));
   const Bytes answer = hex("00000005 00000006 00000007 01 0009 0000 21222324 ff");
   expect_layout(Attached{5, 6, WallTime{7s}, {.unfit = true, .echo = 9, .sent = kSent}}, with(put_attached),
                 parse_attached, answer);

@@ -1,21 +1,24 @@
 #include "car/common/calendar.h"
 
+#include <algorithm>
+
 namespace sidelink::car {
 
-void Calendar::note_relay_time(WallTime time, Instant now) { agreed_.emplace(time, now); }
-
 void Calendar::update(WallTime own, Instant now) {
-  now_ = now;
-  if (!agreed_ && witness_ && clocks_agree(own, witness_->read(now))) agreed_.emplace(own, now);
-  if (!agreed_) return;
-  const WallTime agreed = agreed_->read(now);
-  time_ = clocks_agree(own, agreed) ? own : agreed;
-  error_ = own - *time_;
-}
+  const WallTime witness = witness_ ? witness_->read(now) : WallTime{};
+  const WallTime relay = relay_ ? relay_->read(now) : WallTime{};
+  agreed_.reset();
+  if (clocks_agree(witness, relay)) agreed_ = relay;
+  if (clocks_agree(own, witness) || clocks_agree(own, relay)) agreed_ = own;
+  error_ = agreed_ ? std::optional(own - *agreed_) : std::nullopt;
 
-std::optional<WallTime> Calendar::witness() const {
-  if (error_ == 0s) return time_;
-  return witness_ ? std::optional(witness_->read(now_)) : std::nullopt;
+  if (agreed_) {
+    today_ = day_of(*agreed_);
+  } else if (is_set(own) && day_of(own) == day_of(witness)) {
+    today_ = day_of(own);
+  } else if (relay_) {
+    today_ = day_of(is_set(relay) ? relay : std::max({own, witness, relay}));
+  }
 }
 
 }  // namespace sidelink::car

@@ -1,5 +1,5 @@
-// The date under which a car files its bytes. It follows the time that its relay gave. Until one has, it
-// takes its own clock if another car's agrees, and otherwise has no date.
+// The date that a car puts on its datagrams. It has three clocks to go by: its own, that of the car that it
+// sends to or watches, and its relay's. So no single wrong one decides.
 #pragma once
 
 #include <optional>
@@ -10,23 +10,21 @@ namespace sidelink::car {
 
 class Calendar {
  public:
-  // Another car's own clock, heard on the direct link.
-  void note_witness(WallTime reading, Instant now) { witness_.emplace(reading, now); }
-  void note_relay_time(WallTime time, Instant now);
+  void note_witness(WallTime reading, Instant now) { witness_.emplace(reading, now); }  // the other car's
+  void note_relay_time(WallTime reading, Instant now) { relay_.emplace(reading, now); }
   void update(WallTime own, Instant now);
 
   // These are as of the last update().
-  std::optional<WallTime> time() const { return time_; }
-  std::optional<std::chrono::seconds> error() const { return error_; }  // of its own clock
-  // A second clock for a relay to weigh: one that has confirmed our own, or else the other car's.
-  std::optional<WallTime> witness() const;
+  Day today() const { return today_; }  // kNoDay while the two cars disagree and no relay has answered
+  std::optional<WallTime> agreed() const { return agreed_; }  // the time that two of the clocks agree on
+  std::optional<std::chrono::seconds> error() const { return error_; }  // of its own clock, against that time
 
  private:
   std::optional<RemoteClock> witness_;
-  std::optional<RemoteClock> agreed_;
-  std::optional<WallTime> time_;
+  std::optional<RemoteClock> relay_;
+  Day today_ = kNoDay;
+  std::optional<WallTime> agreed_;
   std::optional<std::chrono::seconds> error_;
-  Instant now_;
 };
 
 }  // namespace sidelink::car

@@ -39,7 +39,7 @@ bool RelayLink::send(const Route& route, wire::Kind kind, wire::UpMessage messag
   const RelaySession* session = sessions_.find(route.site);
   if (!online() || session == nullptr) return false;
   wire::Heartbeat& heartbeat = message.heartbeat;
-  const StreamId stream_on_day = on_day(route.stream, usage_.day_by(session->wall));
+  const StreamId stream_on_day = on_day(route.stream, usage_.today());
   Bytes body;
   ByteWriter out(body);
   wire::put_message(out, stream_on_day, message);

@@ -38,7 +38,7 @@ std::optional<Bytes> RelaySessions::write_attach(SiteId site, StreamId stream, b
   return relay.secret->write_attach(
       stream, usage_.today(), site,
       {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
-       usage_.clocks(), with_credential ? std::optional(identity.credential) : std::nullopt});
+       with_credential ? std::optional(identity.credential) : std::nullopt});
 }
 
 void RelaySessions::send_attach(SiteId site, Bytes datagram, Instant now) {
@@ -59,7 +59,8 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
   if (!channel) return {};
 
   relay.knows_us = true;
-  usage_.count_handshake_answer(parsed, datagram.size(), WriterId{attach->name}, answer->time);
+  usage_.note_relay_time(answer->time);
+  usage_.count_received(parsed, datagram.size(), WriterId{attach->name}, std::nullopt);
   if (sessions_.size() == kRemembered)
     sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
   const auto older = std::ranges::find_if(
@@ -69,7 +70,7 @@ std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::Ce
                                                     attach->number,
                                                     WriterId{attach->name},
                                                     std::move(*channel),
-                                                    {answer->time, arrived},
+
                                                     {},
                                                     arrived});
   Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
@@ -89,8 +90,7 @@ void RelaySessions::send(SiteId site, wire::Kind kind, StreamId stream, ByteView
   const uint32_t counter = session.channel.counter();
   if (kind != wire::Kind::kUpload && kind != wire::Kind::kRelease)
     remember(session.heartbeats, {static_cast<uint16_t>(counter), now});
-  Bytes datagram =
-      wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.day_by(session.wall)});
+  Bytes datagram = wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.today()});
   ByteWriter(datagram).put_bytes(body);
   session.channel.seal(datagram);
   transmit(site, std::move(datagram), send_by);

@@ -17,7 +17,6 @@ struct RelaySession {
   uint32_t attach_number = 0;
   WriterId name{};  // of its handshake
   wire::Channel channel;
-  RemoteClock wall;  // the time that the handshake gave, which dates what we send
   wire::ClockBound clock;
   Instant last_heard;
   wire::CellRoom room = wire::kRoomFull;

@@ -1,18 +1,16 @@
 #include "car/usage/usage_log.h"
 
+#include <set>
+
 namespace sidelink::car {
 namespace {
 
 constexpr size_t kReportsKept = 12;
 constexpr size_t kStreamsKept = 16;
+constexpr wire::ReportNumber kClockCheckEvery = 8;  // reports, and in the first to each site
 
 // Saved totals are kept a while, because a car that rejoins a stream must go on from them, not from zero.
 constexpr size_t kTotalsKept = 128;
-
-// What is counted without a date is placed in time to within this.
-constexpr Duration kUndatedSpan = 2s;
-
-bool is_undated(const EntryKey& key) { return day_of(key.stream) == wire::kNoDay; }
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
@@ -38,37 +36,30 @@ UsageLog::UsageLog(Context& context) : context_(context) {
     if (entry.key.side == Side::kRelay) {
       relay_counts_.restore(entry);
     } else {
-      // What was stored without a date is filed under this run's first day.
-      is_undated(entry.key) ? undated_.push_back({kNever, entry}) : file(entry);
+      add_to(totals_[entry.key], entry);
+      tallies_[run_day(entry.key)] = entry.tally;
     }
   }
-  undated_on_disk_ = undated_being_stored_ = !undated_.empty();
 }
 
 void UsageLog::advance(Instant now) {
   now_ = now;
-  follow_calendar();
+  context_.calendar.update(context_.wall, now);
+  if (today() != kNoDay) date_as(today());
 }
 
-void UsageLog::follow_calendar() {
-  context_.calendar.update(context_.wall, now_);
-  const std::optional<WallTime> time = context_.calendar.time();
-  if (!time) return;
-  if (!std::exchange(today_, day_of(*time))) {
-    for (auto& [from, entry] : undated_) {
-      const auto age = std::chrono::floor<std::chrono::seconds>(std::max(now_ - from, 0us));
-      entry.key.stream = on_day(entry.key.stream, day_of(std::max(*time - age, WallTime{})));
-    }
+void UsageLog::note_relay_time(WallTime time) {
+  context_.calendar.note_relay_time(time, now_);
+  advance(now_);
+}
+
+// What is still queued may yet be taken back, by the day that it names.
+void UsageLog::date_as(Day day) {
+  if (undated_.empty() || (day != kNoDay && !context_.output.cellular.empty())) return;
+  for (auto& [key, entry] : std::exchange(undated_, {})) {
+    entry.key.stream = on_day(key.stream, day);
+    file(entry);
   }
-  // What is still queued may yet be taken back.
-  if (undated_on_disk_ || !context_.output.cellular.empty()) return;
-  for (const Undated& each : std::exchange(undated_, {})) file(each.entry);
-}
-
-// A reading that is carried forward drifts, so our own clock is used while the two agree.
-Day UsageLog::day_by(const RemoteClock& relay) const {
-  const WallTime told = relay.read(now_);
-  return day_of(clocks_agree(context_.wall, told) ? context_.wall : told);
 }
 
 EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
@@ -83,15 +74,14 @@ void UsageLog::file(const LedgerEntry& entry) {
   Totals& totals = totals_[entry.key];
   add_to(totals, entry);
   totals.last_use = ++uses_;
+  Tally& tally = tallies_[run_day(entry.key)];
+  tally = {kOwnTally, tally.up + entry.up, tally.down + entry.down};
 }
 
 void UsageLog::add(const LedgerEntry& entry) {
   context_.counters.add(Counter::kCellularBytes, entry.up + entry.down);
-  if (!is_undated(entry.key)) return file(entry);
-  for (auto each = undated_.rbegin(); each != undated_.rend() && now_ - each->from < kUndatedSpan; ++each) {
-    if (each->entry.key == entry.key) return add_to(each->entry, entry);
-  }
-  undated_.push_back({now_, entry});
+  if (day_of(entry.key.stream) != kNoDay) return file(entry);
+  add_to(undated_.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
 }
 
 void UsageLog::count_sent(const CellularSend& send) {
@@ -106,22 +96,18 @@ void UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datag
                               now_);
 }
 
-void UsageLog::count_handshake_answer(const wire::CellularDatagram& parsed, size_t datagram_bytes,
-                                      WriterId session, WallTime relay_time) {
-  context_.calendar.note_relay_time(relay_time, now_);
-  follow_calendar();
-  count_received(parsed, datagram_bytes, session, std::nullopt);
-}
-
 void UsageLog::take_back(const CellularSend& send) {
   const EntryKey key = key_of(send);
-  const auto lower = [&](uint64_t& up) { up -= std::min<uint64_t>(billed(send.bytes.size()), up); };
-  if (const auto found = totals_.find(key); found != totals_.end()) return lower(found->second.up);
-  // It may have been given a date since it was queued.
-  for (auto each = undated_.rbegin(); each != undated_.rend(); ++each) {
-    if (key_of(on_day(each->entry.key.stream, wire::kNoDay), each->entry.key.site) == key)
-      return lower(each->entry.up);
-  }
+  uint64_t bytes = billed(send.bytes.size());
+  const auto lower = [&](uint64_t& up) {
+    const uint64_t taken = std::min(bytes, up);
+    up -= taken;
+    bytes -= taken;
+    return taken;
+  };
+  if (const auto found = undated_.find(key); found != undated_.end()) lower(found->second.up);
+  if (const auto found = totals_.find(key); found != totals_.end())
+    tallies_.at(run_day(key)).up -= lower(found->second.up);
 }
 
 void UsageLog::count_video(StreamId stream, const Video& video) {
@@ -133,38 +119,71 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
 }
 
 // The driver may yet drop a repair that is still queued, and the ledger never takes a total back.
-uint64_t UsageLog::droppable(const EntryKey& key) const {
-  uint64_t bytes = 0;
+LedgerEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
+  LedgerEntry entry{key, totals.up, totals.down, totals.video, tallies_.at(run_day(key))};
   for (const CellularSend& send : context_.output.cellular) {
-    if (send.send_by != kNever && key == key_of(send)) bytes += billed(send.bytes.size());
+    if (send.send_by == kNever) continue;
+    const EntryKey queued = key_of(send);
+    if (queued == key) entry.up -= std::min<uint64_t>(entry.up, billed(send.bytes.size()));
+    if (run_day(queued) == run_day(key)) entry.tally.up -= billed(send.bytes.size());
   }
-  return bytes;
+  return entry;
 }
 
 // After the first come those that are unacknowledged: the same stream's, and then the oldest days'.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
-  std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
-  for (const auto& [key, totals] : totals_) {
-    if (key != first && sum_of(totals) <= totals.saved) continue;
+  const auto to_report = [&](const LedgerEntry& entry) {
+    const EntryKey& key = entry.key;
     const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-    (key == first ? entries.front() : entries.emplace_back()) = {
-        key.stream, key.site, writer, totals.up - droppable(key), totals.down, totals.video};
+    return wire::ReportEntry{key.stream, key.site,    writer,   entry.up,
+                             entry.down, entry.video, key.side, entry.tally};
+  };
+  std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
+  if (tallies_.contains(run_day(first))) entries.front() = to_report(entry_of(first, {}));
+  for (const auto& [key, totals] : totals_) {
+    if (key == first) entries.front() = to_report(entry_of(key, totals));
+    if (key != first && sum_of(totals) > totals.saved) entries.push_back(to_report(entry_of(key, totals)));
   }
   relay_counts_.add_unsaved(entries, staying_in, now_);
+
+  // The ledger refuses entries without a tally by the day, so a report has them of one day only.
+  std::optional<Day> untallied_day;
+  std::erase_if(entries, [&](const wire::ReportEntry& entry) {
+    if (entry.tally.name != kNoTally) return false;
+    const Day day = day_of(entry.stream);
+    if (!untallied_day && !refused_.contains(day)) untallied_day = day;
+    return day != untallied_day;
+  });
   std::ranges::stable_partition(
       entries, [&](const wire::ReportEntry& entry) { return same_stream(entry.stream, first.stream); });
   entries.resize(std::min(entries.size(), count_max));
+
+  // A report is saved as a whole, so one entry can carry the tally for the rest of its run and day.
+  std::set<std::pair<std::optional<WriterId>, Day>> carried;
+  for (wire::ReportEntry& entry : entries) {
+    if (entry.side == Side::kCar && !carried.emplace(entry.writer, day_of(entry.stream)).second)
+      entry.tally = {entry.tally.name};
+  }
   return entries;
 }
 
 wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t carrier_bytes,
                                    size_t entries_max, std::optional<WriterId> staying_in) const {
   wire::UsageReport report{report_number_, unsaved(key_of(stream_on_day, site), entries_max, staying_in)};
-  const uint64_t up_before = report.entries.front().up + billed(carrier_bytes);
+  const bool new_site = std::ranges::count(reported_to_, std::pair(stream_on_day, site)) == 0;
+  if (const auto agreed = context_.calendar.agreed();
+      agreed && (new_site || report_number_ % kClockCheckEvery == 0))
+    report.clock = {*agreed, std::chrono::abs(context_.wall - *agreed) > kClockWrongBeyond};
+  if (day_of(stream_on_day) == kNoDay) return report;  // its datagram may yet be given a day
+
+  wire::ReportEntry& first = report.entries.front();
+  const uint64_t up_before = first.up + billed(carrier_bytes);
+  const uint64_t other_legs = first.tally.up - first.up;
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
-    report.entries.front().up = up_before + assumed;
+    first.up = up_before + assumed;
+    first.tally.up = first.up + other_legs;
     Bytes bytes;
     ByteWriter out(bytes);
     wire::put_usage_report(out, report, stream_on_day);
@@ -173,7 +192,7 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
 }
 
 void UsageLog::note_reported(const wire::UsageReport& report) {
-  ++report_number_;
+  report_number_ = (report_number_ + 1) % wire::kUntalliedRefused;
   if (report.entries.empty()) return;
   if (reports_.size() == kReportsKept) reports_.pop_front();
   reports_.push_back(report);
@@ -185,9 +204,15 @@ void UsageLog::note_reported(const wire::UsageReport& report) {
 }
 
 void UsageLog::note_saved(wire::ReportNumber number) {
-  const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
+  const auto report =
+      std::ranges::find(reports_, number % wire::kUntalliedRefused, &wire::UsageReport::number);
   if (report == reports_.end()) return;
   for (const wire::ReportEntry& entry : report->entries) {
+    if (number >= wire::kUntalliedRefused && entry.tally.name == kNoTally) {
+      refused_.insert(day_of(entry.stream));
+      context_.counters.add(Counter::kEntriesRefused);
+      continue;
+    }
     const EntryKey key{context_.id(), entry.stream, entry.site, entry.side,
                        entry.writer.value_or(context_.writer)};
     relay_counts_.note_saved(key, entry.down);
@@ -213,25 +238,18 @@ void UsageLog::trim(const std::vector<StreamId>& live) {
 }
 
 std::vector<LedgerEntry> UsageLog::held() const {
-  std::map<EntryKey, LedgerEntry> sums;
-  for (const auto& [from, entry] : undated_)
-    add_to(sums.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
-  for (const auto& [key, totals] : totals_) {
-    if (sum_of(totals) > totals.saved || sums.contains(key))
-      add_to(sums.try_emplace(key, LedgerEntry{key}).first->second,
-             {key, totals.up, totals.down, totals.video});
-  }
   std::vector<LedgerEntry> entries;
-  entries.reserve(sums.size());
-  for (const auto& [key, entry] : sums) entries.push_back(entry);
+  for (const auto& [key, totals] : totals_) {
+    if (sum_of(totals) > totals.saved)
+      entries.push_back({key, totals.up, totals.down, totals.video, tallies_.at(run_day(key))});
+  }
+  for (const auto& [key, entry] : undated_) entries.push_back(entry);
   relay_counts_.add_held(entries);
   return entries;
 }
 
-std::vector<LedgerEntry> UsageLog::to_store(bool last_stored) {
-  if (last_stored) undated_on_disk_ = undated_being_stored_;
-  undated_being_stored_ = !today_ && !undated_.empty();
-  undated_on_disk_ = undated_on_disk_ || undated_being_stored_;
+std::vector<LedgerEntry> UsageLog::to_store() {
+  date_as(context_.output.cellular.empty() ? today() : kNoDay);
   return held();
 }
 

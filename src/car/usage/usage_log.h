@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "car/common/context.h"
 #include "car/usage/relay_counts.h"
@@ -18,9 +19,9 @@ class UsageLog {
   void set_home(SiteId site) { home_ = site; }
   void advance(Instant now);  // before anything else that happens at that time
 
-  // The day to put in an attach, which may be wire::kNoDay, and in a session whose handshake gave that time.
-  Day today() const { return today_.value_or(wire::kNoDay); }
-  Day day_by(const RemoteClock& relay) const;
+  // The day to name in a datagram. It is kNoDay while the date is unknown.
+  Day today() const { return context_.calendar.today(); }
+  void note_relay_time(WallTime time);  // before the datagram that brought it is counted
 
   // A datagram is filed under the day that it names. Sizes are those of UDP payloads. A `session` is given by
   // the name of its handshake, which is the writer of the relay's entries for it.
@@ -31,11 +32,6 @@ class UsageLog {
 
   // It is filed under the site to which that stream last reported.
   void count_video(StreamId stream, const Video& video);
-
-  // An attach carries the car's clocks, and its answer the relay's time.
-  wire::CarClocks clocks() const { return {context_.wall, context_.calendar.witness()}; }
-  void count_handshake_answer(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
-                              WallTime relay_time);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
   // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
@@ -49,7 +45,7 @@ class UsageLog {
   void trim(const std::vector<StreamId>& live);
 
   std::vector<LedgerEntry> held() const;
-  std::vector<LedgerEntry> to_store(bool last_stored);  // see Car::entries_to_store()
+  std::vector<LedgerEntry> to_store();  // the same, once each has a key that will never change
 
  private:
   struct Totals {
@@ -60,32 +56,28 @@ class UsageLog {
     uint64_t last_use = 0;
   };
 
-  // What was counted in a short span while the car had no date.
-  struct Undated {
-    Instant from;
-    LedgerEntry entry;
-  };
+  using RunDay = std::pair<WriterId, Day>;
+  static RunDay run_day(const EntryKey& key) { return {key.writer, day_of(key.stream)}; }
 
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
-  void follow_calendar();
+  void date_as(Day day);
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
   EntryKey key_of(const CellularSend& send) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
-  uint64_t droppable(const EntryKey& key) const;
+  LedgerEntry entry_of(const EntryKey& key, const Totals& totals) const;
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 
   Context& context_;
   Instant now_;
-  std::optional<Day> today_;
   SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
-  std::vector<Undated> undated_;
-  // After a crash, entries that were stored without a date get a new one. They would be billed under both
-  // if they had been reported meanwhile.
-  bool undated_on_disk_ = false;
-  bool undated_being_stored_ = false;
+  std::map<RunDay, Tally> tallies_;
+  // What was counted before the date was known. It waits for one until it has to be stored, and no longer,
+  // since a stored entry may come back from an old copy of the disk at any time.
+  std::map<EntryKey, LedgerEntry> undated_;
+  std::set<Day> refused_;  // their entries without a tally are held, but not reported again in this run
   RelayCounts relay_counts_;
   std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first

@@ -3,7 +3,8 @@
 namespace sidelink {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EntryKey, car, stream, site, side, writer)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerEntry, key, up, down)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, name, up, down)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerEntry, key, up, down, tally)
 
 namespace lab::run {
 

@@ -99,7 +99,7 @@ void EmulatedCar::run_camera() {
 }
 
 void EmulatedCar::store_entries(RunTime now) {
-  context_.options.held_entries = process_->entries_to_store(true);
+  context_.options.held_entries = process_->entries_to_store();
   if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
   store_wake_ = now + kStoreEvery;
 }

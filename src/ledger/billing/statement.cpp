@@ -26,7 +26,8 @@ std::vector<Field> names_of(const BillLine& line, const Grouping& by) {
   if (by.day) fields.emplace_back("day", absl::FormatCivilTime(to_civil(line.day)));
   // With a prefix, so that no spreadsheet takes it for a number and rounds it.
   if (by.stream) fields.emplace_back("stream", fmt::format("s{:016x}", raw(line.stream)));
-  if (by.site) fields.emplace_back("site", uint64_t{raw(line.site)});
+  if (by.site && line.site == kNoSite) fields.emplace_back("site", std::monostate{});
+  if (by.site && line.site != kNoSite) fields.emplace_back("site", uint64_t{raw(line.site)});
   return fields;
 }
 

@@ -156,22 +156,22 @@ Instant Outbox::next_wakeup() const {
   return idle ? kNever : last_round_ + kRoundInterval;
 }
 
-void Outbox::note_saved(const Row& row) {
+void Outbox::stop_waiting(const Row& row, bool saved) {
   const auto found = waiting_.find(row.key);
   if (found == waiting_.end() || found->second.row != row) return;
-  if (found->second.on_disk) to_forget_.push_back(row);
+  if (saved && found->second.on_disk) to_forget_.push_back(row);
   waiting_.erase(found);
   --shards_[row.key.shard()].waiting;
 }
 
-std::vector<Ticket> Outbox::take_saved() {
+std::vector<Ticket> Outbox::finish(const std::vector<Ticket>& tickets, bool saved) {
   std::vector<Ticket> reports;
-  for (const Ticket ticket : replica_.take_saved()) {
+  for (const Ticket ticket : tickets) {
     if (ticket - ticket_first_ >= in_flight_.size()) continue;
-    InFlight& saved = in_flight_[ticket - ticket_first_];
-    saved.sent = kLongAgo;
-    shards_[saved.row.key.shard()].unanswered_since = kNever;
-    saved.report != 0 ? reports.push_back(saved.report) : note_saved(saved.row);
+    InFlight& answered = in_flight_[ticket - ticket_first_];
+    answered.sent = kLongAgo;
+    shards_[answered.row.key.shard()].unanswered_since = kNever;
+    answered.report != 0 ? reports.push_back(answered.report) : stop_waiting(answered.row, saved);
   }
   return reports;
 }

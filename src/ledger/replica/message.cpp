@@ -3,15 +3,17 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 
-void put(ByteWriter& out, const ShardSet& shards) {
-  const ShardSet mask(UINT64_MAX);
-  for (size_t at = 0; at < kShards; at += 64) out.put(uint64_t{(shards >> at & mask).to_ullong()});
+template <size_t Size>
+void put(ByteWriter& out, const std::bitset<Size>& bits) {
+  const std::bitset<Size> mask(UINT64_MAX);
+  for (size_t at = 0; at < Size; at += 64) out.put(uint64_t{(bits >> at & mask).to_ullong()});
 }
 
-void get(ByteReader& in, ShardSet& shards) {
-  for (size_t at = 0; at < kShards; at += 64) shards |= ShardSet(in.get<uint64_t>()) << at;
+template <size_t Size>
+void get(ByteReader& in, std::bitset<Size>& bits) {
+  for (size_t at = 0; at < Size; at += 64) bits |= std::bitset<Size>(in.get<uint64_t>()) << at;
 }
 
 void put(ByteWriter& out, const WriteId& id) {
@@ -59,17 +61,21 @@ void put(ByteWriter& out, const Write& write) {
 void get(ByteReader& in, Write& write) {
   get(in, write.id);
   write.rows = get_rows(in);
+  if (write.rows.size() > kWriteRowsMax) in.reject();
 }
 
 void put(ByteWriter& out, const Vote& vote) {
   put(out, vote.id);
   put(out, vote.shards);
+  out.put(static_cast<uint8_t>(vote.refused.any()));
+  if (vote.refused.any()) put(out, vote.refused);
   put(out, vote.lives);
 }
 
 void get(ByteReader& in, Vote& vote) {
   get(in, vote.id);
   get(in, vote.shards);
+  if (in.get<uint8_t>() != 0) get(in, vote.refused);
   while (in.remaining() > 0) vote.lives.push_back(get_life(in));
 }
 
@@ -93,6 +99,7 @@ void put(ByteWriter& out, const ListReply& reply) {
   out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
                                (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4));
   out.put(reply.former);
+  if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
   put_rows(out, reply.page.rows);
   RowKey before;
@@ -112,6 +119,7 @@ void get(ByteReader& in, ListReply& reply) {
   reply.moving = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
   reply.former = in.get<SiteId>();
+  if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
   for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_life(in));
   if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
   for (RowKey key; in.remaining() > 0;) {
@@ -158,8 +166,9 @@ std::optional<Message> decode(ByteView bytes) {
 }
 
 size_t page_limit(Level level) {
-  constexpr size_t kRowBytesUsual = 16;
-  const size_t bytes = kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes : 0);
+  constexpr size_t kRowBytesUsual = 20;
+  const size_t bytes =
+      kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) : 0);
   return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
 }
 

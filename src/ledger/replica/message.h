@@ -25,19 +25,22 @@ struct WriteId {
   uint16_t part = 0;
 };
 
+inline constexpr size_t kWriteRowsMax = 128;
+
 struct Write {
   WriteId id;
   std::vector<Row> rows;
 };
 
 inline constexpr size_t kLifeBytes = sizeof(SiteId) + sizeof(Incarnation);
-inline constexpr size_t kLivesMax = (kPayloadBytesMax - kShards / 8) / kLifeBytes;
+inline constexpr size_t kLivesMax = (kPayloadBytesMax - 1 - (kShards + kWriteRowsMax) / 8) / kLifeBytes;
 
 // The write is synced here.
 struct Vote {
   WriteId id;
-  ShardSet shards;                     // those of the write for which the voter has caught up
-  std::vector<SiteIncarnation> lives;  // the newest incarnations that it knows of those shards' other homes
+  ShardSet shards;                       // those of the write for which the voter has caught up
+  std::vector<SiteIncarnation> lives;    // the newest incarnations that it knows of those shards' other homes
+  std::bitset<kWriteRowsMax> refused{};  // the rows for which it is no vote, since they may be repeats
 };
 
 struct ListRequest {

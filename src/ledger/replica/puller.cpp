@@ -16,6 +16,15 @@ constexpr Duration kRetryFirst = 100ms;  // doubles with each try
 constexpr int kTriesMax = 5;
 constexpr size_t kOwnSummariesMax = 1024;
 
+// Background repair must not bring back what closing has dropped. But once the other home has swept the same
+// days, the entries that it still has in them may be late ones that no other home holds.
+bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
+  if (!ours.closed) return false;
+  if (day.section() == Section::kDetails) return ours.closed->state(day.day()).details_dropped;
+  return day.section() == Section::kEntries && ours.closed->closed(day.day()) &&
+         theirs.days_swept != ours.closed->closed_count();
+}
+
 }  // namespace
 
 void Puller::start(Shard shard, SiteId source) {
@@ -110,9 +119,7 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
     } else {
       const Listing own{{step.range.first, branch(last, step.level).last}, step.level, kOwnSummariesMax};
       run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = own},
-              [this, step, theirs = std::move(page.summaries)](const Page& ours) {
-                descend(step, theirs, ours);
-              });
+              [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });
     }
   }
   finish_one(step.pull);
@@ -130,17 +137,17 @@ void Puller::run_job(uint64_t pull, StoreJob job, std::function<void(const Page&
   });
 }
 
-void Puller::descend(const Step& step, std::span<const Summary> theirs, const Page& ours) {
+void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
   std::vector<Step> steps;
   bool fetching = false;  // the last step fetches rows, up to the branch before this one
   auto own = ours.summaries.begin();
-  for (const Summary& summary : theirs) {
+  for (const Summary& summary : theirs.summaries) {
     while (own != ours.summaries.end() && own->key < summary.key) ++own;
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
-    // Background repair must not bring back what the closing of a day has just dropped here.
-    if (context_.caught_up[summary.key.shard()] && ours.closed && ours.closed->being_dropped(summary.key))
+    if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
+        dropped_here(summary.key, ours, theirs))
       continue;
     const KeyRange range = branch(summary.key, step.level);
     const Level level = present ? below(step.level) : Level::kEntry;

@@ -59,7 +59,7 @@ class Puller {
   void send(uint64_t id, Request& request);
   void check_requests();
   void run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next);
-  void descend(const Step& step, std::span<const Summary> theirs, const Page& ours);
+  void descend(const Step& step, const Page& theirs, const Page& ours);
   void finish_one(uint64_t pull);
   void abandon(uint64_t pull);
 

@@ -107,7 +107,8 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
   std::map<Day, size_t> shards_archived;
   const Result<> read = for_each_shard({}, kThreads, [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
-      const Filter open{.day_last = last, .closed = known.statements({}, last)};
+      const Filter open{
+          .day_first = kFirstPlausibleDay, .day_last = last, .closed = known.statements({}, last)};
       return list_car_days(layout, {layout.fingerprint(), shard, open}, ask)
           .map([&](const std::vector<RowKey>& keys) {
             const std::scoped_lock lock(mutex);
@@ -121,7 +122,8 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
   });
   if (!read) return fail(read.error());
   if (!used.empty()) {
-    for (Day day = std::max(*used.begin(), last - kEmptyDaysMax); day <= last; day += kOneDay)
+    for (Day day = std::max({*used.begin(), last - kEmptyDaysMax, kFirstPlausibleDay}); day <= last;
+         day += kOneDay)
       used.insert(day);
   }
   std::vector<Day> days;

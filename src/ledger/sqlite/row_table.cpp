@@ -26,8 +26,7 @@ RowTable::RowTable(const Database& database, Holds holds, int version)
       name_(holds == Holds::kEntries ? "entries" : "closed"),
       insert_(database, "INSERT OR IGNORE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       update_(database, "REPLACE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
-      delete_(database, "DELETE FROM " + name_ +
-                            " WHERE key = ? AND up = ? AND down = ? AND checksum = ? AND extra IS ?"),
+      delete_(database, "DELETE FROM " + name_ + " WHERE key = ? AND up = ? AND down = ? AND checksum = ?"),
       select_(database,
               fmt::format("SELECT key, up, down, checksum, {} FROM {} WHERE key BETWEEN ? AND ? ORDER BY key",
                           version == 1 ? "NULL" : "extra", name_)),
@@ -142,7 +141,11 @@ void RowTable::merge(std::span<const Row> rows) {
 }
 
 void RowTable::erase(std::span<const Row> rows) {
-  change_each(rows, true, [&](const Row& row) { return write(delete_, row) ? digest(row) : 0; });
+  change_each(rows, true, [&](const Row& row) {
+    RowKey key;
+    const uint64_t sum = digest(row);
+    return delete_.run(stored_key(row.key, Level::kEntry, key), row.up, row.down, checksum(sum)) ? sum : 0;
+  });
 }
 
 }  // namespace sidelink::ledger

@@ -49,6 +49,10 @@ void migrate_from_version_1(Database& database) {
   database.execute(kAdditions);
   database.execute("DELETE FROM log");
   if (!batch.empty()) Statement(database, "INSERT INTO log VALUES (1, ?, ?)").run(batch, checksum(batch));
+}
+
+void migrate(Database& database, int64_t version) {
+  if (version == 1) migrate_from_version_1(database);
   database.execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
 }
 
@@ -63,7 +67,7 @@ int open_schema(Database& database, Database::Access access) {
       Transaction transaction(database);
       database.execute(kVersion1);
       database.execute(fmt::format("PRAGMA application_id = {}", kApplicationId).c_str());
-      migrate_from_version_1(database);
+      migrate(database, 1);
       transaction.commit();
     }
   }
@@ -76,7 +80,7 @@ int open_schema(Database& database, Database::Access access) {
   }
   if (!writing || version == kFileVersion) return static_cast<int>(version);
   Transaction transaction(database);
-  migrate_from_version_1(database);
+  migrate(database, version);
   transaction.commit();
   return kFileVersion;
 }

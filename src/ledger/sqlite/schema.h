@@ -8,7 +8,8 @@
 //   outbox       the relay's own entries, while no majority of their homes has them
 //   membership   the city's sites
 //
-// Version 2 only added to version 1, so one short transaction migrates a file of any size.
+// Version 2 only added tables to version 1, and version 3 only new kinds of rows. So one short transaction
+// migrates a file of any size, and rows of older versions stay as they are.
 #pragma once
 
 #include "ledger/row.h"
@@ -16,7 +17,7 @@
 
 namespace sidelink::ledger {
 
-inline constexpr int kFileVersion = 2;
+inline constexpr int kFileVersion = 3;
 
 // Gives the file's version. For writing, it first makes the tables or migrates them.
 int open_schema(Database& database, Database::Access access);

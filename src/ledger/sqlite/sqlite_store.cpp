@@ -63,7 +63,7 @@ class SqliteStore final : public Store {
   Result<> read(const std::function<void(LedgerFile&, bool again)>& work) const;
   std::unique_ptr<LedgerFile> take_reader() const;
   void run();
-  void note_too_late(const std::vector<Row>& entries);
+  void note_refused(const StoreJob& job, const StoreOutcome& outcome);
   void attempt(const std::function<void(Writer&)>& work);
   void read_without_room();
   void give_up_file(const char* cause);
@@ -197,12 +197,10 @@ void SqliteStore::run() {
     attempt([&](Writer& writer) { outcomes = writer.perform(jobs); });
     if (!outcomes.empty() && outcomes.front().ok) failure_.clear();
     if (last) break;
+    for (size_t i = 0; i < jobs.size(); ++i) note_refused(jobs[i], outcomes[i]);
     deliver(std::move(outcomes));
     for (std::packaged_task<void()>& save : saves) save();
-    attempt([this](Writer& writer) {
-      writer.maintain();
-      note_too_late(writer.take_too_late());
-    });
+    attempt([](Writer& writer) { writer.maintain(); });
     if (!jobs.empty() &&
         std::ranges::all_of(jobs, [](const StoreJob& job) { return job.kind == StoreJob::Kind::kSave; }))
       std::this_thread::sleep_until(began + kSaveSpacing);
@@ -237,16 +235,17 @@ void SqliteStore::attempt(const std::function<void(Writer&)>& work) {
   }
 }
 
-void SqliteStore::note_too_late(const std::vector<Row>& entries) {
-  if (entries.empty()) return;
-  entries_too_late_ += entries.size();
+void SqliteStore::note_refused(const StoreJob& job, const StoreOutcome& outcome) {
+  if (outcome.refused.empty()) return;
+  entries_too_late_ += outcome.refused.size();
   uint64_t bytes = 0;
-  for (const Row& row : entries) bytes += row.up + row.down;
-  const RowKey& first = entries.front().key;
+  for (const size_t place : outcome.refused) bytes += job.rows[place].up + job.rows[place].down;
+  const RowKey& first = job.rows[outcome.refused.front()].key;
   spdlog::warn(
-      "{} ledger entries of {} bytes came after their days' details were dropped, and are not billed; they "
-      "may be repeats. The first is for car {} on {}",
-      entries.size(), bytes, raw(to_entry_key(first).car), to_string(first.day()));
+      "refused {} ledger entries of {} bytes, which are neither acknowledged nor billed: release 0.2.0 "
+      "dropped "
+      "their days' details, so they may be repeats. The first is for car {} on {}",
+      outcome.refused.size(), bytes, raw(to_entry_key(first).car), to_string(first.day()));
 }
 
 void SqliteStore::give_up_file(const char* cause) {

@@ -61,10 +61,11 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   std::vector<StoreOutcome> outcomes;
   const Transaction snapshot(file_.database());
   for (const StoreJob& job : jobs) {
-    Page& page = outcomes.emplace_back(StoreOutcome{true}).page;
+    StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
+    if (job.kind == StoreJob::Kind::kSave) outcome.refused = sweeper_.refused(job.rows);
     if (job.kind != StoreJob::Kind::kList) continue;
-    page = file_.list(job.listing);
-    page.closed = sweeper_.closed_days(job.listing.range.first.shard());
+    outcome.page = file_.list(job.listing);
+    sweeper_.describe(job.listing.range.first.shard(), outcome.page);
   }
   return outcomes;
 }

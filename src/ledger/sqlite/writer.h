@@ -27,7 +27,6 @@ class Writer {
   void maintain();
   void forget_pages() { file_.database().forget_pages(); }
   bool sweeping() const { return sweeper_.has_work(); }
-  std::vector<Row> take_too_late() { return sweeper_.take_too_late(); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -36,7 +36,7 @@ class CarProcess {
 
   // For telling the core anything else, with now() as the time. The loop then acts on the outcome.
   car::Car& change();
-  std::vector<LedgerEntry> entries_to_store(bool last_stored) { return core_.entries_to_store(last_stored); }
+  std::vector<LedgerEntry> entries_to_store() { return core_.entries_to_store(); }
   Instant now();
 
   ReferenceState references(Instant capture);  // for the frame about to be encoded

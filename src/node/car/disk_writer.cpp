@@ -32,7 +32,7 @@ Instant DiskWriter::cycle() {
 }
 
 void DiskWriter::write() {
-  CarState state{.entries = car_.entries_to_store(stored_.exchange(false))};
+  CarState state{.entries = car_.entries_to_store()};
   for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
        ++version)
     state.revocations.push_back(std::move(*record));
@@ -48,10 +48,7 @@ void DiskWriter::write() {
 
   busy_ = true;
   disk_.loop().post([this, state = std::move(state), traces = std::move(traces)] {
-    const Result<> outcome = file_.save(state).and_then([&] {
-      stored_ = true;
-      return append_to_files(traces);
-    });
+    const Result<> outcome = file_.save(state).and_then([&] { return append_to_files(traces); });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;

@@ -32,7 +32,6 @@ class DiskWriter {
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
   std::atomic<bool> busy_ = false;
-  std::atomic<bool> stored_ = false;  // the last state that was handed over
   std::atomic<bool> failing_ = false;
   std::atomic<uint64_t> failures_ = 0;
   LoopThread disk_;

@@ -20,7 +20,7 @@ std::string encode(const CarState& state) {
   ByteWriter out(body);
   out.put(kFormat);
   out.put_varint(state.entries.size());
-  for (const auto& [key, up, down, video] : state.entries) {
+  for (const auto& [key, up, down, video, tally] : state.entries) {
     out.put(key.car);
     out.put(key.stream);
     out.put(key.site);
@@ -29,6 +29,7 @@ std::string encode(const CarState& state) {
     out.put_varint(up);
     out.put_varint(down);
     put_video(out, video);
+    for (const uint64_t part : {uint64_t{tally.name}, tally.up, tally.down}) out.put_varint(part);
   }
   for (const Bytes& record : state.revocations) {
     out.put_varint(record.size());
@@ -47,7 +48,10 @@ CarState decode(ByteReader& in, uint8_t format) {
           format == kFormatWithoutVideo ? Side::kCar : in.get<Side>(), in.get<WriterId>()},
          in.get_varint(),
          in.get_varint()});
-    if (format > kFormatWithFourCounts) state.entries.back().video = get_video(in);
+    if (format > kFormatWithFourCounts) {
+      state.entries.back().video = get_video(in);
+      state.entries.back().tally = {static_cast<uint32_t>(in.get_varint()), in.get_varint(), in.get_varint()};
+    }
     if (format == kFormatWithFourCounts)
       state.entries.back().video = {in.get_varint(), in.get_varint(), in.get_varint(), in.get_varint()};
   }

@@ -50,7 +50,7 @@ void ClockMonitor::look_at_cars(uint64_t sessions, CarId last, Instant now) {
   if (sessions == sessions_ || now - car_logged_ < kLogGap) return;
   sessions_ = sessions;
   car_logged_ = now;
-  spdlog::warn("car {} has a wrong clock; its bytes are dated by other clocks", raw(last));
+  spdlog::warn("car {} has a wrong clock; it dates its bytes by other clocks", raw(last));
 }
 
 void ClockMonitor::add_metrics(Metrics& out) const {

@@ -1,0 +1,130 @@
+// What is acknowledged is billed once, however late it comes and whatever date it bears.
+#include "ledger/closing_city.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kDay1970 = -21'000;
+constexpr int kUndated = 0xffff - 21'000;
+
+EntryKey leg(int on, Side side, uint64_t stream, size_t at = 0, uint64_t writer = 1) {
+  return {kCar, make_stream_id(day(on), stream << 16), site(at), side, WriterId{writer}};
+}
+
+struct Late : Closing {
+  Traffic billed() { return sum_of(read_bill(layout_, {.car = kCar}, kBySite, city_.ask()).value()).billed; }
+
+  // Neither a close nor a repeat may change what is billed.
+  void expect_billed_once(const Traffic& expected, const std::vector<LedgerEntry>& entries, int next_open) {
+    for (int round = 0; round < 3; ++round) {
+      save(entries);
+      EXPECT_EQ(billed(), expected);
+      close(next_open + 10 * round, next_open + 10 * round + 9);
+      EXPECT_EQ(billed(), expected);
+      EXPECT_EQ(rows_held(Section::kEntries, (day_of(entries.front().key.stream) - day(0)).count()), 0);
+    }
+  }
+
+  Writers writers;
+};
+
+TEST_F(Late, DetailsGoOnlyOnceTheyAreArchivedAndAWeekIsClosed) {
+  save({count(0, Side::kCar, 10, 0)});
+  close(0, 6);
+  close(7, 7, false);
+  EXPECT_EQ(lines(0, 0, {}).value().size(), 1);
+  close(7, 7);
+  EXPECT_EQ(rows_held(Section::kDetails, 0), 0);
+  EXPECT_THAT(lines(0, 0, {}).error().message, HasSubstr("2027-07-01 is rolled up"));
+}
+
+TEST_F(Late, ABacklogIsBilledThoughItsCarHasReportedOnLaterDays) {
+  std::vector<LedgerEntry> backlog;
+  save({writers.add(leg(0, Side::kCar, 1), 500, 0), writers.add(leg(0, Side::kRelay, 1), 700, 90)});
+  for (uint64_t stream = 1; stream <= 40; ++stream)
+    backlog.push_back(writers.add(leg(0, Side::kCar, stream, stream % 3), 2000, 0));
+  save({count(1, Side::kCar, 1, 0), count(2, Side::kCar, 2, 0)});
+  close(0, 30);
+  ASSERT_EQ(rows_held(Section::kDetails, 0), 0);
+  save(backlog);
+  const std::vector<BillLine> due = lines(31, 31, {}).value();
+  ASSERT_EQ(due.size(), 1);
+  EXPECT_EQ(std::tuple(due[0].site, due[0].adjustment, due[0].by_cars.up),
+            std::tuple(kNoSite, 79'800, 80'000));
+  expect_billed_once({80'503, 90}, backlog, 31);
+}
+
+TEST_F(Late, ARelayThatIsBackAfterAMonthAddsOnlyWhatItsCarDidNotCount) {
+  LedgerEntry cars_copy = count(0, Side::kRelay, 0, 850);
+  cars_copy.tally = {kOwnTally};
+  save({count(0, Side::kCar, 1000, 800), cars_copy});
+  close(0, 30);
+  expect_billed_once({1000, 900}, {count(0, Side::kRelay, 990, 900)}, 31);
+}
+
+TEST_F(Late, AnEntryThatALaterOneOvertookIsNoRepeat) {
+  const LedgerEntry overtaken = writers.add(leg(0, Side::kRelay, 1), 0, 30);
+  save({writers.add(leg(0, Side::kRelay, 2), 0, 170)});
+  close(0, 3);
+  EXPECT_EQ(billed().down, 170);
+  close(4, 30);
+  expect_billed_once({0, 200}, {overtaken}, 31);
+}
+
+TEST_F(Late, OldCopiesOfEntriesAddNothing) {
+  const std::vector old{writers.add(leg(0, Side::kCar, 1), 10, 1),
+                        writers.add(leg(0, Side::kRelay, 1), 9, 2)};
+  save({writers.add(leg(0, Side::kCar, 1), 10, 1), writers.add(leg(0, Side::kRelay, 1), 9, 2)});
+  close(0, 30);
+  expect_billed_once({20, 4}, old, 31);
+}
+
+TEST_F(Late, ADriveThatAWrongClockPutInAnOldDayIsBilledWithItsFrames) {
+  save({count(0, Side::kCar, 100, 0)});
+  close(0, 30);
+  const std::vector drive{writers.add(leg(0, Side::kCar, 5, 0, 5), 300, 40, 60),
+                          writers.add(leg(0, Side::kRelay, 5, 0, 5), 290, 50)};
+  expect_billed_once({400, 50}, drive, 31);
+  EXPECT_EQ(total(31, 31).video.due, 60);
+}
+
+TEST_F(Late, EntriesOfAnOlderReleaseKeepTheirDetails) {
+  LedgerEntry older = count(0, Side::kCar, 100, 0, 2);
+  older.tally = {};
+  save({older, count(0, Side::kCar, 10, 0)});
+  close(0, 30);
+  older.up = 150;
+  expect_billed_once({170, 0}, {older, count(0, Side::kCar, 20, 0)}, 31);
+}
+
+TEST_F(Late, BytesWithAnAbsurdDateAreBilledInTheNextOpenDay) {
+  const std::vector absurd{count(kDay1970, Side::kCar, 100, 0), count(kUndated, Side::kCar, 20, 0)};
+  save(absurd);
+  EXPECT_EQ(billed().up, 120);
+  save({count(3, Side::kCar, 3, 0)});
+  EXPECT_EQ(total(3, 3).billed.up, 123);
+  EXPECT_FALSE(close_days(layout_, kShard, std::array{day(kDay1970)}, city_.entropy, city_.ask()));
+  close(3, 4);
+  EXPECT_EQ(total(3, 3).billed.up, 123);
+  save({count(kUndated, Side::kCar, 25, 0)});
+  EXPECT_EQ(total(5, 5).adjustment, 5);
+  expect_billed_once({128, 0}, absurd, 5);
+}
+
+TEST_F(Late, AnEntryThatOnlyAReturningDiskHoldsReachesTheOtherHomes) {
+  save({count(0, Side::kCar, 10, 0)});
+  const SiteId away = layout_.homes(kShard)[(kShard + 4) % 5];  // the last that a query would ask
+  city_.stop(away);
+  const Row only_there = to_row(count(0, Side::kCar, 500, 0, 2));
+  city_.nodes[away].disk.totals[only_there.key] = city_.submitted[only_there.key] = only_there;
+  close(0, 30);
+  ASSERT_TRUE(city_.start(away));
+  city_.run_for(120s);
+  city_.stop(away);
+  EXPECT_EQ(total(31, 31).adjustment, 500);
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
