@@ -14,6 +14,10 @@ constexpr std::string_view kGroup = "[ff02::5344]:7401";
 void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.interface = table.text("interface", "");
   config.radio_mbps = table.number("rate_mbps", config.radio_mbps, 1, 1000);
+  car::ChannelSettings& channel = config.policy.channel;
+  channel.rate_mbps = config.radio_mbps;
+  channel.share = table.number("channel_percent", channel.share * 100, 5, 100) / 100;
+  channel.turns = table.boolean("turns", channel.turns);
   config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
   config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
   config.policy.resend_airtime_share =
