@@ -85,6 +85,17 @@ def street_figures(name: str) -> list[Figure]:
     ]
 
 
+def real_car_figures() -> list[Figure]:
+    street = scenario("real-street")
+    return [
+        share(f"`real-street`, {receivers}, {size}, {name}", street.with_options("--adaptive", adaptive),
+              f"groups.{group}.{key}")
+        for name, key in (("missed", "frames.missed_share"), ("cellular bytes", "cellular.share"))
+        for size, adaptive in (("fixed size", "off"), ("adaptive", "on"))
+        for group, receivers in enumerate(("one receiver", "three receivers"))
+    ]
+
+
 def hard_figures() -> list[Figure]:
     reorder, slow, handoff = scenario("reorder"), scenario("slow-cellular"), scenario("handoff")
     in_order = reorder.edited(r"reorder_share = [\d.]+", "reorder_share = 0")
@@ -175,7 +186,9 @@ def row(figure: Figure, seeds: list[int], summary: Callable[[Variant, int], Any]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("tables", nargs="*", default=["streets", "hard"], help="streets, hard or resend")
+    parser.add_argument(
+        "tables", nargs="*", default=["streets", "hard"], help="streets, real, hard or resend"
+    )
     parser.add_argument("--engine", choices=["sim", "run"], default="sim")
     parser.add_argument("--seeds", type=int, nargs="+", default=[7001, 7002, 7003, 7004])
     parser.add_argument("--duration", type=float, help="seconds, in place of each scenario's own")
@@ -194,6 +207,7 @@ def main() -> int:
     resend_on = [scenario("street"), scenario("flood"), *(Variant(path.resolve()) for path in arguments.also)]
     tables = {
         "streets": street_figures("street-single") + street_figures("street"),
+        "real": real_car_figures(),
         "hard": hard_figures(),
         "resend": [
             figure

@@ -9,7 +9,7 @@
 #include "lab/scenario/plan.h"
 #include "lab/scenario/wall_clocks.h"
 #include "lab/world/interfaces.h"
-#include "media/picture/picture.h"
+#include "media/display/overlay.h"
 
 namespace sidelink::lab {
 
@@ -40,7 +40,7 @@ struct CarContext {
   void publish(CarId sender, FrameNumber number, media::Picture& picture, const Coverage& coverage,
                bool repaired) const {
     if (!options.on_picture) return;
-    (void)coverage;
+    media::draw_overlay(picture, {coverage});
     options.on_picture(plan.id, sender, number, picture, repaired);
   }
   Instant clock_now() const { return plan.clock.read(host.now()); }
