@@ -71,6 +71,49 @@ struct Car::Parts {
     sender.reset();
   }
 
+  Sender& open_stream() {
+    if (!sender) sender.emplace(context, link, *source);
+    return *sender;
+  }
+
+  // A stream that has had to give up its place on the channel ends, and the next one waits.
+  void note_picture(Instant capture, Instant now) {
+    context.channel.note_picture(capture, now);
+    if (sender && sender->begun() && context.channel.standing() == wire::Standing::kWaiting) end_stream(now);
+  }
+
+  void send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
+    if (index == 0) note_picture(piece.capture, now);
+    if (index == 0 && sender && !(sender->continues(piece.capture) && sender->follows(piece.number)))
+      end_stream(now);
+    usage.advance(now);
+    open_stream().send_piece(piece, index, now);
+    count_stream_bytes();
+  }
+
+  // Those that have waited for their turn.
+  void send_held_pieces(Instant now, bool at_once = false) {
+    while (const std::optional<SharedChannel::Piece> held = context.channel.take_piece(now, at_once))
+      through_channel(now, [&] { send_piece(held->frame, held->index, now); });
+  }
+
+  // Whatever the work sends on the direct link waits for its moment on the channel.
+  template <typename Work>
+  void through_channel(Instant now, Work work) {
+    const size_t before = context.output.direct.size();
+    work();
+    context.channel.pass(context.output.direct, before, now);
+  }
+
+  void on_offer(ByteView datagram, Instant arrived) {
+    absl::InlinedVector<CarId, kWatchesMax> watched;
+    for (const Watch& watch : watches) watched.push_back(watch.sender());
+    const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched);
+    if (Watch* watch = car ? find_watch(*car) : nullptr) watch->note_offer();
+  }
+
+  void on_direct(ByteView datagram, Instant arrived, Instant now);
+
   void enforce_trust(Instant now) {
     if (trust_version_enforced == context.trust.revocation_version()) return;
     trust_version_enforced = context.trust.revocation_version();
@@ -112,15 +155,20 @@ void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
 void Car::set_modem_up(bool up, Instant /*now*/) { parts_->link.set_modem_up(up); }
 
 void Car::note_clock_broken(Instant now) {
+  parts_->context.channel.drop_pieces();
   parts_->end_stream(now);
   for (Watch& watch : parts_->watches) watch.start_over(now);
   parts_->context.output.frames.clear();
   parts_->context.output.pieces.clear();
 }
 
-void Car::start_streaming(const SourceInfo& source) { parts_->source = source; }
+void Car::start_streaming(const SourceInfo& source) {
+  parts_->source = source;
+  parts_->context.channel.set_source(source.nominal_bytes_per_s, parts_->context.policy().adaptive);
+}
 
 void Car::stop_streaming(Instant now) {
+  parts_->send_held_pieces(now, true);
   parts_->source.reset();
   if (!parts_->sender) return;
   parts_->sender->stop();
@@ -130,6 +178,7 @@ void Car::stop_streaming(Instant now) {
 void Car::set_radio_queue(size_t bytes) { parts_->context.radio_queue_bytes = bytes; }
 
 ReferenceState Car::references(Instant capture) const {
+  if (parts_->context.channel.in_late_turn(capture)) parts_->context.radio_queue_bytes = 0;
   std::optional<Sender>& sender = parts_->sender;
   return sender && sender->continues(capture) ? sender->references(capture) : ReferenceState{};
 }
@@ -138,13 +187,9 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   const Result<uint8_t> index = parts_->piece_order.admit(frame, parts_->source.has_value(), now);
   if (!index) return fail(index.error());
 
-  std::optional<Sender>& sender = parts_->sender;
-  if (*index == 0 && sender && !(sender->continues(frame.capture) && sender->follows(frame.number)))
-    parts_->end_stream(now);
-  if (!sender) sender.emplace(parts_->context, parts_->link, *parts_->source);
-  parts_->usage.advance(now);
-  sender->send_piece(frame, *index, now);
-  parts_->count_stream_bytes();
+  Parts& parts = *parts_;
+  if (parts.sender && parts.sender->begun() && parts.context.channel.hold(frame, *index, now)) return {};
+  parts.through_channel(now, [&] { parts.send_piece(frame, *index, now); });
   return {};
 }
 
@@ -152,8 +197,9 @@ bool Car::watched() const { return parts_->sender && (parts_->sender->begun() ||
 
 void Car::skip_frame(Instant now) {
   if (!parts_->source) return;
-  if (!parts_->sender) parts_->sender.emplace(parts_->context, parts_->link, *parts_->source);
-  parts_->sender->skip_frame(now);
+  parts_->send_held_pieces(now, true);
+  parts_->note_picture(now, now);
+  parts_->through_channel(now, [&] { parts_->open_stream().skip_frame(now); });
 }
 
 Result<> Car::watch(CarId sender, Instant /*now*/) {
@@ -184,38 +230,38 @@ void Car::note_decode_failed(CarId sender) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->note_decode_failed();
 }
 
-void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
-  Parts& parts = *parts_;
-  parts.usage.advance(now);
+void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
+  usage.advance(now);
   const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
   if (!parsed)
-    return parts.context.counters.add(wire::is_old_version(datagram) ? Counter::kOldVersion
-                                                                     : Counter::kMalformed);
-  const bool ours = parts.sender && parts.sender->stream() == parsed->stream;
+    return context.counters.add(wire::is_old_version(datagram) ? Counter::kOldVersion : Counter::kMalformed);
+  const bool ours = sender && sender->stream() == parsed->stream;
+  if (parsed->kind == wire::Kind::kVideo) context.channel.note_video(parsed->stream, parsed->mark, arrived);
   switch (parsed->kind) {
-    case wire::Kind::kOffer: {
-      const std::optional<CarId> car = parts.offers.on_offer(datagram, arrived);
-      if (Watch* watch = car ? parts.find_watch(*car) : nullptr) watch->note_offer();
-      return;
-    }
+    case wire::Kind::kOffer:
+      return on_offer(datagram, arrived);
     case wire::Kind::kRecords:
-      parts.offers.on_records(datagram);
-      return parts.enforce_trust(now);
+      offers.on_records(datagram);
+      return enforce_trust(now);
     case wire::Kind::kJoin:
-      if (ours) parts.sender->on_join(*parsed, arrived, now);
+      if (ours) sender->on_join(*parsed, arrived, now);
       return;
     case wire::Kind::kFeedback:
-      if (ours) parts.sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
+      if (ours) sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
       return;
     case wire::Kind::kWelcome:
     case wire::Kind::kNotice:
-      if (parsed->receiver != parts.context.id()) return;
+      if (parsed->receiver != context.id()) return;
       [[fallthrough]];
     default:
-      for (Watch& watch : parts.watches) {
+      for (Watch& watch : watches) {
         if (watch.on_direct(*parsed, arrived, now)) return;
       }
   }
+}
+
+void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
+  parts_->through_channel(now, [&] { parts_->on_direct(datagram, arrived, now); });
 }
 
 void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
@@ -235,15 +281,18 @@ void Car::tick(Instant now) {
   Parts& parts = *parts_;
   parts.usage.advance(now);
   parts.enforce_trust(now);
+  parts.send_held_pieces(now);
   if (parts.sender && now >= parts.sender->ends_at()) parts.end_stream(now);
   parts.link.tick(now);
-  if (parts.sender) parts.sender->tick(now);
-  parts.count_stream_bytes();
-  for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
+  parts.through_channel(now, [&] {
+    if (parts.sender) parts.sender->tick(now);
+    parts.count_stream_bytes();
+    for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
+  });
 }
 
 Instant Car::next_wakeup() const {
-  Instant next = parts_->link.next_wakeup();
+  Instant next = std::min(parts_->link.next_wakeup(), parts_->context.channel.next_wakeup());
   if (parts_->sender) next = std::min(next, parts_->sender->next_wakeup());
   for (const Watch& watch : parts_->watches) next = std::min(next, watch.next_wakeup());
   return next;
@@ -265,6 +314,7 @@ std::optional<StreamId> Car::own_stream() const {
 }
 
 size_t Car::receiver_count() const { return parts_->sender ? parts_->sender->receiver_count() : 0; }
+ChannelStatus Car::channel(Instant now) const { return parts_->context.channel.status(now); }
 bool Car::below_floor() const { return parts_->sender && parts_->sender->below_floor(); }
 
 PathState Car::path_state() const {

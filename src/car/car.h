@@ -71,6 +71,7 @@ class Car {
   std::optional<WatchState> watch_state(CarId sender) const;
   std::optional<StreamId> own_stream() const;  // on offer, or being sent
   size_t receiver_count() const;
+  ChannelStatus channel(Instant now) const;
   bool below_floor() const;
   // Of the repair path that is doing worst, if the car is in several streams. No relay while none answers.
   PathState path_state() const;

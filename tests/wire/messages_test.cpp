@@ -115,7 +115,12 @@ TEST(Layout, Headers) {
   const auto direct = [](const DirectDatagram& each) {
     return begin_direct(each.kind, each.stream, each.receiver);
   };
-  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct, hex("64 0102030405060708"));
+  expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct,
+                hex("64 0102030405060708 000000"));
+  Bytes marked = begin_direct(Kind::kVideo, kStream);
+  set_turn_mark(marked, {300us, 1500us, 1h});
+  EXPECT_EQ(marked, hex("64 0102030405060708 02 0a ff"));
+  EXPECT_EQ(parse_direct(marked).value().mark.elapsed, 1500us);
   expect_layout(DirectDatagram{Kind::kNotice, kStream, kCar}, direct, parse_direct,
                 hex("67 0102030405060708 0a0b0c0d"));
 
@@ -226,15 +231,17 @@ TEST(Layout, HandshakePayloads) {
 TEST(Layout, Offer) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
-  const Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
+  Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
+  offer.trouble = SenderTrouble::kRadio;
+  offer.claim = {Standing::kYielding, 31s, {0.03, 0.3, 40ms}};
   Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
                      "0f 07 00000006") +
-                 written(put_credential, identity.credential);
+                 written(put_credential, identity.credential) + hex("06 03 0136 012c 0bb8 2710");
   const Signature signature = identity.sign(golden);
   golden.insert(golden.end(), signature.begin(), signature.end());
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
-  EXPECT_EQ(golden.size(), 43 + 142 + 64);
+  EXPECT_EQ(golden.size(), 43 + 142 + 10 + 64);
 
   const Offer standing{.pose = Pose{1, -1}};
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);
@@ -293,7 +300,7 @@ TEST(Layout, BetweenRelays) {
 }
 
 TEST(Compatibility, UnknownFlagsAndTrailingBytesAreIgnored) {
-  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 00 fe 0000 21222324 00 9999") + tag())
+  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 00 fe 0000 21222324 00 00 00 9999") + tag())
                 .value()
                 .spent,
             5);

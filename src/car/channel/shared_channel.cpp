@@ -122,6 +122,11 @@ std::optional<SharedChannel::Piece> SharedChannel::take_piece(Instant now, bool 
   return piece;
 }
 
+void SharedChannel::drop_pieces() {
+  pieces_.clear();
+  turn_at_ = kNever;
+}
+
 bool SharedChannel::in_late_turn(Instant capture) const {
   return turn_.start > turn_.ready && turn_.end > capture;
 }

@@ -41,6 +41,7 @@ class SharedChannel {
   void set_source(double full_bytes_per_s, bool narrows);
   void note_picture(Instant capture, Instant now);  // each one, sent or not
   void note_wanted(Instant now) { place_.note_wanted(need(), now); }
+  wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
   Duration period() const { return period_; }
@@ -50,6 +51,7 @@ class SharedChannel {
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
   bool hold(const SourceFrame& piece, uint8_t index, Instant now);
   std::optional<Piece> take_piece(Instant now, bool at_once = false);
+  void drop_pieces();
   bool in_late_turn(Instant capture) const;  // the radio may still have the frame before, through no fault
 
   // Takes the datagrams from `first` on that the protocol has just made. It marks video, keeps what must wait
