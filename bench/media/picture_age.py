@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""How old a picture is when it leaves a receiver, between two real `sidelink car` processes on a 24 Mbps link.
+"""How old a picture is when it leaves a receiver, between two `sidelink car` processes on a 24 Mbps link.
 
-A mock V4L2 camera plays a clip, with a counter burnt into each picture, and the receiver's output is read back.
-It needs root, for a network namespace of its own, and `mock_camera` from the tests' build.
+A mock V4L2 camera plays a clip with a counter burnt into each picture, and the receiver's output is read
+back. It needs root, for a network namespace of its own, and `mock_camera` from the tests' build.
 """
 
 import argparse
@@ -70,7 +70,8 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run([options.program, "init", str(folder), "--cars", "2"], check=True, capture_output=True)
     shoot(options.clip, width, height, folder)
     size = f"width = {width}\nheight = {height}"
-    output = 'rtp = "127.0.0.1:6004"\nsdp = "ahead.sdp"\ncodec = "vp8"' if options.rtp else 'raw = "ahead.y4m"'
+    rtp = 'rtp = "127.0.0.1:6004"\nsdp = "ahead.sdp"\ncodec = "vp8"'
+    output = rtp if options.rtp else 'raw = "ahead.y4m"'
     tables = {
         1: f'[video]\nsource = "/dev/full"\nautostart = true\n{size}',
         2: f'[[outputs]]\nname = "ahead"\nwatch = 1\n{output}\n{size}',
@@ -93,7 +94,8 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
             started.append(subprocess.Popen(player, cwd=folder, stdout=subprocess.PIPE))
         pipe = started[-1].stdout or (folder / "ahead.y4m").open("rb")
         ages = ages_ms(pipe, width, height, not options.rtp, options.seconds)
-        sender, receiver = (100 * (cpu_s(car) - was) / (time.monotonic() - began) for car, was in zip(started, before))
+        taken = time.monotonic() - began
+        sender, receiver = (100 * (cpu_s(car) - was) / taken for car, was in zip(started, before))
     finally:
         for process in started:
             process.kill()
@@ -111,7 +113,7 @@ def main() -> None:
     parser.add_argument("--mock", type=Path, default=ROOT / "build/release/mock_camera.so")
     parser.add_argument("--size", default="1280x720")
     parser.add_argument("--seconds", type=int, default=20)
-    parser.add_argument("--rtp", action="store_true", help="read it from a stock player, not from the raw output")
+    parser.add_argument("--rtp", action="store_true", help="read a stock player, not the raw output")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.isolated:

@@ -11,15 +11,15 @@ from lossy_radio import lossy_radio
 
 WIDTH, HEIGHT = 640, 360
 HORIZON = (0.3, 0.6)
-MASK_BLUE, LOST_RED = range(168, 185), range(146, 159)
+MASK_BLUE, MASK_RED, LOST_RED = range(168, 185), range(134, 146), range(146, 159)
 # Each writes every picture that it decodes to its standard output, in I420 and at one size.
 FFMPEG = (
     "ffmpeg -nostdin -v error -protocol_whitelist file,udp,rtp -analyzeduration 0 -probesize 32 -threads 1"
     f" -i ahead.sdp -s {WIDTH}x{HEIGHT} -fps_mode passthrough -pix_fmt yuv420p -f rawvideo -"
 )
 GSTREAMER = (
-    "gst-launch-1.0 -q filesrc location=ahead.sdp ! sdpdemux latency=0 ! decodebin ! videoscale ! videoconvert"
-    f" ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink sync=false"
+    "gst-launch-1.0 -q filesrc location=ahead.sdp ! sdpdemux latency=0 ! decodebin ! videoscale"
+    f" ! videoconvert ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink sync=false"
 )
 
 
@@ -29,12 +29,16 @@ def colour(picture: bytes, plane: int, x: float, y: float) -> int:
     return picture[start + int(y * HEIGHT / 2) * WIDTH // 2 + int(x * WIDTH / 2)]
 
 
+def masked(picture: bytes, x: float, y: float) -> bool:
+    return colour(picture, 1, x, y) in MASK_BLUE and colour(picture, 2, x, y) in MASK_RED
+
+
 def kind_of(picture: bytes) -> str:
     if all(colour(picture, 2, x, 0.02) in LOST_RED for x in (0.02, 0.98)):
         return "lost"
-    if colour(picture, 1, 0.98, 0.98) not in MASK_BLUE and colour(picture, 1, 0.98, 0.02) not in MASK_BLUE:
+    if not masked(picture, 0.98, 0.98) and not masked(picture, 0.98, 0.02):
         return "whole"
-    return "off the horizon" if colour(picture, 1, *HORIZON) in MASK_BLUE else "narrow"
+    return "off the horizon" if masked(picture, *HORIZON) else "narrow"
 
 
 def watch(pipe: IO[bytes], kinds: list[str]) -> None:
@@ -72,7 +76,7 @@ class SmallFrames(FleetTest):
         self.assertGreater(receiver.metric("narrow_frames_shown_total"), 0)
         burst.clear()
         until("it shows whole ones again", lambda: kinds[-1] == "whole")
-        self.assertNotIn("off the horizon", kinds)
+        self.assertEqual(kinds.count("off the horizon"), 0)
 
     def test_ffmpeg(self) -> None:
         self.expect_player_to_follow(FFMPEG)

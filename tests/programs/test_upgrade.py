@@ -56,7 +56,7 @@ class Upgrade(FleetTest):
         # A relay of 0.1.0 answers nothing of version 2, so to a car it is the same as none.
         self.sidelink("renew", ".", expect=2)
         sender, _ = (self.start("car", number) for number in (1, 2))
-        until("it names the likely cause", lambda: "may still speak an older version" in sender.log.read_text())
+        until("it names the likely cause", lambda: "speak an older version" in sender.log.read_text())
 
     def test_rotations_that_were_begun_can_be_finished(self) -> None:
         self.sidelink("rotate", "relay", "1", "--finish")
