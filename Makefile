@@ -18,7 +18,7 @@ EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 run_tests = ctest --preset $(1) -j $(JOBS) -LE realtime; status=$$?; \
   ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime && exit $$status
 
-.PHONY: all demo test test-arm64 sanitize test-programs lint format package benchmarks bench-peers bench-relay clean help
+.PHONY: all demo test test-arm64 sanitize test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -77,11 +77,17 @@ bench-peers: benchmarks  ## Compare with GStreamer and SRT; ARGS=--help lists th
 bench-relay: benchmarks build/tools/coturn  ## Load one relay core, beside coturn; ARGS=--help lists the options
 	bench/relay/capacity.py $(ARGS)
 
+bench-ns3: all  ## Run real cars on one 802.11p channel in ns-3, as root; ARGS=--help lists the options
+	@packages/install ns3
+	cmake -S bench/ns3 -B build/ns3 -G Ninja --log-level=WARNING
+	cmake --build build/ns3
+	bench/ns3/streams.py $(ARGS)
+
 clean:  ## Remove everything that was built
 	rm -rf build
 
 help:  ## List the targets
-	@sed -n 's/^\([a-z-]*\):.*## \(.*\)/\1\t\2/p' Makefile | expand -t 14
+	@sed -n 's/^\([a-z0-9-]*\):.*## \(.*\)/\1\t\2/p' Makefile | expand -t 14
 
 build/%/build.ninja: CMakePresets.json
 	@packages/install build

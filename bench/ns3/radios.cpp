@@ -1,0 +1,146 @@
+// SPDX-License-Identifier: GPL-2.0-only
+#include "radios.h"
+
+#include <ns3/constant-position-mobility-model.h>
+#include <ns3/double.h>
+#include <ns3/propagation-delay-model.h>
+#include <ns3/propagation-loss-model.h>
+#include <ns3/rng-seed-manager.h>
+#include <ns3/simulator.h>
+#include <ns3/string.h>
+#include <ns3/txop.h>
+#include <ns3/wave-mac-helper.h>
+#include <ns3/wifi-80211p-helper.h>
+#include <ns3/wifi-net-device.h>
+#include <ns3/wifi-phy.h>
+#include <ns3/yans-wifi-helper.h>
+
+namespace air {
+namespace {
+
+using ns3::DoubleValue;
+using ns3::Ptr;
+
+constexpr uint16_t kIpv6 = 0x86dd;
+constexpr uint8_t kBestEffortSlots = 6;
+constexpr double kDriverMsMin = 0.1;
+constexpr double kDriverMsMax = 0.3;
+
+double simulated_ms() { return ns3::Simulator::Now().GetSeconds() * 1000; }
+
+// At 5.9 GHz, in dB.
+double path_loss(double metres) {
+  constexpr double kAtOneMetre = 47.86;
+  constexpr double kBreak = 100;
+  return kAtOneMetre + 20 * std::log10(std::clamp(metres, 1.0, kBreak)) +
+         38 * std::log10(std::max(1.0, metres / kBreak));
+}
+
+Ptr<ns3::YansWifiChannel> make_channel(const ns3::NodeContainer& cars, std::mt19937_64& random) {
+  const auto links = ns3::CreateObject<ns3::MatrixPropagationLossModel>();
+  std::normal_distribution<double> shadowing(0, 3);
+  for (auto one = cars.Begin(); one != cars.End(); ++one) {
+    for (auto other = one + 1; other != cars.End(); ++other) {
+      const auto here = (*one)->GetObject<ns3::MobilityModel>();
+      const auto there = (*other)->GetObject<ns3::MobilityModel>();
+      links->SetLoss(here, there, path_loss(here->GetDistanceFrom(there)) + shadowing(random));
+    }
+  }
+  const auto fading = ns3::CreateObject<ns3::NakagamiPropagationLossModel>();
+  for (const auto& [name, value] : std::map<std::string, double>{
+           {"m0", 3}, {"Distance1", 50}, {"m1", 1.5}, {"Distance2", 150}, {"m2", 1}})
+    fading->SetAttribute(name, DoubleValue(value));
+  links->SetNext(fading);
+
+  auto channel = ns3::CreateObject<ns3::YansWifiChannel>();
+  channel->SetPropagationDelayModel(ns3::CreateObject<ns3::ConstantSpeedPropagationDelayModel>());
+  channel->SetPropagationLossModel(links);
+  return channel;
+}
+
+ns3::NetDeviceContainer fit_radios(const ns3::NodeContainer& cars, const Ptr<ns3::YansWifiChannel>& channel) {
+  ns3::YansWifiPhyHelper phy;
+  for (const auto& [name, dbm] : std::map<std::string, double>{
+           {"TxPowerStart", 23}, {"TxPowerEnd", 23}, {"CcaSensitivity", -85}, {"CcaEdThreshold", -65}})
+    phy.Set(name, DoubleValue(dbm));
+  phy.SetChannel(channel);
+  phy.SetErrorRateModel("ns3::NistErrorRateModel");
+  phy.SetPreambleDetectionModel("ns3::ThresholdPreambleDetectionModel", "MinimumRssi", DoubleValue(-85));
+  phy.SetFrameCaptureModel("ns3::SimpleFrameCaptureModel", "Margin", DoubleValue(10), "CaptureWindow",
+                           ns3::TimeValue(ns3::Seconds(1)));
+  const ns3::StringValue rate("OfdmRate24MbpsBW10MHz");
+  ns3::Wifi80211pHelper standard = ns3::Wifi80211pHelper::Default();
+  standard.SetRemoteStationManager("ns3::ConstantRateWifiManager", "DataMode", rate, "ControlMode", rate,
+                                   "NonUnicastMode", rate);
+  return standard.Install(phy, ns3::NqosWaveMacHelper::Default(), cars);
+}
+
+// When ns-3.37 gives up a payload for a stronger packet, it does not leave the receiving state by itself.
+void finish_abandoned_reception(ns3::WifiPhy* phy, Ptr<const ns3::Packet>, ns3::WifiPhyRxfailureReason why) {
+  if (why != ns3::FRAME_CAPTURE_PACKET_SWITCH) return;
+  if (phy->IsStateRx()) phy->GetState()->SwitchFromRxEndOk();
+}
+
+}  // namespace
+
+Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places, uint64_t seed)
+    : devices_(devices),
+      random_(seed),
+      sending_until_ms_(devices.size()),
+      hearing_until_ms_(devices.size()),
+      carried_(devices.size(), std::vector<uint64_t>(devices.size())) {
+  ns3::RngSeedManager::SetRun(seed);
+  ns3::NodeContainer cars;
+  for (const Place& place : places) {
+    const auto standing = ns3::CreateObject<ns3::ConstantPositionMobilityModel>();
+    standing->SetPosition({place.x, place.y, 0});
+    const auto car = ns3::CreateObject<ns3::Node>();
+    car->AggregateObject(standing);
+    cars.Add(car);
+  }
+  radios_ = fit_radios(cars, make_channel(cars, random_));
+  for (uint32_t car = 0; car < radios_.GetN(); ++car) {
+    const auto radio = ns3::DynamicCast<ns3::WifiNetDevice>(radios_.Get(car));
+    car_of_address_[radio->GetAddress()] = car;
+    // One queue with best effort's wait behaves as four of which three are idle, and is quicker to simulate.
+    radio->GetMac()->GetTxop()->SetAifsn(kBestEffortSlots);
+    radio->SetReceiveCallback(ns3::MakeCallback(&Radios::hear, this));
+    radio->GetPhy()->TraceConnectWithoutContext(
+        "PhyRxDrop", ns3::MakeBoundCallback(finish_abandoned_reception, ns3::PeekPointer(radio->GetPhy())));
+  }
+  zero_ = Clock::now();
+}
+
+// The simulated time at which a packet that enters a driver now comes out of it.
+double Radios::through_driver(double& busy_until_ms) {
+  const double takes = std::uniform_real_distribution(kDriverMsMin, kDriverMsMax)(random_);
+  return busy_until_ms = std::max(busy_until_ms + 1e-3, simulated_ms() + takes);
+}
+
+Milliseconds Radios::keep_pace() {
+  const Clock::time_point due = after(zero_, simulated_ms());
+  std::this_thread::sleep_until(due);
+  const Milliseconds late = Clock::now() - due;
+  reader_.read({}, [this](size_t car, const IpPacket& bytes) {
+    ++carried_[car][car];
+    const Ptr<ns3::NetDevice> radio = radios_.Get(car);
+    const auto packet = ns3::Create<ns3::Packet>(bytes.data(), bytes.size());
+    const double wait_ms = through_driver(sending_until_ms_[car]) - simulated_ms();
+    ns3::Simulator::ScheduleWithContext(
+        radio->GetNode()->GetId(), ns3::Seconds(wait_ms / 1000),
+        [radio, packet] { radio->Send(packet, radio->GetBroadcast(), kIpv6); });
+  });
+  return late;
+}
+
+bool Radios::hear(Ptr<ns3::NetDevice> radio, Ptr<const ns3::Packet> packet, uint16_t,
+                  const ns3::Address& from) {
+  const size_t car = car_of_address_.at(radio->GetAddress());
+  ++carried_[car_of_address_.at(from)][car];
+  IpPacket bytes(packet->GetSize());
+  packet->CopyData(bytes.data(), bytes.size());
+  courier_.deliver(devices_[car], std::move(bytes), after(zero_, through_driver(hearing_until_ms_[car])));
+  return true;
+}
+
+}  // namespace air
