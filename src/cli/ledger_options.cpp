@@ -17,6 +17,7 @@ namespace {
 std::string warning_of(const std::set<AcceptedLoss>& losses) {
   if (losses.empty()) return {};
   std::vector<std::string> each;
+  each.reserve(losses.size());
   for (const auto& [when, site] : losses)
     each.push_back(fmt::format("site {} on {}", raw(site), wire::date_of(when)));
   return fmt::format(

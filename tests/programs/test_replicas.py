@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -151,6 +152,39 @@ class ReplicaTest(FleetTest):
         self.assertGreaterEqual(self.total() or 0, total)
         self.await_ready([self.relays[4].start()])
         self.sidelink("status")
+
+    def test_recovery_past_the_cover_must_be_accepted_and_returning_disks_make_it_up(self) -> None:
+        self.found(5)
+        for relay in self.relays[3:]:
+            relay.stop(signal.SIGKILL)
+        cars = self.start_cars()
+        until("the cars are billed", self.total)
+        for car in cars:
+            car.stop()
+        total = self.total()
+        for relay in self.relays[:3]:
+            relay.stop(signal.SIGKILL)
+        shutil.rmtree(self.folder / "data/relay-0")
+        for site in (0, 3, 4):
+            self.relays[site].start()
+        until("status warns", lambda: "Keep those disks" in self.status())
+        self.assertNotIn("recover", self.status())
+        self.sidelink("recover", "--without", "1,2", expect=1)
+        self.assertIsNone(self.total())
+
+        self.sidelink("recover", "--without", "1,2", "--accept-loss")
+        today = time.strftime("%F", time.gmtime())
+        statement = json.loads(self.sidelink("ledger", "close", today, "--early", "--format", "json"))
+        self.assertEqual(statement["total"]["bytes"], 0)
+        self.assertIn("loss was accepted (site 1", statement["warning"])
+        self.await_ready([relay.start() for relay in self.relays[1:3]])
+        # The homes would copy it within a minute. A query that meets a returned disk writes it back at once.
+        self.assertGreaterEqual(self.total(without={3}) or 0, total or 1)
+        bill = json.loads(self.sidelink("ledger", "--format", "json"))
+        self.assertEqual(bill["total"]["adjustment_bytes"], bill["total"]["bytes"])
+        self.assertIn("loss was accepted", bill["warning"])
+        archived = self.sidelink("ledger", "--backup", f"archive/{today}.db", "--format", "json")
+        self.assertIn("loss was accepted", archived)
 
     def test_the_lab_runs_a_replacement_and_a_twin_as_real_processes(self) -> None:
         self.folder.mkdir()
