@@ -11,6 +11,7 @@
 #include <ns3/txop.h>
 #include <ns3/wave-mac-helper.h>
 #include <ns3/wifi-80211p-helper.h>
+#include <ns3/wifi-mac.h>
 #include <ns3/wifi-net-device.h>
 #include <ns3/wifi-phy.h>
 #include <ns3/yans-wifi-helper.h>

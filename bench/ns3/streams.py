@@ -210,7 +210,7 @@ def parse_options() -> argparse.Namespace:
     if len(phases) != options.streams or not all(0 <= ms < PERIOD_MS for ms in phases):
         parser.error(f"give each stream a phase from 0 to {PERIOD_MS:.1f} ms")
     files = [options.program, options.air]
-    if options.clip not in ("road", "generated"):
+    if options.clip != "road":
         options.clip = os.path.abspath(options.clip)
         files.append(Path(options.clip))
     for file in files:
