@@ -26,6 +26,41 @@ void limit_range(const uint8_t* from, int stride, Picture& to, int plane) {
                            plane == 0 ? 36 : 31);
 }
 
+// From 1080 rows to 720 is the commonest scaling, and libyuv's general way takes several times as long. Each
+// three samples make two, which are the outer ones blended with a third of the middle one.
+void scale_by_two_thirds(const RawPlane& from, uint8_t* to) {
+  constexpr int kThird = 85;  // of 256
+  const int groups = from.width / 3;
+  const int count = 2 * groups;  // in the two rows that are made at a time
+  Bytes room(static_cast<size_t>(count) * 6);
+  uint8_t* const left = room.data();
+  uint8_t* const middle = left + count;
+  uint8_t* const right = middle + count;
+  uint8_t* const rows = right + count;
+  const auto blend = [](const uint8_t* outer, const uint8_t* inner, uint8_t* out, int length) {
+    libyuv::InterpolatePlane(outer, 0, inner, 0, out, 0, length, 1, kThird);
+  };
+  for (int y = 0; y < from.height; y += 3, to += ptrdiff_t{2} * count) {
+    const uint8_t* top = from.samples + static_cast<ptrdiff_t>(y) * from.stride;
+    blend(top, top + from.stride, rows, from.width);
+    blend(top + ptrdiff_t{2} * from.stride, top + from.stride, rows + from.width, from.width);
+    libyuv::SplitRGBPlane(rows, 0, left, 0, middle, 0, right, 0, count, 1);
+    blend(left, middle, rows, count);
+    blend(right, middle, left, count);
+    libyuv::MergeUVPlane(rows, 0, left, 0, to, 0, count, 1);
+  }
+}
+
+void scale_plane(const RawPlane& from, uint8_t* to, int width, int height) {
+  if (2 * from.width == 3 * width && 2 * from.height == 3 * height) return scale_by_two_thirds(from, to);
+  if (2 * from.width == 3 * width && from.height == 3 * height &&
+      height % 2 == 0)  // colour in 4:2:2 has twice the rows
+    return scale_by_two_thirds({from.samples, 2 * from.stride, from.width, from.height / 2}, to);
+  libyuv::ScalePlane(from.samples, from.stride, fits_unscaled(from.width, width) ? width : from.width,
+                     fits_unscaled(from.height, height) ? height : from.height, to, width, width, height,
+                     libyuv::kFilterBox);
+}
+
 // The commonest interleaved layouts take a single pass, if they need no scaling. False for any other.
 bool deinterleave(const RawPicture& raw, Picture& to) {
   const auto& [y, cb, cr] = raw.planes;
@@ -71,9 +106,7 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
     }
     RawPlane from = placed ? RawPlane{to, width, width, height} : unpack(raw.planes[i]);
     if (!fits_unscaled(from, picture_, i)) {
-      libyuv::ScalePlane(from.samples, from.stride, fits_unscaled(from.width, width) ? width : from.width,
-                         fits_unscaled(from.height, height) ? height : from.height, to, width, width, height,
-                         libyuv::kFilterBox);
+      scale_plane(from, to, width, height);
       from = {to, width, width, height};
     }
     if (raw.signal.full_range)
