@@ -120,6 +120,12 @@ TEST(RtpInput, AJoinerDecodesThoughParameterSetsAreOnlyInTheSdp) {
   EXPECT_THAT(without.problems, Contains(HasSubstr("give its SDP")));
 }
 
+TEST(RtpInput, ACameraIsNotBlamedForParameterSetsThatItsNextKeyFrameBrings) {
+  std::vector<Units> camera = encode_h264();
+  camera.erase(camera.begin(), camera.begin() + 3);
+  EXPECT_THAT(feed(H264Camera{}.send(camera)).problems, testing::ElementsAre(HasSubstr("waiting for a key")));
+}
+
 TEST(RtpInput, ABadSdpNamesItsLine) {
   EXPECT_THAT(parse_sdp("v=0\nm=video 1\na=fmtp:96 sprop-parameter-sets=!!").error().message,
               testing::StartsWith("3: "));

@@ -2,7 +2,7 @@
 // monotonic clock. MOCK_CAMERA is "FOURCC WIDTH HEIGHT STRIDE PLANES FOLDER"; with 0 planes it is
 // single-planar. FOLDER/picture is what it sees. If FOLDER/picture-1, picture-2 and so on are there too, of
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
-// silent or unplugged makes it so.
+// silent, stuck or unplugged makes it so, and with FOLDER/unstamped every buffer bears the time of the start.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/videodev2.h>
@@ -114,6 +114,7 @@ struct Camera {
   }
 
   int dequeue(v4l2_buffer& out) {
+    while (is("stuck")) usleep(10'000);
     if (is("unplugged")) return refuse(ENODEV);
     const long now = now_ns();
     if (now < next_ns || queued.empty()) return refuse(EAGAIN);
@@ -129,7 +130,8 @@ struct Camera {
     out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;
-    out.timestamp = {stamp / kSecondNs, stamp % kSecondNs / 1000};
+    const long told = is("unstamped") ? began_ns : stamp;
+    out.timestamp = {told / kSecondNs, told % kSecondNs / 1000};
     return describe(out);
   }
 
@@ -195,6 +197,7 @@ struct Camera {
   std::string_view picture;
   std::map<off64_t, char*> memory;  // of each buffer's planes, by offset
   std::deque<uint32_t> queued;
+  long began_ns = now_ns();
   long next_ns = 0;
   uint32_t sequence = 0;
   static inline int timer = -1;

@@ -77,6 +77,8 @@ class Camera:
         self.behind_s = 0.0  # frames leave this long after their timestamps
         self.stalled_until = 0.0
         self.ticks_added = 0  # to each timestamp
+        self.ticks_lost_per_frame = 0  # as when timestamps count frames, and the sensor slows down
+        self.report_to: Callable[[bytes], object] = len  # a sender report follows every tenth frame
         self.last_packets: list[tuple[int, float]] = []  # when each frame's left
         self.ended = threading.Event()
         threading.Thread(target=self.run, daemon=True).start()
@@ -99,6 +101,15 @@ class Camera:
                 ticks = (round(number * 90000 / self.fps) + self.ticks_added) % 2**32
                 with suppress(OSError):
                     self.output(struct.pack("!BBHII", 0x80, kind, sequence % 65536, ticks, 1) + payload)
+            if number % 10 == 5:
+                with suppress(OSError):
+                    self.report_to(self.sender_report())
+            self.ticks_added -= self.ticks_lost_per_frame
+
+    def sender_report(self) -> bytes:
+        now = time.monotonic()
+        ticks = (round(now * 90000) + self.ticks_added) % 2**32
+        return struct.pack("!BBHIQIII", 0x80, 200, 6, 1, int(now * 2**32), ticks, 0, 0)
 
     def close(self) -> None:
         self.ended.set()
@@ -107,6 +118,10 @@ class Camera:
 
 def digest(*parts: str) -> str:
     return hashlib.md5(":".join(parts).encode()).hexdigest()
+
+
+def interleaved(packet: bytes) -> bytes:
+    return struct.pack("!cBH", b"$", 3 if packet[1] == 200 else 2, len(packet)) + packet
 
 
 class RtspCamera(Camera):
@@ -118,16 +133,18 @@ class RtspCamera(Camera):
         self.server = socket.create_server(("127.0.0.1", 0))
         self.port = self.server.getsockname()[1]
         self.methods: list[str] = []
+        self.rtcp_heard: list[bytes] = []  # over TCP
         self.ticks_between_sessions = 0
         threading.Thread(target=self.serve, daemon=True).start()
 
     def serve(self) -> None:
         while not self.ended.is_set():
             with suppress(OSError), self.server.accept()[0] as client, client.makefile("rb") as lines:
+                self.client = client
                 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 while first := lines.read(1):
                     if first == b"$":
-                        lines.read(int.from_bytes(lines.read(3)[1:], "big"))
+                        self.rtcp_heard.append(lines.read(int.from_bytes(lines.read(3)[1:], "big")))
                         continue
                     request = (first + b"".join(iter(lambda: lines.readline() or b"\r\n", b"\r\n"))).decode()
                     self.answer(client, request)
@@ -161,9 +178,15 @@ class RtspCamera(Camera):
             self.ticks_added += self.ticks_between_sessions
         self.methods.append(method)
         count = re.findall(r"CSeq: \d+", request)[0]
-        client.sendall(f"RTSP/1.0 {status}\r\n{count}\r\n{headers}\r\n{body}".encode())
+        self.send(client, f"RTSP/1.0 {status}\r\n{count}\r\n{headers}\r\n{body}".encode())
         if method == "PLAY" and self.tcp:
-            self.output = lambda packet: client.sendall(struct.pack("!cBH", b"$", 2, len(packet)) + packet)
+            self.output = lambda packet: self.send(client, interleaved(packet))
+
+    def send(self, client: socket.socket, data: bytes) -> None:
+        client.sendall(data)
+
+    def hang_up(self) -> None:
+        self.client.shutdown(socket.SHUT_RDWR)
 
     def close(self) -> None:
         super().close()

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import socket
 import statistics
 import subprocess
 import threading
@@ -75,7 +76,7 @@ class CameraTest(FleetTest):
 
 
 class V4l2(CameraTest):
-    def start_mock(self, mode: str, options: str) -> Screen:
+    def start_mock(self, mode: str, options: str, *environment: str) -> Screen:
         """The camera sees white on the left and black on the right, with grey in the padding beyond."""
         scene = "color=white:s=128x144,pad=256:144:0:0:black,pad=320:144:0:0:gray"
         picture = self.folder / "picture"
@@ -85,6 +86,7 @@ class V4l2(CameraTest):
             f"LD_PRELOAD={SIDELINK.with_name('mock_camera.so')}",
             f"MOCK_CAMERA={mode} {self.folder}",
             "ASAN_OPTIONS=verify_asan_link_order=0",
+            *environment,
         )
         self.start_cars('source = "/dev/full"', prefix=prefix)
         screen = self.open_screen()
@@ -95,6 +97,25 @@ class V4l2(CameraTest):
 
     def test_mjpeg(self) -> None:
         self.start_mock("MJPG 256 144 0 0", "-vf crop=256:144:0:0 -pix_fmt yuvj422p -f mjpeg")
+
+    def test_a_driver_whose_timestamps_stand_still(self) -> None:
+        (self.folder / "unstamped").touch()
+        self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo").await_more(30)
+
+    def test_a_stuck_driver_starves_the_watchdog(self) -> None:
+        systemd = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        systemd.bind(str(self.folder / "notify"))
+        watched = f"NOTIFY_SOCKET={self.folder}/notify", "WATCHDOG_USEC=1000000"
+        self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo", *watched)
+        (self.folder / "stuck").touch()
+        systemd.settimeout(1)
+        with self.assertRaises(TimeoutError):
+            for _ in range(50):
+                systemd.recv(99)
+        self.assertIn("reading the camera is stuck", self.sender.log.read_text())
+        (self.folder / "stuck").unlink()
+        systemd.settimeout(20)
+        self.assertEqual(systemd.recv(99), b"WATCHDOG=1")
 
     def test_a_multi_planar_camera_and_its_faults(self) -> None:
         screen = self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo")

@@ -9,9 +9,11 @@ using h264::UnitType;
 
 constexpr Duration kProblemGap = 1s;
 // A stream's first frames wait this long. If the next comes on their heels, they were a backlog.
-constexpr Duration kBacklogWait = 5ms;
+constexpr Duration kBacklogWait = 2ms;
 constexpr size_t kPieceBytesMin = 1500;  // so that each but the last fills a packet on the radio
 constexpr size_t kPiecesMax = 64;
+constexpr std::string_view kKeyAwaited =
+    "waiting for a key frame (IDR); if the camera sends none, as with intra refresh, set reencode = true";
 
 }  // namespace
 
@@ -37,6 +39,7 @@ void RtpInput::tick(Instant now) {
 }
 
 std::vector<SourceFrame> RtpInput::take_frames() {
+  // A receiver that joins at the very first frame would miss the pieces that had already left.
   const bool may_leave =
       frame_.state == State::kArriving && clock_.settled() && frame_.pieces_out + 1 < kPiecesMax;
   if (may_leave && frame_.bytes.size() >= frame_.bytes_out + kPieceBytesMin) put_piece();
@@ -163,6 +166,12 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
             .capture = time.capture,
             .key = h264::type_of(start[0]) == UnitType::kKeySlice};
   if (frame_.key) keys_bring_sets_ = own_sets;
+  // Parameter sets that come with each key frame are rightly missing before the first.
+  if (!frame_.key && !reference_ && !sets_.cover(slice.pps)) {
+    report(std::string(kKeyAwaited));
+    withhold();
+    return {};
+  }
   const Result<h264::FrameCount> count = count_of(start, slice);
   if (!count) return fail(count.error());
   if (Result<> chained = chain_.begin_frame(start[0], *count, frame_.key || !reference_, time.skipped);
@@ -171,9 +180,7 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
   if (clock_.in_first_backlog())
     report(std::string(kFirstBacklog));
   else if (!frame_.key && !reference_)
-    report(
-        "waiting for a key frame (IDR); if the camera sends none, as with intra refresh, set reencode = "
-        "true");
+    report(std::string(kKeyAwaited));
   else if (const Duration age = now_ - time.capture; age > kFrameDeadline)
     report(clock_.explain(age));
   if (sets_lost || clock_.in_first_backlog() || (!frame_.key && !reference_)) withhold();

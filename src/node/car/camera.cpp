@@ -2,6 +2,7 @@
 
 #include "media/sources/frame_generator.h"
 #include "node/car/thread_feed.h"
+#include "node/service/watchdog.h"
 
 namespace sidelink::node {
 namespace {
@@ -76,7 +77,11 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
   const std::shared_ptr<PictureStream> stream = std::move(*opened);
   if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream);
   LiveStep step(feed, config.source, stream);
-  return step.open().map([&] { feed.start(std::move(step)); });
+  // systemd would restart us each second to try the password again, and the camera would lock us out.
+  const Result<> reached = step.open();
+  if (!reached && !(feed.settings().memory->refusals > 0 && is_under_systemd())) return reached;
+  feed.start(std::move(step));
+  return {};
 }
 
 }  // namespace

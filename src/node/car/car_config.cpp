@@ -4,6 +4,7 @@
 
 #include "car/car.h"
 #include "node/io/socket_address.h"
+#include "node/service/unit_folder.h"
 
 namespace sidelink::node {
 namespace {
@@ -97,10 +98,10 @@ VideoConfig read_video(const TomlTable& table) {
 
 OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>& earlier) {
   OutputConfig output{.name = table.text("name", TomlTable::kRequired),
-                      .raw = table.path("raw", ""),
+                      .raw = writable_path(table, "raw", "RUNTIME_DIRECTORY"),
                       .raw_size = read_size(table, {}),
                       .rtp = optional_address(table, "rtp"),
-                      .sdp = table.path("sdp", ""),
+                      .sdp = writable_path(table, "sdp", "RUNTIME_DIRECTORY"),
                       .table = table};
   if (table.choice("codec", 0, {"h264", "vp8"}) == 1) output.codec = Codec::kVp8;
   if (!output.rtp && table.has("codec")) table.reject("codec", "goes with rtp");
@@ -132,7 +133,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   config.member =
       read_member_config(*file, http_by_default ? std::optional(loopback_address(kHttpPort)) : std::nullopt);
   if (file->has("site")) config.site = static_cast<SiteId>(file->integer("site", 0, 0, raw(kNoSite) - 1));
-  config.record = file->path("record", "");
+  config.record = writable_path(*file, "record", "STATE_DIRECTORY");
   read_direct(file->table("direct"), config);
   read_cellular(file->table("cellular"), config);
   config.video = read_video(file->table("video"));

@@ -1,0 +1,115 @@
+"""Ordinary cameras that bend the rules of RTSP and RTP, and cameras that send RTCP sender reports."""
+
+import socket
+import statistics
+import struct
+import time
+from collections.abc import Callable
+
+from fleet import until
+from scripted_camera import Camera, RtspCamera, shoot
+from test_cameras import CameraTest, Screen
+
+
+class Untidy(RtspCamera):
+    def __init__(self, change: Callable[[bytes], bytes], tcp: bool = True) -> None:
+        super().__init__(shoot(), tcp=tcp)
+        self.change = change
+
+    def send(self, client: socket.socket, data: bytes) -> None:
+        client.sendall(self.change(data))
+
+
+class Rtsp(CameraTest):
+    def start_rtsp(self, camera: RtspCamera, user: str = "") -> Screen:
+        self.addCleanup(camera.close)
+        self.start_cars(f'source = "rtsp://{user}127.0.0.1:{camera.port}/main"')
+        screen = self.open_screen()
+        screen.await_more(5)
+        return screen
+
+    def test_rubbish_between_packets_ends_no_session_and_reports_are_sent(self) -> None:
+        camera = Untidy(lambda data: data + b"\xa0$$RT\r\n$\xff\x00\x09junk" * data.startswith(b"$"))
+        self.start_rtsp(camera).await_more(15)
+        until("a receiver report has come", lambda: b"\x81\xc9" in [each[:2] for each in camera.rtcp_heard])
+        self.assertEqual(camera.methods.count("PLAY"), 1)
+        self.assertNotIn("missing", self.sender.log.read_text())
+
+    def test_a_camera_that_agrees_to_tcp_and_names_udp_is_asked_again(self) -> None:
+        agreement = b"200 OK\r\nTransport: RTP/AVP/UDP;unicast;client_port=5006-5007"
+        camera = Untidy(lambda data: data.replace(b"461 Unsupported Transport", agreement), tcp=False)
+        self.start_rtsp(camera)
+        self.assertEqual(camera.methods[2:6], ["SETUP", "TEARDOWN", "SETUP", "PLAY"])
+
+    def test_a_camera_that_lists_get_parameter_is_sent_options_too(self) -> None:
+        camera = Untidy(lambda data: data.replace(b"Public: OPTIONS", b"Public: GET_PARAMETER, OPTIONS"))
+        self.start_rtsp(camera)
+        until("both have come", lambda: {"GET_PARAMETER", "OPTIONS"} <= set(camera.methods[4:]))
+
+    def test_a_refused_password_is_not_tried_again_at_once(self) -> None:
+        camera = RtspCamera(shoot(), password="old")
+        self.start_rtsp(camera, "car:old@")
+        camera.password = "new"
+        camera.hang_up()
+        self.expect_trouble("is not asked again")
+        asked = len(camera.methods)
+        time.sleep(1.5)
+        self.assertEqual(len(camera.methods), asked)
+
+    def test_under_systemd_a_refused_password_does_not_end_the_car(self) -> None:
+        camera = RtspCamera(shoot(), password="new")
+        self.addCleanup(camera.close)
+        source = f'source = "rtsp://car:old@127.0.0.1:{camera.port}/main"'
+        self.start_cars(source, prefix=("env", f"NOTIFY_SOCKET={self.folder}/notify"))
+        self.expect_trouble("refused the user or password")
+
+    def test_vlc_is_refused_by_name(self) -> None:
+        camera = Untidy(lambda data: data.replace(b"m=audio 0 RTP/AVP 8", b"a=tool:vlc 3.0.20.0"))
+        self.addCleanup(camera.close)
+        video = f'[video]\nautostart = true\nsource = "rtsp://127.0.0.1:{camera.port}/main"'
+        self.assertIn("from VLC", self.sidelink("car", str(self.loopback_car(1, video).config), expect=2))
+
+    def test_reports_over_tcp_tell_a_slip_from_a_lag(self) -> None:
+        camera = RtspCamera(shoot())
+        camera.report_to = lambda report: camera.output(report)
+        expect_slip_shown_and_lag_withheld(self, camera, self.start_rtsp(camera))
+
+
+class Rtp(CameraTest):
+    def test_reports_to_the_next_port_tell_a_slip_from_a_lag(self) -> None:
+        camera = Camera(shoot())
+        camera.report_to = lambda report: camera.udp.sendto(report, ("127.0.0.1", self.port + 1))
+        self.start_rtp(camera, "reencode = true")
+        expect_slip_shown_and_lag_withheld(self, camera, self.open_screen())
+
+    def test_sound_that_looks_like_h264_does_not_hide_an_h265_camera(self) -> None:
+        camera = self.start_rtp(Camera(shoot(options="-c:v libx265 -f hevc")))
+        send_video = camera.output
+
+        def send_both(packet: bytes) -> None:
+            header = struct.pack("!BBHII", 0x80, 98, len(camera.last_packets), 0, 7)
+            send_video(header + b"\x78" + bytes(range(80)))
+            send_video(packet)
+
+        camera.output = send_both
+        self.assertLess(statistics.median(self.open_screen().ages_ms(30)), 50)
+        self.assertEqual(self.sender.log.read_text().count("the camera sends H.265"), 1)
+
+
+def expect_slip_shown_and_lag_withheld(test: CameraTest, camera: Camera, screen: Screen) -> None:
+    screen.await_more(20)
+    camera.ticks_lost_per_frame = 1500
+    test.expect_trouble("ms old when they arrive")
+    camera.ticks_lost_per_frame = 0
+    screen.await_more(30)
+    test.assertLess(statistics.median(screen.ages_ms(10)), 50)
+
+    def await_frames(count: int) -> None:
+        sent = len(camera.last_packets)
+        until("the camera has sent more", lambda: len(camera.last_packets) > sent + count)
+
+    camera.behind_s = 0.2
+    await_frames(15)
+    shown = len(screen.seen)
+    await_frames(45)
+    test.assertEqual(len(screen.seen), shown)
