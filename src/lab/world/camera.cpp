@@ -18,11 +18,13 @@ Result<std::unique_ptr<Camera>> Camera::open(const CarContext& context, node::Ca
   // Numbers from before a restart are not used again, so an old frame cannot pass for a new one.
   const auto first = static_cast<FrameNumber>(to_seconds(std::max(context.host.now(), 0us))) *
                      static_cast<FrameNumber>(context.video.fps + 1) * 2;
+  const RunTime began = context.host.now();
   Result<std::unique_ptr<Footage>> footage =
       context.video.file.empty() ? generate_footage(context, first) : open_clip(context, first);
   if (!footage) return fail(footage.error());
   std::unique_ptr<Camera> camera(new Camera(context, car, radio, std::move(*footage)));
-  camera->skip_to(from);
+  // A camera takes no pictures while it is being opened, which for a clip is a tenth of a second.
+  camera->skip_to(from + (context.video.file.empty() ? 0us : context.host.now() - began));
   return camera;
 }
 
