@@ -71,6 +71,12 @@ TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskSurvivedUnlessThatWasFull) {
   EXPECT_FALSE(incomplete());
 }
 
+TEST_F(LostDownlink, IsNotIfItsRelayMerelyStaysDown) {
+  cut_until(at(4s));
+  drive.fault({.at = at(3900ms), .site = kHome, .trouble = SiteTrouble::kKilled, .until = kNever});
+  EXPECT_TRUE(incomplete());
+}
+
 TEST_F(LostDownlink, IsIfTheRelaysOwnDiskWasLostBeforeItsRestart) {
   cut_until(at(4s));
   kill(kNever);

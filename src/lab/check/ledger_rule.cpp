@@ -17,7 +17,8 @@ constexpr double kGapShareMaxWithFaults = 0.005;
 // A car's last report counts its own acknowledgement before that is sent, and it may never be.
 constexpr uint64_t kAcknowledgementBytesMax = 100;
 
-// One direction of one car's bytes for one stream at one site, on whichever days.
+// One direction of one car's bytes for one stream at one site, on whichever days. In a run of weeks the
+// ledger forgets streams and sites, so a car has one line each way.
 struct Line {
   StreamId stream{};
   SiteId site{};
@@ -28,23 +29,9 @@ struct Line {
 
 using Amounts = std::map<Line, uint64_t>;
 
-template <typename Visit>
-void for_each_line(const LedgerRow& row, Visit visit) {
-  visit(Line{on_day(row.stream, {}), row.site, Direction::kUp}, row.up);
-  visit(Line{on_day(row.stream, {}), row.site, Direction::kDown}, row.down);
-}
-
-void add_row(Amounts& amounts, const LedgerRow& row) {
-  for_each_line(row, [&](const Line& line, uint64_t bytes) { amounts[line] += bytes; });
-}
-
 uint64_t amount(const Amounts& amounts, const Line& line) {
   const auto found = amounts.find(line);
   return found == amounts.end() ? 0 : found->second;
-}
-
-Line line_of(const MeteredDatagram& datagram) {
-  return {on_day(datagram.stream.value_or(StreamId{}), {}), datagram.relay, datagram.direction};
 }
 
 // The acknowledged totals of one line. A car names its earlier runs but not its present one, so the meter
@@ -85,9 +72,9 @@ class CarLedger {
     for (const LedgerRow& row : answer.rows) add_row(answered, row);
     for (; acknowledged_next_ < datagrams_.size() && datagrams_[acknowledged_next_]->at < answer.at;)
       note_acknowledgement(*datagrams_[acknowledged_next_++]);
-    for (const auto& [line, days] : acknowledged_) {
+    for (const auto& [line, legs] : acknowledged_) {
       uint64_t bytes = 0;
-      for (const auto& [day, acknowledged] : days) bytes += acknowledged.at_least();
+      for (const auto& [leg, acknowledged] : legs) bytes += acknowledged.at_least();
       if (amount(answered, line) < bytes)
         violate(kAcknowledgedLost, answer, line, answered, bytes, "acknowledged");
     }
@@ -127,6 +114,36 @@ class CarLedger {
   }
 
  private:
+  using Leg = std::pair<StreamId, SiteId>;  // with its day
+
+  Line line_of(StreamId stream, SiteId site, Direction direction) const {
+    return convoy_.run().weeks ? Line{{}, kNoSite, direction} : Line{on_day(stream, {}), site, direction};
+  }
+
+  Line line_of(const MeteredDatagram& datagram) const {
+    return line_of(datagram.stream.value_or(StreamId{}), datagram.relay, datagram.direction);
+  }
+
+  void for_each_line(const LedgerRow& row, const std::function<void(const Line&, uint64_t)>& visit) const {
+    visit(line_of(row.stream, row.site, Direction::kUp), row.up);
+    visit(line_of(row.stream, row.site, Direction::kDown), row.down);
+  }
+
+  void add_row(Amounts& amounts, const LedgerRow& row) const {
+    for_each_line(row, [&](const Line& line, uint64_t bytes) { amounts[line] += bytes; });
+  }
+
+  // What the ledger is known to have of that leg.
+  uint64_t entered(const Leg& leg, Direction direction) const {
+    uint64_t bytes = 0;
+    for (const LedgerRow& row : settled_->rows) {
+      if (Leg{row.stream, row.site} == leg) bytes += direction == Direction::kUp ? row.up : row.down;
+    }
+    const auto legs = acknowledged_.find(line_of(leg.first, leg.second, direction));
+    if (legs == acknowledged_.end() || !legs->second.contains(leg)) return bytes;
+    return std::max(bytes, legs->second.at(leg).at_least());
+  }
+
   // The promise binds from the moment that the relay sends its reply, whether or not the car hears it.
   void note_acknowledgement(const MeteredDatagram& datagram) {
     if (!datagram.report_number()) return;
@@ -141,7 +158,7 @@ class CarLedger {
     for (const ReportedEntry& entry : report->second->entries) {
       ++findings_.ledger.acknowledgements;
       for_each_line(entry.totals, [&](const Line& line, uint64_t bytes) {
-        acknowledged_[line][day_of(entry.totals.stream)].add(run, entry.writer, bytes);
+        acknowledged_[line][{entry.totals.stream, entry.totals.site}].add(run, entry.writer, bytes);
       });
     }
   }
@@ -163,10 +180,9 @@ class CarLedger {
       if (entry.car != car_) continue;
       LedgerRow gain = entry.totals;
       // Only a car that never restarted is known to have no other entry for that row.
-      for (const LedgerRow& row : settled_->rows) {
-        if (restarts_by(kNever) > 0 || row.stream != gain.stream || row.site != gain.site) continue;
-        gain.up -= std::min(gain.up, row.up);
-        gain.down -= std::min(gain.down, row.down);
+      if (restarts_by(kNever) == 0) {
+        gain.up -= std::min(gain.up, entered({gain.stream, gain.site}, Direction::kUp));
+        gain.down -= std::min(gain.down, entered({gain.stream, gain.site}, Direction::kDown));
       }
       add_row(held, gain);
     }
@@ -196,7 +212,8 @@ class CarLedger {
       findings_.ledger.set_aside_bytes += bytes;
       findings_.set_aside(
           rule, at,
-          fmt::format("{} bytes of {} at site {} {}", bytes, convoy_.name_of(car_), raw(line.site), why));
+          fmt::format("{} bytes of {}{} {}", bytes, convoy_.name_of(car_),
+                      line.site == kNoSite ? "" : fmt::format(" at site {}", raw(line.site)), why));
     };
     set_aside(kStillHeld, settled_->at, still_held(line), "are still held by the car");
     for (const bool last_second : {true, false}) {
@@ -234,7 +251,7 @@ class CarLedger {
   size_t acknowledged_next_ = 0;
   size_t carried_next_ = 0;
   std::map<std::pair<SiteId, uint16_t>, const MeteredDatagram*> reports_;
-  std::map<Line, std::map<std::chrono::sys_days, Acknowledged>> acknowledged_;
+  std::map<Line, std::map<Leg, Acknowledged>> acknowledged_;
   Amounts carried_;
 
   const LedgerAnswer* settled_ = nullptr;

@@ -94,9 +94,7 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, const Life& life, Sit
       spans.emplace_back(fault.at, std::min(fault.until, synced));
     }
     if (fault.trouble != kKilled || fault.at > kept_until) continue;
-    if (const Instant lost_from = fault.until == kNever ? kLongAgo : fault.disk_lost_from;
-        lost_from != kNever)
-      spans.emplace_back(lost_from, fault.at);
+    if (fault.disk_lost_from != kNever) spans.emplace_back(fault.disk_lost_from, fault.at);
   }
   return spans;
 }

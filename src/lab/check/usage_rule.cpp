@@ -19,6 +19,20 @@ constexpr double kVideoSlackShare = 0.01;
 constexpr double kRescuedSlackShare = 0.15;
 constexpr double kFramesSlack = 60;  // for each convoy
 
+// A car whose clock differs from its peer's has no date until a relay has answered it. The first
+// acknowledgement that its present run was given proves such an answer.
+bool may_be_undated(const Convoy& convoy, const MeteredDatagram& uplink) {
+  Instant started = kLongAgo;
+  for (const CarFault& fault : convoy.all<CarFault>()) {
+    if (fault.car == uplink.car && fault.trouble == CarTrouble::kKilled && fault.until <= uplink.at)
+      started = std::max(started, fault.until);
+  }
+  return std::ranges::none_of(convoy.all<MeteredDatagram>(), [&](const MeteredDatagram& answer) {
+    return answer.car == uplink.car && answer.direction == Direction::kDown && answer.report &&
+           answer.fate == CellularFate::kDelivered && answer.at >= started && answer.arrival < uplink.at;
+  });
+}
+
 // The most that can rightly be filed in that row, in one direction.
 uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, Direction direction) {
   const RunInfo& run = convoy.run();
@@ -27,8 +41,10 @@ uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, 
   uint64_t bytes = 0;
   for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.car == car && datagram.relay == row.site && datagram.direction == direction &&
-        datagram.stream && same_stream(*datagram.stream, row.stream) && begins - slack <= datagram.at &&
-        datagram.at < begins + 24h + slack)
+        datagram.stream && same_stream(*datagram.stream, row.stream) &&
+        (day_of(row.stream) == kNoDay
+             ? run.wrong_clocks > 0 && direction == Direction::kUp && may_be_undated(convoy, datagram)
+             : begins - slack <= datagram.at && datagram.at < begins + 24h + slack))
       bytes += datagram.bytes;
   }
   return bytes;
@@ -37,7 +53,7 @@ uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, 
 }  // namespace
 
 void check_days(const Convoy& convoy, Findings& findings) {
-  if (!convoy.run().wall_at_start || convoy.run().wrong_clocks > 1) return;
+  if (!convoy.run().wall_at_start || convoy.run().wrong_clocks > 1 || convoy.run().weeks) return;
   for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>()) {
     for (const LedgerRow& row : answer.settled ? std::span(answer.rows) : std::span<const LedgerRow>()) {
       const uint64_t up = sent_on_its_day(convoy, answer.car, row, Direction::kUp);
@@ -79,7 +95,8 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
     const double slack = slack_share * static_cast<double>(metered) +
                          unit * kFramesSlack * static_cast<double>(run.convoys.size());
     const double excess = static_cast<double>(reported) - static_cast<double>(metered);
-    if (excess > slack || (-excess > slack + static_cast<double>(unknowable) && findings.faults.empty()))
+    if (excess > slack ||
+        (-excess > slack + static_cast<double>(unknowable) && findings.faults.empty() && !run.weeks))
       findings.violate(kVideoFigures, Instant{run.duration},
                        fmt::format("the ledger has {} {}, and the meter {}", reported, what, metered));
   };

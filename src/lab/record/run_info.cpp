@@ -39,6 +39,7 @@ json describe(const RunInfo& run) {
       {"cell_uplink_mbps", run.cell_uplink_mbps},
       {"wall_at_start_s", run.wall_at_start ? json(run.wall_at_start->time_since_epoch().count()) : json()},
       {"wrong_clocks", run.wrong_clocks},
+      {"weeks", run.weeks},
       {"neighbours", run.neighbours},
       {"groups", groups},
       {"convoys", convoys}};
@@ -60,6 +61,7 @@ RunInfo interpret(const json& in) {
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};
   run.wrong_clocks = in.value("wrong_clocks", run.wrong_clocks);
+  run.weeks = in.value("weeks", run.weeks);
   return run;
 }
 

@@ -28,6 +28,7 @@ Auditor::Auditor(node::EventLoop& loop, const Scenario& scenario, const Product&
                  Hooks hooks, const std::filesystem::path& folder)
     : loop_(loop),
       settled_(settled_at(scenario)),
+      disk_away_(keeps_a_disk_away(scenario)),
       sample_cars_(std::max<size_t>(kSampleCars * cars.size() / scenario.car_count(), 2)),
       clock_(clock),
       hasty_(*product.city(), product.identity(wire::Role::kOperator, 1), kSampleTimeout),
@@ -59,7 +60,7 @@ void Auditor::work(const std::stop_token& stop) {
        closers_ && closers_->busy() && clock_.now() < give_up;) {
     if (!sleep_until(clock_.now() + 100ms, stop)) return;
   }
-  Result<> answered = ask_until_answered(stop);
+  Result<> answered = disk_away_ ? fail("a relay is still down") : ask_until_answered(stop);
   if (!answered && !stop.stop_requested()) {
     loop_.post(hooks_.on_unanswered);
     if (sleep_until(clock_.now() + kSettleTime, stop)) answered = ask_until_answered(stop);

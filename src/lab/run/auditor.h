@@ -38,6 +38,7 @@ class Auditor {
 
   node::EventLoop& loop_;
   std::atomic<RunTime> settled_;
+  const bool disk_away_;
   size_t sample_cars_;
   RunClock clock_;
   ledger::QueryClient hasty_;

@@ -162,6 +162,10 @@ void read_car_event(const TomlTable& table, const Scenario& scenario, Event& eve
   if (event.fault == Fault::kClockStep)
     event.ms = table.number("ms", TomlTable::kRequired, -kClockStepMsMax, kClockStepMsMax);
   if (event.fault == Fault::kSlowLeg) event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
+  if (event.fault == Fault::kKillCar && table.choice("disk", 0, {"kept", "old"}) == 1) {
+    event.disk = DiskFate::kOld;
+    event.ms = table.number("ms", to_ms(kOldDiskAge), 0, kMsMax);
+  }
   if (event.fault == Fault::kDetour) table.number("for_s", TomlTable::kRequired, 0.002, kSecondsMax);
 }
 

@@ -79,6 +79,9 @@ struct CitySpec {
   double cell_uplink_mbps = 200;
   double cell_downlink_mbps = 600;
   Range close_at_s;  // when each of two operators begins to close the ledger; zeros for never
+  // If not zero, every wall clock skips a day this often, and a timer closes and archives the days that are
+  // over.
+  double day_s = 0;
 
   uint32_t grid_width() const;
   bool are_neighbours(SiteId a, SiteId b) const;  // no site is its own neighbour
@@ -194,6 +197,8 @@ struct Event {
 
   bool covers(RunTime time) const { return at <= time && time < until; }
   bool names(SiteId site) const;
+  // The car starts again with the state that it had stored `ms` before it was killed.
+  bool rolls_back_a_car() const { return fault == Fault::kKillCar && disk == DiskFate::kOld; }
   bool cuts_cars() const { return from == CutFrom::kAll || from == CutFrom::kCars; }
   bool cuts_relay(SiteId other) const;
 

@@ -12,6 +12,9 @@ inline WallTime simulated_start(const Scenario& scenario) {
   return kSimulatedMidnight - scenario.midnight_at;
 }
 
+// By `day_s`, until the cameras stop.
+std::chrono::days days_skipped(const Scenario& scenario, RunTime time);
+
 std::chrono::seconds relay_clock_error(const Scenario& scenario, SiteId site, RunTime time);
 
 // How many cars' and relays' wall clocks may at some time be over a second off.

@@ -78,7 +78,9 @@ void write_event(const Event& event, const KeyWriter& key) {
   if (event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ||
       event.fault == Fault::kSlowDisk || event.fault == Fault::kLag || event.fault == Fault::kSlowLeg)
     key("ms", event.ms);
-  if (event.fault == Fault::kKill) key.text("disk", kDiskFateNames[raw(event.disk)]);
+  if (event.rolls_back_a_car()) key("ms", event.ms);
+  if (event.fault == Fault::kKill || event.rolls_back_a_car())
+    key.text("disk", kDiskFateNames[raw(event.disk)]);
   if (event.fault == Fault::kBlackout) key("level", event.level);
   if (event.fault == Fault::kBlackout && event.car != 0) key("car", event.car);
   if (event.group) key("group", *event.group);

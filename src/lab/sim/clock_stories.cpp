@@ -14,8 +14,8 @@ namespace {
 double draw_error_ms(const Scenario& scenario, Dice dice) {
   constexpr double kDayMs = 86'400e3;
   const double to_1970_ms = -to_ms(simulated_start(scenario).time_since_epoch()) + 20e3;
-  const std::array errors_ms{to_1970_ms, -400 * kDayMs, -3 * kDayMs, -kDayMs,     -60e3,
-                             60e3,       kDayMs,        2 * kDayMs,  400 * kDayMs};
+  const std::array errors_ms{to_1970_ms, -400 * kDayMs, -11 * kDayMs, -3 * kDayMs, -kDayMs,
+                             -60e3,      60e3,          kDayMs,       2 * kDayMs,  400 * kDayMs};
   return errors_ms.at(dice.below(errors_ms.size()));
 }
 
@@ -52,6 +52,8 @@ void add_clock_stories(Scenario& scenario, double trouble_s) {
   if (dice.of("midnight").chance(0.5))
     scenario.midnight_at =
         std::chrono::seconds{dice.of("at").below(static_cast<size_t>(scenario.duration_s))};
+  if (scenario.city.day_s > 0 && dice.of("many in weeks").chance(0.4))
+    add_many_wrong_clocks(scenario, trouble_s);
   if (wrong_clock_count(scenario) > 0) return;
   if (!dice.of("wrong").chance(0.6)) {
     if (dice.of("many").chance(0.4)) add_many_wrong_clocks(scenario, trouble_s);

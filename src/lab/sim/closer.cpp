@@ -4,11 +4,12 @@
 
 namespace sidelink::lab::sim {
 
-Closer::Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::AskSite ask,
-               Dice dice)
-    : plan_(plan), layout_(std::move(layout)), ask_(std::move(ask)), entropy_(dice.bits()) {
-  for (uint32_t car = 1; car <= scenario.car_count(); ++car) shards_.set(ledger::shard_of(CarId{car}));
-  questions_per_turn_ = 8 * shards_.count();
+Closer::Closer(const Scenario& scenario, std::vector<PlannedClose> plans, ledger::Layout layout,
+               ledger::AskSite ask, Dice dice)
+    : plans_(std::move(plans)), layout_(std::move(layout)), ask_(std::move(ask)), entropy_(dice.bits()) {
+  for (uint32_t car = 1; car <= scenario.car_count(); ++car) next_plans_[ledger::shard_of(CarId{car})] = 0;
+  // A timer must keep up with the days.
+  questions_per_turn_ = (plans_.size() > 1 ? 200 : 8) * next_plans_.size();
   thread_ = std::jthread([this] { work(); });
 }
 
@@ -18,7 +19,8 @@ Closer::~Closer() {
 }
 
 void Closer::take_turn(RunTime now, bool hurry) {
-  if (now < plan_.at) return;
+  if (now < plans_.front().at) return;
+  now_ = now;
   hurry_ = hurry;
   questions_left_ = hurry ? SIZE_MAX : entropy_.next() % questions_per_turn_;
   turn_.release();
@@ -40,15 +42,19 @@ Result<ledger::Answer> Closer::ask_in_turn(SiteId site, const ledger::Question& 
   return ask_(site, question);
 }
 
-void Closer::work() {
+bool Closer::close(const PlannedClose& plan, ledger::Shard shard) {
   std::vector<Day> days;
-  for (Day day = plan_.first; day <= plan_.last; day += ledger::kOneDay) days.push_back(day);
+  for (Day day = plan.first; day <= plan.last; day += ledger::kOneDay) days.push_back(day);
   const ledger::AskSite ask = std::bind_front(&Closer::ask_in_turn, this);
+  killed_ = false;
+  return ledger::close_days(layout_, shard, days, entropy_, ask).value_or(false) &&
+         (!plan.archives || ledger::mark_archived(layout_, shard, days, ask));
+}
+
+void Closer::work() {
   for (turn_.acquire(); !stopping_; end_turn()) {
-    for (size_t shard = 0; shard < ledger::kShards; ++shard) {
-      if (!shards_[shard]) continue;
-      killed_ = false;
-      if (ledger::close_days(layout_, shard, days, entropy_, ask).value_or(false)) shards_.reset(shard);
+    for (auto& [shard, next] : next_plans_) {
+      while (next < plans_.size() && plans_[next].at <= now_ && close(plans_[next], shard)) ++next;
     }
   }
 }

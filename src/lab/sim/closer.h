@@ -2,6 +2,7 @@
 // between any two steps. It is killed now and then, and starts again until it has finished.
 #pragma once
 
+#include <map>
 #include <semaphore>
 #include <thread>
 
@@ -13,8 +14,8 @@ namespace sidelink::lab::sim {
 
 class Closer {
  public:
-  Closer(const Scenario& scenario, const PlannedClose& plan, ledger::Layout layout, ledger::AskSite ask,
-         Dice dice);
+  Closer(const Scenario& scenario, std::vector<PlannedClose> plans, ledger::Layout layout,
+         ledger::AskSite ask, Dice dice);
   ~Closer();
 
   // With `hurry` it is not killed, and goes on until it finishes or a question fails.
@@ -24,13 +25,15 @@ class Closer {
   // The product's calls block, so they run on a thread of their own. It runs only while take_turn() waits.
   void work();
   Result<ledger::Answer> ask_in_turn(SiteId site, const ledger::Question& question);
+  bool close(const PlannedClose& plan, ledger::Shard shard);
   void end_turn();
 
-  const PlannedClose plan_;
+  const std::vector<PlannedClose> plans_;
   const ledger::Layout layout_;
   const ledger::AskSite ask_;
   SeededEntropy entropy_;
-  ledger::ShardSet shards_;  // those that have cars and are not closed yet
+  std::map<ledger::Shard, size_t> next_plans_;  // of the shards that have cars
+  RunTime now_{};
   size_t questions_per_turn_ = 0;
   size_t questions_left_ = 0;
   bool hurry_ = false;

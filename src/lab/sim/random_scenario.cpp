@@ -5,6 +5,7 @@
 #include "lab/scenario/draw.h"
 #include "lab/sim/clock_stories.h"
 #include "lab/sim/ledger_stories.h"
+#include "lab/sim/weeks_stories.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -32,6 +33,7 @@ class RandomScenario {
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
     draw_closes();
+    add_weeks_stories(scenario_, trouble_s_);
     draw_codec();
     add_clock_stories(scenario_, trouble_s_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);

@@ -7,8 +7,8 @@ namespace sidelink::lab::sim {
 namespace {
 
 WallTime wall_time(const Scenario& scenario, SiteId site, RunTime now) {
-  return simulated_start(scenario) + std::chrono::floor<std::chrono::seconds>(now) +
-         relay_clock_error(scenario, site, now);
+  return simulated_start(scenario) + days_skipped(scenario, now) +
+         std::chrono::floor<std::chrono::seconds>(now) + relay_clock_error(scenario, site, now);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ class Simulation {
     if (const Result<> built = build(); !built) return fail(built.error());
     if (const Result<> ran = run_until(settled_at(scenario_)); !ran) return fail(ran.error());
     Outcome outcome;
-    Result<> answered = ask_until_answered();
+    Result<> answered = keeps_a_disk_away(scenario_) ? fail("a relay is still down") : ask_until_answered();
     if (!answered && !first_error()) {
       // With too many relays gone for good the ledger rightly refuses. It must still hold every entry.
       for (const auto& site : sites_) site->machine().revive(now_);
@@ -96,9 +96,13 @@ class Simulation {
     const ledger::AskSite ask = [this](SiteId site, const ledger::Question& question) {
       return sites_[raw(site)]->machine().answer(question);
     };
-    for (const PlannedClose& plan : planned_closes(scenario_, simulated_start(scenario_)))
-      closers_.emplace_back(scenario_, plan, audit_->layout(), ask,
+    const auto add_closer = [&](std::vector<PlannedClose> plans) {
+      if (plans.empty()) return;
+      closers_.emplace_back(scenario_, std::move(plans), audit_->layout(), ask,
                             Dice(scenario_.seed).of("closer")[closers_.size()]);
+    };
+    for (const PlannedClose& plan : planned_closes(scenario_, simulated_start(scenario_))) add_closer({plan});
+    add_closer(timer_closes(scenario_, simulated_start(scenario_)));
     return {};
   }
 

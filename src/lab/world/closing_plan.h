@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "lab/scenario/scenario.h"
+#include "lab/scenario/wall_clocks.h"
 
 namespace sidelink::lab {
 
@@ -12,6 +12,7 @@ struct PlannedClose {
   RunTime at{};
   std::chrono::sys_days first;
   std::chrono::sys_days last;
+  bool archives = false;  // in the simulator, which then lets the relays drop details
 };
 
 inline bool closes_days(const Scenario& scenario) { return scenario.city.close_at_s.high > 0; }
@@ -24,6 +25,17 @@ inline std::vector<PlannedClose> planned_closes(const Scenario& scenario, WallTi
     return PlannedClose{at, std::chrono::floor<days>(start), std::chrono::floor<days>(start + at) + ahead};
   };
   return {plan(scenario.city.close_at_s.low, days{0}), plan(scenario.city.close_at_s.high, days{1})};
+}
+
+// What the timer of `day_s` closes, in order: each day once it has been over for a day.
+inline std::vector<PlannedClose> timer_closes(const Scenario& scenario, WallTime start) {
+  using std::chrono::days;
+  std::vector<PlannedClose> plans;
+  for (days skipped{1}; skipped <= days_skipped(scenario, scenario.duration()); ++skipped) {
+    const std::chrono::sys_days day = std::chrono::floor<days>(start) + skipped - days{2};
+    plans.push_back({from_seconds(scenario.city.day_s) * skipped.count(), day, day, true});
+  }
+  return plans;
 }
 
 }  // namespace sidelink::lab

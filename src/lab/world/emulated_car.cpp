@@ -18,13 +18,31 @@ EmulatedCar::EmulatedCar(const Scenario& scenario, const ConvoyPlan& convoy, uin
       position_(position),
       product_(product),
       radio_(host, scenario.groups[convoy.group].direct),
-      modem_(host, product) {}
+      modem_(host, product) {
+  for (const Event* event : context_.plan.faults) {
+    if (event->rolls_back_a_car()) old_states_[event];
+  }
+}
+
+// What only the newer state held is gone for good, so it is recorded as held.
+void EmulatedCar::roll_back(RunTime now) {
+  for (auto old = old_states_.begin(); old != old_states_.end();) {
+    if (old->first->at > now) {
+      ++old;
+      continue;
+    }
+    record_held_entries();
+    context_.options.held_entries = std::move(old->second);
+    old = old_states_.erase(old);
+  }
+}
 
 void EmulatedCar::start(RunTime due) {
   const RunTime now = context_.host.now();
   const Dice dice = Dice(context_.scenario.seed).of("car")[raw(context_.plan.id)][now.count()];
   seeded_ = SeededEntropy(dice.bits());
   car::Config config = product_.car_config(context_.plan.id);
+  roll_back(now);
   config.held_entries = context_.options.held_entries;
   process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
                    context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
@@ -101,6 +119,9 @@ void EmulatedCar::run_camera() {
 void EmulatedCar::store_entries(RunTime now) {
   context_.options.held_entries = process_->entries_to_store();
   if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
+  for (auto& [event, entries] : old_states_) {
+    if (now <= event->at - from_ms(event->ms)) entries = context_.options.held_entries;
+  }
   store_wake_ = now + kStoreEvery;
 }
 

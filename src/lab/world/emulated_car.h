@@ -3,6 +3,8 @@
 // its host.
 #pragma once
 
+#include <map>
+
 #include "lab/world/camera.h"
 #include "lab/world/emulated_ports.h"
 #include "lab/world/screen.h"
@@ -35,6 +37,7 @@ class EmulatedCar final : public CarPort {
   void run_screens(RunTime now);
   void run_camera();
   void store_entries(RunTime now);
+  void roll_back(RunTime now);
 
   CarContext context_;
   const ConvoyPlan& convoy_;
@@ -53,6 +56,7 @@ class EmulatedCar final : public CarPort {
   bool paused_ = false;
   std::optional<SiteId> site_untold_;  // a new one, which the process learns when it next runs
   std::optional<Error> error_;
+  std::map<const Event*, std::vector<LedgerEntry>> old_states_;  // for each rollback that is still to come
 };
 
 }  // namespace sidelink::lab

@@ -11,7 +11,8 @@ WallTime PlannedClock::wall() const {
   for (const Event* event : context_.plan.faults) {
     if (event->fault == Fault::kClockStep && event->at <= now) elapsed += from_ms(event->ms);
   }
-  return context_.options.wall_at_start + std::chrono::floor<std::chrono::seconds>(elapsed);
+  return context_.options.wall_at_start + days_skipped(context_.scenario, now) +
+         std::chrono::floor<std::chrono::seconds>(elapsed);
 }
 
 void EmulatedPort::deliver(RunTime arrival, ByteView datagram) {

@@ -17,7 +17,8 @@ ledger::Filter days_of(const Scenario& scenario, WallTime start) {
         event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ? std::abs(event.ms) : 0;
   using std::chrono::days;
   return {std::max(std::chrono::floor<days>(start - from_ms(reach_ms)), std::chrono::sys_days{}),
-          std::chrono::floor<days>(start + from_ms(reach_ms)) + days{2}};  // for adjustments
+          std::chrono::floor<days>(start + from_ms(reach_ms)) + days_skipped(scenario, scenario.duration()) +
+              days{2}};  // for adjustments
 }
 
 }  // namespace
@@ -31,10 +32,18 @@ RunTime settled_at(const Scenario& scenario) {
   return quiet + kSettleTime;
 }
 
+bool keeps_a_disk_away(const Scenario& scenario) {
+  const RunTime settled = settled_at(scenario);
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return event.fault == Fault::kKill && event.disk != DiskFate::kEmpty && event.covers(settled);
+  });
+}
+
 LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, std::function<RunTime()> now,
                          std::vector<CarId> cars, std::optional<WallTime> wall_at_start)
     : days_(wall_at_start ? days_of(scenario, *wall_at_start) : ledger::Filter{}),
-      closing_(closes_days(scenario)),
+      weeks_(scenario.city.day_s > 0),
+      closing_(weeks_ || closes_days(scenario)),
       whole_fleet_(cars.empty() || cars.size() == scenario.car_count()),
       cars_(std::move(cars)),
       layout_(wire::City{.sites = sites_of(scenario.city)}),
@@ -92,7 +101,7 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
   if (cars.size() == 1) filter.car = cars.front();
   if (Result<> learnt = learn_closed_days(cars, ask); !learnt) return learnt;
   const Instant asked = recorded(now_());
-  const auto lines = ledger::read_bill(layout_, filter, {}, ask, threads);
+  const auto lines = ledger::read_bill(layout_, filter, {.stream = !weeks_}, ask, threads);
   if (!lines) return fail(lines.error());
   const Instant answered = recorded(now_());
   auto line = lines->begin();

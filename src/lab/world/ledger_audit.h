@@ -17,6 +17,10 @@ inline constexpr Duration kAnswerPatience = 15s;
 // started again.
 RunTime settled_at(const Scenario& scenario);
 
+// Whether a relay is still down by then, with a disk that may hold counts which no other has. The last query
+// then waits until it has been started again.
+bool keeps_a_disk_away(const Scenario& scenario);
+
 class LedgerAudit {
  public:
   // The references must outlive it. With no `cars` it covers all of the scenario's. Given the date,
@@ -40,6 +44,7 @@ class LedgerAudit {
   Result<> query(std::span<const CarId> cars, bool settled, const ledger::AskSite& ask, size_t threads);
 
   ledger::Filter days_;
+  bool weeks_;
   bool closing_;
   std::map<ledger::Shard, std::set<Day>> closed_;  // ever called so
   bool whole_fleet_;

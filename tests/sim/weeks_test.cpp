@@ -1,0 +1,56 @@
+// The whole product over weeks of closed days: what comes back late is billed, and only once.
+#include <fmt/format.h>
+
+#include "sim/judged_run.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+using Weeks = testing::TestWithParam<const char*>;
+
+TEST_P(Weeks, EveryByteIsBilledOnce) {
+  const std::string text = fmt::format(R"(
+    duration_s = 14
+    city = {{sites = 3, day_s = 0.2}}
+    cellular.loss = 0.05
+    convoys = [{{count = 1, cars = 2, sites = [0]}}]
+    events = [{}])",
+                                       GetParam());
+  const check::Judgement judgement = judged_run(scenario_from(text));
+  EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+  EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0);
+  EXPECT_GT(judgement.summary["ledger"]["metered_bytes"], 20'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Weeks,
+                         testing::Values(
+                             // A car is parked for a month with a backlog.
+                             R"({at_s = 1, do = "cut", site = [0, 1, 2], from = "cars", for_s = 4},
+           {at_s = 5, do = "kill_car", convoy = 0, car = 0, for_s = 6})",
+                             // A relay is back after a month, with counts that only it holds.
+                             R"({at_s = 1, do = "cut", site = [0], from = "relays", for_s = 4},
+           {at_s = 5, do = "kill", site = [0], for_s = 6})",
+                             // A car that had no date is rolled back after it has reported.
+                             R"({at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+           {at_s = 0, do = "clock_step", convoy = 0, car = 1, ms = -2.592e8},
+           {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 6100})",
+                             // Both cars go back to a day that is rolled up.
+                             R"({at_s = 8, do = "clock_step", convoy = 0, car = 0, ms = -2.592e9},
+           {at_s = 8, do = "clock_step", convoy = 0, car = 1, ms = -2.592e9},
+           {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 0.1})"));
+
+TEST(ARelayThatStaysDown, IsWaitedForBecauseOnlyItsDiskHasTheLostDownlinks) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 8
+    city.sites = 5
+    cellular.loss = 0.2
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 1, do = "cut", site = [0], from = "relays", for_s = 6},
+              {at_s = 7, do = "kill", site = [0]},
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0}, {at_s = 7, do = "kill_car", convoy = 0, car = 1}])"));
+  EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+  for (const auto& each : judgement.summary["set_aside"]) EXPECT_NE(each["clause"], "reached_no_disk");
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
