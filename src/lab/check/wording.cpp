@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "lab/check/figures.h"
+
 namespace sidelink::lab::check {
 namespace {
 
@@ -31,6 +33,7 @@ const char* reason_for(const std::string& cause) {
       {"release_unserved", kAtRelay},
       {"whole_but_not_shown", kTooClose},
       {"repaired_but_not_shown", kTooClose},
+      {kChannelFull, "the radio channel was full, so the stream waited"},
       {"not_joined", kNotWatching},
       {"stopped_watching", kNotWatching},
       {"not_sent", "the frame was never sent"},
