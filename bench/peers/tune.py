@@ -15,12 +15,12 @@ from peer_report import CAP_DEFAULT, MODES
 # The search begins with the first value of each.
 CHOICES = {
     "gstreamer": {
-        "rtx-delay": [6, 0, 2, 3, 4, 5],
+        "rtx-delay": [6, 0, 2, 3, 4, 5, 8, 10],
         "rtx-delay-reorder": [0, 1, 2, 3, 5],
         "rtx-next-seqnum": [1, 0],
     },
     "srt": {
-        "packet-life-ms": [25, 8, 10, 12, 15, 19],
+        "packet-life-ms": [25, 6, 8, 10, 12, 15, 19],
         "reorder-packets": [0, 1, 2, 4, 8],
         "latency-ms": [30, 20, 42],
         "periodic-requests": [0, 1],

@@ -201,7 +201,8 @@ wire::Request LossDetector::request_for(const Track& frame, const OpenFrame& ope
   wire::Request request{.frame = frame.number, .whole = open.count == 0};
   // A repair may have told of packets beyond those of which originals have.
   const auto place = [&](int index) { return std::min(index, frame.size() - 1); };
-  for (uint16_t index = 0; index < open.count + (open.more ? 1 : 0); ++index) {
+  const auto places = static_cast<uint16_t>(open.count + (open.more ? 1 : 0));
+  for (uint16_t index = 0; index < places; ++index) {
     if (open.has(index)) continue;
     const bool lost = frame.overdue || frame.lost[place(index)];
     if (!lost && !frame.doubted[place(index)]) continue;
