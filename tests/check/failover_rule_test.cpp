@@ -211,6 +211,48 @@ TEST(FailoverRule, NoRescueIsOwedWithoutRoomUnderTheCapOrAWorkingRelay) {
   EXPECT_THAT(unserved.broken(), nothing());
 }
 
+TEST(FailoverRule, RoomUnderTheCapIsReckonedFromTheVideoAndNotFromItsFloor) {
+  Drive drive = drive_with_easy_losses(20);
+  drive.all<SourceStarted>()[0].floor_bytes_per_s /= 4;
+  for (Duration when = 1s; when < 20s; when += 1s) drive.spend(at(when), 4'000);
+  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+}
+
+// The relay drops repairs from 1 s on, and the first that it gets is sent at 4.016 s.
+Drive drive_that_loses_a_repair(Instant mended = at(15s)) {
+  Drive drive = drive_with({at(1s), kHome, SiteTrouble::kRepairsDropped, mended});
+  drive.lose(100);
+  drive.ask(100);
+  MeteredDatagram& upload = drive.upload(100);
+  upload.fate = CellularFate::kLost;
+  upload.arrival = kNever;
+  return drive;
+}
+
+TEST(FailoverRule, ARelayThatLosesRepairsIsTimedFromTheFirstThatItLoses) {
+  Drive drive = drive_that_loses_a_repair();
+  drive.round_trip(at(5997ms));
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+  drive.round_trip(at(5996ms));
+  EXPECT_THAT(drive.broken(), nothing());
+  EXPECT_EQ(failover_ms(drive), 2000);
+}
+
+TEST(FailoverRule, ARelayThatLosesRepairsIsClearedOnlyByARepairOrOnceItHasMended) {
+  const auto probe_it = [](Drive& drive) {
+    drive.round_trip(at(5s));
+    for (MeteredDatagram& datagram : drive.all<MeteredDatagram>()) datagram.relay = kHome;
+  };
+  Drive drive = drive_that_loses_a_repair();
+  probe_it(drive);
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+  drive.rescue(130);
+  EXPECT_THAT(drive.broken(), nothing());
+  Drive mended = drive_that_loses_a_repair(at(4500ms));
+  probe_it(mended);
+  EXPECT_THAT(mended.broken(), nothing());
+}
+
 TEST(FailoverRule, ARelayThatAnswersTooLateForAnyRepairHasFailed) {
   Drive drive = drive_with({at(2s), kHome, SiteTrouble::kLagging, at(15s)});
   drive.round_trip(at(2500ms));

@@ -70,6 +70,7 @@ void RepairPath::find_round_trips() {
     Instant begun;
     Instant arrived;
     int legs = 0;
+    SiteId relay{};
   };
   absl::flat_hash_map<uint32_t, Progress> exchanges;
   for (const MeteredDatagram* datagram : stream.cellular) {
@@ -86,7 +87,8 @@ void RepairPath::find_round_trips() {
     // A Notice that left before the Feedback came answers its copy on the direct link.
     if (leg != progress.legs || (leg == 2 && datagram->at < progress.arrived)) continue;
     progress.arrived = datagram->arrival;
-    if (++progress.legs == 4) trips_.push_back({progress.begun, datagram->arrival});
+    if (leg == 2) progress.relay = datagram->relay;
+    if (++progress.legs == 4) trips_.push_back({{progress.begun, datagram->arrival}, progress.relay});
   }
 }
 
@@ -110,6 +112,20 @@ Instant RepairPath::first_round_trip(Instant from) const {
   Instant first = kNever;
   for (const Interval& trip : trips_)
     if (trip.from >= from) first = std::min(first, trip.until);
+  return first;
+}
+
+Instant RepairPath::first_way_past(const SiteFault& fault, Instant from) const {
+  Instant first = kNever;
+  for (const Trip& trip : trips_) {
+    if (trip.from >= (trip.relay == fault.site ? fault.until : from)) first = std::min(first, trip.until);
+  }
+  for (const MeteredDatagram* datagram : viewing_.stream->cellular) {
+    // One that left the relay within a deadline of the loss may have been granted before it.
+    if (datagram->kind == CellularKind::kRepair && datagram->relay == fault.site &&
+        datagram->at > from + kFrameDeadline)
+      first = std::min(first, datagram->arrival);
+  }
   return first;
 }
 

@@ -33,6 +33,10 @@ class RepairPath {
   // The end of the first round trip that began at or after `from`, or kNever.
   Instant first_round_trip(Instant from) const;
 
+  // When the stream had got past a relay that began to lose its repairs at `from`, or kNever. That takes a
+  // round trip that does not depend on the faulty relay, or a repair that comes through it after all.
+  Instant first_way_past(const SiteFault& fault, Instant from) const;
+
   // The longest that the path existed without a break. A handoff's outage does not count, and is no break.
   // Each of `breaks` is one.
   Duration longest_existence(Interval span, std::span<const Interval> breaks = {}) const;
@@ -47,6 +51,10 @@ class RepairPath {
   bool easy_chance(const Frame& frame) const;
 
  private:
+  struct Trip : Interval {
+    SiteId relay{};  // that the sender answered through
+  };
+
   bool is_end(CarId car) const { return car == viewing_.receiver || car == viewing_.stream->sender; }
   bool breaks_path(const record::CarFault& fault) const;
   bool in_handoff(Instant at) const;
@@ -55,7 +63,7 @@ class RepairPath {
   const Convoy& convoy_;
   const Viewing& viewing_;
   const SiteFaults& faults_;
-  std::vector<Interval> trips_;
+  std::vector<Trip> trips_;
   std::set<Instant> changes_;  // between two of these, a path either exists or does not
 };
 

@@ -30,8 +30,20 @@ bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId re
   return false;
 }
 
-// When the fault struck the stream: as it began, and whenever one of the stream's cars came to its site.
+std::set<Instant> find_lost_grants(const Stream& stream, const SiteFault& fault) {
+  std::set<Instant> lost;
+  for (const MeteredDatagram* datagram : stream.cellular) {
+    if (is_grant(*datagram) && datagram->relay == fault.site && datagram->fate == CellularFate::kLost &&
+        in_force(fault, datagram->at))
+      lost.insert(datagram->at);
+  }
+  return lost;
+}
+
+// When the fault struck the stream: as it began, and whenever one of the stream's cars came to its site. A
+// relay that only loses repairs strikes with each that it loses.
 std::set<Instant> find_strikes(const Convoy& convoy, const Stream& stream, const SiteFault& fault) {
+  if (fault.trouble == SiteTrouble::kRepairsDropped) return find_lost_grants(stream, fault);
   std::set<Instant> strikes;
   if (!fails_relay(fault)) return strikes;
   const auto consider = [&](CarId car, Instant from, Instant until) {
@@ -52,7 +64,8 @@ std::set<Instant> find_strikes(const Convoy& convoy, const Stream& stream, const
 Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant from, const SiteFault& fault,
                        Findings& findings) {
   const Viewing& viewing = path.viewing();
-  const Instant restored = path.first_round_trip(from);
+  const Instant restored = fault.trouble == SiteTrouble::kRepairsDropped ? path.first_way_past(fault, from)
+                                                                         : path.first_round_trip(from);
   const Interval wait{from, std::min(restored, viewing.until)};
   if (from >= wait.until) return restored;
 
@@ -81,8 +94,10 @@ Interval check_fault(const Convoy& convoy, const RepairPath& path, const SiteFau
   for (const Instant strike : strikes) {
     // A receiver has no one to reach before it has joined the stream.
     const Instant from = std::max(strike, path.joined());
-    if (from < fault.until && from > std::exchange(checked, from))
-      restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
+    if (from >= fault.until || from <= checked) continue;
+    restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
+    // Repairs that are lost until the stream has got past the relay are all part of one failure.
+    checked = fault.trouble == SiteTrouble::kRepairsDropped ? path.first_way_past(fault, from) : from;
   }
   return {restored, std::max(fault.until, restored + kRescuesWatchedFor)};
 }
@@ -128,8 +143,7 @@ bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
     if (billed(**next)) spent += (*next)->bytes;
   double video = 0;
   for (const Frame& frame : stream.frames_in(from, at)) video += frame.bytes_sent();
-  return spent < kCapUsedMax * convoy.run().budget_share *
-                     std::min(video, stream.floor_bytes_per_s * to_seconds(at - from));
+  return spent < kCapUsedMax * convoy.run().budget_share * video;
 }
 
 // Whatever stopped them, known to the checker or not: a relay that answers and serves nothing, a session gone
