@@ -1,9 +1,12 @@
-// How a stream's repair path is doing, at one of its ends. docs/protocol.md has the diagram.
+// How a stream's repair path is doing, at one of its ends. docs/protocol.md explains each state.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
+
+#include "base/ids.h"
 
 namespace sidelink::car {
 
@@ -11,15 +14,22 @@ namespace sidelink::car {
 enum class PathState : uint8_t {
   kIdle,       // there is no stream to repair
   kWorking,    // messages make the whole trip in time
-  kChecking,   // one is overdue, and the relay has been asked whether it is there
-  kWaiting,    // the relay answers, but a peer is not heard through it
+  kChecking,   // one is overdue
+  kSlow,       // they make the trip, but too slowly for any repair
+  kWaiting,    // the trouble is at the other end of the stream
   kSearching,  // no relay answers
   kOffline,    // the modem is down, or the car has no site
+  kOff,        // the stream's sender has repairs switched off
 };
 
-inline constexpr std::array<std::string_view, 6> kPathStateNames{"idle",    "working",   "checking",
-                                                                 "waiting", "searching", "offline"};
+inline constexpr std::array<std::string_view, 8> kPathStateNames{"idle",    "working",   "checking", "slow",
+                                                                 "waiting", "searching", "offline",  "off"};
 
 constexpr std::string_view name_of(PathState state) { return kPathStateNames.at(static_cast<size_t>(state)); }
+
+struct PathStatus {
+  PathState state = PathState::kIdle;
+  std::optional<SiteId> relay;  // none while no relay answers
+};
 
 }  // namespace sidelink::car

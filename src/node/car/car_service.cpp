@@ -107,7 +107,7 @@ Instant CarService::look_for_trouble() {
   const car::Car& core = process_->core();
   clock_monitor_.look(clock_.wall(), core.clock_error(), member_files_.identity.credential, core.trust(),
                       clock_.now());
-  path_monitor_.look(core.path_state(), core.relay());
+  path_monitor_.look(core);
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
   return system_now() + 1s;
 }
@@ -307,6 +307,8 @@ CarStatus CarService::status() {
                      .site = site_,
                      .path = core.path_state(),
                      .relay = core.relay(),
+                     .path_trouble = path_monitor_.trouble(core),
+                     .round_trip = core.last_round_trip(),
                      .modem_up = cellular_->is_up(),
                      .modem_trouble = cellular_->trouble(),
                      .radio_trouble = direct_->trouble(),
@@ -372,7 +374,7 @@ Metrics CarService::metrics() {
   out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
             !direct_->trouble().empty());
   out.gauge("modem_up", "Whether the cellular link is up", process_->modem_up());
-  PathMonitor::add_metrics(out, core.path_state());
+  PathMonitor::add_metrics(out, core);
   out.gauge("attached", "Whether a relay is in use", core.relay().has_value());
   out.gauge("entries_held", "Ledger entries that no relay has acknowledged", core.held_entries().size());
   return out;

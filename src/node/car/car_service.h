@@ -24,6 +24,8 @@ struct CarStatus {
   SiteId site = kNoSite;
   car::PathState path = car::PathState::kIdle;
   std::optional<SiteId> relay;
+  std::string path_trouble;
+  std::optional<car::RoundTripSample> round_trip;  // the last
   bool modem_up = false;
   std::string modem_trouble;
   std::string radio_trouble;

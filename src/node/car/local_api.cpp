@@ -90,6 +90,8 @@ HttpReply status(CarService& service) {
                 {"site", raw(now.site)},
                 {"path", name_of(now.path)},
                 {"relay", now.relay ? Json(raw(*now.relay)) : Json()},
+                {"path_trouble", text_or_null(now.path_trouble)},
+                {"round_trip_ms", now.round_trip ? Json(to_ms(now.round_trip->took)) : Json()},
                 {"modem_up", now.modem_up},
                 {"modem_trouble", text_or_null(now.modem_trouble)},
                 {"entries_held", now.entries_held},

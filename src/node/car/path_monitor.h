@@ -2,19 +2,20 @@
 // within a look or two, as in a handoff or a spike, is left to the counters.
 #pragma once
 
-#include <optional>
+#include <string>
 
-#include "base/ids.h"
-#include "car/path/path_state.h"
+#include "car/car.h"
 #include "node/service/metrics.h"
 
 namespace sidelink::node {
 
 class PathMonitor {
  public:
-  void look(car::PathState state, std::optional<SiteId> relay);  // about once a second
+  void look(const car::Car& core);  // about once a second
 
-  static void add_metrics(Metrics& out, car::PathState state);
+  std::string trouble(const car::Car& core) const;  // why there are no repairs; empty if there can be
+
+  static void add_metrics(Metrics& out, const car::Car& core);
 
  private:
   car::PathState seen_ = car::PathState::kIdle;
