@@ -1,5 +1,6 @@
 // Cars of the fleet in sidelink's own cellular protocol: real credentials, handshakes, tags and ledger
-// reports. What only other cars would open, the video and the carried feedback, is filler of the right size.
+// reports. What only other cars would open, the video and the feedback in probes, is filler of the right
+// size.
 #include "node/io/clock.h"
 #include "relay/convoy.h"
 #include "wire/attach.h"
@@ -11,7 +12,7 @@ using wire::Kind;
 
 // What is left of a frame's deadline for the relay, when an ordinary repair reaches it.
 constexpr Duration kGrantLife = 20ms;
-constexpr size_t kCarriedBytes = 36;
+constexpr size_t kCarriedBytes = 12;
 
 // When recent numbered messages were sent, so that each answer is counted once.
 class Awaited {
@@ -30,10 +31,12 @@ class Awaited {
 class SidelinkConvoy final : public Convoy {
  public:
   SidelinkConvoy(const Setup& setup, const wire::Fleet& fleet, SiteId site, const wire::PublicKey& relay_key)
-      : Convoy(setup), site_(site), relay_key_(relay_key) {
+      : Convoy(setup), site_(site) {
     stream_ = make_stream_id({}, entropy_.next());
-    for (size_t car = 0; car < kConvoyCars; ++car)
+    for (size_t car = 0; car < kConvoyCars; ++car) {
       cars_[car].identity = fleet.issue(wire::Role::kCar, number_of(car), entropy_);
+      cars_[car].secret = wire::PairSecret::agree(cars_[car].identity.exchange_keys(), relay_key);
+    }
   }
 
   bool connected() const override { return std::ranges::all_of(cars_, &Car::bound); }
@@ -42,22 +45,18 @@ class SidelinkConvoy final : public Convoy {
     Car& car = cars_[position];
     const Instant now = node::system_now();
     expect(position, now);
-    if (!car.channel) return attach(position);
-    wire::UpMessage message{{.sending = position == kSender, .reply_wanted = true}};
-    wire::Heartbeat& heartbeat = message.heartbeat;
-    // A receiver says whose stream it is in by sending that car feedback.
-    filler_.assign(kCarriedBytes, 0);
-    if (!car.bound && position != kSender) message.carried = {id_of(kSender), filler_};
+    if (!connected()) return position == kSender ? connect() : void();
+    wire::UpMessage message{{.reply_wanted = true}};
     if (report) {
-      heartbeat.report = {++car.report_number, {{stream_on_day(), site_, {}, car.bytes_up, car.bytes_down}}};
+      message.heartbeat.report = {++car.report_number,
+                                  {{stream_on_day(), site_, {}, car.bytes_up, car.bytes_down}}};
       car.reports.note(car.report_number, now);
       meter().sent(Message::kReport, now);
     }
-    car.heartbeats.note(static_cast<uint16_t>(car.channel->counter()), now);
+    car.heartbeats.note(static_cast<uint16_t>(car.counter), now);
     meter().sent(Message::kHeartbeat, now);
-    post(position, message.carried ? Kind::kFeedbackUp : Kind::kHeartbeat, now,
-         [&](ByteWriter& out) { wire::put_message(out, stream_on_day(), message); });
-    flush(position);
+    if (position != kSender) message.probe.emplace();
+    post(position, message, now);
   }
 
   void repair(const Repair& repair) override {
@@ -86,16 +85,20 @@ class SidelinkConvoy final : public Convoy {
     meter().sent(Message::kRepair, now, repair.released_again ? 2 * repair.packets : repair.packets);
   }
 
-  void ask(size_t receiver, bool answered) override { carry(receiver, kSender, answered); }
+  void ask(size_t receiver, bool answered) override {
+    const Instant now = node::system_now();
+    post(receiver, {.probe = wire::Probe{.answer_wanted = answered, .feedback = stamped(now)}}, now);
+    expect(kSender, now);
+    meter().sent(Message::kCarried, now);
+  }
 
  private:
   struct Car {
     wire::Identity identity;
     std::optional<wire::PairSecret> secret;
-    uint32_t attach_number = 0;
-    uint64_t attach_name = 0;
     std::optional<wire::Channel> channel;
-    uint32_t session = 0;
+    std::optional<wire::Sealer> probe_key;
+    uint32_t counter = 0;
     bool bound = false;
     uint64_t bytes_up = 0;
     uint64_t bytes_down = 0;
@@ -107,39 +110,64 @@ class SidelinkConvoy final : public Convoy {
   StreamId stream_on_day() const { return on_day(stream_, day_); }
   CarId id_of(size_t position) const { return CarId{number_of(position)}; }
 
-  void attach(size_t position) {
-    Car& car = cars_[position];
-    if (!car.secret) car.secret = wire::PairSecret::agree(car.identity.exchange_keys(), relay_key_);
-    const Bytes datagram = car.secret->write_attach(
-        stream_, day_, site_, {id_of(position), writer_, ++car.attach_number, 0, car.identity.credential});
-    car.attach_name = wire::attach_name(datagram);
-    send(position, datagram, node::system_now());
-    flush(position);
+  wire::SeatName seat() const { return {stream_, id_of(kSender), writer_}; }
+
+  ByteView stamped(Instant now) {
+    filler_.assign(kCarriedBytes, 0);
+    stamp_payload(filler_, now);
+    return filler_;
+  }
+
+  // The sender attaches. Once it has, it invites the receivers that have no seat yet, and they try.
+  void connect() {
+    const Instant now = node::system_now();
+    Car& sender = cars_[kSender];
+    if (!sender.channel) {
+      const Bytes datagram = sender.secret->write_attach(
+          stream_, day_, site_, {id_of(kSender), writer_, ++attach_number_, 0, sender.identity.credential});
+      attach_name_ = wire::attach_name(datagram);
+      send(kSender, datagram, now);
+      return flush(kSender);
+    }
+    wire::UpMessage call;
+    for (size_t position = 1; position < kConvoyCars; ++position) {
+      Car& car = cars_[position];
+      if (car.bound) continue;
+      call.invitations.push_back({id_of(position), writer_, 0, car.identity.credential});
+      car.probe_key.emplace(car.secret->probe_key(seat()));
+      post(position, {.probe = wire::Probe{.answer_wanted = true, .trying = wire::Probe::Try{}}}, now);
+    }
+    post(kSender, call, now);
   }
 
   template <typename WriteBody>
   void post(size_t position, Kind kind, Instant now, WriteBody write_body) {
     Car& car = cars_[position];
-    Bytes datagram =
-        wire::begin_cellular({kind, stream_, kNoSite, car.session, car.channel->counter(), day_});
+    Bytes datagram = wire::begin_cellular({kind, stream_, kNoSite, id_of(position), car.counter, day_});
     ByteWriter out(datagram);
     write_body(out);
-    car.channel->seal(datagram);
+    position == kSender ? car.channel->seal(datagram)
+                        : car.probe_key->seal(datagram, 0, datagram.size(), car.counter);
+    ++car.counter;
     car.bytes_up += datagram.size();
     send(position, datagram, now);
   }
 
-  void carry(size_t from, size_t to, bool answer_wanted) {
+  void post(size_t position, const wire::UpMessage& message, Instant now) {
+    post(position, message.kind(), now,
+         [&](ByteWriter& out) { wire::put_message(out, stream_on_day(), message); });
+    flush(position);
+  }
+
+  void answer(const wire::Probe& probe) {
     const Instant now = node::system_now();
-    filler_.assign(kCarriedBytes, answer_wanted);
-    stamp_payload(filler_, now);
-    const Kind kind = from == kSender ? Kind::kNoticeUp : Kind::kFeedbackUp;
-    post(from, kind, now, [&](ByteWriter& out) {
-      wire::put_message(out, stream_on_day(), {{}, wire::Carried{id_of(to), filler_}});
-    });
-    flush(from);
-    expect(to, now);
-    meter().sent(Message::kCarried, now);
+    const wire::Answer answer{.car = probe.car,
+                              .echo = static_cast<uint16_t>(probe.counter),
+                              .greeted = probe.trying.has_value(),
+                              .notice = probe.trying ? ByteView{} : stamped(now)};
+    post(kSender, {.answer = answer}, now);
+    expect(raw(probe.car) - number_of(kSender), now);
+    if (!probe.trying) meter().sent(Message::kCarried, now);
   }
 
   void on_datagram(size_t position, const node::Arrival& arrival) override {
@@ -147,39 +175,43 @@ class SidelinkConvoy final : public Convoy {
     const auto datagram = wire::parse_cellular(arrival.bytes);
     SIDELINK_ASSERT(datagram.has_value());
     car.bytes_down += arrival.bytes.size();
-    if (datagram->kind == Kind::kAttached) return on_attached(position, arrival.bytes);
+    if (datagram->kind == Kind::kAttached) return on_attached(arrival.bytes);
+    const auto [reply, probe, answered] =
+        datagram->kind == Kind::kRepair ? wire::DownMessage{} : wire::parse_down_message(*datagram).value();
+    if (reply.greeting && !std::exchange(car.bound, true))
+      car.channel.emplace(
+          wire::SessionKeys{.receive = car.secret->downlink_key(seat(), reply.greeting->salt)});
     SIDELINK_ASSERT(car.channel && car.channel->open(arrival.bytes, datagram->counter));
 
     if (datagram->kind == Kind::kRepair)
       return meter().arrived(Message::kRepair, payload_stamp(datagram->body), arrival.at);
-    const auto [reply, carried] = wire::parse_down_message(*datagram).value();
     if (reply.saved_report)
       meter().arrived(Message::kReport, car.reports.take(*reply.saved_report), arrival.at);
-    if (carried) {
-      meter().arrived(Message::kCarried, payload_stamp(carried->sealed), arrival.at);
-      if (carried->sealed[0] != 0) carry(position, raw(carried->peer) - number_of(kSender), false);
-    } else {
-      car.bound = true;
-      meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrival.at);
-    }
+    if (datagram->kind == Kind::kReply)
+      return meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrival.at);
+    const ByteView carried = probe ? probe->feedback : answered->notice;
+    if (!carried.empty()) meter().arrived(Message::kCarried, payload_stamp(carried), arrival.at);
+    if (probe && probe->answer_wanted) answer(*probe);
   }
 
-  void on_attached(size_t position, ByteView datagram) {
-    Car& car = cars_[position];
-    if (car.channel) return;
-    car.channel = car.secret->read_attached(car.attach_name, datagram);
-    if (!car.channel) return;  // it answers an attempt that has since been given up
-    car.session = wire::parse_attached(wire::parse_cellular(datagram).value().body).value().session;
-    beat(position, false);
+  void on_attached(ByteView datagram) {
+    Car& sender = cars_[kSender];
+    if (sender.channel) return;
+    sender.channel = sender.secret->read_attached(attach_name_, datagram);
+    if (!sender.channel) return;  // it answers an attempt that has since been given up
+    sender.bound = true;
+    connect();
+    expect(kSender, node::system_now());
   }
 
   SystemEntropy entropy_;
   WriterId writer_{entropy_.next()};
   SiteId site_;
-  wire::PublicKey relay_key_;
   StreamId stream_{};
   Day day_ = day_of(node::Clock().wall());
   FrameNumber frame_ = 0;
+  uint32_t attach_number_ = 0;
+  uint64_t attach_name_ = 0;
   std::array<Car, kConvoyCars> cars_;
   Bytes filler_;
 };

@@ -20,6 +20,7 @@ struct Car::Parts {
   std::optional<Sender> sender;
   std::list<Watch> watches;
   uint64_t stream_bytes_counted = 0;
+  Instant ticked_at;
   std::optional<uint32_t> trust_version_enforced;  // none: the credentials in use are due for another look
 
   Parts(Config config, Entropy& entropy, WallTime wall)
@@ -56,12 +57,11 @@ struct Car::Parts {
   }
 
   // The path that is doing worst, of all the car's streams.
-  const Path* worst_path() const {
-    const Path* worst = sender ? &sender->path() : nullptr;
+  PathStatus worst_path() const {
+    PathStatus worst = sender ? sender->path().status(ticked_at) : PathStatus{};
     for (const Watch& watch : watches) {
-      const Receiver* receiver = watch.receiver();
-      if (receiver != nullptr && (worst == nullptr || receiver->path().state() > worst->state()))
-        worst = &receiver->path();
+      const PathStatus status = watch.receiver() ? watch.receiver()->path().status(ticked_at) : PathStatus{};
+      if (status.state > worst.state) worst = status;
     }
     return worst;
   }
@@ -269,7 +269,6 @@ void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
   parts.usage.advance(now);
   const std::optional<RelayLink::Delivery> delivery = parts.link.on_datagram(datagram, arrived);
   if (!delivery) return;
-  // A car's streams share its sessions, so a relay's answer to one may come with a message of another.
   if (parts.sender) parts.sender->on_cellular(*delivery, now);
   for (Watch& watch : parts.watches) {
     Receiver* receiver = watch.receiver();
@@ -279,6 +278,7 @@ void Car::on_cellular(ByteView datagram, Instant arrived, Instant now) {
 
 void Car::tick(Instant now) {
   Parts& parts = *parts_;
+  parts.ticked_at = now;
   parts.usage.advance(now);
   parts.enforce_trust(now);
   parts.send_held_pieces(now);
@@ -317,15 +317,8 @@ size_t Car::receiver_count() const { return parts_->sender ? parts_->sender->rec
 ChannelStatus Car::channel(Instant now) const { return parts_->context.channel.status(now); }
 bool Car::below_floor() const { return parts_->sender && parts_->sender->below_floor(); }
 
-PathState Car::path_state() const {
-  const Path* path = parts_->worst_path();
-  return path == nullptr ? PathState::kIdle : path->state();
-}
-
-std::optional<SiteId> Car::relay() const {
-  const Path* path = parts_->worst_path();
-  return path == nullptr ? std::nullopt : path->site();
-}
+PathState Car::path_state() const { return parts_->worst_path().state; }
+std::optional<SiteId> Car::relay() const { return parts_->worst_path().relay; }
 
 std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
 std::vector<LedgerEntry> Car::entries_to_store() { return parts_->usage.to_store(); }

@@ -14,6 +14,10 @@ namespace sidelink::relay {
 // stream's budget no longer has room set aside for one.
 inline constexpr Duration kWaitMax = 250ms;
 
+// A probe waits this long for its sender, and what a sender has paid for passing one on holds as long. Both
+// ends try again sooner than that.
+inline constexpr Duration kProbeLife = 2s;
+
 struct Context {
   Config config;
   Entropy& entropy;

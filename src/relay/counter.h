@@ -8,16 +8,18 @@
   X(kDatagramsIn, "datagrams_in", "Datagrams received") \
   X(kDatagramsOut, "datagrams_out", "Datagrams sent") \
   X(kBackhaulBytes, "backhaul_bytes", "Bytes sent to other relays") \
-  X(kAttaches, "attaches", "Sessions begun") \
+  X(kAttaches, "attaches", "Sessions begun by senders") \
+  X(kSeats, "seats", "Seats taken by receivers") \
+  X(kUnseated, "unseated", "Probes that no seat could open, as when a receiver searches for its sender") \
   X(kUploads, "uploads", "Packets uploaded") \
   X(kRepairs, "repairs", "Repairs sent to receivers") \
   X(kCacheHits, "cache_hits", "Packets released from the cache") \
   X(kCacheMisses, "cache_misses", "Packets released that never reached the cache") \
   X(kCacheFull, "cache_full", "Uploads not cached for lack of space") \
   X(kRefusedLate, "refused_late", "Repairs not sent because their time had passed") \
-  X(kNoRoute, "no_route", "Messages for a car that is not attached here") \
+  X(kNoRoute, "no_route", "Messages for a car that is not served here") \
   X(kStale, "stale", "Datagrams that waited too long to be answered") \
-  X(kAttachesShed, "attaches_shed", "Handshakes dropped under load") \
+  X(kAttachesShed, "attaches_shed", "Attaches and invitations dropped under load") \
   X(kGrantsShed, "grants_shed", "Uploads and releases dropped because the relay's core could not keep up") \
   X(kReportsShed, "reports_shed", "Ledger reports dropped because too many were waiting") \
   X(kCellularBytes, "cellular_bytes", "Cellular bytes sent and received, headers included") \
@@ -26,7 +28,7 @@
   X(kFramesShown, "frames_shown", "Frames that they showed") \
   X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
   X(kCarClocksWrong, "car_clocks_wrong", "Reports from a car whose wall clock is wrong") \
-  X(kLimitReached, "limit_reached", "Sessions or bindings refused at a size limit") \
+  X(kLimitReached, "limit_reached", "Sessions or seats refused at a size limit") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
   X(kOldVersion, "old_version", "Datagrams in an older version of the wire") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \

@@ -2,26 +2,24 @@
 
 namespace sidelink::relay {
 
-bool Forwarder::on_upload(CarId from, const wire::CellularDatagram& datagram, Moment moment) {
-  const std::optional<wire::Upload> upload = wire::parse_upload(datagram.body);
+bool Forwarder::on_upload(const Session& from, ByteView body, Moment moment) {
+  const std::optional<wire::Upload> upload = wire::parse_upload(body);
   if (!upload) return false;
   const wire::Grant& grant = upload->grant;
   context_.counters.add(Counter::kUploads);
-  context_.cell.observe(datagram.stream, wire::stamp(moment.now) - grant.sent, datagram.body.size(),
-                        moment.now);
+  context_.cell.observe(from.stream, wire::stamp(moment.now) - grant.sent, body.size(), moment.now);
 
-  const Binding binding{datagram.stream, from};
   const Instant send_by = wire::unwrap(grant.send_by, moment.now);
-  repair(binding, {grant.receivers, send_by}, upload->packet, moment);
+  repair(from, {grant.receivers, send_by}, upload->packet, moment);
   if (grant.receivers.size() == kReceiversMax || send_by < moment.now) return true;
-  const Cache::Key key{datagram.stream, from, upload->header.frame, upload->header.index};
+  const Cache::Key key{from.stream, from.car, upload->header.frame, upload->header.index};
   for (const Cache::Claim& claim : cache_.put(key, upload->packet))
-    repair(binding, claim, upload->packet, moment);
+    repair(from, claim, upload->packet, moment);
   return true;
 }
 
-bool Forwarder::on_release(CarId from, const wire::CellularDatagram& datagram, Moment moment) {
-  const std::optional<wire::Release> release = wire::parse_release(datagram.body);
+bool Forwarder::on_release(const Session& from, ByteView body, Moment moment) {
+  const std::optional<wire::Release> release = wire::parse_release(body);
   if (!release) return false;
   const Cache::Claim claim{release->grant.receivers, wire::unwrap(release->grant.send_by, moment.now)};
   if (claim.send_by < moment.now) {
@@ -30,49 +28,72 @@ bool Forwarder::on_release(CarId from, const wire::CellularDatagram& datagram, M
   }
   for (const uint16_t index : release->packets) {
     const std::optional<ByteView> packet =
-        cache_.claim({datagram.stream, from, release->frame, index}, claim);
-    if (packet) repair({datagram.stream, from}, claim, *packet, moment);
+        cache_.claim({from.stream, from.car, release->frame, index}, claim);
+    if (packet) repair(from, claim, *packet, moment);
   }
   return true;
 }
 
-void Forwarder::repair(const Binding& binding, const Cache::Claim& claim, ByteView packet, Moment moment) {
+void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView packet, Moment moment) {
   if (claim.send_by < moment.now) return context_.counters.add(Counter::kRefusedLate, claim.receivers.size());
   for (const CarId receiver : claim.receivers) {
-    Session* session = find(receiver, binding);
-    if (session == nullptr) continue;
+    Session* seat = route(from, receiver);
+    if (seat == nullptr) continue;
     context_.counters.add(Counter::kRepairs);
-    Bytes datagram = sessions_.begin(*session, wire::Kind::kRepair, binding.stream);
-    ByteWriter(datagram).put_bytes(packet);
-    sessions_.send(*session, binding.stream,
-                   {.bytes = std::move(datagram), .send_by = claim.send_by, .arrived = moment.arrived},
-                   moment.now);
+    sessions_.send_repair(*seat, packet, {.send_by = claim.send_by, .arrived = moment.arrived}, moment.now);
   }
 }
 
-bool Forwarder::carry(Session& from, const wire::CellularDatagram& datagram, const wire::Carried& carried,
-                      Moment moment) {
-  const bool to_sender = datagram.kind == wire::Kind::kFeedbackUp;
-  const Binding binding{datagram.stream, to_sender ? carried.peer : from.car};
-  from.bind(binding);
-  Session* to = find(carried.peer, binding);
-  if (to == nullptr) return false;
-  Bytes bytes =
-      sessions_.begin(*to, to_sender ? wire::Kind::kFeedbackDown : wire::Kind::kNoticeDown, binding.stream);
-  ByteWriter out(bytes);
-  wire::put_message(
-      out, {sessions_.take_reply(*to, binding.stream, moment.now), wire::Carried{from.car, carried.sealed}});
-  sessions_.send(*to, binding.stream,
-                 {.bytes = std::move(bytes), .send_by = moment.arrived + kWaitMax, .arrived = moment.arrived},
-                 moment.now);
-  return true;
+void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
+  // A receiver that sends feedback has paid for both legs.
+  if (!probe.feedback.empty()) return pass_on(seat, probe, moment);
+  if (!probe.answer_wanted || probe.counter != seat.channel->newest()) return;
+  hold(seat, probe, moment.arrived);
+  pass_on_held(seat, moment);
 }
 
-Session* Forwarder::find(CarId car, const Binding& binding) {
-  Session* session = sessions_.find(car);
-  if (session != nullptr && session->has(binding)) return session;
-  context_.counters.add(Counter::kNoRoute);
-  return nullptr;
+void Forwarder::hold(Session& seat, const wire::Probe& probe, Instant arrived) const {
+  seat.held = probe;
+  seat.routed = true;
+  seat.echo = static_cast<uint16_t>(probe.counter);
+  seat.echo_arrived = arrived;
+  if (probe.trying) seat.revocation_version = probe.trying->revocation_version;
+}
+
+void Forwarder::note_prepaid(Session& seat, Moment moment) {
+  seat.paid_until = moment.arrived + kProbeLife;
+  pass_on_held(seat, moment);
+}
+
+void Forwarder::pass_on_held(Session& seat, Moment moment) {
+  if (!seat.held || moment.now > seat.paid_until || moment.now - seat.echo_arrived > kProbeLife) return;
+  seat.paid_until = kLongAgo;
+  pass_on(seat, *std::exchange(seat.held, std::nullopt), moment);
+}
+
+void Forwarder::pass_on(const Session& seat, const wire::Probe& probe, Moment moment) {
+  Session* sender = route(seat, seat.sender);
+  if (sender == nullptr) return;
+  sessions_.send(*sender, {.reply = sessions_.take_reply(*sender, moment.now), .probe = probe},
+                 {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+}
+
+void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Moment moment) {
+  Session* seat = route(from, answer.car);
+  if (seat == nullptr) return;
+  wire::Reply reply = sessions_.take_reply(*seat, moment.now);
+  if (answer.greeted) reply.greeting = {seat->name, context_.wall};
+  sessions_.send(*seat, {.reply = reply, .answer = answer},
+                 {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+  // This answer will do for a try that was made while it was on its way.
+  if (answer.echo && answer.greeted) seat->held.reset();
+  if (answer.prepaid) note_prepaid(*seat, moment);
+}
+
+Session* Forwarder::route(const Session& from, CarId to) {
+  Session* session = to == from.car ? nullptr : sessions_.route(from.stream, from.sender, to);
+  if (session == nullptr) context_.counters.add(Counter::kNoRoute);
+  return session;
 }
 
 }  // namespace sidelink::relay

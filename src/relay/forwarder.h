@@ -1,7 +1,10 @@
-// Passes repairs, feedback and notices down to the cars that they are for, which are all attached here.
+// Passes repairs, probes and answers on to the cars that they are for, which are all served here.
 //
 // A grant is honoured at most once because it is never copied: both legs have a replay window, and keys that
 // die with the process.
+//
+// A receiver pays only for a probe's way up, which is what makes a try cheap. The sender pays ahead for the
+// way down, one probe at a time, and a probe that it has not paid for waits here until it has.
 #pragma once
 
 #include "relay/cache.h"
@@ -9,30 +12,28 @@
 
 namespace sidelink::relay {
 
-// When the datagram in hand reached the machine, and the time now.
-struct Moment {
-  Instant arrived;
-  Instant now;
-};
-
 class Forwarder {
  public:
   Forwarder(Context& context, Sessions& sessions) : context_(context), sessions_(sessions), cache_(context) {}
 
   // Each is false if the body is malformed.
-  bool on_upload(CarId from, const wire::CellularDatagram& datagram, Moment moment);
-  bool on_release(CarId from, const wire::CellularDatagram& datagram, Moment moment);
+  bool on_upload(const Session& from, ByteView body, Moment moment);
+  bool on_release(const Session& from, ByteView body, Moment moment);
 
-  // False if the car that it is for is not here, or not in that stream.
-  bool carry(Session& from, const wire::CellularDatagram& datagram, const wire::Carried& carried,
-             Moment moment);
+  void on_probe(Session& seat, const wire::Probe& probe, Moment moment);
+  void on_answer(const Session& from, const wire::Answer& answer, Moment moment);
+
+  void hold(Session& seat, const wire::Probe& probe, Instant arrived) const;  // it must have no feedback
+  void note_prepaid(Session& seat, Moment moment);
 
   void tick(Instant now) { cache_.expire(now); }
   size_t cache_bytes() const { return cache_.bytes(); }
 
  private:
-  Session* find(CarId car, const Binding& binding);
-  void repair(const Binding& binding, const Cache::Claim& claim, ByteView packet, Moment moment);
+  Session* route(const Session& from, CarId to);
+  void pass_on_held(Session& seat, Moment moment);
+  void pass_on(const Session& seat, const wire::Probe& probe, Moment moment);
+  void repair(const Session& from, const Cache::Claim& claim, ByteView packet, Moment moment);
 
   Context& context_;
   Sessions& sessions_;

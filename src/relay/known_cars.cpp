@@ -17,23 +17,38 @@ std::optional<KnownCars::Proof> KnownCars::check(const wire::Attach& attach, Byt
 }
 
 std::optional<KnownCars::Proof> KnownCars::check(Car& car, ByteView datagram) const {
-  if (car.secrets.empty()) {
-    const wire::Identity& ours = context_.config.identity;
-    for (const auto& keys : {std::optional(ours.exchange_keys()), ours.previous_exchange}) {
-      const auto secret = keys ? wire::PairSecret::agree(*keys, car.credential.exchange_key) : std::nullopt;
-      if (secret) car.secrets.push_back(*secret);
-    }
-  }
+  work_out_secrets(car);
   for (const wire::PairSecret& secret : car.secrets) {
     if (secret.sealed_attach(datagram)) return Proof{car.credential, secret};
   }
   return {};
 }
 
-void KnownCars::introduce(const wire::Credential& credential) {
+void KnownCars::work_out_secrets(Car& car) const {
+  if (!car.secrets.empty()) return;
+  const wire::Identity& ours = context_.config.identity;
+  for (const auto& keys : {std::optional(ours.exchange_keys()), ours.previous_exchange}) {
+    const auto secret = keys ? wire::PairSecret::agree(*keys, car.credential.exchange_key) : std::nullopt;
+    if (secret) car.secrets.push_back(*secret);
+  }
+}
+
+const KnownCars::Car* KnownCars::find(CarId id) {
+  const auto known = cars_.find(id);
+  if (known == cars_.end() ||
+      !context_.config.city->trust.still_valid(known->second.credential, context_.wall))
+    return nullptr;
+  work_out_secrets(known->second);
+  return &known->second;
+}
+
+bool KnownCars::knows(const wire::Credential& credential) const {
   const auto known = cars_.find(CarId{credential.id});
-  if ((known == cars_.end() || known->second.credential != credential) && accepts(credential))
-    keep({credential});
+  return known != cars_.end() && known->second.credential == credential;
+}
+
+void KnownCars::introduce(const wire::Credential& credential) {
+  if (!knows(credential) && accepts(credential)) keep({credential});
 }
 
 void KnownCars::forget_secrets() {

@@ -1,5 +1,6 @@
-// The cars whose credentials this relay has checked, and the secret that it shares with each. They can attach
-// with a short datagram, which costs a few hashes. Nothing here needs to survive a restart.
+// The cars whose credentials this relay has checked, and the secret that it shares with each. They can
+// attach, or be invited, with a short datagram, which costs a few hashes. Nothing here needs to survive a
+// restart.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,12 +26,17 @@ class KnownCars {
   // Nothing unless a car of the fleet, known already or by this attach's credential, sealed the datagram.
   std::optional<Proof> check(const wire::Attach& attach, ByteView datagram);
 
+  // With its secrets worked out. Null if the car is not known, or no longer valid.
+  const Car* find(CarId id);
+  bool knows(const wire::Credential& credential) const;
+
   void introduce(const wire::Credential& credential);
   void forget_secrets();  // the relay's keys have changed
 
  private:
   bool accepts(const wire::Credential& credential) const;
   std::optional<Proof> check(Car& car, ByteView datagram) const;
+  void work_out_secrets(Car& car) const;
   void keep(Car car);
 
   const Context& context_;

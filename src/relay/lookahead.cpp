@@ -6,35 +6,35 @@ namespace sidelink::relay {
 
 void Lookahead::add(const wire::CellularDatagram& datagram) {
   // The packets of one frame all need the same.
-  if (datagram.session == 0 || datagram.session == std::exchange(session_last_, datagram.session)) return;
-  ends_.push_back({.stream = datagram.stream, .from = datagram.session});
-  if (datagram.kind == wire::Kind::kUpload) {
-    const auto upload = wire::parse_upload(datagram.body);
-    if (!upload) return;
-    for (const CarId car : upload->grant.receivers) ends_.push_back({.stream = datagram.stream, .to = car});
-  } else if (datagram.kind == wire::Kind::kFeedbackUp || datagram.kind == wire::Kind::kNoticeUp) {
-    const auto message = wire::parse_up_message(datagram);
-    if (message && message->carried)
-      ends_.push_back({.stream = datagram.stream, .to = message->carried->peer});
-  } else {
-    ends_.back().answered = datagram.kind == wire::Kind::kHeartbeat;
+  if (datagram.kind == wire::Kind::kAttach || (!ways_.empty() && ways_.back().stream == datagram.stream))
+    return;
+  sessions_.prefetch_members(datagram.stream);
+  wire::Receivers& receivers = ways_.emplace_back(Way{datagram.stream}).receivers;
+  if (datagram.kind == wire::Kind::kProbeUp) {
+    receivers = {datagram.car};
+  } else if (datagram.kind == wire::Kind::kUpload) {
+    if (const auto upload = wire::parse_upload(datagram.body)) receivers = upload->grant.receivers;
+  } else if (datagram.kind == wire::Kind::kAnswerUp) {
+    if (const auto message = wire::parse_up_message(datagram)) receivers = {message->answer->car};
   }
 }
 
 void Lookahead::fetch() {
-  for (End& end : ends_) {
-    end.session = end.from != 0 ? sessions_.find(end.from) : sessions_.find(end.to);
-    if (end.session != nullptr) prefetch(end.session, sizeof(Session));
+  for (const Way& way : ways_) {
+    for (const Sessions::Member& member : sessions_.members(way.stream)) {
+      if (member.car != member.sender && std::ranges::count(way.receivers, member.car) == 0) continue;
+      prefetch(member.session, sizeof(Session));
+      ends_.push_back(member.session);
+    }
   }
-  for (const End& end : ends_) {
-    if (end.session == nullptr) continue;
-    accounts_.prefetch(end.session->payer(), on_day(end.stream, end.session->day));
-    if (end.from != 0) end.session->channel.prefetch_to_open();
-    if (end.from != 0 && !end.answered) continue;
-    end.session->channel.prefetch_to_seal();
+  for (const Session* session : ends_) {
+    if (!session->channel) continue;
+    accounts_.prefetch(session->payer(), on_day(session->stream, session->day));
+    session->channel->prefetch_to_open();
+    session->channel->prefetch_to_seal();
   }
+  ways_.clear();
   ends_.clear();
-  session_last_ = 0;
 }
 
 }  // namespace sidelink::relay

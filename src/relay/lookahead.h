@@ -12,26 +12,23 @@ namespace sidelink::relay {
 
 class Lookahead {
  public:
-  Lookahead(Sessions& sessions, const Accounts& accounts) : sessions_(sessions), accounts_(accounts) {}
+  Lookahead(const Sessions& sessions, const Accounts& accounts) : sessions_(sessions), accounts_(accounts) {}
 
   // It need not be genuine.
   void add(const wire::CellularDatagram& datagram);
   void fetch();  // for all that were added since the last time
 
  private:
-  // One car's end of a datagram's way.
-  struct End {
+  // Every datagram passes between its stream's sender and some of the receivers.
+  struct Way {
     StreamId stream{};
-    uint32_t from = 0;      // the session that it came in
-    CarId to{};             // or else the car that it goes to
-    bool answered = false;  // it goes back to the same car
-    const Session* session = nullptr;
+    wire::Receivers receivers;
   };
 
-  Sessions& sessions_;
+  const Sessions& sessions_;
   const Accounts& accounts_;
-  std::vector<End> ends_;
-  uint32_t session_last_ = 0;
+  std::vector<Way> ways_;
+  std::vector<const Session*> ends_;
 };
 
 }  // namespace sidelink::relay

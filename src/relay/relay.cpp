@@ -1,7 +1,7 @@
 #include "relay/relay.h"
 
+#include "relay/admission.h"
 #include "relay/backhaul.h"
-#include "relay/forwarder.h"
 #include "relay/lookahead.h"
 
 namespace sidelink::relay {
@@ -12,7 +12,7 @@ constexpr size_t kOldVersionSendersMax = 64;
 // A car waits this long for the answer to a closing report, and its stream keeps bytes aside for it.
 constexpr Duration kClosingWaitMax = 1500ms;
 
-// Longer than any gap between a car's messages, so a relay this quiet has no cars left.
+// Longer than any gap between a stream's messages, so a relay this quiet has no cars left.
 constexpr Duration kDrainQuiet = 1s;
 
 std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram) {
@@ -30,9 +30,9 @@ struct Relay::Parts {
   Context context;
   Accounts accounts{context};
   Backhaul backhaul{context};
-  KnownCars known_cars{context};
-  Sessions sessions{context, accounts, known_cars};
+  Sessions sessions{context, accounts};
   Forwarder forwarder{context, sessions};
+  Admission admission{context, accounts, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
   std::vector<Address> old_version_senders;
 
@@ -44,23 +44,28 @@ struct Relay::Parts {
   bool shed(const wire::CellularDatagram& datagram);
   bool is_stale(Moment moment);
   bool on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment);
-  void reply(Session& session, StreamId stream, const wire::Reply& reply, Instant arrived, Instant now);
 };
 
 bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment moment) {
   const std::optional<wire::CellularDatagram> parsed = wire::parse_cellular(datagram);
   if (!parsed || !wire::is_uplink(parsed->kind)) return false;
+  const Uplink uplink{from, datagram, *parsed, moment};
   if (parsed->kind == wire::Kind::kAttach) {
-    sessions.on_attach(from, datagram, moment.arrived);
+    admission.on_attach(uplink);
     return true;
   }
   if (shed(*parsed)) return true;
-  Session* session = sessions.open(from, *parsed, datagram, moment.arrived, moment.now);
-  if (session == nullptr) return true;
+  Session* session = sessions.open(uplink);
+  const bool is_probe = parsed->kind == wire::Kind::kProbeUp;
+  if (session == nullptr && is_probe) session = admission.on_unopened_probe(uplink);
+  if (session == nullptr) {
+    context.counters.add(is_probe ? Counter::kUnseated : Counter::kUnauthentic);
+    return true;
+  }
   if (parsed->kind == wire::Kind::kUpload)
-    return is_stale(moment) || forwarder.on_upload(session->car, *parsed, moment);
+    return is_stale(moment) || forwarder.on_upload(*session, parsed->body, moment);
   if (parsed->kind == wire::Kind::kRelease)
-    return is_stale(moment) || forwarder.on_release(session->car, *parsed, moment);
+    return is_stale(moment) || forwarder.on_release(*session, parsed->body, moment);
   return on_message(*session, *parsed, moment);
 }
 
@@ -97,32 +102,26 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);
   }
-  if (heartbeat.closing) session.unbind(stream);
+  if (heartbeat.closing) session.routed = false;
   if (heartbeat.closing || is_stale(moment)) return true;
 
-  if (heartbeat.sending) session.bind({stream, session.car});
-  if (heartbeat.introduction) known_cars.introduce(*heartbeat.introduction);
   if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;
-  // The car paid for the message's way down. If it cannot take that way, those bytes pay for a reply.
-  const bool peer_missing =
-      message->carried && !forwarder.carry(session, datagram, *message->carried, moment);
-  if (!heartbeat.reply_wanted && !peer_missing) return true;
+  if (message->probe) forwarder.on_probe(session, *message->probe, moment);
+  if (message->answer) forwarder.on_answer(session, *message->answer, moment);
+  bool strangers = false;
+  for (const wire::Invitation& invitation : message->invitations)
+    strangers = !admission.on_invitation(session, invitation, moment) || strangers;
+  // What was paid for passing on a stranger's probe pays for the reply that says so.
+  if (!heartbeat.reply_wanted && !strangers) return true;
 
-  wire::Reply answer = sessions.take_reply(session, stream, moment.now);
+  wire::Reply reply = sessions.take_reply(session, moment.now);
+  reply.strangers = strangers;
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
     record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
-  if (record) answer.revocations = *record;
-  reply(session, stream, answer, moment.arrived, moment.now);
+  if (record) reply.revocations = *record;
+  sessions.send(session, {reply}, {.arrived = moment.arrived}, moment.now);
   return true;
-}
-
-void Relay::Parts::reply(Session& session, StreamId stream, const wire::Reply& reply, Instant arrived,
-                         Instant now) {
-  Bytes datagram = sessions.begin(session, wire::Kind::kReply, stream);
-  ByteWriter out(datagram);
-  wire::put_reply(out, reply);
-  sessions.send(session, stream, {.bytes = std::move(datagram), .arrived = arrived}, now);
 }
 
 Relay::Relay(Config config, Entropy& entropy, WallTime wall, Instant /*now*/)
@@ -144,7 +143,7 @@ void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant /*no
 void Relay::set_identity(const wire::Identity& identity) {
   if (std::exchange(parts_->context.config.identity, identity).credential != identity.credential)
     parts_->backhaul.note_new_identity();
-  parts_->known_cars.forget_secrets();
+  parts_->admission.forget_secrets();
 }
 
 void Relay::expect(std::span<const ByteView> datagrams) {
@@ -171,12 +170,14 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
 
 void Relay::tick(Instant now) {
   parts_->forwarder.tick(now);
+  parts_->admission.tick(now);
   parts_->sessions.tick(now);
   parts_->accounts.tick(now);
 }
 
 Instant Relay::next_wakeup() const {
-  return std::min(parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup());
+  return std::min(
+      {parts_->admission.next_wakeup(), parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup()});
 }
 
 Output& Relay::output() { return parts_->context.output; }
@@ -195,10 +196,8 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;
   if (session == nullptr) return;
   session->saved_report = receipt->report;
-  if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax) {
-    parts_->reply(*session, receipt->stream, parts_->sessions.take_reply(*session, receipt->stream, now),
-                  kNever, now);
-  }
+  if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax)
+    parts_->sessions.send(*session, {parts_->sessions.take_reply(*session, now)}, {}, now);
 }
 
 void Relay::send_ledger(SiteId to, ByteView message, Instant now) {

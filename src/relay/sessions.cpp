@@ -3,147 +3,125 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr size_t kWaitingMax = 2048;
-constexpr size_t kAnsweredMax = 200'000;
-constexpr Duration kRoundPeriod = 2s;  // and so the life of a session that is never proved
+constexpr Duration kRoundPeriod = 2s;  // and so the least life of a session that is never proved
 constexpr Duration kIdleMax = 20s;
 constexpr int kSessionsPerTick = 64;
-constexpr size_t kBindingsMax = 16;  // more streams than one car can be in
+
+// Of one sender in one stream: its own sessions, and its receivers' seats. Old ones linger for a while.
+constexpr size_t kOfEachKindMax = 2 * kReceiversMax;
 
 }  // namespace
 
-void Session::bind(const Binding& binding) {
-  if (has(binding)) return;
-  unbind(binding.stream);
-  if (bindings.size() == kBindingsMax) bindings.erase(bindings.begin());
-  bindings.push_back(binding);
+Session* Sessions::add(Session session, Instant now) {
+  make_room_for(session);
+  if (sessions_.size() >= context_.config.cars_max) {
+    context_.counters.add(Counter::kLimitReached);
+    return nullptr;
+  }
+  do {
+    session.id = ++id_last_;
+  } while (session.id == 0 || sessions_.contains(session.id));
+  session.last_heard = now;
+  Session& added = sessions_.emplace(id_last_, std::move(session)).first->second;
+  auto& members = by_stream_[added.stream];
+  members.insert(members.begin(), {added.car, added.sender, &added});
+  rounds_.emplace_back(now + kRoundPeriod, added.id);
+  return &added;
 }
 
-void Session::unbind(StreamId stream) {
-  const auto found = std::ranges::find(bindings, stream, &Binding::stream);
-  if (found != bindings.end()) bindings.erase(found);
+// Replays can only push out sessions that nothing is routed to.
+void Sessions::make_room_for(const Session& session) {
+  const auto worth = [](const Session* each) { return std::pair(each->routed, each->last_heard); };
+  const Session* least = nullptr;
+  size_t count = 0;
+  for (const Member& member : members(session.stream)) {
+    if (member.sender != session.sender || member.session->is_seat() != session.is_seat()) continue;
+    ++count;
+    if (least == nullptr || worth(member.session) < worth(least)) least = member.session;
+  }
+  if (count >= kOfEachKindMax) erase(least->id);
 }
 
-void Sessions::on_attach(const Address& from, ByteView datagram, Instant arrived) {
-  if (waiting_.size() >= kWaitingMax) return context_.counters.add(Counter::kAttachesShed);
-  waiting_.push_back({from, Bytes(datagram.begin(), datagram.end()), arrived});
+Session* Sessions::open(const Uplink& uplink) {
+  const wire::CellularDatagram& parsed = uplink.parsed;
+  const bool is_probe = parsed.kind == wire::Kind::kProbeUp;
+  for (const Member& member : members(parsed.stream)) {
+    if (member.car != (is_probe ? parsed.car : member.sender)) continue;
+    Session& session = *member.session;
+    if (session.is_seat() != is_probe || !session.channel || parsed.counter < session.counter_min ||
+        !session.channel->open(uplink.bytes, parsed.counter))
+      continue;
+    note_opened(session, uplink);
+    return &session;
+  }
+  return nullptr;
 }
 
-void Sessions::attach(const Waiting& waiting, Instant now) {
-  const wire::CellularDatagram parsed = *wire::parse_cellular(waiting.datagram);
-  const std::optional<wire::Attach> attach = wire::parse_attach(parsed.body);
-  const uint64_t name = wire::attach_name(waiting.datagram);
-  if (!attach) return context_.counters.add(Counter::kMalformed);
-  if (sessions_.size() >= context_.config.cars_max) return context_.counters.add(Counter::kLimitReached);
-  const bool fresh = parsed.site == context_.config.site && !answered_.contains(name);
-  const auto proof = fresh ? known_cars_.check(*attach, waiting.datagram) : std::nullopt;
-  if (!proof) return context_.counters.add(Counter::kUnauthentic);
-  remember(name);
-
-  uint32_t id = 0;
-  while (id == 0 || sessions_.contains(id)) id = static_cast<uint32_t>(context_.entropy.next());
-  const Day day = accounts_.day_for(parsed.day);
-  wire::Attached answer{id, static_cast<uint32_t>(context_.entropy.next()), context_.wall,
-                        status(attach->revocation_version, now)};
-  answer.reply.echo = static_cast<uint16_t>(attach->number);
-  answer.reply.held = now - waiting.arrived;
-  Bytes datagram = wire::begin_cellular(
-      {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = context_.config.site, .day = day});
-  sessions_.emplace(id, Session{.id = id,
-                                .car = attach->car,
-                                .channel = proof->secret.write_attached(name, answer, datagram),
-                                .address = waiting.from,
-                                .last_heard = now,
-                                .day = day,
-                                .echo = UINT16_MAX,
-                                .revocation_version = attach->revocation_version,
-                                .writer = attach->writer,
-                                .attach_number = attach->number,
-                                .handshake_name = name,
-                                .credential = proof->credential});
-  accounts_.count_handshake({attach->car, id, name}, parsed.stream_on_day(),
-                            {waiting.datagram.size(), datagram.size()}, now);
-  rounds_.emplace_back(now + kRoundPeriod, id);
-  context_.send({.to = waiting.from, .bytes = std::move(datagram)});
+void Sessions::note_opened(Session& session, const Uplink& uplink) {
+  const auto [arrived, now] = uplink.moment;
+  if (!session.proved) prove(session, now);
+  if (uplink.parsed.counter == session.channel->newest()) {
+    session.address = uplink.from;
+    session.day = accounts_.day_for(uplink.parsed.day);
+  }
+  session.last_heard = std::max(session.last_heard, arrived);
+  last_heard_ = std::max(last_heard_, arrived);
+  accounts_.count_received(session.payer(), uplink.parsed, uplink.bytes.size(), now);
 }
 
-wire::Reply Sessions::status(uint32_t revocation_version, Instant now) const {
-  return {.unfit = context_.draining || context_.backlog.starved(now),
-          .more_revocations = context_.config.city->trust.revocation_version() > revocation_version,
-          .sent = wire::stamp(now),
-          .room = context_.room(now)};
+// Downlinks go to a sender's newest session, in whatever order its sessions were proved. That is the one
+// which it sends in.
+void Sessions::prove(Session& session, Instant now) {
+  session.proved = true;
+  context_.counters.add(session.is_seat() ? Counter::kSeats : Counter::kAttaches);
+  accounts_.note_handshake_proved(session.payer(), now);
+  Session* other = route(session.stream, session.sender, session.car);
+  session.routed = other == nullptr || other->attach_number <= session.attach_number;
+  if (other != nullptr) other->routed = !session.routed;
 }
 
-wire::Reply Sessions::take_reply(Session& session, StreamId stream, Instant now) const {
-  wire::Reply reply = status(session.revocation_version, now);
-  reply.echo = session.echo;
-  reply.held = now - session.echo_arrived;
-  reply.saved_report = std::exchange(session.saved_report, std::nullopt);
-  reply.down_count = accounts_.down_count(session.payer(), on_day(stream, session.day));
+wire::Reply Sessions::status(const Session& session, Instant now) const {
+  wire::Reply reply{
+      .unfit = context_.draining || context_.backlog.starved(now),
+      .more_revocations = context_.config.city->trust.revocation_version() > session.revocation_version,
+      .echo = session.echo,
+      .held = now - session.echo_arrived};
+  if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(now)};
   return reply;
 }
 
-void Sessions::remember(uint64_t name) {
-  if (answered_order_.size() == kAnsweredMax) {
-    answered_.erase(answered_order_.front());
-    answered_order_.pop_front();
-  }
-  answered_.insert(name);
-  answered_order_.push_back(name);
+wire::Reply Sessions::take_reply(Session& session, Instant now) const {
+  wire::Reply reply = status(session, now);
+  reply.saved_report = std::exchange(session.saved_report, std::nullopt);
+  reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
+  return reply;
 }
 
-Session* Sessions::open(const Address& from, const wire::CellularDatagram& parsed, ByteView datagram,
-                        Instant arrived, Instant now) {
-  Session* session = find(parsed.session);
-  if (session == nullptr || !session->channel.open(datagram, parsed.counter)) {
-    context_.counters.add(Counter::kUnauthentic);
-    return nullptr;
-  }
-  if (!std::exchange(session->proved, true)) {
-    accounts_.note_handshake_proved(session->payer(), now);
-    context_.counters.add(Counter::kAttaches);
-  }
-  if (parsed.counter == session->channel.newest()) {
-    session->address = from;
-    session->day = accounts_.day_for(parsed.day);
-  }
-  route_to(*session);
-  session->last_heard = std::max(session->last_heard, arrived);
-  last_heard_ = std::max(last_heard_, arrived);
-  accounts_.count_received(session->payer(), parsed, datagram.size(), now);
-  return session;
-}
-
-// Downlinks go to the newest session of the run that was heard last, in whatever order they were proved. That
-// is the one which the car sends in.
-void Sessions::route_to(Session& session) {
-  Session*& routed = by_car_[session.car];
-  Session* older = routed;
-  const bool same_run = older != nullptr && older->writer == session.writer;
-  if (same_run && older->attach_number >= session.attach_number) return;
-  routed = &session;
-  if (!same_run) return;
-  for (const Binding& binding : older->bindings) session.bind(binding);
-  // One older session lingers, because datagrams sealed for it may still be on their way.
-  session.predecessor = older->id;
-  const Session* oldest = find(older->predecessor);
-  if (oldest != nullptr && oldest != &session && oldest->car == session.car) erase(oldest->id);
-}
-
-size_t Sessions::sender_count() const {
-  return std::ranges::count_if(by_car_, [](const auto& entry) {
-    return std::ranges::count(entry.second->bindings, entry.first, &Binding::sender) > 0;
-  });
-}
-
-Bytes Sessions::begin(const Session& session, wire::Kind kind, StreamId stream) const {
-  return wire::begin_cellular({kind, stream, context_.config.site, 0, session.channel.counter(), session.day},
+Bytes Sessions::begin(const Session& session, wire::Kind kind) const {
+  return wire::begin_cellular({.kind = kind,
+                               .stream = session.stream,
+                               .site = context_.config.site,
+                               .counter = session.channel->counter(),
+                               .day = session.day},
                               context_.buffers.take());
 }
 
-void Sessions::send(Session& session, StreamId stream, Send send, Instant now) {
-  session.channel.seal(send.bytes);
-  accounts_.count_sent(session.payer(), on_day(stream, session.day), send.bytes.size(), now);
+void Sessions::send(Session& session, const wire::DownMessage& message, Send send, Instant now) {
+  send.bytes = begin(session, message.kind());
+  ByteWriter out(send.bytes);
+  wire::put_message(out, message);
+  seal_and_send(session, std::move(send), now);
+}
+
+void Sessions::send_repair(Session& session, ByteView packet, Send send, Instant now) {
+  send.bytes = begin(session, wire::Kind::kRepair);
+  ByteWriter(send.bytes).put_bytes(packet);
+  seal_and_send(session, std::move(send), now);
+}
+
+void Sessions::seal_and_send(Session& session, Send send, Instant now) {
+  session.channel->seal(send.bytes);
+  accounts_.count_sent(session.payer(), on_day(session.stream, session.day), send.bytes.size(), now);
   send.to = session.address;
   send.session = session.id;
   context_.send(std::move(send));
@@ -160,46 +138,61 @@ Session* Sessions::find(uint32_t id) {
   return found == sessions_.end() ? nullptr : &found->second;
 }
 
-Session* Sessions::find(CarId car) {
-  const auto found = by_car_.find(car);
-  return found == by_car_.end() ? nullptr : found->second;
+std::span<const Sessions::Member> Sessions::members(StreamId stream) const {
+  const auto found = by_stream_.find(stream);
+  return found == by_stream_.end() ? std::span<const Member>{} : found->second;
+}
+
+Session* Sessions::route(StreamId stream, CarId sender, CarId car) const {
+  for (const Member& member : members(stream)) {
+    if (member.car == car && member.sender == sender && member.session->routed) return member.session;
+  }
+  return nullptr;
+}
+
+size_t Sessions::car_count() const {
+  std::vector<CarId> cars;
+  for (const auto& [id, session] : sessions_) {
+    if (session.routed) cars.push_back(session.car);
+  }
+  std::ranges::sort(cars);
+  return std::unique(cars.begin(), cars.end()) - cars.begin();
+}
+
+size_t Sessions::sender_count() const {
+  return std::ranges::count_if(
+      sessions_, [](const auto& entry) { return entry.second.routed && !entry.second.is_seat(); });
 }
 
 void Sessions::erase(uint32_t id) {
   const Session& session = sessions_.at(id);
-  if (find(session.car) == &session) by_car_.erase(session.car);
+  auto& members = by_stream_.at(session.stream);
+  members.erase(std::ranges::find(members, &session, &Member::session));
+  if (members.empty()) by_stream_.erase(session.stream);
   accounts_.note_session_ended(id);
   sessions_.erase(id);
 }
 
+bool Sessions::end_if_invalid(const Session& session) {
+  if (context_.config.city->trust.still_valid(session.credential, context_.wall)) return false;
+  context_.counters.add(Counter::kSessionsRevoked);
+  erase(session.id);
+  return true;
+}
+
 void Sessions::end_invalid() {
   for (const auto& [due, id] : rounds_) {
-    const Session* session = find(id);
-    if (session == nullptr || context_.config.city->trust.still_valid(session->credential, context_.wall))
-      continue;
-    context_.counters.add(Counter::kSessionsRevoked);
-    erase(id);
+    if (const Session* session = find(id)) end_if_invalid(*session);
   }
 }
 
 void Sessions::tick(Instant now) {
-  for (; !waiting_.empty() && now - waiting_.front().arrived > kWaitMax; waiting_.pop_front()) {
-    context_.counters.add(Counter::kAttachesShed);
-  }
-  if (!waiting_.empty()) {
-    attach(waiting_.front(), now);
-    waiting_.pop_front();
-  }
-
   for (int i = 0; i < kSessionsPerTick && !rounds_.empty() && now >= rounds_.front().first; ++i) {
     const uint32_t id = rounds_.front().second;
     rounds_.pop_front();
     const Session* session = find(id);
-    if (session == nullptr) continue;
-    if (!context_.config.city->trust.still_valid(session->credential, context_.wall)) {
-      context_.counters.add(Counter::kSessionsRevoked);
-      erase(id);
-    } else if (!session->proved || now - session->last_heard > kIdleMax) {
+    if (session == nullptr || end_if_invalid(*session)) continue;
+    if (now - session->last_heard >= (session->proved ? kIdleMax : kRoundPeriod)) {
       erase(id);
     } else {
       rounds_.emplace_back(now + kRoundPeriod, id);
@@ -207,9 +200,6 @@ void Sessions::tick(Instant now) {
   }
 }
 
-Instant Sessions::next_wakeup() const {
-  if (!waiting_.empty()) return waiting_.front().arrived;
-  return rounds_.empty() ? kNever : rounds_.front().first + 50ms;
-}
+Instant Sessions::next_wakeup() const { return rounds_.empty() ? kNever : rounds_.front().first + 50ms; }
 
 }  // namespace sidelink::relay

@@ -1,36 +1,45 @@
-// The cars attached to this relay: their handshakes, keys, addresses and streams, and the billing of what
-// passes. It does not know what the datagrams mean.
+// The cars that this relay serves: their keys and addresses, and the billing of what passes. It does not know
+// how they got in, or what their datagrams mean.
 //
-// An attach can be replayed, so a session counts for nothing against the car's older one until a datagram
-// under its keys proves it. Its answer is billed at once, since only the relay knows of a lost answer.
+// A session is one car's place in one stream. A sender's begins with an attach, and a receiver's, which is
+// called a seat, with its sender's invitation. Either can be begun by a replay, so nothing is routed to a
+// session until a fresh datagram under its keys has proved it.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 
 #include "relay/accounts.h"
-#include "relay/known_cars.h"
+#include "wire/channel.h"
 
 namespace sidelink::relay {
 
-// A car's word that it is in a stream, and whose that is. Nothing else is sent down to it.
-struct Binding {
-  StreamId stream{};
-  CarId sender{};
+// When the datagram in hand reached the machine, and the time now.
+struct Moment {
+  Instant arrived;
+  Instant now;
+};
 
-  friend bool operator==(const Binding&, const Binding&) = default;
+// A datagram from a car. Its tag has not been checked.
+struct Uplink {
+  const Address& from;
+  ByteView bytes;
+  const wire::CellularDatagram& parsed;
+  Moment moment;
 };
 
 struct Session {
   uint32_t id = 0;
   CarId car{};
-  wire::Channel channel;
+  CarId sender{};
+  StreamId stream{};
+  std::optional<wire::Channel> channel;  // a seat has none until its first try
   Address address;
   Instant last_heard;
-  Day day{};                                 // which its downlinks name
-  absl::InlinedVector<Binding, 2> bindings;  // oldest first
+  Day day{};            // which its downlinks name
+  bool routed = false;  // it is proved, and has neither been closed nor given way to a newer session
+  uint64_t name = 0;    // of its accounts: the name of a sender's attach, or a seat's salt
 
   // For the next reply.
   uint16_t echo = 0;
@@ -38,71 +47,73 @@ struct Session {
   std::optional<wire::ReportNumber> saved_report;
   uint32_t revocation_version = 0;
 
+  // Of a seat.
+  uint32_t counter_min = 0;         // older probes are replays
+  Instant paid_until = kLongAgo;    // the sender has paid for passing on one probe before then
+  std::optional<wire::Probe> held;  // the newest probe, while it waits for that
+
   bool proved = false;
-  uint32_t predecessor = 0;
   WriterId writer{};
   uint32_t attach_number = 0;
-  uint64_t handshake_name = 0;
   wire::Credential credential;
 
-  Accounts::Payer payer() const { return {car, id, handshake_name}; }
-  void bind(const Binding& binding);
-  void unbind(StreamId stream);
-  bool has(const Binding& binding) const { return std::ranges::find(bindings, binding) != bindings.end(); }
+  bool is_seat() const { return car != sender; }
+  Accounts::Payer payer() const { return {car, id, name}; }
 };
 
 class Sessions {
  public:
-  Sessions(Context& context, Accounts& accounts, KnownCars& known_cars)
-      : context_(context), accounts_(accounts), known_cars_(known_cars) {}
+  // Its own copy of the names lets a stream's sessions be searched without a visit to each.
+  struct Member {
+    CarId car{};
+    CarId sender{};
+    Session* session = nullptr;
+  };
 
-  // A car's first attach takes public-key work, so attaches queue, and tick() does one at a time between
-  // batches of repairs.
-  void on_attach(const Address& from, ByteView datagram, Instant arrived);
+  Sessions(Context& context, Accounts& accounts) : context_(context), accounts_(accounts) {}
+
+  Session* add(Session session, Instant now);  // null if the relay is full
 
   // The session that sealed this datagram, unless it is forged or a copy. Bills it.
-  Session* open(const Address& from, const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived,
-                Instant now);
-
-  Bytes begin(const Session& session, wire::Kind kind, StreamId stream) const;
-  void send(Session& session, StreamId stream, Send send, Instant now);  // seals and bills what begin() began
-  void note_unsent(const Send& send);
+  Session* open(const Uplink& uplink);
+  void note_opened(Session& session, const Uplink& uplink);  // the same, once the caller has checked the tag
 
   // What is to be told to that car now. An acknowledgement that was waiting goes with it.
-  wire::Reply take_reply(Session& session, StreamId stream, Instant now) const;
+  wire::Reply take_reply(Session& session, Instant now) const;
+  wire::Reply status(const Session& session, Instant now) const;  // only the part that is about the relay
+
+  void send(Session& session, const wire::DownMessage& message, Send send, Instant now);
+  void send_repair(Session& session, ByteView packet, Send send, Instant now);
+  void note_unsent(const Send& send);
 
   Session* find(uint32_t id);
-  Session* find(CarId car);  // the one that its downlinks go to
-  size_t car_count() const { return by_car_.size(); }
+  Session* route(StreamId stream, CarId sender, CarId car) const;  // the one that the car's downlinks go to
+  // Whoever names that stream, newest first. Any member of the fleet can, so they may have several senders.
+  std::span<const Member> members(StreamId stream) const;
+  void prefetch_members(StreamId stream) const { prefetch_entry(by_stream_, stream); }
+
+  size_t car_count() const;
   size_t sender_count() const;
   Instant last_heard() const { return last_heard_; }
 
+  void erase(uint32_t id);
   void end_invalid();
   void tick(Instant now);
   Instant next_wakeup() const;
 
  private:
-  struct Waiting {
-    Address from;
-    Bytes datagram;
-    Instant arrived;
-  };
-
-  void attach(const Waiting& waiting, Instant now);
-  void route_to(Session& session);
-  wire::Reply status(uint32_t revocation_version, Instant now) const;
-  void remember(uint64_t name);
-  void erase(uint32_t id);
+  void prove(Session& session, Instant now);
+  void make_room_for(const Session& session);
+  bool end_if_invalid(const Session& session);
+  Bytes begin(const Session& session, wire::Kind kind) const;
+  void seal_and_send(Session& session, Send send, Instant now);
 
   Context& context_;
   Accounts& accounts_;
-  KnownCars& known_cars_;
   absl::node_hash_map<uint32_t, Session> sessions_;
-  absl::flat_hash_map<CarId, Session*> by_car_;
+  absl::flat_hash_map<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
   std::deque<std::pair<Instant, uint32_t>> rounds_;  // when to see whether each session is still in use
-  std::deque<Waiting> waiting_;
-  absl::flat_hash_set<uint64_t> answered_;  // attaches, so that a copy gets no second answer
-  std::deque<uint64_t> answered_order_;
+  uint32_t id_last_ = 0;
   Instant last_heard_ = kLongAgo;
 };
 

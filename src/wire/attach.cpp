@@ -31,24 +31,10 @@ void put_attach(ByteWriter& out, const Attach& attach) {
   if (attach.credential) put_credential(out, *attach.credential);
 }
 
-std::optional<Attached> parse_attached(ByteView body) {
-  ByteReader in(body);
-  const Attached attached{in.get<uint32_t>(), in.get<uint32_t>(), get_wall_time(in), get_reply(in)};
-  if (!in.ok()) return {};
-  return attached;
-}
-
-void put_attached(ByteWriter& out, const Attached& attached) {
-  out.put(attached.session);
-  out.put(attached.salt);
-  put_wall_time(out, attached.time);
-  put_reply(out, attached.reply);
-}
-
 std::optional<PairSecret> PairSecret::agree(const ExchangeKeys& ours, const PublicKey& theirs) {
   const std::optional<SecretKey> shared = ours.agree(theirs);
   if (!shared) return {};
-  return PairSecret(hmac(sha256(bytes_of("sidelink attach 2")), *shared));
+  return PairSecret(hmac(sha256(bytes_of("sidelink attach 3")), *shared));
 }
 
 Bytes PairSecret::write_attach(StreamId stream, Day day, SiteId site, const Attach& attach) const {
@@ -73,9 +59,9 @@ SessionKeys PairSecret::car_keys(uint64_t name, ByteView answer_without_tag) con
   return {shortened(up), shortened(down)};
 }
 
-Channel PairSecret::write_attached(uint64_t name, const Attached& attached, Bytes& out) const {
+Channel PairSecret::write_attached(uint64_t name, const Reply& reply, Bytes& out) const {
   ByteWriter writer(out);
-  put_attached(writer, attached);
+  put_message(writer, {reply});
   const SessionKeys keys = car_keys(name, out);
   Channel channel({.send = keys.receive, .receive = keys.send});
   channel.seal(out);
@@ -86,6 +72,24 @@ std::optional<Channel> PairSecret::read_attached(uint64_t name, ByteView datagra
   Channel channel(car_keys(name, without_tag(datagram)));
   if (!channel.open(datagram, 0)) return {};
   return channel;
+}
+
+// The material begins with a byte that no attach begins with, so no attach's tag gives away a seat's key.
+Key PairSecret::seat_key(Kind kind, const SeatName& seat, uint64_t salt) const {
+  Bytes material;
+  ByteWriter out(material);
+  out.put(first_byte(kind));
+  out.put(seat.stream);
+  out.put(seat.sender);
+  out.put(seat.writer);
+  out.put(salt);
+  return shortened(hmac(secret_, material));
+}
+
+Key PairSecret::probe_key(const SeatName& seat) const { return seat_key(Kind::kProbeUp, seat, 0); }
+
+Key PairSecret::downlink_key(const SeatName& seat, uint64_t salt) const {
+  return seat_key(Kind::kAnswerDown, seat, salt);
 }
 
 }  // namespace sidelink::wire

@@ -8,13 +8,51 @@
 namespace sidelink::wire {
 namespace {
 
-static_assert(kUplinkWrapBytes == 17 + kTagBytes && kDownlinkWrapBytes == 15 + kTagBytes);
+static_assert(kUplinkWrapBytes == 12 + kTagBytes && kDownlinkWrapBytes == 14 + kTagBytes);
 static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes + kPayloadBytesMax +
-                  kTagBytes ==
+                  kTagBytes <=
               kDatagramBytesMax);
 
+constexpr Duration kProbeGapUnit = 8ms;
+
+// Going up, an option asks for something. Coming down, the option of the same type brings it.
+enum class Option : uint8_t { kRevocations = 1 };
+
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
-bool has_session(Kind kind) { return is_uplink(kind) && !is_handshake(kind); }
+bool names_site(Kind kind) { return kind == Kind::kAttach || is_downlink(kind); }
+
+uint32_t get_small_varint(ByteReader& in) {
+  const uint64_t value = in.get_varint();
+  if (value > UINT32_MAX) in.reject();
+  return static_cast<uint32_t>(value);
+}
+
+ByteView get_sized(ByteReader& in) { return in.get_bytes(in.get_varint()); }
+
+void put_sized(ByteWriter& out, ByteView bytes) {
+  out.put_varint(bytes.size());
+  out.put_bytes(bytes);
+}
+
+// Sealed feedback or a notice. It must leave room for the relay's reply in front of it.
+ByteView get_sealed(ByteReader& in) {
+  const ByteView sealed = get_sized(in);
+  if (sealed.empty() || sealed.size() > kDatagramBytesMax - 128) in.reject();
+  return sealed;
+}
+
+template <typename Visit>
+void get_options(ByteReader& in, Visit visit) {
+  while (in.remaining() > 0) {
+    const auto type = in.get<Option>();
+    visit(type, get_sized(in));
+  }
+}
+
+void put_option(ByteWriter& out, Option type, ByteView value) {
+  out.put(type);
+  put_sized(out, value);
+}
 
 Grant get_grant(ByteReader& in) { return {in.get<Stamp>(), in.get<Stamp>(), get_receivers(in)}; }
 
@@ -24,17 +62,116 @@ void put_grant(ByteWriter& out, const Grant& grant) {
   put_receivers(out, grant.receivers);
 }
 
-std::optional<Carried> get_carried(ByteReader& in, Kind kind) {
-  if (kind == Kind::kHeartbeat || kind == Kind::kReply) return {};
-  const Carried carried{in.get<CarId>(), in.get_rest()};
-  if (carried.sealed.size() > kPayloadBytesMax) in.reject();
-  return carried;
+Invitations get_invitations(ByteReader& in) {
+  Invitations invitations;
+  const auto count = in.get<uint8_t>();
+  if (count > kReceiversMax) in.reject();
+  for (int i = 0; i < count && in.ok(); ++i) {
+    Invitation& invitation =
+        invitations.emplace_back(Invitation{in.get<CarId>(), in.get<WriterId>(), get_small_varint(in)});
+    bool has_credential = false;
+    get_flags(in, has_credential);
+    if (has_credential) invitation.credential = get_credential(in);
+  }
+  return invitations;
 }
 
-void put_carried(ByteWriter& out, const std::optional<Carried>& carried) {
-  if (!carried) return;
-  out.put(carried->peer);
-  out.put_bytes(carried->sealed);
+void put_invitations(ByteWriter& out, const Invitations& invitations) {
+  out.put(static_cast<uint8_t>(invitations.size()));
+  for (const Invitation& invitation : invitations) {
+    out.put(invitation.car);
+    out.put(invitation.writer);
+    out.put_varint(invitation.counter_min);
+    put_flags(out, invitation.credential.has_value());
+    if (invitation.credential) put_credential(out, *invitation.credential);
+  }
+}
+
+Probe get_probe(ByteReader& in, const CellularDatagram& datagram) {
+  const bool up = datagram.kind == Kind::kProbeUp;
+  Probe probe{.car = up ? datagram.car : in.get<CarId>(),
+              .counter = up ? datagram.counter : get_small_varint(in)};
+  bool is_try = false;
+  bool has_feedback = false;
+  get_flags(in, probe.answer_wanted, is_try, has_feedback);
+  if (is_try) probe.trying = {get_small_varint(in), in.get<SiteId>(), up ? get_small_varint(in) : 0};
+  if (has_feedback) probe.feedback = get_sealed(in);
+  return probe;
+}
+
+void put_probe(ByteWriter& out, const Probe& probe, bool up) {
+  if (!up) {
+    out.put(probe.car);
+    out.put_varint(probe.counter);
+  }
+  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty());
+  if (probe.trying) {
+    out.put_varint(probe.trying->spent);
+    out.put(probe.trying->home);
+    if (up) out.put_varint(probe.trying->revocation_version);
+  }
+  if (!probe.feedback.empty()) put_sized(out, probe.feedback);
+}
+
+Answer get_answer(ByteReader& in, bool up) {
+  Answer answer{.car = up ? in.get<CarId>() : CarId{}};
+  bool has_echo = false;
+  bool is_elsewhere = false;
+  bool has_notice = false;
+  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted, answer.prepaid);
+  if (has_echo) {
+    answer.echo = in.get<uint16_t>();
+    answer.probe_gap = in.get<uint8_t>() * kProbeGapUnit;
+  }
+  if (is_elsewhere) answer.elsewhere = in.get<SiteId>();
+  if (has_notice) answer.notice = get_sealed(in);
+  return answer;
+}
+
+void put_answer(ByteWriter& out, const Answer& answer, bool up) {
+  if (up) out.put(answer.car);
+  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(), answer.greeted,
+            answer.prepaid);
+  if (answer.echo) {
+    out.put(*answer.echo);
+    out.put(static_cast<uint8_t>(std::clamp<int64_t>(answer.probe_gap / kProbeGapUnit, 0, UINT8_MAX)));
+  }
+  if (answer.elsewhere != kNoSite) out.put(answer.elsewhere);
+  if (!answer.notice.empty()) put_sized(out, answer.notice);
+}
+
+Reply get_reply(ByteReader& in) {
+  Reply reply;
+  bool has_greeting = false;
+  bool has_status = false;
+  bool has_saved = false;
+  bool has_count = false;
+  get_flags(in, reply.unfit, reply.more_revocations, reply.strangers, has_greeting, has_status, has_saved,
+            has_count);
+  reply.echo = in.get<uint16_t>();
+  reply.held = in.get<uint16_t>() * kHeldUnit;
+  if (has_greeting) reply.greeting = {in.get<uint64_t>(), get_wall_time(in)};
+  if (has_status) reply.status = {in.get<Stamp>(), in.get<CellRoom>()};
+  if (has_saved) reply.saved_report = in.get<ReportNumber>();
+  if (has_count) reply.down_count = std::min(in.get_varint(), kDownCountMax);
+  return reply;
+}
+
+void put_reply(ByteWriter& out, const Reply& reply) {
+  put_flags(out, reply.unfit, reply.more_revocations, reply.strangers, reply.greeting.has_value(),
+            reply.status.has_value(), reply.saved_report.has_value(), reply.down_count.has_value());
+  out.put(reply.echo);
+  out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));
+  if (reply.greeting) {
+    out.put(reply.greeting->salt);
+    put_wall_time(out, reply.greeting->time);
+  }
+  if (reply.status) {
+    out.put(reply.status->sent);
+    out.put(reply.status->room);
+  }
+  if (reply.saved_report) out.put(*reply.saved_report);
+  if (reply.down_count) out.put_varint(std::min(*reply.down_count, kDownCountMax));
 }
 
 template <typename Message>
@@ -51,12 +188,9 @@ std::optional<CellularDatagram> parse_cellular(ByteView datagram) {
   ByteReader in(datagram.subspan(1));
   const auto stream_on_day = in.get<StreamId>();
   CellularDatagram parsed{.kind = *kind, .stream = on_day(stream_on_day, {}), .day = day_of(stream_on_day)};
-  if (has_session(*kind)) {
-    parsed.session = in.get<uint32_t>();
-  } else {
-    parsed.site = in.get<SiteId>();
-  }
-  if (!is_handshake(*kind)) parsed.counter = in.get<uint32_t>();
+  if (names_site(*kind)) parsed.site = in.get<SiteId>();
+  if (*kind == Kind::kProbeUp) parsed.car = in.get<CarId>();
+  if (!is_handshake(*kind)) parsed.counter = get_small_varint(in);
   if (!in.ok() || in.remaining() <= kTagBytes) return {};
   parsed.header = datagram.first(datagram.size() - in.remaining());
   parsed.body = in.get_bytes(in.remaining() - kTagBytes);
@@ -68,12 +202,9 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes) {
   ByteWriter out(bytes);
   out.put(first_byte(header.kind));
   out.put(header.stream_on_day());
-  if (has_session(header.kind)) {
-    out.put(header.session);
-  } else {
-    out.put(header.site);
-  }
-  if (!is_handshake(header.kind)) out.put(header.counter);
+  if (names_site(header.kind)) out.put(header.site);
+  if (header.kind == Kind::kProbeUp) out.put(header.car);
+  if (!is_handshake(header.kind)) out.put_varint(header.counter);
   return bytes;
 }
 
@@ -81,74 +212,54 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   ByteReader in(datagram.body);
   UpMessage message;
   Heartbeat& heartbeat = message.heartbeat;
-  bool wants_revocations = false;
-  bool has_introduction = false;
   bool has_report = false;
-  get_flags(in, heartbeat.sending, heartbeat.reply_wanted, heartbeat.closing, wants_revocations,
-            has_introduction, has_report);
-  if (wants_revocations) heartbeat.revocations_after = in.get<uint32_t>();
-  if (has_introduction) heartbeat.introduction = get_credential(in);
+  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report);
   if (has_report) heartbeat.report = get_usage_report(in, datagram.stream_on_day());
-  message.carried = get_carried(in, datagram.kind);
+  if (datagram.kind == Kind::kHeartbeat) message.invitations = get_invitations(in);
+  if (datagram.kind == Kind::kProbeUp) message.probe = get_probe(in, datagram);
+  if (datagram.kind == Kind::kAnswerUp) message.answer = get_answer(in, true);
+  get_options(in, [&](Option type, ByteView value) {
+    if (type == Option::kRevocations) heartbeat.revocations_after = ByteReader(value).get<uint32_t>();
+  });
   return if_ok(in, message);
 }
 
 void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message) {
   const Heartbeat& heartbeat = message.heartbeat;
-  put_flags(out, heartbeat.sending, heartbeat.reply_wanted, heartbeat.closing,
-            heartbeat.revocations_after.has_value(), heartbeat.introduction.has_value(),
-            heartbeat.report.has_value());
-  if (heartbeat.revocations_after) out.put(*heartbeat.revocations_after);
-  if (heartbeat.introduction) put_credential(out, *heartbeat.introduction);
+  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value());
   if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream_on_day);
-  put_carried(out, message.carried);
+  if (message.kind() == Kind::kHeartbeat) put_invitations(out, message.invitations);
+  if (message.probe) put_probe(out, *message.probe, true);
+  if (message.answer) put_answer(out, *message.answer, true);
+  if (heartbeat.revocations_after) {
+    Bytes version;
+    ByteWriter(version).put(*heartbeat.revocations_after);
+    put_option(out, Option::kRevocations, version);
+  }
+}
+
+std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) {
+  ByteReader in(datagram.body);
+  DownMessage message{get_reply(in)};
+  if (datagram.kind == Kind::kProbeDown) message.probe = get_probe(in, datagram);
+  if (datagram.kind == Kind::kAnswerDown) message.answer = get_answer(in, false);
+  get_options(in, [&](Option type, ByteView value) {
+    if (type == Option::kRevocations) message.reply.revocations = value;
+  });
+  return if_ok(in, message);
+}
+
+void put_message(ByteWriter& out, const DownMessage& message) {
+  put_reply(out, message.reply);
+  if (message.probe) put_probe(out, *message.probe, false);
+  if (message.answer) put_answer(out, *message.answer, false);
+  if (!message.reply.revocations.empty()) put_option(out, Option::kRevocations, message.reply.revocations);
 }
 
 double burst_share(CellRoom room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }
 
 double uploads_max(CellRoom room) {
   return room < kRoomHalf ? 6 * std::exp2((room - kRoomHalf) / 20.0) : kPacketsMax;
-}
-
-Reply get_reply(ByteReader& in) {
-  Reply reply;
-  bool has_saved = false;
-  bool has_revocations = false;
-  bool has_count = false;
-  get_flags(in, reply.unfit, reply.more_revocations, has_saved, has_revocations, has_count);
-  reply.echo = in.get<uint16_t>();
-  reply.held = in.get<uint16_t>() * kHeldUnit;
-  reply.sent = in.get<Stamp>();
-  reply.room = in.get<CellRoom>();
-  if (has_saved) reply.saved_report = in.get<ReportNumber>();
-  if (has_count) reply.down_count = std::min(in.get_varint(), kDownCountMax);
-  if (has_revocations) reply.revocations = in.get_bytes(in.get<uint8_t>());
-  return reply;
-}
-
-void put_reply(ByteWriter& out, const Reply& reply) {
-  put_flags(out, reply.unfit, reply.more_revocations, reply.saved_report.has_value(),
-            !reply.revocations.empty(), reply.down_count.has_value());
-  out.put(reply.echo);
-  out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));
-  out.put(reply.sent);
-  out.put(reply.room);
-  if (reply.saved_report) out.put(*reply.saved_report);
-  if (reply.down_count) out.put_varint(std::min(*reply.down_count, kDownCountMax));
-  if (reply.revocations.empty()) return;
-  out.put(static_cast<uint8_t>(reply.revocations.size()));
-  out.put_bytes(reply.revocations);
-}
-
-std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) {
-  ByteReader in(datagram.body);
-  DownMessage message{get_reply(in), get_carried(in, datagram.kind)};
-  return if_ok(in, message);
-}
-
-void put_message(ByteWriter& out, const DownMessage& message) {
-  put_reply(out, message.reply);
-  put_carried(out, message.carried);
 }
 
 Receivers get_receivers(ByteReader& in) {

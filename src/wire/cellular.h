@@ -1,5 +1,8 @@
 // What cars and relays say to each other. All of it is readable, and no parser needs a key.
 // docs/protocol.md has the layouts.
+//
+// Every message but a repair and its grant ends with a list of options, each with a type and a length. A
+// release skips the types that it does not know, so fields can be added without a new version.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,7 +21,7 @@ struct CellularDatagram {
   Kind kind{};
   StreamId stream{};      // the one that pays
   SiteId site = kNoSite;  // in an attach, and in everything from a relay
-  uint32_t session = 0;   // from a car, once attached
+  CarId car{};            // in a probe on its way up
   uint32_t counter = 0;   // in all but the handshake
   Day day{};              // under which both ends file it, whatever their clocks say
   ByteView header;
@@ -31,18 +34,57 @@ std::optional<CellularDatagram> parse_cellular(ByteView datagram);
 // Writes the header's fields that its kind has, into an empty buffer that may be given for reuse.
 Bytes begin_cellular(const CellularDatagram& header, Bytes bytes = {});
 
-// What a header and a tag add to a body.
-inline constexpr size_t kUplinkWrapBytes = 29;
-inline constexpr size_t kDownlinkWrapBytes = 27;
+// A sender attaches again once its counter has passed this, so that the counter never needs a fourth byte.
+inline constexpr uint32_t kCounterWorn = 1 << 20;
 
-// What a car tells a relay. It travels alone, or in front of feedback or a notice.
+// The most that a header and a tag add to the body of a sender's uplink, and of any downlink.
+inline constexpr size_t kUplinkWrapBytes = 24;
+inline constexpr size_t kDownlinkWrapBytes = 26;
+
+// What any car tells a relay. It stands in front of a probe, an answer or invitations.
 struct Heartbeat {
-  bool sending = false;       // the car is the stream's sender, and takes its feedback here
   bool reply_wanted = false;  // and paid for
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
-  std::optional<Credential> introduction;     // of a receiver, which can then attach without it
   std::optional<UsageReport> report;
+};
+
+// A sender's word that a car is its receiver. It gives that car a seat, and pays for passing on one probe.
+struct Invitation {
+  CarId car{};
+  WriterId writer{};                     // the receiver's run, which makes its keys fresh
+  uint32_t counter_min = 0;              // the sender has had the probes before this one, so they are replays
+  std::optional<Credential> credential;  // without it, only a relay that knows the car can seat it
+};
+using Invitations = absl::InlinedVector<Invitation, 1>;
+
+// The only message that a receiver sends to a relay. The relay passes it on to the sender if it wants an
+// answer or has feedback.
+struct Probe {
+  // A probe with this part is a try: its receiver has no path through that relay, or doubts it.
+  struct Try {
+    uint32_t spent = 0;  // of its credit, in all
+    SiteId home = kNoSite;
+    uint32_t revocation_version = 0;  // for the relay, which does not pass it on
+  };
+
+  bool answer_wanted = false;
+  std::optional<Try> trying;
+  ByteView feedback;  // sealed, or empty
+  // Going up, these two are in the header.
+  CarId car{};
+  uint32_t counter = 0;
+};
+
+// A sender's message to one receiver. Without `echo` it answers no probe, and calls for one.
+struct Answer {
+  CarId car{};                   // whom it is for; only going up
+  std::optional<uint16_t> echo;  // the low bits of the probe's counter
+  Duration probe_gap{};          // until the next probe, up to 2 s
+  SiteId elsewhere = kNoSite;    // the stream's relay, if it is another than this
+  bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
+  bool prepaid = false;          // it pays for passing on the next probe
+  ByteView notice;               // sealed, or empty
 };
 
 // How much more the relay's cell can take. Its upper half thins out the repairs of collision bursts, which
@@ -53,56 +95,70 @@ inline constexpr CellRoom kRoomHalf = 128;
 double burst_share(CellRoom room);
 double uploads_max(CellRoom room);  // packets for one frame, for each receiver helped
 
-// What a relay tells a car. It travels alone, or in front of feedback or a notice.
+// What a relay tells any car. It travels alone, or in front of a probe or an answer.
 struct Reply {
+  // What a car needs to begin with. The salt is in the keys, so no restart of the relay brings old ones back.
+  struct Greeting {
+    uint64_t salt = 0;
+    WallTime time{};  // by the relay's own clock
+  };
+  // What only a sender needs.
+  struct Status {
+    Stamp sent{};
+    CellRoom room = kRoomFull;
+  };
+
   bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
   bool more_revocations = false;  // than the car last said that it has
+  bool strangers = false;         // an invitation named a car whose credential the relay lacks
   uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
   Duration held{};                // since that arrived, rounded down, and at most kHeldMax
-  Stamp sent{};
-  CellRoom room = kRoomFull;
+  std::optional<Greeting> greeting;
+  std::optional<Status> status;
   std::optional<ReportNumber> saved_report;  // that report of this session is in the ledger
-  ByteView revocations;
-  // The relay's count of the downlinks before this one, for its session, stream and day. It may be too low.
+  // The relay's count of the downlinks before this one, for its session and day. It may be too low.
   std::optional<uint64_t> down_count;
+  ByteView revocations;
 };
-inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 35) - 1;
-inline constexpr size_t kReplyBytesMax = 17;  // without revocations
+inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 28) - 1;
 inline constexpr Duration kHeldUnit = 50us;
 inline constexpr Duration kHeldMax = UINT16_MAX * kHeldUnit;
-Reply get_reply(ByteReader& in);
-void put_reply(ByteWriter& out, const Reply& reply);
 
-// Sealed feedback or a sealed notice on its way through a relay.
-struct Carried {
-  CarId peer{};  // going up, whom it is for; coming down, whom it is from
-  ByteView sealed;
-};
+// The most that each part can add to a body. Whoever causes a downlink pays these ahead.
+inline constexpr size_t kReplyBytesMax = 11;  // without any of the next three
+inline constexpr size_t kGreetingBytes = 12;
+inline constexpr size_t kStatusBytes = 5;
+inline constexpr size_t kRevocationOptionBytesMax = 3 + kRevocationBytesMax;
+inline constexpr size_t kBareProbeBytesMax = 10;  // coming down, with neither a try nor feedback
+inline constexpr size_t kTryBytesMax = 7;
+inline constexpr size_t kBareAnswerBytesMax = 6;  // coming down, without a notice
+inline constexpr size_t kSealedLengthBytes = 2;
 
-// The bodies of the kinds that are neither handshakes nor repairs. Kinds kHeartbeat and kReply carry nothing.
+// The bodies of the kinds that are neither attaches nor repairs. The kind says which of the parts are there.
 constexpr bool carries_heartbeat(Kind kind) {
-  return kind == Kind::kHeartbeat || kind == Kind::kFeedbackUp || kind == Kind::kNoticeUp;
+  return kind == Kind::kHeartbeat || kind == Kind::kProbeUp || kind == Kind::kAnswerUp;
 }
-constexpr bool carries_reply(Kind kind) {
-  return kind == Kind::kReply || kind == Kind::kFeedbackDown || kind == Kind::kNoticeDown;
-}
+constexpr bool carries_reply(Kind kind) { return is_downlink(kind) && kind != Kind::kRepair; }
+
 struct UpMessage {
   Heartbeat heartbeat;
-  std::optional<Carried> carried;
+  Invitations invitations;  // in a kHeartbeat
+  std::optional<Probe> probe;
+  std::optional<Answer> answer;
+
+  Kind kind() const { return probe ? Kind::kProbeUp : answer ? Kind::kAnswerUp : Kind::kHeartbeat; }
 };
 struct DownMessage {
   Reply reply;
-  std::optional<Carried> carried;
+  std::optional<Probe> probe;
+  std::optional<Answer> answer;
+
+  Kind kind() const { return probe ? Kind::kProbeDown : answer ? Kind::kAnswerDown : Kind::kReply; }
 };
 std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram);
 std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram);
 void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message);
 void put_message(ByteWriter& out, const DownMessage& message);
-
-// The most that the body of a message coming down can have, for that much carried.
-constexpr size_t carried_down_bytes(size_t sealed_bytes) {
-  return kReplyBytesMax + sizeof(CarId) + sealed_bytes;
-}
 
 using Receivers = absl::InlinedVector<CarId, kReceiversMax>;
 Receivers get_receivers(ByteReader& in);  // one to three, all different

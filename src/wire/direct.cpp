@@ -106,7 +106,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   feedback.spent = in.get_varint();
   feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
   feedback.site = in.get<SiteId>();
-  feedback.repairs = in.get<uint8_t>();
+  feedback.repaired = in.get<uint16_t>();
   if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
   if (has_delivered) feedback.delivered = get_delivered(in);
   if (has_requests) {
@@ -131,7 +131,7 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   out.put_varint(feedback.spent);
   out.put(static_cast<uint8_t>(std::clamp(feedback.burst_loss, 0.0, 1.0) * UINT8_MAX));
   out.put(feedback.site);
-  out.put(feedback.repairs);
+  out.put(feedback.repaired);
   if (feedback.decoded) {
     out.put(feedback.decoded->newest);
     out.put(feedback.decoded->mask);
@@ -148,9 +148,8 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   bool has_timing = false;
   bool second = false;
   bool third = false;
-  get_flags(in, notice.answer, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
+  get_flags(in, notice.called, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
   notice.receivers = third ? 3 : second ? 2 : 1;
-  notice.echo = in.get<uint16_t>();
   notice.credit = in.get_varint();
   notice.site = in.get<SiteId>();
   if (has_timing) notice.timing = get_timing(in);
@@ -161,9 +160,8 @@ std::optional<Notice> parse_notice(ByteView sealed) {
 
 void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.counter);
-  put_flags(out, notice.answer, notice.ended, notice.large_refused, notice.timing.has_value(), notice.rejoin,
+  put_flags(out, notice.called, notice.ended, notice.large_refused, notice.timing.has_value(), notice.rejoin,
             notice.receivers > 1, notice.receivers > 2);
-  out.put(notice.echo);
   out.put_varint(notice.credit);
   out.put(notice.site);
   if (notice.timing) put_timing(out, *notice.timing);

@@ -44,10 +44,10 @@ struct Feedback {
     FrameNumber newest = 0;
     uint32_t mask = 0;  // bit i: frame newest - i
   };
-  // The newest notice, or first repair of a frame, that came over cellular.
+  // The newest answer, or first repair of a frame, that came over cellular.
   struct Delivered {
     bool repair = false;
-    uint16_t number = 0;  // the low bits of the repair's frame, or of the notice's counter
+    uint16_t number = 0;  // the low bits of the repair's frame, or of the answered probe's counter
     Stamp arrived{};
     Duration spacing{};  // between the full packets of one repair, usually
   };
@@ -62,7 +62,7 @@ struct Feedback {
   bool notice_wanted = false;  // answer on the link that this came by
   double burst_loss = 0;       // the share of packets that a collision burst is taking, or 0
   SiteId site = kNoSite;       // whose cell it is in
-  uint8_t repairs = 0;         // counts those that have come, in time or not
+  uint16_t repaired = 0;       // the low bits of the newest frame of which a repair has come, in time or not
   std::optional<Decoded> decoded;
   std::optional<Delivered> delivered;
 
@@ -77,7 +77,7 @@ struct Feedback {
 std::optional<Feedback> parse_feedback(ByteView sealed);
 void put_feedback(ByteWriter& out, const Feedback& feedback);
 
-// Sender to receiver, on either link, sealed like feedback.
+// Sender to receiver, on the direct link or inside an answer, sealed like feedback.
 struct Notice {
   struct Timing {
     ClockSample clock;  // the receiver's quickest message
@@ -86,9 +86,8 @@ struct Notice {
   };
 
   uint32_t counter = 0;
-  uint16_t echo = 0;           // the low bits of the counter of the feedback that it answers
   uint64_t credit = 0;         // what the receiver may spend in all
-  bool answer = false;         // `echo` means something
+  bool called = false;         // the sender misses its probe at `site`, where it has a seat
   bool ended = false;          // the stream is over
   bool rejoin = false;         // the stream has a new key
   bool large_refused = false;  // no large request would be granted now, so none is worth paying for

@@ -29,14 +29,14 @@ enum class Kind : uint8_t {
   kHeartbeat = 9,
   kUpload = 10,
   kRelease = 11,
-  kFeedbackUp = 12,
-  kNoticeUp = 13,
+  kProbeUp = 12,
+  kAnswerUp = 13,
   // Relay to car.
   kAttached = 16,
   kReply = 17,
   kRepair = 18,
-  kFeedbackDown = 19,
-  kNoticeDown = 20,
+  kProbeDown = 19,
+  kAnswerDown = 20,
   // Relay to relay.
   kLink = 24,
   kLinked = 25,
@@ -59,8 +59,8 @@ constexpr bool is_old_version(ByteView datagram) {
 constexpr bool is_direct(Kind kind) {
   return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords;
 }
-constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kNoticeUp; }
-constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kNoticeDown; }
+constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kAnswerUp; }
+constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kAnswerDown; }
 constexpr bool is_backhaul(Kind kind) { return kind >= Kind::kLink && kind <= Kind::kBackhaul; }
 
 // The low 32 bits of an instant, in microseconds. It wraps every 71 minutes.

@@ -95,12 +95,13 @@ Bytes encode(const Join& join) {
   out.put(join.offer_number);
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
+  out.put(join.writer);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
-  const Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>()};
+  const Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 
@@ -126,7 +127,7 @@ std::optional<Stamp> open_join_stamp(ByteView body, const Key& key) {
 Bytes encode(const Welcome& welcome) {
   Bytes payload;
   ByteWriter out(payload);
-  put_flags(out, welcome.full);
+  put_flags(out, welcome.full, welcome.repairs);
   out.put(welcome.codec);
   out.put_bytes(welcome.stream_key);
   out.put_bytes(welcome.tag_key);
@@ -141,7 +142,7 @@ Bytes encode(const Welcome& welcome) {
 std::optional<Welcome> parse_welcome(ByteView payload) {
   ByteReader in(payload);
   Welcome welcome;
-  get_flags(in, welcome.full);
+  get_flags(in, welcome.full, welcome.repairs);
   welcome.codec = in.get<Codec>();
   welcome.stream_key = in.get_array<sizeof(Key)>();
   welcome.tag_key = in.get_array<sizeof(Key)>();

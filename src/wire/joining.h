@@ -36,6 +36,7 @@ struct Join {
   uint32_t offer_number = 0;
   WallTime wall{};             // each end keeps the other's clock, as a check on its own date
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
+  WriterId writer{};           // its run, by which relays derive the key of its probes
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);
@@ -50,7 +51,8 @@ std::optional<Stamp> open_join_stamp(ByteView body, const Key& key);
 inline constexpr size_t kWelcomeTagsMax = 2;
 
 struct Welcome {
-  bool full = false;  // a refusal: nothing else means anything
+  bool full = false;    // a refusal: nothing else means anything
+  bool repairs = true;  // the sender has them switched on
   Codec codec = Codec::kGenerated;
   Key stream_key{};
   Key tag_key{};

@@ -8,6 +8,11 @@ namespace {
 // Of site 0, in a city of five.
 constexpr std::array kNeighbours{SiteId{1}, SiteId{3}, SiteId{4}};
 
+bool is_try(const Datagram& datagram) {
+  return datagram.kind() == Kind::kProbeUp &&
+         wire::parse_up_message(wire::parse_cellular(datagram.bytes).value()).value().probe.value().trying;
+}
+
 struct Failover : TripTest {
   void black_out() {
     trip->drops = [](const Datagram& datagram) { return datagram.path == Datagram::Path::kDirect; };
@@ -17,10 +22,10 @@ struct Failover : TripTest {
   std::set<CarId> answered_within(Duration span) {
     std::set<CarId> cars;
     trip->after_delivery = [&](const Datagram& datagram) {
-      if (datagram.kind() != Kind::kNoticeDown) return;
-      const wire::Carried carried =
-          wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value().carried.value();
-      if (wire::parse_notice(carried.sealed).value().answer) cars.insert(Street::car_at(datagram.to));
+      if (datagram.kind() != Kind::kAnswerDown) return;
+      const wire::Answer answer =
+          wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value().answer.value();
+      if (answer.echo) cars.insert(Street::car_at(datagram.to));
     };
     trip->run(span);
     trip->after_delivery = [](const Datagram&) {};
@@ -70,54 +75,47 @@ TEST_F(Failover, AReceiverThatHeardOnlyARepeatedWelcomeHasWhatWasLentSince) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
-TEST_F(Failover, ABlindReceiverTriesTheRelayThatItsSenderLeftAfterTheOthers) {
+TEST_F(Failover, ABlindReceiverTriesTheRelayThatIgnoredItAfterTheOthers) {
   Plan plan = Trip::plan();
   plan.relays = 5;
   begin(plan);
-  trip->stop_relay(SiteId{0});
-  trip->run(1500ms);
-  const SiteId second = trip->car(kNear).relay().value();
-  ASSERT_NE(second, SiteId{0});
-  for (const SiteId site : kNeighbours) trip->stop_relay(site);
+  black_out();
+  trip->run(1s);
+  for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
   std::vector<Address> tried;
   trip->drops = [&](const Datagram& datagram) {
-    if (datagram.kind() == Kind::kAttach && Street::car_at(datagram.from) == kNear)
-      tried.push_back(datagram.to);
+    if (is_try(datagram) && Street::car_at(datagram.from) == kNear) tried.push_back(datagram.to);
     return datagram.path == Datagram::Path::kDirect;
   };
   trip->run(1500ms);
-  const auto turn_of = [&](SiteId site) {
-    return std::ranges::find(tried, Street::address_of(site)) - tried.begin();
-  };
-  for (const SiteId site : kNeighbours) {
-    if (site == second) continue;
-    EXPECT_LT(turn_of(site), turn_of(SiteId{0})) << "relay " << raw(site);
-  }
+  ASSERT_GT(tried.size(), kNeighbours.size());
+  EXPECT_EQ(std::ranges::find(tried, Street::address_of(SiteId{0})) - tried.begin(), kNeighbours.size());
 }
 
-TEST_F(Failover, ReportsThatWentUnacknowledgedAreRepeatedAtOnceInANewSession) {
-  for (Duration phase{}; phase < 1200ms; phase += 200ms) {
+TEST_F(Failover, ReportsThatWentUnacknowledgedAreRepeatedWithTheFirstProbeFromANewSeat) {
+  for (Duration phase{}; phase < 1600ms; phase += 200ms) {
     Plan plan = Trip::plan();
     plan.relays = 1;
     begin(plan);
     std::optional<bool> first_has_report;
-    bool attached = false;
+    bool seated = false;
     trip->drops = [&](const Datagram& datagram) {
-      if (datagram.path == Datagram::Path::kDirect) return false;
-      if (datagram.kind() == Kind::kAttached && Street::car_at(datagram.to) == kNear) attached = true;
-      if (datagram.kind() != Kind::kFeedbackUp && datagram.kind() != Kind::kNoticeDown) return false;
+      if (datagram.kind() != Kind::kProbeUp && datagram.kind() != Kind::kAnswerDown) return false;
       const auto cellular = wire::parse_cellular(datagram.bytes).value();
-      if (datagram.kind() == Kind::kNoticeDown)
-        return wire::parse_down_message(cellular).value().reply.saved_report.has_value();
-      if (attached && !first_has_report && Street::car_at(datagram.from) == kNear)
+      if (datagram.kind() == Kind::kAnswerDown) {
+        const wire::Reply reply = wire::parse_down_message(cellular).value().reply;
+        seated = seated || (Street::car_at(datagram.to) == kNear && reply.greeting && cellular.counter == 0);
+        return reply.saved_report.has_value();
+      }
+      if (seated && !first_has_report && Street::car_at(datagram.from) == kNear)
         first_has_report = wire::parse_up_message(cellular).value().heartbeat.report.has_value();
       return false;
     };
     trip->run(4s + phase);
-    ASSERT_FALSE(attached);
+    ASSERT_FALSE(seated);
     trip->stop_relay(SiteId{0});
     trip->start_relay(SiteId{0});
-    trip->run(2s);
+    trip->run(3s);
     EXPECT_EQ(first_has_report, true) << "phase " << to_ms(phase);
   }
 }

@@ -16,7 +16,7 @@ struct JourneyHistoryTest : testing::Test {
   void notices(int count, Duration took) {
     for (int i = 0; i < count; ++i, now += 700ms) {
       journeys.note_sent(false, ++number, wire::stamp(now), now);
-      arrivals.note_notice(number, now + took);
+      arrivals.note_answer(number, now + took);
       tell(now + took);
     }
   }

@@ -314,7 +314,7 @@ TEST_P(Moving, AReceiverThatKeepsRestartingDoesNotRefillItsCredit) {
     trip->run(250ms);
     trip->drops = [](const Datagram&) { return false; };
   }
-  EXPECT_GT(trip->sent[Kind::kFeedbackUp], 10) << "its runs should have spent some credit";
+  EXPECT_GT(trip->sent[Kind::kProbeUp], 10) << "its runs should have spent some credit";
   trip->run(15s);
   lose_a_packet_of_every(60);
   EXPECT_EQ(trip->run_counting_missed(2s), 0);

@@ -42,8 +42,7 @@ size_t parse_as_body(ByteView body) {
       round_trip(body, parse_feedback, put_feedback, kTagBytes) +
       round_trip(body, parse_notice, put_notice, kTagBytes) +
       round_trip(body, parse_packet, put_packet_header, body.size() - kPacketHeaderBytes) +
-      round_trip(body, whole<get_reply>, put_reply) + round_trip(body, parse_release, put_release) +
-      round_trip(body, parse_attach, put_attach) + round_trip(body, parse_attached, put_attached) +
+      round_trip(body, parse_release, put_release) + round_trip(body, parse_attach, put_attach) +
       round_trip(body, parse_welcome, encoded) + round_trip(body, whole<get_link_status>, put_link_status) +
       round_trip(body, whole<get_credential>, put_credential) + round_trip(body, ledger::decode, encoded);
   accepted += round_trip(body, parse_upload, [](ByteWriter& out, const Upload& upload) {
@@ -53,14 +52,16 @@ size_t parse_as_body(ByteView body) {
     put_piece(out, piece, piece.tags.size() / kTagBytes);
     out.put_bytes(piece.tags);
   });
-  for (const Kind kind : {Kind::kHeartbeat, Kind::kFeedbackUp}) {
+  for (const Kind kind : {Kind::kHeartbeat, Kind::kProbeUp, Kind::kAnswerUp}) {
     accepted += round_trip(
         body, [=](ByteView bytes) { return parse_up_message({.kind = kind, .body = bytes}); },
         [](ByteWriter& out, const UpMessage& message) { put_message(out, {}, message); });
   }
-  accepted += round_trip(
-      body, [](ByteView bytes) { return parse_down_message({.kind = Kind::kNoticeDown, .body = bytes}); },
-      [](ByteWriter& out, const DownMessage& message) { put_message(out, message); });
+  for (const Kind kind : {Kind::kReply, Kind::kProbeDown, Kind::kAnswerDown}) {
+    accepted += round_trip(
+        body, [=](ByteView bytes) { return parse_down_message({.kind = kind, .body = bytes}); },
+        [](ByteWriter& out, const DownMessage& message) { put_message(out, message); });
+  }
   return accepted;
 }
 

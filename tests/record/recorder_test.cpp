@@ -120,8 +120,9 @@ TEST_F(RecorderTest, APacketSentAgainIsAResendWhateverItCallsItself) {
 
 TEST_F(RecorderTest, RequestsAreReadOnBothLinks) {
   broadcast(at(0s), feedback(wire::begin_direct(Kind::kFeedback, kStream, kReceiver)), at(2ms));
-  carry(Kind::kFeedbackDown, [](ByteWriter& out) {
-    wire::put_message(out, {{}, wire::Carried{kReceiver, feedback()}});
+  carry(Kind::kProbeDown, [](ByteWriter& out) {
+    const Bytes sealed = feedback();
+    wire::put_message(out, {.probe = wire::Probe{.feedback = sealed, .car = kReceiver, .counter = 5}});
   });
   const ConvoyRecords records = read().value();
   EXPECT_EQ(rows(records.all<DirectMessage>().at(0).packets), rows(kRequested));
@@ -144,14 +145,15 @@ TEST_F(RecorderTest, GrantsAndRepairsNameTheirPackets) {
     EXPECT_EQ(rows(datagram.packets), rows(expected));
     EXPECT_EQ(datagram.receivers.size(), datagram.kind == CellularKind::kRepair ? 0 : 1);
   }
-  EXPECT_EQ(datagrams[2].bytes, 48 + wire::kDownlinkWrapBytes + packet(7, 3, 9).size());
+  EXPECT_EQ(datagrams[2].bytes,
+            48 + wire::begin_cellular({Kind::kRepair}).size() + wire::kTagBytes + packet(7, 3, 9).size());
 }
 
 TEST_F(RecorderTest, AReportIsTiedToItsAcknowledgement) {
   carry(Kind::kHeartbeat, [](ByteWriter& out) {
     wire::put_message(out, kStream, {{.report = {{6, {{kStream, SiteId{0}, {}, 500, 70}}}}}});
   });
-  carry(Kind::kReply, [](ByteWriter& out) { wire::put_reply(out, {.saved_report = 6}); });
+  carry(Kind::kReply, [](ByteWriter& out) { wire::put_message(out, {{.saved_report = 6}}); });
   const auto datagrams = read().value().all<MeteredDatagram>();
   EXPECT_EQ(datagrams.at(0).entries.at(0).totals.up, 500);
   EXPECT_EQ(datagrams.at(0).report, 6);

@@ -105,7 +105,7 @@ TEST_F(Relays, TheOldRelayServesUntilEveryReceiverHasComeToTheNewOne) {
   begin();
   lose_a_packet_of_every(1);
   trip->extra_delay = [](const Datagram& datagram) {
-    return datagram.kind() == Kind::kAttach && Street::car_at(datagram.from) == kNear ? 200ms : 0ms;
+    return datagram.to == Street::address_of(kSecond) && Street::car_at(datagram.from) == kNear ? 200ms : 0ms;
   };
   trip->run_to_next_frame();
   trip->hand_off(kSender, kSecond);
@@ -149,23 +149,29 @@ TEST_F(Relays, ARestartedRelayHonoursNoGrantOfItsLastRun) {
   EXPECT_EQ(trip->run_counting_missed(1s), 0);
 }
 
-TEST_F(Relays, ASessionThatIsProvedAfterItsSuccessorDoesNotTakeTheRepairs) {
-  begin();
-  // The relay restarts, and all that a receiver sends in its first new session is held until it has another.
+TEST_F(Relays, ASessionThatIsProvedAfterItsSuccessorDoesNotTakeTheProbes) {
+  Plan plan = Trip::plan();
+  plan.relays = 1;
+  begin(plan);
+  // The relay restarts, and all that the sender sends in its first new session is held until it has another.
   trip->start_relay(kFirst);
-  std::vector<uint32_t> sessions;
-  trip->extra_delay = [&](const Datagram& datagram) {
-    const auto parsed = wire::parse_cellular(datagram.bytes);
-    if (!parsed || Street::car_at(datagram.from) != kFar || !wire::carries_heartbeat(parsed->kind))
-      return 0ms;
-    if (std::ranges::count(sessions, parsed->session) == 0) sessions.push_back(parsed->session);
-    return sessions.size() == 2 && sessions.back() == parsed->session ? 240ms : 0ms;
+  const size_t before = trip->sent[Kind::kAttached];
+  const auto sessions = [&] { return trip->sent[Kind::kAttached] - before; };
+  std::vector<Datagram> held;
+  trip->drops = [&](const Datagram& datagram) {
+    if (sessions() != 1 || datagram.kind() != Kind::kHeartbeat) return false;
+    held.push_back(datagram);
+    return true;
   };
-  while (sessions.size() < 3) trip->run(1ms);
-  trip->change_port(kFar);
+  while (sessions() < 2) trip->run(1ms);
+  trip->run(100ms);
+  ASSERT_FALSE(held.empty());
+  for (const Datagram& datagram : held) trip->inject(datagram);
+  trip->change_port(kSender);
   trip->run(1s);
   lose_a_packet_of_every(5);
   EXPECT_EQ(trip->run_counting_missed(25s), 0);
+  EXPECT_EQ(sessions(), 2);
 }
 
 TEST_F(Relays, ARelayThatWakesAfterFiveSecondsServesNothingExpired) {

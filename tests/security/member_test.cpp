@@ -28,9 +28,7 @@ class Caller {
          .credential = with_credential ? std::optional(identity.credential) : std::nullopt});
     for (const Datagram& answer : transmit(bytes)) {
       channel_.emplace(secret.read_attached(wire::attach_name(bytes), answer.bytes).value());
-      const wire::CellularDatagram parsed = wire::parse_cellular(answer.bytes).value();
-      session = wire::parse_attached(parsed.body).value().session;
-      day = parsed.day;
+      day = wire::parse_cellular(answer.bytes).value().day;
     }
   }
 
@@ -38,24 +36,20 @@ class Caller {
 
   // What the relay sends to cars as a result.
   std::vector<Datagram> send(Kind kind, const std::function<void(ByteWriter&)>& write_body) {
-    Bytes bytes = wire::begin_cellular({kind, stream_, kNoSite, session, channel_.value().counter(), day});
+    Bytes bytes = wire::begin_cellular({kind, stream_, kNoSite, {}, channel_.value().counter(), day});
     ByteWriter out(bytes);
     write_body(out);
     channel_.value().seal(bytes);
     return transmit(bytes);
   }
 
-  bool is_answered(wire::Heartbeat heartbeat = {}) {
+  bool is_answered(wire::Heartbeat heartbeat = {}, const wire::Invitations& invitations = {}) {
     heartbeat.reply_wanted = true;
     return !send(Kind::kHeartbeat, [&](ByteWriter& out) {
-              wire::put_message(out, on_day(stream_, day), {heartbeat});
+              wire::put_message(out, on_day(stream_, day), {heartbeat, invitations});
             }).empty();
   }
 
-  uint32_t session = 0;
-  Day day = kNoDay;
-
- private:
   std::vector<Datagram> transmit(const Bytes& bytes) {
     std::vector<Datagram> answers =
         street_.inject({Datagram::Path::kToRelay, loopback_address(9), Street::address_of(SiteId{0}), bytes});
@@ -63,6 +57,9 @@ class Caller {
     return answers;
   }
 
+  Day day = kNoDay;
+
+ private:
   Street& street_;
   StreamId stream_;
   std::optional<wire::Channel> channel_;
@@ -103,7 +100,7 @@ TEST_F(Member, ACarAttachesWithoutItsCredentialOnlyOnceARelayHasCheckedIt) {
   EXPECT_FALSE(resumes(car));
   Caller sender(street, issue(Role::kCar, 8), stream());
   for (const wire::Identity& each : {car, foreign})
-    EXPECT_TRUE(sender.is_answered({.introduction = each.credential}));
+    EXPECT_TRUE(sender.is_answered({}, {{.car = CarId{each.credential.id}, .credential = each.credential}}));
   EXPECT_TRUE(resumes(car));
   EXPECT_FALSE(resumes(foreign));
 
@@ -145,20 +142,21 @@ TEST_F(Member, OneCarCannotWriteAnothersEntries) {
   constexpr uint64_t kClaim = 1'000'000'000;
   const CarId liar{9};
   const WriterId victims_writer = street.car(kNear).writer();
-  uint32_t victims_session = 0;
-  street.after_delivery = [&](const Datagram& datagram) {
-    if (wire::carries_heartbeat(datagram.kind()) && datagram.from == Street::address_of(kNear))
-      victims_session = wire::parse_cellular(datagram.bytes).value().session;
-  };
-  street.run(1s);
-  ASSERT_NE(victims_session, 0);
 
-  // It names the victim's stream, site and writer, and then tries the victim's session number too.
-  Caller caller(street, issue(Role::kCar, raw(liar)), stream(), victims_writer);
+  // It names the victim's stream, site and writer, and then invites the victim and probes in its name.
+  const wire::Identity liars_keys = issue(Role::kCar, raw(liar));
+  Caller caller(street, liars_keys, stream(), victims_writer);
   const wire::Heartbeat claim{.report = {{1, {{stream(), SiteId{0}, victims_writer, kClaim, kClaim}}}}};
   EXPECT_TRUE(caller.is_answered(claim));
-  caller.session = victims_session;
-  EXPECT_FALSE(caller.is_answered(claim));
+  EXPECT_TRUE(caller.is_answered({}, {{.car = kNear, .writer = victims_writer}}));
+  Bytes probe = wire::begin_cellular({Kind::kProbeUp, stream(), kNoSite, kNear, 100'000, caller.day});
+  ByteWriter out(probe);
+  wire::put_message(out, on_day(stream(), caller.day),
+                    {.heartbeat = {.reply_wanted = true, .report = claim.report},
+                     .probe = wire::Probe{.answer_wanted = true, .trying = wire::Probe::Try{}}});
+  const auto secret = wire::PairSecret::agree(liars_keys.exchange_keys(), street.city.sites[0].key).value();
+  wire::Sealer(secret.probe_key({stream(), liar, victims_writer})).seal(probe, 0, probe.size(), 100'000);
+  EXPECT_TRUE(caller.transmit(probe).empty());
   street.run(2s);
 
   const Outcome outcome = street.outcome();
@@ -169,7 +167,7 @@ TEST_F(Member, OneCarCannotWriteAnothersEntries) {
 
 TEST_F(Member, OnlyTheSenderCanGrantRepairs) {
   Caller caller(street, issue(Role::kCar, 9), stream());
-  ASSERT_TRUE(caller.is_answered({.sending = true}));
+  ASSERT_TRUE(caller.is_answered({}, {{.car = kNear, .writer = street.car(kNear).writer()}}));
   Bytes packet;
   ByteWriter writer(packet);
   wire::put_packet_header(writer, {.count = 1});

@@ -64,11 +64,10 @@ struct Outsider : testing::Test {
     EXPECT_EQ(actual.uploads, expected.uploads);
     EXPECT_EQ(actual.repairs, expected.repairs);
     EXPECT_EQ(actual.ledger, expected.ledger);
-    for (const Kind kind :
-         {Kind::kOffer, Kind::kJoin, Kind::kWelcome, Kind::kVideo, Kind::kFeedback, Kind::kNotice,
-          Kind::kAttach, Kind::kHeartbeat, Kind::kUpload, Kind::kFeedbackUp, Kind::kNoticeUp, Kind::kAttached,
-          Kind::kReply, Kind::kRepair, Kind::kFeedbackDown, Kind::kNoticeDown, Kind::kLink, Kind::kLinked,
-          Kind::kBackhaul})
+    for (const Kind kind : {Kind::kOffer, Kind::kJoin, Kind::kWelcome, Kind::kVideo, Kind::kFeedback,
+                            Kind::kNotice, Kind::kAttach, Kind::kHeartbeat, Kind::kUpload, Kind::kProbeUp,
+                            Kind::kAnswerUp, Kind::kAttached, Kind::kReply, Kind::kRepair, Kind::kProbeDown,
+                            Kind::kAnswerDown, Kind::kLink, Kind::kLinked, Kind::kBackhaul})
       EXPECT_TRUE(kinds.contains(kind)) << "never tried kind " << +raw(kind);
   }
 
@@ -156,7 +155,7 @@ TEST_F(Outsider, AReplayedAttachOfASecondVisitIsNotBilledAgainAfterARestart) {
   std::erase_if(heard, [](const Datagram& datagram) { return datagram.kind() != Kind::kAttach; });
   ASSERT_FALSE(heard.empty());
   for (Street* each : {&street, &control}) each->start_relay(SiteId{0});
-  run_both(2s);
+  run_both(4s);  // by when the sender has come back, so that the relay knows it again
   size_t answers = 0;
   for (const Datagram& old : heard) {
     if (const size_t bytes = bytes_answering(old)) answers += bytes + car::Policy{}.overhead_bytes;

@@ -51,8 +51,10 @@ void Trip::meter(const Datagram& datagram) {
   const std::optional<wire::CellularDatagram> cellular = wire::parse_cellular(datagram.bytes);
   if (!cellular) return;
   add(cellular->stream, 0, datagram.bytes.size() + policy_.overhead_bytes);
-  if (kind == Kind::kFeedbackUp)
-    note_feedback(car_at(datagram.from), wire::parse_up_message(*cellular).value().carried.value().sealed);
+  if (kind == Kind::kProbeUp) {
+    const ByteView feedback = wire::parse_up_message(*cellular).value().probe.value().feedback;
+    if (!feedback.empty()) note_feedback(car_at(datagram.from), feedback);
+  }
   const std::optional<wire::PacketHeader> packet = packet_in(datagram);
   if (!packet) return;
   if (kind == Kind::kRepair)

@@ -93,10 +93,10 @@ std::optional<Reply> parse_reply(ByteView body) {
 TEST(Layout, TheFirstByteHoldsVersionAndKind) {
   Bytes bytes;
   for (const Kind kind :
-       {Kind::kOffer,    Kind::kJoin,    Kind::kWelcome,      Kind::kVideo,      Kind::kResend,
-        Kind::kFeedback, Kind::kNotice,  Kind::kRecords,      Kind::kAttach,     Kind::kHeartbeat,
-        Kind::kUpload,   Kind::kRelease, Kind::kFeedbackUp,   Kind::kNoticeUp,   Kind::kAttached,
-        Kind::kReply,    Kind::kRepair,  Kind::kFeedbackDown, Kind::kNoticeDown, Kind::kLink,
+       {Kind::kOffer,    Kind::kJoin,    Kind::kWelcome,   Kind::kVideo,      Kind::kResend,
+        Kind::kFeedback, Kind::kNotice,  Kind::kRecords,   Kind::kAttach,     Kind::kHeartbeat,
+        Kind::kUpload,   Kind::kRelease, Kind::kProbeUp,   Kind::kAnswerUp,   Kind::kAttached,
+        Kind::kReply,    Kind::kRepair,  Kind::kProbeDown, Kind::kAnswerDown, Kind::kLink,
         Kind::kLinked,   Kind::kBackhaul}) {
     bytes.push_back(first_byte(kind));
     const Bytes datagram = Bytes{first_byte(kind)} + Bytes(40);
@@ -128,12 +128,14 @@ TEST(Layout, Headers) {
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
   const StreamId stream = on_day(kStream, {});
   const Day day{std::chrono::days{0x5152}};
-  expect_layout(CellularDatagram{Kind::kAttach, stream, kSite, 0, 0, kNoDay}, cellular, parse_cellular,
+  expect_layout(CellularDatagram{Kind::kAttach, stream, kSite, {}, 0, kNoDay}, cellular, parse_cellular,
                 hex("68 ffff 030405060708 0e0f") + rest);
-  expect_layout(CellularDatagram{Kind::kUpload, stream, kNoSite, 5, 6, day}, cellular, parse_cellular,
-                hex("6a 5152 030405060708 00000005 00000006") + rest);
-  expect_layout(CellularDatagram{Kind::kRepair, stream, kSite, 0, 0x80000006, day}, cellular, parse_cellular,
-                hex("72 5152 030405060708 0e0f 80000006") + rest);
+  expect_layout(CellularDatagram{Kind::kUpload, stream, kNoSite, {}, 6, day}, cellular, parse_cellular,
+                hex("6a 5152 030405060708 06") + rest);
+  expect_layout(CellularDatagram{Kind::kProbeUp, stream, kNoSite, kCar, 300, day}, cellular, parse_cellular,
+                hex("6c 5152 030405060708 0a0b0c0d ac02") + rest);
+  expect_layout(CellularDatagram{Kind::kRepair, stream, kSite, {}, 0x80000006, day}, cellular, parse_cellular,
+                hex("72 5152 030405060708 0e0f 8680808008") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
   expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("78 0e0f") + rest);
@@ -167,7 +169,7 @@ TEST(Layout, Piece) {
 
 TEST(Layout, Feedback) {
   expect_layout(Feedback{.counter = 7, .sent = kSent, .leaving = true, .searching = true},
-                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00 ffff 00") + tag());
+                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00 ffff 0000") + tag());
   const Feedback full{
       .counter = 7,
       .sent = kSent,
@@ -177,14 +179,14 @@ TEST(Layout, Feedback) {
       .notice_wanted = true,
       .burst_loss = 1,
       .site = kSite,
-      .repairs = 3,
+      .repaired = 3,
       .decoded = Feedback::Decoded{kFrame, 0x0d},
       .delivered = Feedback::Delivered{true, 0x0506, kSent, 2ms},
       .decode_time = 2ms,
       .since_shown = 40ms,
       .requests = {{.frame = 1, .whole = true}, {.frame = 2, .packets = {3, 4, 12}, .doubtful = {12}}}};
   expect_layout(full, tagged(put_feedback), parse_feedback,
-                hex("00000007 f6 21222324 ac02 ff 0e0f 03 41424344 0000000d 01 0506 21222324 14  0a 05 02  "
+                hex("00000007 f6 21222324 ac02 ff 0e0f 0003 41424344 0000000d 01 0506 21222324 14  0a 05 02  "
                     "00000001 00 00  "
                     "00000002 01 02030302 010c01") +
                     tag());
@@ -192,27 +194,25 @@ TEST(Layout, Feedback) {
 
 TEST(Layout, Notice) {
   expect_layout(Notice{.counter = 7, .ended = true, .rejoin = true, .receivers = 2}, tagged(put_notice),
-                parse_notice, hex("00000007 32 0000 00 ffff") + tag());
+                parse_notice, hex("00000007 32 00 ffff") + tag());
   const Notice full{.counter = 7,
-                    .echo = 9,
                     .credit = 300,
-                    .answer = true,
+                    .called = true,
                     .large_refused = true,
                     .site = kSite,
                     .receivers = 3,
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
-                hex("00000007 6d 0009 ac02 0e0f 21222324 31323334 41424344 00000005") + tag());
+                hex("00000007 6d ac02 0e0f 21222324 31323334 41424344 00000005") + tag());
 }
 
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
   expect_layout(Attach{kCar, kWriter, 300, 6}, with(put_attach), parse_attach,
                 hex("0a0b0c0d 1112131415161718 ac02 06 00"));
-  const Bytes answer = hex("00000005 00000006 00000007 01 0009 0000 21222324 ff");
-  expect_layout(Attached{5, 6, WallTime{7s}, {.unfit = true, .echo = 9, .sent = kSent}}, with(put_attached),
-                parse_attached, answer);
-  EXPECT_EQ(begin_cellular({Kind::kAttached}).size() + answer.size() + kTagBytes, kAttachedBytes);
+  const DownMessage attached{{.greeting = Reply::Greeting{}, .status = Reply::Status{}}};
+  EXPECT_EQ(begin_cellular({Kind::kAttached}).size() + write_message(attached).size() + kTagBytes,
+            kAttachedBytes);
   const Welcome welcome{.full = true,
                         .codec = Codec::kH264,
                         .stream_key = {0x99},
@@ -221,9 +221,10 @@ TEST(Layout, HandshakePayloads) {
                         .credit = 300,
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};
-  expect_layout(Join{5, WallTime{7s}, 48}, write, parse_join, hex("00000005 00000007 30"));
+  expect_layout(Join{5, WallTime{7s}, 48, kWriter}, write, parse_join,
+                hex("00000005 00000007 30 1112131415161718"));
   expect_layout(welcome, write, parse_welcome,
-                hex("01 02 99000000000000000000000000000000 88000000000000000000000000000000 "
+                hex("03 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00 00000007 770000000000000000000000"),
                 kTagBytes);
 }
@@ -247,24 +248,37 @@ TEST(Layout, Offer) {
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);
 }
 
+const auto kWrite = [](const auto& message) { return write_message(message); };
+
+auto up(Kind kind) {
+  return [=](ByteView body) { return parse_up_message({.kind = kind, .body = body}); };
+}
+auto down(Kind kind) {
+  return [=](ByteView body) { return parse_down_message({.kind = kind, .body = body}); };
+}
+
 TEST(Layout, Heartbeat) {
-  expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("04"));
+  expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("02 00"));
   const Heartbeat full{
-      true,         true,
-      false,        6,
-      std::nullopt, UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}};
-  expect_layout(full, write_heartbeat, read_heartbeat,
-                hex("2b 00000006 0009 02  00 0e0f ac02 01  03 0000000000000002 0003 "
-                    "1112131415161718 04 05"));
+      true, false, 6,
+      UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}};
+  const Bytes fields = hex("05") + written(put_usage_report, *full.report, kStream) + hex("00");
+  expect_layout(full, write_heartbeat, read_heartbeat, fields + hex("01 04 00000006"), fields.size());
+  expect_layout(UpMessage{.invitations = {{kCar, kWriter, 300}, {CarId{2}, kWriter, 0, Credential{}}}},
+                kWrite, up(Kind::kHeartbeat),
+                hex("00 02  0a0b0c0d 1112131415161718 ac02 00  00000002 1112131415161718 00 01") +
+                    written(put_credential, Credential{}));
 }
 
 TEST(Layout, Reply) {
   const Bytes record = hex("9998");
-  expect_layout(Reply{.unfit = true, .more_revocations = true, .echo = 9, .held = 1ms, .sent = kSent},
-                with(put_reply), parse_reply, hex("03 0009 0014 21222324 ff"));
-  expect_layout(Reply{false, false, 9, 1h, kSent, 128, 6, record}, with(put_reply), parse_reply,
-                hex("0c 0009 ffff 21222324 80 0006 02 9998"));
-  EXPECT_EQ(written(put_reply, Reply{.saved_report = 6, .down_count = UINT64_MAX}).size(), kReplyBytesMax);
+  const auto write = [](const Reply& reply) { return write_message(DownMessage{reply}); };
+  expect_layout(Reply{.unfit = true, .more_revocations = true, .strangers = true, .echo = 9, .held = 1ms},
+                write, parse_reply, hex("07 0009 0014"));
+  const Bytes fields = hex("78 0009 ffff 0000000000000005 00000007 21222324 80 0006 ac02");
+  expect_layout(Reply{false, false, false, 9, 1h, Reply::Greeting{5, WallTime{7s}}, Reply::Status{kSent, 128},
+                      6, 300, record},
+                write, parse_reply, fields + hex("01 02 9998"), fields.size());
 }
 
 TEST(Layout, Grants) {
@@ -278,20 +292,40 @@ TEST(Layout, Grants) {
   EXPECT_EQ(golden.size(), grant_bytes(2));
 }
 
-TEST(Layout, Carried) {
+TEST(Layout, Probe) {
   const Bytes sealed = hex("9998");
-  const auto write = [](const auto& message) { return write_message(message); };
-  const auto up = [](ByteView body) { return parse_up_message({.kind = Kind::kFeedbackUp, .body = body}); };
-  const auto down = [](ByteView body) {
-    return parse_down_message({.kind = Kind::kNoticeDown, .body = body});
+  expect_layout(UpMessage{.probe = Probe{true}}, kWrite, up(Kind::kProbeUp), hex("00 01"));
+  const Probe full{true, Probe::Try{300, kSite, 6}, sealed, kCar, 5};
+  expect_layout(UpMessage{.probe = full}, kWrite, up(Kind::kProbeUp), hex("00 07 ac02 0e0f 06 02 9998"));
+  expect_layout(DownMessage{.probe = full}, kWrite, down(Kind::kProbeDown),
+                hex("00 0000 0000  0a0b0c0d 05 07 ac02 0e0f 02 9998"));
+}
+
+TEST(Layout, Answer) {
+  const Bytes sealed = hex("9998");
+  const Answer full{kCar, 9, 800ms, kSite, true, true, sealed};
+  expect_layout(UpMessage{.answer = Answer{kCar}}, kWrite, up(Kind::kAnswerUp), hex("00 0a0b0c0d 00"));
+  expect_layout(UpMessage{.answer = full}, kWrite, up(Kind::kAnswerUp),
+                hex("00 0a0b0c0d 1f 0009 64 0e0f 02 9998"));
+  expect_layout(DownMessage{.answer = full}, kWrite, down(Kind::kAnswerDown),
+                hex("00 0000 0000  1f 0009 64 0e0f 02 9998"));
+}
+
+TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
+  const Reply reply{.saved_report = 6, .down_count = UINT64_MAX};
+  const auto added = [&](DownMessage message) {
+    return write_message(message).size() - write_message(DownMessage{}).size();
   };
-  expect_layout(UpMessage{{.reply_wanted = true}, Carried{kCar, sealed}}, write, up, hex("02 0a0b0c0d 9998"),
-                5);
-  const Bytes golden = hex("14 0009 0000 21222324 ff 0006 ffffffff7f 0a0b0c0d 9998");
-  expect_layout(DownMessage{{.echo = 9, .sent = kSent, .saved_report = 6, .down_count = kDownCountMax},
-                            Carried{kCar, sealed}},
-                write, down, golden, golden.size() - sealed.size());
-  EXPECT_EQ(golden.size(), carried_down_bytes(sealed.size()));
+  const Bytes record(kRevocationBytesMax);
+  const Probe probe{.counter = UINT32_MAX};
+  EXPECT_EQ(write_message(DownMessage{reply}).size(), kReplyBytesMax);
+  EXPECT_EQ(added({{.greeting = Reply::Greeting{}}}), kGreetingBytes);
+  EXPECT_EQ(added({{.status = Reply::Status{}}}), kStatusBytes);
+  EXPECT_EQ(added({{.revocations = record}}), kRevocationOptionBytesMax);
+  EXPECT_EQ(added({.probe = probe}), kBareProbeBytesMax);
+  EXPECT_EQ(added({.probe = Probe{.trying = Probe::Try{UINT32_MAX}}}),
+            added({.probe = Probe{}}) + kTryBytesMax);
+  EXPECT_EQ(added({.answer = Answer{.echo = 1, .elsewhere = kSite}}), kBareAnswerBytesMax);
 }
 
 TEST(Layout, BetweenRelays) {
@@ -300,13 +334,14 @@ TEST(Layout, BetweenRelays) {
 }
 
 TEST(Compatibility, UnknownFlagsAndTrailingBytesAreIgnored) {
-  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 00 fe 0000 21222324 00 00 00 9999") + tag())
+  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 0000 fe 0000 21222324 00 00 00 9999") + tag())
                 .value()
                 .spent,
             5);
-  EXPECT_EQ(parse_notice(hex("00000007 80 0000 05 ffff 9999") + tag()).value().credit, 5);
-  EXPECT_TRUE(read_heartbeat(hex("c4 9999")).value().closing);
-  EXPECT_TRUE(parse_reply(hex("c0 0009 0000 21222324 ff 9999")).value().revocations.empty());
+  EXPECT_EQ(parse_notice(hex("00000007 80 05 ffff 9999") + tag()).value().credit, 5);
+  EXPECT_TRUE(read_heartbeat(hex("c2 00  7f 02 9999")).value().closing);
+  const Bytes with_options = hex("80 0009 0000  7f 02 9999  01 01 98");
+  EXPECT_EQ(parse_reply(with_options).value().revocations.size(), 1);
 }
 
 TEST(Limits, OnlyAFramesLastPacketMayBeShort) {
@@ -327,18 +362,18 @@ TEST(Limits, TheLargestOfEachMessageFitsInADatagram) {
       .requests = std::vector(kRequestsMax, Request{1, false, every_index(), every_index()})};
   const Bytes sealed = written(put_feedback, feedback) + tag();
   const ReportEntry entry{StreamId{2}, kSite, kWriter, UINT64_MAX, UINT64_MAX};
-  const Heartbeat heartbeat{true, true,         false,
-                            6,    Credential{}, UsageReport{9, std::vector(kReportEntriesMax, entry)}};
+  const Heartbeat heartbeat{true, true, 6, UsageReport{9, std::vector(kReportEntriesMax, entry)}};
   EXPECT_EQ(parse_feedback(sealed).value().requests.back().packets, every_index());
   for (const size_t bytes : {
            kUplinkWrapBytes + written(put_upload, grant, largest).size(),
            kUplinkWrapBytes + write_heartbeat(heartbeat).size(),
-           kDownlinkWrapBytes + kReplyBytesMax + kRevocationBytesMax,
-           kDownlinkWrapBytes + carried_down_bytes(kPayloadBytesMax),
+           kDownlinkWrapBytes + kReplyBytesMax + kRevocationOptionBytesMax,
+           kDownlinkWrapBytes + kReplyBytesMax + kStatusBytes + kBareProbeBytesMax + kTryBytesMax +
+               kSealedLengthBytes + sealed.size(),
        }) {
     EXPECT_LE(bytes, kDatagramBytesMax);
   }
-  EXPECT_LE(sealed.size(), kPayloadBytesMax);
+  EXPECT_TRUE(up(Kind::kProbeUp)(write_message(UpMessage{.probe = Probe{.feedback = sealed}})));
 }
 
 TEST(Limits, CountsPastTheirLimitsAreRefused) {
@@ -354,8 +389,9 @@ TEST(Limits, CountsPastTheirLimitsAreRefused) {
   EXPECT_FALSE(read_heartbeat(
       write_heartbeat({.report = UsageReport{9, std::vector<ReportEntry>(kReportEntriesMax + 1)}})));
   EXPECT_FALSE(read_heartbeat(write_heartbeat({.report = UsageReport{9, {{.up = UINT64_MAX}}}})));
-  EXPECT_FALSE(
-      parse_up_message({.kind = Kind::kFeedbackUp, .body = Bytes(1 + sizeof(CarId) + kPayloadBytesMax + 1)}));
+  const Bytes too_long(kPayloadBytesMax);
+  EXPECT_FALSE(up(Kind::kProbeUp)(write_message(UpMessage{.probe = Probe{.feedback = too_long}})));
+  EXPECT_FALSE(up(Kind::kHeartbeat)(write_message(UpMessage{.invitations = Invitations(kReceiversMax + 1)})));
 }
 
 TEST(Limits, SpansRoundUpAndSaturate) {

@@ -8,21 +8,16 @@
 
 namespace sidelink::car {
 
-// Enough to search for a relay for some seconds, and then to be heard through it. Optional messages are sent
-// only while an allowance holds this much. Like all such sums, it grows with the
-// headers: see Context::for_headers().
-inline constexpr int64_t kSearchBytes = 1800;
-
-// Enough to try three relays and then be heard through one. With less, a car asks as little as it can.
-inline constexpr int64_t kReserveBytes = 1300;
-
 // Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
-// cellular messages. Requests for repairs leave this much of it, so that the receiver can still find a relay.
-inline constexpr int64_t kCreditKept = 2600;
-static_assert(kCreditKept > kSearchBytes && kSearchBytes > kReserveBytes);
+// cellular messages. Requests for repairs leave this much of it, which is over thirty tries at a relay. The
+// sum grows with the headers: see Context::for_headers().
+inline constexpr int64_t kCreditKept = 2000;
+inline constexpr int64_t kCreditForRequests = 1800;  // what a receiver may hold beyond that
 
-// A receiver that has been off the direct link this long is called blind. Its credit is then hard to renew,
-// so it is lent twice kCreditKept, and its requests leave that much.
+// A try tells of no more spending than this, which fits in four bytes.
+inline constexpr int64_t kCreditSpentMax = (1 << 28) - 1;
+
+// A receiver that has been off the direct link this long is called blind.
 inline constexpr Duration kBlindAfter = 250ms;
 
 // A receiver stops spending this long after the sender last confirmed its credit, so the sender knows when

@@ -36,17 +36,17 @@ struct Context {
   }
   void note_peer_overhead(size_t bytes) { peers_overhead_bytes = std::max(peers_overhead_bytes, bytes); }
 
-  // The most that a carrier bills for a datagram with a body of that size, to us or to a peer.
-  size_t billed_up(size_t body_bytes) const {
-    return body_bytes + wire::kUplinkWrapBytes + std::max(policy().overhead_bytes, peers_overhead_bytes);
-  }
+  // The most that a carrier bills for a datagram's IP and UDP headers, and for a datagram with a body of that
+  // size, to us or to a peer.
+  size_t header_bytes() const { return std::max(policy().overhead_bytes, peers_overhead_bytes); }
+  size_t billed_up(size_t body_bytes) const { return body_bytes + wire::kUplinkWrapBytes + header_bytes(); }
   size_t billed_down(size_t body_bytes) const {
-    return body_bytes + wire::kDownlinkWrapBytes + std::max(policy().overhead_bytes, peers_overhead_bytes);
+    return body_bytes + wire::kDownlinkWrapBytes + header_bytes();
   }
 
   // Sums for upkeep are reckoned for IPv4. Its datagrams are small, so longer headers can double them.
   int64_t for_headers(int64_t ipv4_bytes) const {
-    constexpr int64_t kUsualBodyBytes = 20;
+    constexpr int64_t kUsualBodyBytes = 10;
     constexpr int64_t kIpv4Bytes = kUsualBodyBytes + wire::kUplinkWrapBytes + 28;
     return ipv4_bytes * std::max(static_cast<int64_t>(billed_up(kUsualBodyBytes)), kIpv4Bytes) / kIpv4Bytes;
   }

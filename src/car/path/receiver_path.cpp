@@ -1,159 +1,170 @@
 #include "car/path/receiver_path.h"
 
 namespace sidelink::car {
-namespace {
 
-// A receiver that has just joined puts off its first attach for up to this long, to save a reserve.
-constexpr Duration kSavingMax = kProbeGap + kCallGap;
-static_assert(kSavingMax + 2 * kMoveWait < kFailoverMax);
+using enum PathState;
 
-}  // namespace
+void ReceiverPath::begin(bool sender_repairs, Instant now) {
+  if (!context_.policy().repair) return;
+  rest_state_ = sender_repairs ? kWorking : kOff;
+  if (!sender_repairs) return;
+  link_.enter(stream_);
+  address_changes_ = link_.address_changes();
+  unanswered_since_ = now - trip_wait();
+  last_notice_ = wakeup_ = now;
+}
 
-ReceiverPath::ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender,
-                           Allowance& credit, Instant now)
-    : Path(context, link, stream, sender, credit),
-      named_since_(now),
-      named_at_(now),
-      probe_at_(now + kProbeGap * (1 + turn()) / kReceiversMax) {}
+void ReceiverPath::end(Instant now) {
+  if (std::exchange(rest_state_, kIdle) == kWorking) link_.leave({place(relay_), credit_}, now);
+}
 
-void ReceiverPath::note_named(SiteId site, Instant now) {
-  named_at_ = now;
-  try_at_ = std::min(try_at_, now + kAnswerWait);
-  if (state() >= PathState::kWaiting) wakeup_ = now;
-  if (site == named_) return;
-  if (named_ != kNoSite) left_ = named_;
+bool ReceiverPath::usable(Instant now) const {
+  return rest_state_ == kWorking && link_.online() && now - unanswered_since_ < 2 * trip_wait() &&
+         link_.sessions().find(place(relay_)) != nullptr;
+}
+
+PathStatus ReceiverPath::status(Instant now) const {
+  if (rest_state_ != kWorking) return {rest_state_};
+  if (!link_.online()) return {kOffline};
+  if (!usable(now)) return {relay_replied_ ? kWaiting : kSearching};
+  if (round_trip().too_slow()) return {kSlow, relay_};
+  return {now - unanswered_since_ < trip_wait() ? kWorking : kChecking, relay_};
+}
+
+void ReceiverPath::follow(SiteId site, Instant now) {
   named_ = site;
-  named_since_ = now;
-  try_soon(site, now);
+  named_since_ = wakeup_ = now;
+  called_since_ = kNever;
 }
 
-void ReceiverPath::note_answer(SiteId via, Instant now) {
-  if (state() == PathState::kSearching) take(via, now);
-  if (!usable()) return;
-  const bool moves = via != relay_ && (via == named_ || state() == PathState::kWaiting);
-  if (moves) switch_to(via, Counter::kHandoffs);
-  if (via != relay_) return;
-  unanswered_since_ = kNever;
-  // A probe that was sent out of turn stands for the next one.
-  if (moves || state() == PathState::kWaiting)
-    probe_at_ = std::max(now, contact(via).tried + kProbeGap - turn() * kProbeGap / 4);
+void ReceiverPath::note_reply(Instant now) {
+  relay_replied_ = true;
+  wakeup_ = now;
 }
 
-void ReceiverPath::note_call(SiteId via, Instant now) {
-  if (state() == PathState::kSearching) take(via, now);
-  const bool working = state() == PathState::kWorking;
-  if (!working || (named_ == relay_ && unanswered_since_ == kNever)) visit(working ? relay_ : via, now);
+void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
+  last_notice_ = now;
+  const bool found = std::exchange(told_to_wait_, notice.site == kNoSite) && notice.called;
+  if (notice.site != kNoSite && (notice.site != named_ || found)) follow(notice.site, now);
+  if (awaits_answer()) wakeup_ = now;
+  called_since_ = notice.called ? std::min(called_since_, now) : kNever;
+  if (!notice.called || awaits_answer()) return;
+  // The call may have crossed our last probe.
+  probe_at_ = std::min(probe_at_, std::max(now, tried(relay_) + kRepeatGap));
+  wakeup_ = std::min(wakeup_, probe_at_);
 }
 
-void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
-  if (delivery.kind != wire::Kind::kAttached || delivery.stream != stream_ || delivery.site == relay_) return;
-  if (delivery.site == named_ || state() == PathState::kWaiting) visit(delivery.site, now);
+void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
+  if (answer.elsewhere != kNoSite && answer.elsewhere != named_) follow(answer.elsewhere, now);
+  if (answer.elsewhere != kNoSite || !answer.echo) return;
+  if (relay_ != kNoSite && via != relay_)
+    context_.counters.add(awaits_answer() ? Counter::kFailovers : Counter::kHandoffs);
+  relay_ = named_ = via;
+  unanswered_since_ = called_since_ = kNever;
+  // An answer that was long in coming proves only that there was a path when its probe left.
+  const Instant sent = sent_at_[*answer.echo % sent_at_.size()];
+  probe_at_ = std::min(now + answer.probe_gap, sent + kProbeGapMax + kAnswerWait);
+  wakeup_ = now;
 }
 
-bool ReceiverPath::searching(Instant now) const {
-  return state() == PathState::kSearching || (state() == PathState::kWaiting && now - since_ >= trip_wait());
+Instant ReceiverPath::tried(SiteId site) const {
+  const auto found = tried_.find(site);
+  return found == tried_.end() ? kLongAgo : found->second;
 }
 
-Instant ReceiverPath::review(Instant now) {
-  if (now >= probe_at_) {
-    probe_at_ += kProbeGap * (1 + (now - probe_at_) / kProbeGap);
-    if (state() == PathState::kWorking && !awaits_answer()) {
-      visit(relay_, now);
-      unanswered_since_ = now;
-    }
+// A receiver that has just lost the direct link does not wait out a long gap, since it must now search alone.
+Instant ReceiverPath::probe_due() const {
+  return last_notice_ > tried(relay_) && !awaits_answer() ? std::min(probe_at_, last_notice_ + kProbeGap)
+                                                          : probe_at_;
+}
+
+Instant ReceiverPath::search_begins() const {
+  return std::min(unanswered_since_ + trip_wait(), named_ == relay_ ? kNever : named_since_);
+}
+
+Instant ReceiverPath::next_wakeup() const {
+  if (rest_state_ != kWorking) return kNever;
+  return address_changes_ == link_.address_changes() ? wakeup_ : kLongAgo;
+}
+
+void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
+  if (now < next_wakeup()) return;
+  const bool new_address =
+      std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
+  wakeup_ = kNever;
+  if (!link_.online()) return;
+  if (new_address) {
+    // Whatever was tried from the old address can no longer be answered.
+    tried_.clear();
+    if (awaits_answer() || !link_.in_reach(link_.home(), relay_)) probe_at_ = now;
+    if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   }
-  return state() == PathState::kWorking ? std::min(probe_at_, unanswered_since_ + trip_wait()) : probe_at_;
+  if (now < search_begins() && now >= probe_due()) {
+    const Bytes carried = feedback();
+    const bool paid = post(relay_, {.answer_wanted = true, .feedback = carried},
+                           context_.for_headers(kCreditKept) / 4, now) ||
+                      post(relay_, {.answer_wanted = true}, 0, now);
+    if (!paid) unanswered_since_ = std::min(unanswered_since_, now);
+    probe_at_ = kNever;
+  }
+  wakeup_ = now >= search_begins() ? search(now) : std::min(probe_due(), search_begins());
+  link_.fetch_revocations({place(relay_), credit_, credit_.available(now) / 2}, now);
 }
 
-// A sender sends a notice with every frame to a receiver that has no path, or is short of its first credit.
-bool ReceiverPath::guided(Instant now) const { return now - named_at_ < kTripWait; }
-
-// Credit that cannot be renewed goes straight on a search. A poor receiver that hears its sender says that
-// its probe is overdue, and leaves the asking to it.
-PathState ReceiverPath::first_doubt(Instant now) const {
-  const bool poor = !holds(kReserveBytes, now);
-  if (now - named_at_ > (poor ? kFrameDeadline : kBlindAfter)) return PathState::kSearching;
-  return poor ? PathState::kWaiting : PathState::kChecking;
+// A receiver that hears its sender leaves the search to it, unless it cannot get through to the named relay.
+Instant ReceiverPath::due(SiteId site) const {
+  const Instant alone_from = std::min(last_notice_ + kMoveWait, called_since_ + kProbeGap);
+  if (site != named_)
+    return std::max({repeat_at(tried(site), search_begins(), kProbeGap), alone_from, try_at_});
+  const Instant since = std::max(search_begins(), named_since_);
+  // A relay that has just ignored a probe is the least likely to answer, so it takes the last turn.
+  if (tried(site) < since)
+    return since > named_since_ && alone_from < since ? std::max(since, try_at_) + 1us : since;
+  if (called_since_ != kNever) return std::min(repeat_at(tried(site), since), tried(site) + kMoveWait);
+  return repeat_at(tried(site), since,
+                   told_to_wait_        ? kProbeGapMax
+                   : alone_from < since ? kProbeGap
+                                        : kRepeatGap);
 }
 
-// A first try can come before the sender's call, so it is left to chance only for want of credit.
-bool ReceiverPath::introduced(SiteId site, Instant now) const {
-  if (guided(now) || now - troubled_since_ < kSearchRound || holds(kCreditKept, now)) return false;
-  return (contact(site).tried >= troubled_since_ && now - named_at_ > 2 * kSearchRound) ||
-         !affords_tries(1, now);
+// Gives when it is next due.
+Instant ReceiverPath::search(Instant now) {
+  std::vector<SiteId> sites = link_.candidates(stream_);
+  std::erase(sites, named_);
+  if (link_.sessions().trusts(named_)) sites.insert(sites.begin(), named_);
+  if (sites.empty()) return now + kProbeGap;
+  const auto first_due = [&] {
+    return *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
+  };
+  const SiteId site = first_due();
+  if (now < due(site)) return due(site);
+  const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
+                                link_.home(), context_.trust.revocation_version()};
+  if (!post(site, {.answer_wanted = true, .trying = trying}, 0, now)) return now + kTryGap / 2;
+  try_at_ = now + kTryGap;
+  return due(first_due());
 }
 
-bool ReceiverPath::affords_tries(int64_t count, Instant now) const {
-  return allowance_.available(now) >= count * exchange_cost(kAttachBytes) + exchange_cost(kProbeBytes);
-}
-
-// A relay that the sender has left has probably failed.
-int ReceiverPath::rank(SiteId site) const {
-  if (site == named_) return 2;
-  if (site == left_) return -1;
-  return site == link_.home() ? 1 : 0;
-}
-
-bool ReceiverPath::settled(Instant /*now*/) const {
-  return state() < PathState::kWaiting && (named_ == relay_ || named_ == kNoSite);
-}
-
-Instant ReceiverPath::due(SiteId site, Instant now) const {
-  if (state() < PathState::kWaiting)
-    return site == named_ ? backed_off(site, named_since_, kProbeGap) : kNever;
-  return guided(now) ? due_guided(site, now) : due_alone(site);
-}
-
-// The search is left to the sender.
-Instant ReceiverPath::due_guided(SiteId site, Instant now) const {
-  // Nothing can be repaired yet, and the first credit is all that there will be if the direct link fails.
-  const bool saving = relay_ == kNoSite && now - since_ < kSavingMax && !holds(kReserveBytes, now);
-  if (saving) return kNever;
-  const Instant tried = contact(site).tried;
-  const Instant from = std::max(troubled_since_, named_since_);
-  if (named_ == kNoSite) return site == this->site() ? backed_off(site, from, kProbeGap) : kNever;
-  if (site == named_)
-    return state() == PathState::kSearching && tried < since_ ? kLongAgo : backed_off(site, from, kProbeGap);
-  // It may be unable to reach the named relay. The sender looks for it at the others.
-  return covers_a_search(now) ? std::max(from + kProbeGap, tried + 3 * kSearchRound) : kNever;
-}
-
-// The sender looks for a blind receiver at every relay, so any that answers will do. The one that has just
-// fallen silent is the least likely to.
-Instant ReceiverPath::due_alone(SiteId site) const {
-  const Instant tried = contact(site).tried;
-  const bool searching = state() == PathState::kSearching;
-  const Instant first = searching ? since_ : since_ + kTripWait;
-  if (site == relay_ && !searching)
-    return site == named_ ? backed_off(site, since_, kProbeGap) : tried + kProbeGap;
-  if (site == relay_ && tried < since_) return first + 1us;
-  return tried < troubled_since_ ? first : std::max(first, tried + kSearchRound);
-}
-
-// After one quick round the tries are evenly spaced, since relays that fail together tend to return together.
-// Credit that cannot be renewed is spread ever thinner, and the quick round does not take the last of it.
-Duration ReceiverPath::try_gap(Instant now) const {
-  const std::vector<SiteId> sites = candidates();
-  const auto untried = [&](SiteId site) { return contact(site).tried < troubled_since_; };
-  if (guided(now) || (affords_tries(2, now) && std::ranges::any_of(sites, untried))) return kAnswerWait;
-  const int64_t search_bytes = context_.for_headers(kSearchBytes);
-  return std::max(2 * kSearchRound / std::ssize(sites),
-                  kCallGap * search_bytes / std::max(allowance_.available(now), search_bytes / 5));
-}
-
-// When a probe is overdue, only a reply can tell a dead relay from an absent sender.
-bool ReceiverPath::probe(SiteId via, ByteView feedback, Instant now) {
-  const bool in_doubt = via == relay_ && state() != PathState::kWorking && contact(via).heard < now;
-  const wire::Carried carried{sender_, feedback};
-  return (in_doubt && post(via, wire::Kind::kFeedbackUp, {{.reply_wanted = true}, carried}, 0, now)) ||
-         post(via, wire::Kind::kFeedbackUp, {{}, carried}, 0, now);
+bool ReceiverPath::post(SiteId site, const wire::Probe& probe, int64_t kept, Instant now) {
+  const uint32_t counter = link_.sessions().probe_counter();
+  // A sender that has been revoked answers nothing, so only the relay's own reply can tell of that.
+  const bool asks_relay =
+      probe.trying && site == relay_ && credit_.available(now) > context_.for_headers(kCreditKept) / 2;
+  if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
+                  now))
+    return false;
+  if (!probe.answer_wanted) return true;
+  if (site == relay_) relay_replied_ = false;
+  tried_[site] = sent_at_[counter % sent_at_.size()] = now;
+  if (site == relay_) unanswered_since_ = std::min(unanswered_since_, now);
+  return true;
 }
 
 bool ReceiverPath::request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now) {
-  if (!post(relay_, wire::Kind::kFeedbackUp, {{}, wire::Carried{sender_, feedback}}, kept, now)) return false;
-  if (answer_wanted) unanswered_since_ = std::min(unanswered_since_, now);
+  // While it searches, the credit is better kept for finding the sender.
+  if (!usable(now) || now - unanswered_since_ >= trip_wait()) return false;
   wakeup_ = std::min(wakeup_, now + trip_wait());
-  return true;
+  return post(relay_, {.answer_wanted = answer_wanted, .feedback = feedback}, kept, now);
 }
 
 }  // namespace sidelink::car

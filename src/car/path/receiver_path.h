@@ -1,56 +1,75 @@
-// A receiver's end of a repair path. It proves the path with a probe, which is feedback that the sender
-// answers through the same relay, and it goes to the relay that the sender names.
+// A receiver's end of a repair path. It proves the path with a probe, which its sender answers through the
+// same relay. When a probe goes unanswered, or the sender names another relay, it searches: it tries the
+// named relay again and again, and the others in turn, until the sender answers through the one that it
+// names.
 #pragma once
 
-#include "car/path/path.h"
+#include <functional>
+
+#include "car/path/path_state.h"
+#include "car/path/relay_link.h"
 
 namespace sidelink::car {
 
-class ReceiverPath final : public Path {
+class ReceiverPath {
  public:
-  ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender, Allowance& credit,
-               Instant now);
+  ReceiverPath(Context& context, RelayLink& link, StreamId stream, CarId sender, Credit& credit)
+      : context_(context), link_(link), stream_(stream), sender_(sender), credit_(credit) {}
 
-  // The sender's notices name the relay to use. One that came over cellular answers a probe, or calls for
-  // one.
-  void note_named(SiteId site, Instant now);
-  void note_answer(SiteId via, Instant now);
-  void note_call(SiteId via, Instant now);
+  void begin(bool sender_repairs, Instant now);
+  void end(Instant now);
 
-  SiteId home() const { return link_.home(); }
-  bool awaits_answer() const { return unanswered_since_ != kNever; }
-  bool searching(Instant now) const;  // its probes have gone unanswered, which feedback tells the sender
+  void on_direct_notice(const wire::Notice& notice, Instant now);
+  void note_reply(Instant now);  // the relay's own
+  void on_answer(SiteId via, const wire::Answer& answer, Instant now);
 
-  // Each is false if it could not be paid for.
-  bool probe(SiteId via, ByteView feedback, Instant now);
+  // `feedback` gives what a probe should carry, which is nothing while the direct link carries it for free.
+  void tick(const std::function<Bytes()>& feedback, Instant now);
+  Instant next_wakeup() const;
+
+  // False if it could not be paid for with `kept` to spare.
   bool request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now);
 
+  PathStatus status(Instant now) const;
+  bool usable(Instant now) const;  // a repair has a fair chance of reaching us
+  bool searching(Instant now) const {
+    return rest_state_ == PathState::kWorking && link_.online() && !usable(now);
+  }
+  bool awaits_answer() const { return unanswered_since_ != kNever; }
+  SiteId home() const { return link_.home(); }
+  const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
+
  private:
-  SiteId named() const override { return named_; }
-  bool trips_in_time(Instant now) const override { return now - unanswered_since_ < trip_wait(); }
-  Instant review(Instant now) override;
-  void on_relay_found(SiteId /*site*/, Instant /*now*/) override { unanswered_since_ = kLongAgo; }
-  void on_answer(const RelayLink::Delivery& delivery, Instant now) override;
-  int rank(SiteId site) const override;
-  bool settled(Instant now) const override;
-  Instant due(SiteId site, Instant now) const override;
-  Duration try_gap(Instant now) const override;
-  bool introduced(SiteId site, Instant now) const override;
-  PathState first_doubt(Instant now) const override;
+  StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
+  Duration trip_wait() const { return 3 * round_trip().wait() / 2; }
+  Instant probe_due() const;
+  Instant search_begins() const;
+  void follow(SiteId site, Instant now);
+  Instant search(Instant now);
+  Instant tried(SiteId site) const;
+  Instant due(SiteId site) const;
+  bool post(SiteId site, const wire::Probe& probe, int64_t kept, Instant now);
 
-  // A stream's receivers probe out of step, so that their sender soon notices when its relay falls silent.
-  int turn() const { return static_cast<int>(raw(context_.id()) % kReceiversMax); }
-  bool guided(Instant now) const;                        // it hears its sender
-  bool affords_tries(int64_t count, Instant now) const;  // each with the credential, and then one probe
-  Instant due_guided(SiteId site, Instant now) const;
-  Instant due_alone(SiteId site) const;
-
+  Context& context_;
+  RelayLink& link_;
+  const StreamId stream_;
+  const CarId sender_;
+  Credit& credit_;
+  PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end()
+  SiteId relay_ = kNoSite;                   // where the last answer came from
   SiteId named_ = kNoSite;
-  SiteId left_ = kNoSite;  // the relay that the sender named before
-  Instant named_since_;    // the name last changed
-  Instant named_at_;       // the last notice
-  Instant probe_at_;
-  Instant unanswered_since_ = kLongAgo;
+  bool told_to_wait_ = false;       // the sender has no relay, or cannot yet pay for its part
+  bool relay_replied_ = false;      // to the last probe there
+  Instant named_since_ = kLongAgo;  // the search at the named relay begins anew from here
+  Instant called_since_ = kNever;   // the sender has been saying that it misses us there
+  Instant last_notice_ = kLongAgo;
+  Instant unanswered_since_ = kNever;
+  Instant probe_at_ = kNever;
+  Instant try_at_ = kLongAgo;  // no relay but the named one is tried before
+  std::map<SiteId, Instant> tried_;
+  std::array<Instant, 32> sent_at_{};  // of the last probes, by their counters
+  uint32_t address_changes_ = 0;
+  Instant wakeup_ = kNever;
 };
 
 }  // namespace sidelink::car

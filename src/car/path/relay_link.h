@@ -1,5 +1,6 @@
-// What the paths of all of a car's streams share: its modem, its sessions, and the business between the car
-// and its relays that rides on their messages, which is ledger reports and revocations. It chooses no relay.
+// What the paths of all of a car's streams share: its modem, the relays in reach, what a message costs, and
+// the business between the car and its relays that rides on their messages, which is ledger reports and
+// revocations. It chooses no relay.
 #pragma once
 
 #include "car/common/allowance.h"
@@ -13,8 +14,7 @@ class RelayLink {
 
   // Where a message goes, and who pays for it.
   struct Route {
-    SiteId site{};
-    StreamId stream{};
+    StreamAt place;
     Allowance& allowance;
     int64_t kept = 0;  // must be left afterwards
   };
@@ -27,15 +27,21 @@ class RelayLink {
   bool online() const { return modem_up_ && home_ != kNoSite; }
   uint32_t address_changes() const { return address_changes_; }  // relays must hear from the car after each
 
-  // Each is false if it could not be paid for. A message needs a session.
+  // Whether a car in that cell can reach that relay. One whose cell is unknown may.
+  bool in_reach(SiteId cell, SiteId relay) const;
+  // The relays in our reach: our own site's, and then the others in an order that all of a stream's cars
+  // share.
+  std::vector<SiteId> candidates(StreamId stream) const;
+
+  // Each is false if it could not be paid for.
   bool attach(const Route& route, bool with_credential, Instant now);
-  bool post(const Route& route, wire::Kind kind, wire::UpMessage message, Instant now);
+  bool post(const Route& route, wire::UpMessage message, Instant now);
 
   // Asks for the relay's next revocation record, if it has one and none was just asked for.
   void fetch_revocations(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
-  void enter(StreamId stream, Instant now);
+  void enter(StreamId stream);
   void leave(const Route& route, Instant now);
   bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
@@ -48,14 +54,14 @@ class RelayLink {
 
  private:
   struct LastReport {
-    StreamId stream{};
-    SiteId site{};
+    StreamAt place;
     Credit fund;
     Instant began;
     Instant due;
   };
 
-  bool send(const Route& route, wire::Kind kind, wire::UpMessage message, size_t entries_max, Instant now);
+  bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now);
+  size_t caused_bytes(const wire::UpMessage& message) const;
 
   Context& context_;
   UsageLog& usage_;
@@ -67,7 +73,6 @@ class RelayLink {
   std::vector<LastReport> last_reports_;
   WriterId reported_in_{};  // the session of the last report
   uint32_t reports_unanswered_ = 0;
-  Instant entered_at_ = kLongAgo;  // its first stream, after a time with none
   Instant reported_at_ = kLongAgo;
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };

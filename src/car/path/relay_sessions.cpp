@@ -3,13 +3,10 @@
 namespace sidelink::car {
 namespace {
 
-constexpr size_t kRemembered = 16;  // sessions, unanswered attaches, and each session's heartbeats
+using wire::Kind;
 
-template <typename T>
-void remember(std::vector<T>& recent, const T& item) {
-  if (recent.size() == kRemembered) recent.erase(recent.begin());
-  recent.push_back(item);
-}
+constexpr size_t kSessionsMax = 32;
+constexpr size_t kSentMax = 128;
 
 }  // namespace
 
@@ -19,8 +16,7 @@ bool RelaySessions::trusts(SiteId site) const {
 }
 
 void RelaySessions::drop_untrusted() {
-  sessions_.remove_if([&](const RelaySession& session) { return !trusts(session.site); });
-  std::erase_if(attaching_, [&](const Attaching& attach) { return !trusts(attach.site); });
+  sessions_.remove_if([&](const RelaySession& session) { return !trusts(session.place.site); });
 }
 
 bool RelaySessions::known_at(SiteId site) const {
@@ -28,132 +24,149 @@ bool RelaySessions::known_at(SiteId site) const {
   return found != relays_.end() && found->second.knows_us;
 }
 
-std::optional<Bytes> RelaySessions::write_attach(SiteId site, StreamId stream, bool with_credential) {
-  if (!trusts(site)) return {};
+const std::optional<wire::PairSecret>& RelaySessions::secret_for(SiteId site) {
+  static constexpr std::optional<wire::PairSecret> kNone;
+  if (!trusts(site)) return kNone;
   const wire::Identity& identity = context_.config.identity;
   const std::pair keys{identity.credential.exchange_key, context_.config.city->find(site)->key};
   Relay& relay = relays_[site];
   if (relay.keys != keys) relay = {keys, wire::PairSecret::agree(identity.exchange_keys(), keys.second)};
-  if (!relay.secret) return {};
-  return relay.secret->write_attach(
-      stream, usage_.today(), site,
+  return relay.secret;
+}
+
+std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, bool with_credential) {
+  const auto& secret = secret_for(place.site);
+  if (!secret) return {};
+  return secret->write_attach(
+      place.stream, usage_.today(), place.site,
       {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
-       with_credential ? std::optional(identity.credential) : std::nullopt});
+       with_credential ? std::optional(context_.config.identity.credential) : std::nullopt});
 }
 
-void RelaySessions::send_attach(SiteId site, Bytes datagram, Instant now) {
-  remember(attaching_, {site, ++attach_count_, wire::attach_name(datagram), now});
-  relays_[site].knows_us = false;
-  transmit(site, std::move(datagram), kNever);
+void RelaySessions::send_attach(const StreamAt& place, Bytes datagram, Instant now) {
+  relays_[place.site].knows_us = false;
+  const Sent sent{place, Kind::kAttach, ++attach_count_, wire::attach_name(datagram), now};
+  transmit(sent, std::move(datagram), kNever);
 }
 
-std::optional<RelaySessions::Delivery> RelaySessions::on_attached(const wire::CellularDatagram& parsed,
-                                                                  ByteView datagram, Instant arrived) {
-  const std::optional<wire::Attached> answer = wire::parse_attached(parsed.body);
-  const auto attach = std::ranges::find_if(attaching_, [&](const Attaching& each) {
-    return answer && each.site == parsed.site && static_cast<uint16_t>(each.number) == answer->reply.echo;
-  });
-  if (!answer || attach == attaching_.end()) return {};
-  Relay& relay = relays_[parsed.site];
-  auto channel = relay.secret ? relay.secret->read_attached(attach->name, datagram) : std::nullopt;
-  if (!channel) return {};
-
-  relay.knows_us = true;
-  usage_.note_relay_time(answer->time);
-  usage_.count_received(parsed, datagram.size(), WriterId{attach->name}, std::nullopt);
-  if (sessions_.size() == kRemembered)
-    sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
-  const auto older = std::ranges::find_if(
-      sessions_, [&](const RelaySession& session) { return session.attach_number < attach->number; });
-  RelaySession& session = *sessions_.insert(older, {parsed.site,
-                                                    answer->session,
-                                                    attach->number,
-                                                    WriterId{attach->name},
-                                                    std::move(*channel),
-
-                                                    {},
-                                                    arrived});
-  Delivery delivery{parsed.kind, parsed.stream, parsed.site, {}, {}, answer->reply, attach->sent, arrived};
-  attaching_.erase(attach);
-  take_in(session, delivery);
-  return delivery;
-}
-
-const RelaySession* RelaySessions::find(SiteId site) const {
-  const auto found = std::ranges::find(sessions_, site, &RelaySession::site);
+const RelaySession* RelaySessions::find(const StreamAt& place) const {
+  const auto found = std::ranges::find(sessions_, place, &RelaySession::place);
   return found == sessions_.end() ? nullptr : &*found;
 }
 
-void RelaySessions::send(SiteId site, wire::Kind kind, StreamId stream, ByteView body, Instant now,
-                         Instant send_by) {
-  RelaySession& session = *std::ranges::find(sessions_, site, &RelaySession::site);
-  const uint32_t counter = session.channel.counter();
-  if (kind != wire::Kind::kUpload && kind != wire::Kind::kRelease)
-    remember(session.heartbeats, {static_cast<uint16_t>(counter), now});
-  Bytes datagram = wire::begin_cellular({kind, stream, kNoSite, session.id, counter, usage_.today()});
-  ByteWriter(datagram).put_bytes(body);
-  session.channel.seal(datagram);
-  transmit(site, std::move(datagram), send_by);
+std::optional<Bytes> RelaySessions::begin(const StreamAt& place, Kind kind) {
+  const RelaySession* session = find(place);
+  if (kind == Kind::kProbeUp ? !secret_for(place.site) : session == nullptr) return {};
+  return wire::begin_cellular(
+      {.kind = kind,
+       .stream = place.stream,
+       .car = context_.id(),
+       .counter = kind == Kind::kProbeUp ? probe_counter_ : session->channel.counter(),
+       .day = usage_.today()});
 }
 
-void RelaySessions::transmit(SiteId site, Bytes datagram, Instant send_by) {
+void RelaySessions::send(const StreamAt& place, Bytes datagram, Instant now, Instant send_by) {
+  Sent sent{.place = place, .kind = *wire::kind_of(datagram), .at = now};
+  if (sent.kind == Kind::kProbeUp) {
+    SIDELINK_ASSERT(probe_counter_ < UINT32_MAX);
+    sent.number = probe_counter_++;
+    wire::Sealer(secret_for(place.site)->probe_key({place.stream, place.sender, context_.writer}))
+        .seal(datagram, 0, datagram.size(), sent.number);
+  } else {
+    RelaySession& session = *std::ranges::find(sessions_, place, &RelaySession::place);
+    sent.number = session.channel.counter();
+    sent.name = raw(session.name);
+    session.channel.seal(datagram);
+  }
+  transmit(sent, std::move(datagram), send_by);
+}
+
+void RelaySessions::transmit(const Sent& sent, Bytes datagram, Instant send_by) {
   SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
-  context_.output.cellular.push_back({site, std::move(datagram), send_by});
+  if (sent.kind != Kind::kUpload && sent.kind != Kind::kRelease) sent_.push_back(sent);
+  if (sent_.size() > kSentMax) sent_.pop_front();
+  context_.output.cellular.push_back({sent.place.site, std::move(datagram), send_by});
   usage_.count_sent(context_.output.cellular.back());
+}
+
+// A greeting must echo an attach or a probe that has had no reply yet, so an old one begins nothing.
+RelaySession* RelaySessions::open_greeting(const wire::CellularDatagram& parsed, const wire::Reply& reply,
+                                           ByteView datagram) {
+  const bool attached = parsed.kind == Kind::kAttached;
+  const auto sent = std::ranges::find_if(sent_, [&](const Sent& each) {
+    return each.kind == (attached ? Kind::kAttach : Kind::kProbeUp) && each.place.site == parsed.site &&
+           each.place.stream == parsed.stream && static_cast<uint16_t>(each.number) == reply.echo;
+  });
+  if (!reply.greeting || sent == sent_.end() || !secret_for(parsed.site)) return nullptr;
+  const StreamAt& place = sent->place;
+  const WriterId name{attached ? sent->name : reply.greeting->salt};
+  if (std::ranges::any_of(sessions_, [&](const auto& each) { return each.name == name; })) return nullptr;
+
+  const wire::PairSecret& secret = *secret_for(parsed.site);
+  std::optional<wire::Channel> channel;
+  if (attached) {
+    channel = secret.read_attached(sent->name, datagram);
+  } else {
+    const wire::Key key = secret.downlink_key({place.stream, place.sender, context_.writer}, raw(name));
+    if (!channel.emplace(wire::SessionKeys{.receive = key}).open(datagram, parsed.counter)) return nullptr;
+  }
+  if (!channel) return nullptr;
+
+  relays_[parsed.site].knows_us = true;
+  usage_.note_relay_time(reply.greeting->time);
+  if (sessions_.size() == kSessionsMax)
+    sessions_.erase(std::ranges::min_element(sessions_, {}, &RelaySession::last_heard));
+  const auto older = std::ranges::find_if(sessions_, [&](const RelaySession& each) {
+    return each.place == place && each.attach_number < sent->number;
+  });
+  return &*sessions_.insert(older, {place, name, std::move(*channel), sent->number, kLongAgo});
 }
 
 std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, Instant arrived) {
   const std::optional<wire::CellularDatagram> parsed = wire::parse_cellular(datagram);
-  if (!parsed || !wire::is_downlink(parsed->kind)) {
-    context_.counters.add(Counter::kMalformed);
-    return {};
-  }
-  if (parsed->kind == wire::Kind::kAttached) {
-    if (auto delivery = on_attached(*parsed, datagram, arrived)) return delivery;
-  }
-  const auto session = std::ranges::find_if(sessions_, [&](RelaySession& each) {
-    return each.site == parsed->site && each.channel.open(datagram, parsed->counter);
-  });
-  if (session == sessions_.end()) {
-    context_.counters.add(Counter::kUnauthentic);
-    return {};
-  }
-  session->last_heard = std::max(session->last_heard, arrived);
-  const std::optional<wire::DownMessage> message =
-      wire::carries_reply(parsed->kind) ? wire::parse_down_message(*parsed) : std::nullopt;
-  usage_.count_received(*parsed, datagram.size(), session->name,
-                        message ? message->reply.down_count : std::nullopt);
-  Delivery delivery{parsed->kind, parsed->stream, parsed->site, {}, parsed->body, {}, kLongAgo, arrived};
-  if (parsed->kind == wire::Kind::kRepair) return delivery;
-
+  std::optional<wire::DownMessage> message;
+  if (parsed && wire::is_downlink(parsed->kind))
+    message = parsed->kind == Kind::kRepair ? wire::DownMessage{} : wire::parse_down_message(*parsed);
   if (!message) {
     context_.counters.add(Counter::kMalformed);
     return {};
   }
-  delivery.reply = message->reply;
-  if (message->carried) {
-    delivery.from = message->carried->peer;
-    delivery.payload = message->carried->sealed;
+  const auto opened = std::ranges::find_if(sessions_, [&](RelaySession& each) {
+    return each.place.site == parsed->site && each.place.stream == parsed->stream &&
+           each.channel.open(datagram, parsed->counter);
+  });
+  RelaySession* session =
+      opened != sessions_.end() ? &*opened : open_greeting(*parsed, message->reply, datagram);
+  if (session == nullptr) {
+    context_.counters.add(Counter::kUnauthentic);
+    return {};
   }
-  const auto echoed =
-      std::ranges::find(session->heartbeats, delivery.reply.echo, &std::pair<uint16_t, Instant>::first);
-  if (echoed != session->heartbeats.end()) {
-    delivery.asked = echoed->second;
-    session->heartbeats.erase(echoed);
-  }
-  take_in(*session, delivery);
+  session->last_heard = std::max(session->last_heard, arrived);
+  usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
+  Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
+  if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;
 }
 
 void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
-  const wire::Reply& reply = delivery.reply;
-  session.room = reply.room;
+  const wire::Reply& reply = delivery.message.reply;
   session.more_revocations = reply.more_revocations;
-  session.clock.observe({reply.sent, wire::stamp(delivery.arrived)});
+  if (reply.status) {
+    session.room = reply.status->room;
+    session.clock.observe({reply.status->sent, wire::stamp(delivery.arrived)});
+  }
+  const auto echoed = std::ranges::find_if(sent_, [&](const Sent& each) {
+    return each.place == session.place && static_cast<uint16_t>(each.number) == reply.echo &&
+           (each.kind == Kind::kAttach) == (delivery.kind == Kind::kAttached) &&
+           (each.kind == Kind::kProbeUp || each.name == raw(session.name));
+  });
+  if (echoed == sent_.end()) return;
+  delivery.asked = echoed->at;
+  sent_.erase(echoed);
   // The relay's clock may run fast, and a round trip must never seem shorter than it was.
   const Duration took =
       delivery.arrived - delivery.asked - reply.held + reply.held / wire::ClockBound::kDriftDivisor;
-  if (delivery.asked != kLongAgo && reply.held < wire::kHeldMax && took > 0us) {
+  if (reply.held < wire::kHeldMax && took > 0us) {
     delivery.round_trip = took;
     round_trip_.observe({delivery.asked, took});
   }

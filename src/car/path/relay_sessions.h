@@ -1,7 +1,8 @@
-// A car's sessions with relays: it attaches, and it seals, opens, times and counts every cellular datagram.
-// It does not know why one is sent, or who pays.
+// A car's keys with relays: it attaches as a sender, and it seals, opens, times and counts every cellular
+// datagram. It does not know why one is sent, or who pays.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -11,17 +12,25 @@
 
 namespace sidelink::car {
 
-struct RelaySession {
+// One stream at one relay.
+struct StreamAt {
   SiteId site{};
-  uint32_t id = 0;
+  StreamId stream{};
+  CarId sender{};
+
+  friend bool operator==(const StreamAt&, const StreamAt&) = default;
+};
+
+// What a relay has given us: a session as a sender, or a seat as a receiver.
+struct RelaySession {
+  StreamAt place;
+  WriterId name{};        // under which the relay counts its bytes
+  wire::Channel channel;  // a seat only opens with it
   uint32_t attach_number = 0;
-  WriterId name{};  // of its handshake
-  wire::Channel channel;
-  wire::ClockBound clock;
   Instant last_heard;
+  wire::ClockBound clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
-  std::vector<std::pair<uint16_t, Instant>> heartbeats;  // the last few, by counter, with when each was sent
 };
 
 class RelaySessions {
@@ -29,13 +38,11 @@ class RelaySessions {
   // What a relay has sent, with its wrapping taken off.
   struct Delivery {
     wire::Kind kind{};
-    StreamId stream{};
-    SiteId site{};
-    CarId from{};      // of feedback or a notice
-    ByteView payload;  // that, or a repair's packet
-    wire::Reply reply;
-    Instant asked = kLongAgo;  // when we sent the newest message that the relay had had by then
+    StreamAt place;
+    wire::DownMessage message;
+    ByteView packet;  // of a repair
     Instant arrived;
+    Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
   };
 
@@ -48,13 +55,16 @@ class RelaySessions {
   bool known_at(SiteId site) const;
 
   // The first gives the datagram, so that it can be paid for before the second sends it.
-  std::optional<Bytes> write_attach(SiteId site, StreamId stream, bool with_credential);
-  void send_attach(SiteId site, Bytes datagram, Instant now);
+  std::optional<Bytes> write_attach(const StreamAt& place, bool with_credential);
+  void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
-  const RelaySession* find(SiteId site) const;  // the newest with that relay
+  const RelaySession* find(const StreamAt& place) const;  // the newest
 
-  // There must be a session.
-  void send(SiteId site, wire::Kind kind, StreamId stream, ByteView body, Instant now, Instant send_by);
+  // The header of the next datagram. There is none if we are the sender and have no session there.
+  std::optional<Bytes> begin(const StreamAt& place, wire::Kind kind);
+  void send(const StreamAt& place, Bytes datagram, Instant now,
+            Instant send_by = kNever);                       // what begin() began
+  uint32_t probe_counter() const { return probe_counter_; }  // of the next probe
 
   // Nothing if it is forged or a copy.
   std::optional<Delivery> open(ByteView datagram, Instant arrived);
@@ -67,25 +77,29 @@ class RelaySessions {
     std::optional<wire::PairSecret> secret;
     bool knows_us = false;
   };
-  struct Attaching {
-    SiteId site{};
-    uint32_t number = 0;
-    uint64_t name = 0;
-    Instant sent;
+  // A message that a reply may yet echo.
+  struct Sent {
+    StreamAt place;
+    wire::Kind kind{};
+    uint32_t number = 0;  // an attach's own, or else its counter
+    uint64_t name = 0;    // of the attach, or of a sender's session
+    Instant at;
   };
 
-  std::optional<Delivery> on_attached(const wire::CellularDatagram& parsed, ByteView datagram,
-                                      Instant arrived);
+  const std::optional<wire::PairSecret>& secret_for(SiteId site);
+  RelaySession* open_greeting(const wire::CellularDatagram& parsed, const wire::Reply& reply,
+                              ByteView datagram);
   void take_in(RelaySession& session, Delivery& delivery);
-  void transmit(SiteId site, Bytes datagram, Instant send_by);
+  void transmit(const Sent& sent, Bytes datagram, Instant send_by);
 
   Context& context_;
   UsageLog& usage_;
   RoundTrip round_trip_;
   std::map<SiteId, Relay> relays_;
-  std::vector<Attaching> attaching_;
+  std::deque<Sent> sent_;
   std::list<RelaySession> sessions_;  // newest first. A relay may still send in an older one
   uint32_t attach_count_ = 0;
+  uint32_t probe_counter_ = 0;  // one for all relays and streams, so that no key of this run meets it twice
 };
 
 }  // namespace sidelink::car

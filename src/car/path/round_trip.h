@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "car/common/config.h"
+#include "car/path/timing.h"
 
 namespace sidelink::car {
 
@@ -14,6 +15,7 @@ class RoundTrip {
   void observe(const RoundTripSample& sample) {
     last_ = sample;
     least_ = std::min(least_, sample.took);
+    late_run_ = sample.took >= kFrameDeadline ? late_run_ + 1 : 0;
     const double took = to_ms(std::min(sample.took, kSpike));
     // One slow sample is a spike, and says nothing of ordinary times. Several in a row are the ordinary.
     slow_run_ = sample.took >= kSpike ? slow_run_ + 1 : 0;
@@ -33,6 +35,11 @@ class RoundTrip {
   Duration least() const { return least_; }
   const std::optional<RoundTripSample>& last() const { return last_; }
 
+  Duration wait() const { return std::clamp(5 * mean() / 2, kAnswerWait, kMoveWait); }  // for an answer
+  // What two round trips, which is a probe's way to the sender and back, seldom exceed.
+  Duration trip_max() const { return 2 * mean() + std::max<Duration>(5 * deviation(), 30ms); }
+  bool too_slow() const { return late_run_ >= 3; }  // lately, for any repair
+
  private:
   static constexpr Duration kSpike = 100ms;
   static constexpr double kMemory = 60;  // samples
@@ -42,6 +49,7 @@ class RoundTrip {
   double variance_ = 0;
   Duration deviation_{};
   int slow_run_ = 0;
+  int late_run_ = 0;
   Duration least_ = 1h;
   std::optional<RoundTripSample> last_;
 };

@@ -3,24 +3,31 @@
 namespace sidelink::car {
 namespace {
 
-constexpr size_t kGrantsLostMax = 3;
-constexpr Duration kClearlyQuicker = kFrameDeadline / 2;
-constexpr int64_t kRaceBytes = 400;  // a question to the relay in use, and an attach to another
+using enum PathState;
+
+// The gap between probes stretches, as far as it may, to keep them within this share of the stream's income.
+constexpr double kProbeShare = 0.04;
+
+// The four legs of a probe and its answer, without their IP and UDP headers.
+constexpr int64_t kTripBytes = 170;
+
+// A relay is left if a receiver has had no repair for this long since one was granted.
+constexpr Duration kRepairWait = kFailoverMax / 2;
 
 }  // namespace
 
-void SenderPath::Lately::note(SiteId site, Instant at) {
-  const auto outdated = [&](const auto& each) {
-    return each.first == site || at - each.second > kSessionQuietMax;
-  };
-  times_.erase(std::remove_if(times_.begin(), times_.end(), outdated), times_.end());
-  times_.emplace_back(site, at);
+void SenderPath::begin(Instant now) {
+  if (!context_.policy().repair || std::exchange(begun_, true)) return;
+  link_.enter(stream_);
+  address_changes_ = link_.address_changes();
+  named_since_ = wakeup_ = now;
 }
 
-Instant SenderPath::Lately::via(SiteId site) const {
-  const auto found = std::ranges::find(times_, site, &std::pair<SiteId, Instant>::first);
-  return found == times_.end() ? kLongAgo : found->second;
+void SenderPath::end(Instant now) {
+  if (std::exchange(begun_, false)) link_.leave({place(relay_), budget_}, now);
 }
+
+SenderPath::Peer* SenderPath::find(CarId car) { return const_cast<Peer*>(std::as_const(*this).find(car)); }
 
 const SenderPath::Peer* SenderPath::find(CarId car) const {
   const auto found = std::ranges::find(peers_, car, [](const Peer& peer) { return peer.news.car; });
@@ -28,329 +35,371 @@ const SenderPath::Peer* SenderPath::find(CarId car) const {
 }
 
 void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant now) {
-  if (std::ranges::equal(receivers, peers_, {}, {}, &Peer::news)) return;
-  std::vector<Peer> peers;
+  std::erase_if(peers_, [&](const Peer& peer) {
+    return std::ranges::none_of(receivers, [&](const ReceiverNews& news) {
+      return news.car == peer.news.car && news.writer == peer.news.writer;
+    });
+  });
+  absl::InlinedVector<SiteId, kReceiversMax> homes;
   for (const ReceiverNews& news : receivers) {
-    const Peer* known = find(news.car);
-    if (known != nullptr && known->news.repairs != news.repairs) unconfirmed_.clear();
-    peers.push_back(known == nullptr ? Peer{news} : Peer{news, known->heard, known->called});
+    Peer* peer = find(news.car);
+    if (peer == nullptr) peer = &peers_.emplace_back(Peer{.overdue_at = now});
+    const ReceiverNews old = peer->news;
+    if (old.credential == nullptr || old.offline != news.offline || old.blind != news.blind ||
+        (news.home != kNoSite && news.home != old.home))
+      wakeup_ = now;
+    peer->news = news;
+    peer->credential = *news.credential;
+    if (news.home == kNoSite) peer->news.home = old.home;
+    homes.push_back(peer->news.home);
   }
-  peers_ = std::move(peers);
-  wakeup_ = now;
+  choice_.set_homes(std::move(homes));
 }
 
-void SenderPath::note_heard(CarId car, SiteId via, Instant arrived) {
-  for (Peer& peer : peers_) {
-    if (peer.news.car != car) continue;
-    // Otherwise a round trip is only timed when the next probe comes, which with one receiver is too late.
-    const Duration lateness = arrived - peer.heard.via(via) - kProbeGap;
-    if (via == relay_ && lateness > kAnswerWait / 2 && lateness < trip_wait()) retime_at_ = arrived;
-    peer.heard.note(via, arrived);
-  }
+bool SenderPath::usable() const {
+  return begun_ && answering_ && link_.online() && link_.sessions().find(place(relay_)) != nullptr;
 }
 
-SiteId SenderPath::named() const {
-  if (state() == PathState::kSearching) return kNoSite;
-  return move_ ? move_->to : relay_;
-}
-
-Instant SenderPath::overdue_at(const Peer& peer, SiteId via) const {
-  return peer.news.searching ? kLongAgo : peer.heard.via(via) + kProbeGap + trip_wait();
-}
-
-bool SenderPath::hears(CarId car, SiteId via, Instant now) const {
+bool SenderPath::misses(CarId car, Instant now) const {
   const Peer* peer = find(car);
-  return peer != nullptr && now < overdue_at(*peer, via);
+  return usable() && peer != nullptr && peer->missed(now) && peer->seats.contains(named_) &&
+         peer->seats.at(named_).invited >= named_since_;
+}
+
+// A receiver that is owed a call or an answer would only spend its credit on tries.
+SiteId SenderPath::named_for(CarId car, Instant now) const {
+  const Peer* peer = find(car);
+  return peer == nullptr || peer->owed || (peer->missed(now) && (unpaid_ || !misses(car, now))) ? kNoSite
+                                                                                                : named();
 }
 
 bool SenderPath::reaches(CarId car, Instant now) const {
   const Peer* peer = find(car);
-  return peer != nullptr && now - peer->heard.via(relay_) < kSessionQuietMax + trip_wait();
+  return peer != nullptr && now - peer->heard(relay_) < kProbeGapMax + kMoveWait;
 }
 
-bool SenderPath::misses(const Peer& peer, Instant now) const {
-  const bool excused = peer.news.offline && !peer.news.blind;
-  return !excused && now >= std::max(overdue_at(peer, relay_), overdue_at(peer, named()));
+PathStatus SenderPath::status(Instant now) const {
+  if (!begun_) return {kIdle};
+  if (!link_.online()) return {kOffline};
+  if (!usable()) return {kSearching};
+  const auto reached = [&](const Peer& peer) { return reaches(peer.news.car, now); };
+  if (!std::ranges::all_of(peers_, reached)) return {kWaiting, relay_};
+  if (choice_.slow(relay_)) return {kSlow, relay_};
+  const bool overdue = std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now); });
+  return {overdue && named_ == relay_ ? kChecking : kWorking, relay_};
 }
 
-bool SenderPath::trips_in_time(Instant now) const {
-  return std::ranges::none_of(peers_, [&](const Peer& peer) { return misses(peer, now); }) &&
-         std::ranges::any_of(peers_, [&](const Peer& peer) { return reaches(peer.news.car, now); });
+int64_t SenderPath::trip_bytes() const {
+  return kTripBytes + 4 * static_cast<int64_t>(context_.header_bytes());
 }
 
-void SenderPath::shun(SiteId site, Instant until) { shunned_[site] = std::max(shunned_until(site), until); }
-
-Instant SenderPath::shunned_until(SiteId site) const {
-  const auto found = shunned_.find(site);
-  return found == shunned_.end() ? kLongAgo : found->second;
+// Two attaches, and an invitation and a trip for each receiver.
+int64_t SenderPath::failover_bytes() const {
+  return (1 + std::ssize(peers_)) * (trip_bytes() + static_cast<int64_t>(wire::kCredentialBytes));
 }
 
-bool SenderPath::must_leave(Instant now) const {
-  return now < shunned_until(relay_) || !in_reach(link_.home(), relay_);
+Duration SenderPath::probe_gap() const {
+  if (peers_.size() < 2) return kProbeGap;
+  const auto bytes = static_cast<double>(std::ssize(peers_) * trip_bytes());
+  return std::clamp(from_seconds(bytes / std::max(kProbeShare * income_per_s_, 1.0)), kProbeGap,
+                    kProbeGapMax);
 }
 
-// Of two relays that have failed, the one that failed earlier is likelier to have mended.
-bool SenderPath::better(SiteId site, Instant now) const {
-  if (!in_reach(link_.home(), site)) return false;
-  if (now < shunned_until(site))
-    return shunned_until(site) + kSearchRound < shunned_until(relay_) || !in_reach(link_.home(), relay_);
-  return must_leave(now) || rank(site) > rank(relay_);
+// A receiver that is missed costs calls, which come to about three times as much as its probes did.
+double SenderPath::upkeep_bytes_per_s() const {
+  return static_cast<double>((std::ssize(peers_) + 2 * astray_count_) * trip_bytes()) /
+         to_seconds(probe_gap());
 }
 
-void SenderPath::leave_relay(Instant now) {
-  shun(relay_, now + kShunTime);
-  slow_since_ = race_at_ = retime_at_ = kNever;
-  silent_at_ = kLongAgo;
-}
-
-void SenderPath::on_relay_found(SiteId site, Instant now) {
-  move_.reset();
-  if (site != relay_) {
-    leave_relay(now);
-    shunned_.erase(site);
-  } else if (now - std::exchange(silent_at_, now) < kSessionQuietMax) {
-    // One silence may have been a spike of the car's own. A second so soon is the relay's fault.
-    shun(relay_, now + kShunTime);
+// Receivers are kept out of step, so that the sender soon notices when its relay falls silent.
+Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
+  if (peer.missed(now)) return kRepeatGap;
+  const Duration spacing = probe_gap() / (std::ssize(peers_) + 1);
+  Instant overdue_at = now + probe_gap() + round_trip().trip_max();
+  for (size_t pass = 1; pass < peers_.size(); ++pass) {
+    for (const Peer& other : peers_) {
+      if (&other != &peer && std::chrono::abs(overdue_at - other.overdue_at) < spacing)
+        overdue_at = other.overdue_at - spacing;
+    }
   }
+  return std::max(overdue_at - round_trip().trip_max() - now, kRepeatGap);
 }
 
-void SenderPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
-  const SiteId site = delivery.site;
-  // A relay that was starved a moment ago is still better than one that is too slow now.
-  if (delivery.reply.unfit && (site == relay_ || slow_since_ == kNever)) shun(site, now + kShunTime);
-  if (!delivery.round_trip) return;
-  if (site == relay_) judge_speed(delivery, now);
-  pick_quicker(now);
-  if (site == relay_) return;
-  const bool quick = *delivery.round_trip < kFrameDeadline ||
-                     (must_leave(now) && *delivery.round_trip < contact(relay_).last.took + kClearlyQuicker);
-  if (!move_ && quick && better(site, now)) begin_move(site, now);
-  if (delivery.kind == wire::Kind::kAttached && state() == PathState::kWaiting) visit(site, now);
-}
-
-// A relay that stays too slow for any repair is raced against the others.
-void SenderPath::judge_speed(const RelayLink::Delivery& delivery, Instant now) {
-  retime_at_ = race_at_ = kNever;
-  if (*delivery.round_trip < kFrameDeadline) {
-    slow_since_ = kNever;
-    return;
-  }
-  const bool first = slow_since_ == kNever;
-  if (first) slow_since_ = delivery.asked;
-  const Instant spell_ends = slow_since_ + kCallGap;
-  if (first || now < spell_ends) {
-    retime_at_ = spell_ends - *delivery.round_trip;
-  } else {
-    race_at_ = std::max(now, raced_at_ + kSearchRound);
-  }
-}
-
-// The delay may well be the car's own, so only round trips that began together are compared.
-void SenderPath::pick_quicker(Instant now) {
-  if (move_ || slow_since_ == kNever) return;
-  const Instant asked = contact(relay_).asked;
-  const RoundTripSample ours =
-      now - asked >= kFrameDeadline ? RoundTripSample{asked, now - asked} : contact(relay_).last;
-  SiteId quickest = kNoSite;
-  Duration took = ours.took - kClearlyQuicker;
-  for (const SiteId site : candidates()) {
-    const RoundTripSample& rival = contact(site).last;
-    const bool together = std::chrono::abs(rival.sent - ours.sent) < kAnswerWait;
-    if (together && rival.took < took && contact(site).asked == kNever)
-      std::tie(quickest, took) = std::pair(site, rival.took);
-  }
-  if (quickest == kNoSite) return;
-  shun(relay_, now + kShunTime);
-  begin_move(quickest, now);
-}
-
-void SenderPath::race(Instant now) {
-  race_at_ = now + kUnpaidWait;
-  if (move_ || !holds(kRaceBytes, now)) return;
-  race_at_ = kNever;
-  raced_at_ = now;
-  greet(relay_, now);
-  std::vector<SiteId> sites = candidates();
-  std::erase(sites, relay_);
-  std::ranges::stable_sort(sites, {}, [&](SiteId site) { return contact(site).tried; });
-  for (const SiteId site : sites) reach(site, now);
-}
-
-void SenderPath::begin_move(SiteId to, Instant now) {
-  move_ = {to, now};
-  shunned_.erase(to);
-  visit(to, now);
-}
-
-// A receiver that is only ever heard through another relay cannot reach ours, whatever the city file says.
-void SenderPath::follow_stray(Instant now) {
-  if (move_ || now - since_ < kProbeGap) return;
-  for (const Peer& peer : peers_) {
-    const SiteId via = peer.heard.last().first;
-    const bool sound =
-        now >= shunned_until(via) && contact(via).last.took < contact(relay_).last.took + kFrameDeadline;
-    if (via != relay_ && sound && misses(peer, now) && now < overdue_at(peer, via))
-      return begin_move(via, now);
-  }
-}
-
-void SenderPath::review_move(Instant now) {
-  const auto left_behind = [&](const Peer& peer) {
-    return now < overdue_at(peer, relay_) && peer.heard.via(move_->to) < move_->began;
-  };
-  const bool refused =
-      now < shunned_until(move_->to) || now - contact(move_->to).asked >= 2 * answer_wait(move_->to);
-  const bool over = now - move_->began >= kMoveWait;
-  if (!refused && (std::ranges::none_of(peers_, left_behind) || (over && must_leave(now)))) {
-    const Counter reason = now < shunned_until(relay_) ? Counter::kFailovers : Counter::kHandoffs;
-    leave_relay(now);
-    switch_to(move_->to, reason);
-    if (contact(relay_).last.took >= kFrameDeadline) retime_at_ = now;
-    move_.reset();
-  } else if (refused || over) {
-    shun(move_->to, now + kShunTime);
-    move_.reset();
-  }
-}
-
-// Probes are small, and can pass where repairs do not. The span must be longer than a spike.
-void SenderPath::judge_repairs(Instant now) {
-  if (state() != PathState::kWorking || move_) unconfirmed_.clear();
-  if (unconfirmed_.size() < kGrantsLostMax || now - unconfirmed_.front() < kProbeGap ||
-      now - unconfirmed_.back() < kCallGap)
-    return;
-  shun(relay_, now + 4 * kShunTime);
-  unconfirmed_.clear();
-}
-
-// When a silent relay is asked whether it is there, before any probe is overdue. A blind receiver cannot
-// report its loss, and several receivers may have fallen into step.
-Instant SenderPath::silence_ends() const {
-  const Contact& relay = contact(relay_);
-  if (relay.asked != kNever) return kNever;
-  if (std::ranges::any_of(peers_, [](const Peer& peer) { return peer.news.blind; }))
-    return relay.heard + kProbeGap / 2;
-  return peers_.size() > 1 ? relay.heard + kMoveWait : kNever;
-}
-
-Instant SenderPath::review(Instant now) {
-  judge_repairs(now);
-  const Instant check_at = silence_ends();
-  if (now >= retime_at_ || (now >= check_at && covers_a_search(now))) {
-    retime_at_ = kNever;
-    greet(relay_, now);
-  }
-  if (now >= race_at_) race(now);
-  pick_quicker(now);
-  follow_stray(now);
-  if (move_) review_move(now);
-  Instant next = std::min({move_ ? move_->began + kMoveWait : now + kProbeGap, retime_at_, race_at_,
-                           check_at > now ? check_at : kNever});
-  if (slow_since_ != kNever && contact(relay_).asked != kNever) next = std::min(next, now + kUnpaidWait);
-  for (const Peer& peer : peers_) {
-    const Instant overdue = std::max(overdue_at(peer, relay_), overdue_at(peer, named()));
-    if (overdue > now) next = std::min(next, overdue);
-  }
-  return next;
-}
-
-int SenderPath::rank(SiteId site) const {
-  const auto reached =
-      std::ranges::count_if(peers_, [&](const Peer& peer) { return in_reach(peer.news.home, site); });
-  return 2 * static_cast<int>(reached) + (site == link_.home() ? 1 : 0);
-}
-
-bool SenderPath::settled(Instant now) const {
-  return state() < PathState::kWaiting && !must_leave(now) &&
-         rank(relay_) == 2 * static_cast<int>(peers_.size()) + 1;
-}
-
-Instant SenderPath::due(SiteId site, Instant now) const {
-  const Contact& relay = contact(site);
-  const Instant next_round = relay.tried + kSearchRound;
-  // A search begins with the relay in use, which may only have restarted, or been hidden by a spike.
-  if (state() == PathState::kSearching) {
-    if (relay.tried >= since_) return holds(kCreditKept, now) ? relay.tried + kSearchRound / 2 : next_round;
-    if (site != relay_) return since_;
-    return now < shunned_until(site) ? since_ + 1us : kLongAgo;
-  }
-  const bool waiting = state() == PathState::kWaiting;
-  const bool rich = covers_a_search(now);
-  const bool blind =
-      std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.news.blind && misses(peer, now); });
-  if (site == relay_)
-    return waiting ? backed_off(site, since_, rich || blind ? kCallGap : kProbeGap) : kNever;
-
-  Instant at = kNever;
-  if (!move_ && better(site, now) && (rich || must_leave(now)))
-    at = must_leave(now) ? next_round : next_round + kSearchRound;
-  // Receivers get a moment to come when told. One that is blind may be at any relay, and those that were down
-  // during the search may have come back with the one that ended it.
-  const bool stale = relay.tried < since_ && relay.asked != kNever;
-  if (waiting && (blind || rich))
-    at = std::min(at, std::max(since_ + (blind ? kTripWait : kCallGap), stale ? kLongAgo : next_round));
-  // A greeting that is ignored is followed by an attach.
-  if (at != kNever && relay.greeted && relay.asked != kNever)
-    at = std::min(at, relay.tried + answer_wait(site));
-  return at;
-}
-
-Duration SenderPath::try_gap(Instant /*now*/) const {
-  return state() == PathState::kSearching ? kAnswerWait / 2 : kAnswerWait;
-}
-
-bool SenderPath::answer(SiteId via, const wire::Carried& notice, Instant now) {
-  return post(via, wire::Kind::kNoticeUp, {{}, notice}, 0, now);
-}
-
-// A call brings credit to a blind receiver that waits at that relay. One that comes there later will probe,
-// so calling again is for a sender with bytes to spare, as is calling a receiver that the direct link
-// reaches.
-bool SenderPath::should_call(CarId car, SiteId via, Instant now) const {
-  const Peer* peer = find(car);
-  if (peer == nullptr || hears(car, named(), now)) return false;
-  const Instant called = peer->called.via(via);
-  const bool first =
-      called < std::max({contact(via).attached, peer->heard.last().second, now - kSessionQuietMax});
-  if (peer->news.blind && first) return true;
-  return (peer->news.blind || (peer->news.searching && now - since_ >= trip_wait())) && covers_a_search(now);
-}
-
-// The first call through a relay introduces a missing receiver, whose later attaches can then be smaller.
-bool SenderPath::call(SiteId via, const wire::Carried& notice, const wire::Credential& credential,
-                      Instant now) {
-  const auto peer = std::ranges::find(peers_, notice.peer, [](const Peer& each) { return each.news.car; });
-  const bool missing = peer != peers_.end() && misses(*peer, now);
-  wire::Heartbeat heartbeat{.reply_wanted = contact(via).heard < now && contact(via).asked == kNever};
-  if (missing && peer->called.via(via) <= contact(via).attached) heartbeat.introduction = credential;
-  if (!post(via, wire::Kind::kNoticeUp, {heartbeat, notice}, 0, now)) {
-    if (contact(via).posted < contact(via).attached) greet(via, now);  // which costs less
-    visit_later(via, now);
-    return false;
-  }
-  if (missing) peer->called.note(via, now);
+bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, ByteView notice, Instant now) {
+  Peer* peer = find(probe.car);
+  if (peer == nullptr) return true;
+  const wire::Answer answer{.car = probe.car,
+                            .echo = static_cast<uint16_t>(probe.counter),
+                            .probe_gap = plan_probe(*peer, now),
+                            .elsewhere = via == named_ ? kNoSite : named_,
+                            .greeted = probe.trying.has_value(),
+                            .prepaid = prepaid && via == named_,
+                            .notice = notice};
+  peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
+  if (peer->owed) return false;
+  if (via != named_ || peer->missed(now)) return true;
+  peer->overdue_at = now + answer.probe_gap + round_trip().trip_max();
+  wakeup_ = std::min(wakeup_, peer->overdue_at);
   return true;
 }
 
-// Another relay that has only just answered need not be asked, but it must hear which stream we send.
-void SenderPath::greet(SiteId site, Instant now) {
-  const bool asks = site == relay_ || contact(site).attached < now;
-  if (!post(site, wire::Kind::kHeartbeat, {{.reply_wanted = asks}}, 0, now)) visit_later(site, now);
+bool SenderPath::tell(CarId car, ByteView notice, Instant now) {
+  const wire::Answer answer{.car = car, .elsewhere = named_ == relay_ ? kNoSite : named_, .notice = notice};
+  return usable() && reaches(car, now) && link_.post({place(relay_), budget_}, {.answer = answer}, now);
+}
+
+void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
+  const SiteId site = delivery.place.site;
+  const bool was_silent = choice_.silent(site, now);
+  choice_.note_reply(delivery, now);
+  wakeup_ = now;
+  // A relay that was silent may have restarted.
+  const bool attached = delivery.kind == wire::Kind::kAttached;
+  if (delivery.message.reply.strangers || (attached && was_silent)) {
+    for (Peer& peer : peers_) {
+      Seat& seat = peer.seats[site];
+      if (std::exchange(seat.introduced, false) || attached) seat.invited = kLongAgo;
+    }
+  }
+  if (attached && site == named_) {
+    name(site, now);
+    check_at_ = now;  // which proves the session
+  } else if (attached &&
+             std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now - kMoveWait); })) {
+    call(site, true, failover_bytes(), now);
+  }
+  const RelayChoice::Contact& relay = choice_.contact(relay_);
+  if (site == relay_ && relay.slow_since != kNever && !choice_.slow(relay_))
+    check_at_ = std::min(check_at_, relay.slow_since + kRepeatGap - relay.last.took);
+  if (delivery.message.probe) on_probe(site, *delivery.message.probe, now);
+}
+
+void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
+  Peer* peer = find(probe.car);
+  if (peer == nullptr) return;
+  Seat& seat = peer->seats[via];
+  seat.heard = now;
+  seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
+  if (probe.trying) peer->news.home = probe.trying->home;
+  if (via != named_) {
+    // A receiver that is heard only elsewhere cannot reach our relay, whatever the city file says.
+    if (!peer->missed(now - kMoveWait) || named_ != relay_ || choice_.must_leave(via, now)) return;
+    choice_.shun(relay_, now + kShunTime);
+    if (choice_.contact(via).slow_since == kNever) name(via, now);
+  } else if (probe.answer_wanted) {
+    // One that tries again has not had our answer.
+    const bool deaf = std::exchange(peer->trying, probe.trying.has_value()) && probe.trying;
+    peer->overdue_at = deaf ? std::min(peer->overdue_at, now) : now + kProbeGapMax;
+  }
+}
+
+void SenderPath::name(SiteId site, Instant now) {
+  named_ = site;
+  named_since_ = now;
+  for (Peer& peer : peers_) {
+    peer.overdue_at = now;
+    peer.trying = peer.owed = false;
+  }
+}
+
+void SenderPath::settle_move(Instant now) {
+  const auto left_behind = [&](const Peer& peer) {
+    return reaches(peer.news.car, now) && peer.heard(named_) < named_since_;
+  };
+  const bool failed = !answering_ || choice_.slow(relay_) || choice_.contact(relay_).asked < named_since_;
+  const bool over = is_due(named_since_ + kMoveWait, now);
+  if (failed || std::ranges::none_of(peers_, left_behind) || (over && choice_.must_leave(relay_, now))) {
+    if (failed) choice_.shun(relay_, now + kShunTime);
+    const bool shunned = now < choice_.contact(relay_).shunned_until;
+    if (relay_ != kNoSite) context_.counters.add(shunned ? Counter::kFailovers : Counter::kHandoffs);
+    relay_ = named_;
+    answering_ = true;
+    check_at_ = choice_.contact(relay_).slow_since == kNever ? kNever : now;
+    for (Peer& peer : peers_) peer.unconfirmed.clear();
+  } else if (over) {
+    choice_.shun(named_, now + kShunTime);
+    name(relay_, now);
+  }
+}
+
+void SenderPath::note_granted(CarId car, FrameNumber frame, Instant now) {
+  Peer* peer = find(car);
+  if (peer == nullptr) return;
+  peer->unconfirmed.emplace_back(static_cast<uint16_t>(frame), now);
+  wakeup_ = std::min(wakeup_, now + kRepairWait);
+}
+
+void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant now) {
+  Peer* peer = find(car);
+  if (peer == nullptr) return;
+  std::erase_if(peer->unconfirmed, [&](const auto& grant) {
+    return static_cast<uint16_t>(newest_frame - grant.first) < UINT8_MAX;
+  });
+  // Feedback that has overtaken a repair is the first sign of a dead relay, unless that has been heard since.
+  const Instant known_until = std::max(choice_.contact(relay_).heard, doubted_at_);
+  const auto overtaken = [&](const auto& grant) {
+    return grant.second > known_until && now - grant.second > round_trip().trip_max() / 2 + 10ms;
+  };
+  if (std::ranges::any_of(peer->unconfirmed, overtaken)) doubted_at_ = check_at_ = wakeup_ = now;
+}
+
+// Probes are small, and can pass where repairs do not. The more were lost, the longer the relay is shunned.
+void SenderPath::judge_repairs(Instant now) {
+  for (Peer& peer : peers_) {
+    if (peer.unconfirmed.empty() || !is_due(peer.unconfirmed.front().second + kRepairWait, now)) continue;
+    choice_.shun(relay_, now + kShunTime * std::min<int64_t>(std::ssize(peer.unconfirmed), 4));
+    peer.unconfirmed.clear();
+  }
+}
+
+bool SenderPath::is_due(Instant at, Instant now) {
+  if (at > now) wakeup_ = std::min(wakeup_, at);
+  return at <= now;
+}
+
+Instant SenderPath::next_wakeup() const {
+  if (!begun_) return kNever;
+  return address_changes_ == link_.address_changes() ? wakeup_ : kLongAgo;
+}
+
+void SenderPath::tick(Instant now) {
+  if (now < next_wakeup()) return;
+  const bool new_address =
+      std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
+  wakeup_ = now + kProbeGap;
+  if (!link_.online()) {
+    if (answering_) choice_.forget_questions();
+    return;
+  }
+  const RelaySession* session = link_.sessions().find(place(relay_));
+  answering_ = session != nullptr && session->channel.counter() < wire::kCounterWorn &&
+               !is_due(choice_.silent_from(relay_), now);
+  judge_repairs(now);
+  if (named_ == relay_ && (!answering_ || choice_.contact(relay_).asked != kNever || choice_.slow(relay_) ||
+                           !choice_.is_best(relay_, now))) {
+    const SiteId winner = choice_.winner(session == nullptr ? kNoSite : relay_, now, wakeup_);
+    if (winner != kNoSite && link_.sessions().find(place(winner)) != nullptr) name(winner, now);
+  }
+  if (named_ != relay_) settle_move(now);
+
+  // The relay must hear from the car's new address before it sends anything more to the old one.
+  if (new_address && answering_) {
+    if (!link_.in_reach(link_.home(), relay_)) check_at_ = now;
+    link_.post({place(relay_), budget_}, {}, now);
+  }
+  if (answering_) call_relay(now);
+  if (named_ == relay_) try_others(now);
+  if (answering_) link_.fetch_revocations({place(relay_), budget_, failover_bytes()}, now);
+}
+
+void SenderPath::call_relay(Instant now) {
+  bool inviting = false;
+  for (Peer& peer : peers_) {
+    if (peer.news.offline && !peer.news.blind) continue;
+    inviting = is_due(repeat_at(peer.seats[named_].invited, peer.overdue_at), now) || inviting;
+  }
+  const bool checking = is_due(check_at_, now) && named_ == relay_;
+  unpaid_ = (inviting || checking) && !call(named_, inviting, 0, now);
+  if (!inviting && !checking) return;
+  if (!unpaid_) {
+    check_at_ = kNever;
+    is_due(std::min(choice_.silent_from(named_), now + kRepeatGap), now);
+  } else {
+    is_due(now + kTryGap / 2, now);
+  }
+}
+
+// What only might help must leave enough for a failover.
+void SenderPath::try_others(Instant now) {
+  const RelayChoice::Contact& ours = choice_.contact(relay_);
+  const bool slow = choice_.slow(relay_);
+  const bool doubted = ours.asked == doubted_at_;
+  Instant astray_since = kNever;
+  astray_count_ = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.missed(now) || !is_due(peer.overdue_at + kMoveWait, now)) continue;
+    astray_since = std::min(astray_since, peer.overdue_at);
+    ++astray_count_;
+  }
+  const bool astray = answering_ && astray_since != kNever;
+  if (answering_ && !slow && !doubted && !astray && choice_.is_best(relay_, now)) return;
+
+  const Instant since = answering_ ? std::min({ours.slow_since, doubted ? ours.asked : kNever, astray_since})
+                                   : std::min(ours.asked, std::max(named_since_, ours.heard));
+  std::vector<SiteId> sites = choice_.candidates(now);
+  std::erase(sites, relay_);
+  // A silent relay may only have restarted, so it takes the second turn.
+  if (!answering_ && link_.sessions().trusts(relay_) && link_.in_reach(link_.home(), relay_))
+    sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
+  SiteId first = kNoSite;
+  Instant first_due = kNever;
+  for (const SiteId site : sites) {
+    const Instant tried = choice_.contact(site).tried;
+    // A try that was lost must not keep the stream on a slow relay for a whole round.
+    const bool lost = slow && choice_.contact(site).asked != kNever;
+    Instant due = tried < since && since != kNever ? kLongAgo : tried + kProbeGap;
+    if (due != kLongAgo && (lost || astray)) due = repeat_at(tried, since, lost ? kRepeatGap : kProbeGap);
+    if (answering_ && !slow && !doubted && !astray && !choice_.prefers(site, relay_, now)) due = kNever;
+    if (due < first_due) std::tie(first, first_due) = std::pair(site, due);
+  }
+  if (!is_due(std::max(first_due, try_at_), now)) return;
+
+  const bool needed = !answering_ || slow || choice_.must_leave(relay_, now);
+  const bool paid = reach(first, astray, needed ? 0 : failover_bytes(), now);
+  try_at_ = now + (paid ? kTryGap : kTryGap / 2);
+  is_due(try_at_, now);
+  if (!paid) return;
+  choice_.note_tried(first, now);
+  // The relay in use is asked at the same moment, so that the two can be compared.
+  if (first != relay_ && ours.asked != now && (slow || !answering_))
+    call(relay_, false, slow ? 0 : failover_bytes(), now);
+}
+
+// A session that has been ignored, or long quiet, may be gone at the relay.
+bool SenderPath::reach(SiteId site, bool inviting, int64_t kept, Instant now) {
+  const RelaySession* session = link_.sessions().find(place(site));
+  const bool ignored = choice_.contact(site).asked != kNever;
+  if (site != relay_ && session != nullptr && !ignored && now - session->last_heard < 2 * kProbeGap)
+    return call(site, inviting, kept, now);
+  // Half of an attach is the credential, which is left out only when nothing hangs on the attach.
+  const bool known =
+      kept > 0 && !inviting && doubted_at_ < now - kRepeatGap && link_.sessions().known_at(site);
+  if (!link_.attach({place(site), budget_, kept}, !known, now)) return false;
+  choice_.note_asked(site, now);
+  return true;
+}
+
+bool SenderPath::call(SiteId site, bool inviting, int64_t kept, Instant now) {
+  wire::UpMessage message{{.reply_wanted = true}};
+  for (Peer& peer : peers_) {
+    if (!inviting || !peer.missed(now) || message.invitations.size() == kReceiversMax) continue;
+    const Seat& seat = peer.seats[site];
+    message.invitations.push_back({peer.news.car, peer.news.writer, seat.counter_min,
+                                   seat.introduced ? std::nullopt : std::optional(peer.credential)});
+  }
+  if (!link_.post({place(site), budget_, kept}, message, now)) return false;
+  choice_.note_asked(site, now);
+  for (const wire::Invitation& invitation : message.invitations) {
+    Seat& seat = find(invitation.car)->seats[site];
+    seat.invited = now;
+    seat.introduced = true;
+    find(invitation.car)->owed = false;
+  }
+  return true;
 }
 
 void SenderPath::send(wire::Kind kind, ByteView body, Instant now, Instant send_by) {
-  if (unconfirmed_.size() < kGrantsLostMax &&
-      (unconfirmed_.empty() || now - unconfirmed_.back() > kAnswerWait / 4))
-    unconfirmed_.push_back(now);
-  link_.sessions().send(relay_, kind, stream_, body, now, send_by);
+  Bytes datagram = *link_.sessions().begin(place(relay_), kind);
+  ByteWriter(datagram).put_bytes(body);
+  link_.sessions().send(place(relay_), std::move(datagram), now, send_by);
 }
 
 wire::Stamp SenderPath::to_relay_clock(Instant ours) const {
-  return link_.sessions().find(relay_)->clock.to_peer(wire::stamp(ours));
+  return link_.sessions().find(place(relay_))->clock.to_peer(wire::stamp(ours));
 }
 
 wire::CellRoom SenderPath::room() const {
-  const RelaySession* session = link_.sessions().find(relay_);
+  const RelaySession* session = link_.sessions().find(place(relay_));
   return session == nullptr ? wire::kRoomFull : session->room;
 }
 

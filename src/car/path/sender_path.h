@@ -1,106 +1,119 @@
-// The sender's end of a repair path. It hears each receiver's probes, and chooses the stream's relay: one
-// that all of them can reach, and its own site's if that is one.
+// The sender's end of a repair path. It alone attaches to relays and chooses among them. It invites its
+// receivers to the relay that it names, answers their probes, and tells each when to probe next.
+//
+// Whatever is wrong, it does the same two things. It calls the relay in use, with an invitation for each
+// receiver that it misses, and it tries the other relays in turn. RelayChoice says whether one has won.
 #pragma once
 
-#include "car/path/path.h"
+#include "car/path/path_state.h"
+#include "car/path/relay_choice.h"
 
 namespace sidelink::car {
 
-class SenderPath final : public Path {
+class SenderPath {
  public:
-  // What a receiver last said of itself, and whether the direct link reaches it.
+  // Who a receiver is, and what it last said of itself.
   struct ReceiverNews {
     CarId car{};
+    WriterId writer{};
+    const wire::Credential* credential = nullptr;
     SiteId home = kNoSite;
-    bool searching = false;  // its probes go unanswered
     bool offline = false;
-    bool blind = false;
-    uint8_t repairs = 0;  // a count of those that it has had
-
-    friend bool operator==(const ReceiverNews&, const ReceiverNews&) = default;
+    bool blind = false;  // the direct link does not reach it
   };
 
   SenderPath(Context& context, RelayLink& link, StreamId stream, Allowance& budget)
-      : Path(context, link, stream, context.id(), budget) {}
+      : context_(context), link_(link), stream_(stream), budget_(budget) {}
 
+  void begin(Instant now);
+  void end(Instant now);
   void set_receivers(std::span<const ReceiverNews> receivers, Instant now);
-  void note_heard(CarId car, SiteId via, Instant arrived);
+  void set_income(double bytes_per_s) { income_per_s_ = bytes_per_s; }
 
-  SiteId named() const override;
-  bool hears(CarId car, SiteId via, Instant now) const;  // its probes come that way, and are answered
-  bool reaches(CarId car, Instant now) const;            // a repair would get to it
+  void on_delivery(const RelayLink::Delivery& delivery, Instant now);
+  void tick(Instant now);
+  Instant next_wakeup() const;
 
-  // A visit is a call to each receiver that should have one, or else a greeting. A call is a notice that asks
-  // for a probe. The last two are false if they could not be paid for.
-  bool should_call(CarId car, SiteId via, Instant now) const;
-  void greet(SiteId site, Instant now);
-  bool call(SiteId via, const wire::Carried& notice, const wire::Credential& credential, Instant now);
-  bool answer(SiteId via, const wire::Carried& notice, Instant now);
+  // Each is false if it could not be paid for. The second tells a receiver something through the relay in
+  // use.
+  bool answer(SiteId via, const wire::Probe& probe, bool prepaid, ByteView notice, Instant now);
+  bool tell(CarId car, ByteView notice, Instant now);
 
   // For repairs. The path must be usable, and the caller has paid.
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
+  void note_granted(CarId car, FrameNumber frame, Instant now);
+  void note_repaired(CarId car, uint16_t newest_frame, Instant now);  // as its feedback says
   wire::Stamp to_relay_clock(Instant ours) const;
-
   wire::CellRoom room() const;
 
- private:
-  // When something last happened through each relay, if it did lately.
-  class Lately {
-   public:
-    void note(SiteId site, Instant at);
-    Instant via(SiteId site) const;
-    std::pair<SiteId, Instant> last() const {
-      return times_.empty() ? std::pair(kNoSite, kLongAgo) : times_.back();
-    }
+  PathStatus status(Instant now) const;
+  bool usable() const;  // a datagram to the relay has a fair chance
+  std::optional<SiteId> site() const { return usable() ? std::optional(relay_) : std::nullopt; }
+  SiteId named() const { return usable() ? named_ : kNoSite; }
+  SiteId named_for(CarId car, Instant now) const;  // none tells it to wait
+  bool misses(CarId car, Instant now) const;       // its probe through the named relay is overdue
+  bool reaches(CarId car, Instant now) const;      // a repair would get to it
+  bool covers_a_failover(Instant now) const { return budget_.available(now) >= failover_bytes(); }
+  int64_t failover_bytes() const;
+  double upkeep_bytes_per_s() const;
+  const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
-   private:
-    absl::InlinedVector<std::pair<SiteId, Instant>, 2> times_;
+ private:
+  // One receiver at one relay.
+  struct Seat {
+    Instant invited = kLongAgo;
+    Instant heard = kLongAgo;
+    uint32_t counter_min = 0;
+    bool introduced = false;  // the relay should have its credential
   };
   struct Peer {
     ReceiverNews news;
-    Lately heard;
-    Lately called;
-  };
-  struct Move {
-    SiteId to{};
-    Instant began;
+    wire::Credential credential;
+    Instant overdue_at;   // its next probe through the named relay
+    bool trying = false;  // the last one was a try
+    bool owed = false;    // an answer, which could not be paid for
+    std::map<SiteId, Seat> seats;
+    std::deque<std::pair<uint16_t, Instant>> unconfirmed;  // frames of which it was granted repairs
+
+    bool missed(Instant now) const { return now >= overdue_at && (news.blind || !news.offline); }
+    Instant heard(SiteId via) const { return seats.contains(via) ? seats.at(via).heard : kLongAgo; }
   };
 
-  bool trips_in_time(Instant now) const override;
-  Instant review(Instant now) override;
-  void on_relay_found(SiteId site, Instant now) override;
-  void on_answer(const RelayLink::Delivery& delivery, Instant now) override;
-  int rank(SiteId site) const override;
-  bool settled(Instant now) const override;
-  Instant due(SiteId site, Instant now) const override;
-  Duration try_gap(Instant now) const override;
-
-  void judge_speed(const RelayLink::Delivery& delivery, Instant now);
-  void judge_repairs(Instant now);
-  void pick_quicker(Instant now);
-  void race(Instant now);
-  void begin_move(SiteId to, Instant now);
-  void follow_stray(Instant now);
-  void leave_relay(Instant now);
-  void review_move(Instant now);
-  Instant silence_ends() const;
-  bool must_leave(Instant now) const;
-  bool better(SiteId site, Instant now) const;
-  void shun(SiteId site, Instant until);
-  Instant shunned_until(SiteId site) const;
+  StreamAt place(SiteId site) const { return {site, stream_, context_.id()}; }
+  Peer* find(CarId car);
   const Peer* find(CarId car) const;
-  Instant overdue_at(const Peer& peer, SiteId via) const;
-  bool misses(const Peer& peer, Instant now) const;
+  void on_probe(SiteId via, const wire::Probe& probe, Instant now);
+  void name(SiteId site, Instant now);
+  void settle_move(Instant now);
+  void judge_repairs(Instant now);
+  void call_relay(Instant now);
+  void try_others(Instant now);
+  bool reach(SiteId site, bool inviting, int64_t kept, Instant now);
+  bool call(SiteId site, bool inviting, int64_t kept, Instant now);
+  Duration probe_gap() const;
+  Duration plan_probe(const Peer& peer, Instant now) const;
+  int64_t trip_bytes() const;
+  bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
 
+  Context& context_;
+  RelayLink& link_;
+  const StreamId stream_;
+  Allowance& budget_;
+  RelayChoice choice_{link_, stream_};
   std::vector<Peer> peers_;
-  std::optional<Move> move_;  // the relay in use serves until the receivers have come to the new one
-  std::map<SiteId, Instant> shunned_;
-  Instant silent_at_ = kLongAgo;  // when the relay in use last came back after a silence
-  Instant slow_since_ = kNever;   // no round trip has left time for a repair since
-  Instant retime_at_ = kNever;    // the relay in use alone
-  Instant race_at_ = kNever;      // it and all the others
-  Instant raced_at_ = kLongAgo;
-  absl::InlinedVector<Instant, 3> unconfirmed_;  // the first grants since a receiver last counted a repair
+  bool begun_ = false;
+  bool unpaid_ = false;     // a call is due
+  bool answering_ = false;  // the relay in use, as of the last tick
+  SiteId relay_ = kNoSite;  // in use. During a move it serves until the receivers have come to the named one
+  SiteId named_ = kNoSite;
+  Instant named_since_ = kLongAgo;
+  Instant check_at_ = kNever;      // when the relay in use is next asked whether it is there
+  Instant doubted_at_ = kLongAgo;  // when a repair was last found to be lost
+  Instant try_at_ = kLongAgo;      // no other relay is tried before
+  int64_t astray_count_ = 0;       // receivers that have been missed for a while
+  double income_per_s_ = 0;
+  uint32_t address_changes_ = 0;
+  Instant wakeup_ = kNever;
 };
 
 }  // namespace sidelink::car

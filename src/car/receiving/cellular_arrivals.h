@@ -11,13 +11,21 @@ namespace sidelink::car {
 
 class CellularArrivals {
  public:
-  void note_notice(uint32_t counter, Instant arrived) { note(false, counter, arrived); }
+  // A spacing that is too wide makes the sender refuse the very repairs that would correct it. So one that
+  // has not been measured for a while fades, until such a repair is tried again.
+  void note_answer(uint16_t probe_counter, Instant arrived) {
+    if (arrived - gap_at_ > kSpacingLife) {
+      for (Duration& gap : gaps_) gap = gap * 2 / 3;
+    }
+    note(false, probe_counter, arrived);
+  }
 
   void note_repair(const wire::PacketHeader& header, Instant arrived) {
     if (header.frame != frame_) {
       note(true, header.frame, arrived);
     } else if (!header.is_last()) {  // a frame's last packet is short
       gaps_[gap_count_++ % gaps_.size()] = arrived - repair_at_;
+      gap_at_ = arrived;
     }
     frame_ = header.frame;
     repair_at_ = arrived;
@@ -26,6 +34,8 @@ class CellularArrivals {
   std::optional<wire::Feedback::Delivered> newest() const { return newest_; }
 
  private:
+  static constexpr Duration kSpacingLife = 1s;
+
   void note(bool repair, uint32_t number, Instant arrived) {
     // The median, because packets that were granted apart also arrive apart.
     auto gaps = gaps_;
@@ -37,6 +47,7 @@ class CellularArrivals {
   std::optional<FrameNumber> frame_;  // of the last repair
   Instant repair_at_;
   std::array<Duration, 7> gaps_{};
+  Instant gap_at_;
   size_t gap_count_ = 0;
 };
 

@@ -34,10 +34,11 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
-      path_(context, link, stream, sender, credit_, now),
+      path_(context, link, stream, sender, credit_),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
+      newest_repaired_(welcome.timing.newest - 2),
       joined_at_(now),
       last_direct_(now),
       last_notice_(now),
@@ -45,7 +46,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       feedback_at_(now) {
   clock_.observe(welcome.timing.clock);
   credit_.renew(welcome.credit, now);
-  path_.begin(now);
+  path_.begin(welcome.repairs, now);
 }
 
 void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
@@ -70,8 +71,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   }
   if (kind == wire::Kind::kRepair &&
       (outcome == Assembler::Outcome::kNew ||
-       (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_))))
+       (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_)))) {
     cellular_arrivals_.note_repair(*header, arrived);
+    if (wire::ahead(header->frame, newest_repaired_) > 0) newest_repaired_ = header->frame;
+  }
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
                              detector_.awaits(*header) && is_genuine(*header, packet, key_);
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
@@ -84,13 +87,19 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
-  path_.on_delivery(delivery, now);
-  if (delivery.stream != stream_) return;
-  if (delivery.kind == wire::Kind::kNoticeDown)
-    on_notice(delivery.payload, delivery.site, delivery.arrived, now);
-  if (delivery.kind != wire::Kind::kRepair) return;
-  ++repair_count_;
-  on_packet(delivery.kind, delivery.payload, delivery.arrived);
+  if (delivery.place.stream != stream_ || delivery.place.sender != sender_) return;
+  if (delivery.kind == wire::Kind::kReply) path_.note_reply(now);
+  if (delivery.message.answer) on_answer(delivery, now);
+  if (delivery.kind == wire::Kind::kRepair) on_packet(delivery.kind, delivery.packet, delivery.arrived);
+}
+
+void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
+  const wire::Answer& answer = *delivery.message.answer;
+  wakeup_ = kLongAgo;
+  path_.on_answer(delivery.place.site, answer, now);
+  notices_by_cellular_ = !answer.notice.empty();
+  if (answer.echo) cellular_arrivals_.note_answer(*answer.echo, delivery.arrived);
+  if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
 }
 
 void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now) {
@@ -104,10 +113,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (direct) last_direct_ = last_direct_notice_ = arrived;
   if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
     watched->sender = {notice->trouble, arrived};
-  if (!direct) cellular_arrivals_.note_notice(notice->counter, arrived);
-  if (notice->counter == channel_.newest()) path_.note_named(notice->site, now);
-  if (via && notice->answer) path_.note_answer(*via, now);
-  if (via && !notice->answer) path_.note_call(*via, now);
+  if (direct && notice->counter == channel_.newest()) path_.on_direct_notice(*notice, now);
   if (notice->timing) {
     clock_.observe(notice->timing->clock);
     // On the direct link a notice follows the frames that it counts, so a frame that it does not count and
@@ -132,7 +138,7 @@ void Receiver::on_early_notice(ByteView sealed, Instant arrived, Instant now) {
   // It may be for an earlier join, which is no sign of forgery.
   if (!notice || !channel_.open(sealed, notice->counter)) return;
   credit_.renew(notice->credit, arrived);
-  path_.note_named(notice->site, now);
+  path_.on_direct_notice(*notice, now);
 }
 
 void Receiver::note_decode_time(Duration spent) { decode_time_ += (spent - decode_time_) / 8; }
@@ -152,13 +158,7 @@ void Receiver::tick(Instant now) {
   const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
   if (fresh || now >= router_.repeat_at()) ask(fresh, now);
 
-  for (const SiteId via : path_.tick(now)) {
-    wire::Feedback probe = compose(now);
-    probe.notice_wanted = true;
-    // While the direct link works, it carries this for nothing.
-    if (now - last_direct_notice_ > kBlindAfter) probe.delivered = cellular_arrivals_.newest();
-    path_.probe(via, seal(std::move(probe)), now);
-  }
+  path_.tick([&] { return feedback_for_probe(now); }, now);
 
   keep_sender_told(now);
   wakeup_ = std::min(
@@ -187,6 +187,16 @@ void Receiver::keep_sender_told(Instant now) {
     }
   }
   for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
+}
+
+// While the direct link works, it carries all feedback for nothing.
+Bytes Receiver::feedback_for_probe(Instant now) {
+  const bool blind = now - last_direct_notice_ > kProbeGap;
+  if (!blind && !notices_by_cellular_) return {};
+  wire::Feedback feedback = compose(now);
+  feedback.notice_wanted = blind;
+  feedback.delivered = cellular_arrivals_.newest();
+  return seal(std::move(feedback));
 }
 
 Journey Receiver::journey() const {
@@ -222,15 +232,11 @@ void Receiver::ask(bool fresh, Instant now) {
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
-    // While probes go unanswered, the credit is better kept for finding the sender.
-    if (path_.usable() && !path_.searching(now) && router_.worth_cellular(feedback, sender, now)) {
+    if (path_.usable(now) && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
-      // A blind receiver keeps twice as much, once its sender has had the chance to lend that.
-      const auto kept = [&](Instant at) {
-        return context_.for_headers(kCreditKept) * (at - last_direct_ > kBlindAfter ? 2 : 1);
-      };
-      paid.notice_wanted = credit_.available(now) < kept(now) + 600 && !path_.awaits_answer();
-      if (path_.request(seal(paid), paid.notice_wanted, kept(std::max(last_notice_, last_direct_)), now))
+      const int64_t kept = context_.for_headers(kCreditKept);
+      paid.notice_wanted = credit_.available(now) < kept + kCreditForRequests / 2 && !path_.awaits_answer();
+      if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);
     }
   }
@@ -241,11 +247,11 @@ void Receiver::ask(bool fresh, Instant now) {
 wire::Feedback Receiver::compose(Instant now) const {
   return {.sent = wire::stamp(now),
           .key_wanted = assembler_.key_wanted(),
-          .unreachable = !path_.usable(),
+          .unreachable = !path_.usable(now),
           .searching = path_.searching(now),
           .burst_loss = detector_.loss_now(),
           .site = path_.home(),
-          .repairs = repair_count_,
+          .repaired = static_cast<uint16_t>(newest_repaired_),
           .decoded = acknowledges_ ? assembler_.decoded() : std::nullopt};
 }
 

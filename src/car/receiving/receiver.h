@@ -35,7 +35,7 @@ class Receiver {
 
   StreamId stream() const { return stream_; }
   FrameNumber newest_frame() const { return frame_clock_.newest_known(); }
-  const Path& path() const { return path_; }
+  const ReceiverPath& path() const { return path_; }
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_heard() const { return std::max(last_direct_, last_notice_); }
@@ -43,6 +43,8 @@ class Receiver {
 
  private:
   Journey journey() const;
+  void on_answer(const RelayLink::Delivery& delivery, Instant now);
+  Bytes feedback_for_probe(Instant now);
   void ask(bool fresh, Instant now);
   wire::Feedback compose(Instant now) const;
   void keep_sender_told(Instant now);
@@ -68,7 +70,8 @@ class Receiver {
   bool large_refused_ = false;
   bool key_wanted_told_ = true;
   bool searching_told_ = false;
-  uint8_t repair_count_ = 0;
+  bool notices_by_cellular_ = false;  // the last answer had one, so the sender does not hear us
+  FrameNumber newest_repaired_;
   uint64_t delivered_told_ = 0;
   Duration decode_time_{};
   Instant joined_at_;

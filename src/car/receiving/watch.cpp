@@ -151,8 +151,8 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      entry.last_heard,
                      now,
                      now});
-  const Bytes payload = wire::encode(
-      wire::Join{offer.number, context_.wall, static_cast<uint8_t>(context_.policy().overhead_bytes)});
+  const Bytes payload = wire::encode(wire::Join{
+      offer.number, context_.wall, static_cast<uint8_t>(context_.policy().overhead_bytes), context_.writer});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

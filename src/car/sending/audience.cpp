@@ -16,16 +16,11 @@ constexpr Duration kSilenceYields = 6s;
 constexpr Duration kLeaseSlack = 2s;
 constexpr Duration kLeavingLease = 3s;
 
-// Bytes of credit, which is what the sender lends a receiver for its cellular messages.
-constexpr int64_t kCreditWelcome = 1400;                                 // a few attaches and a probe
+// Credit is what the sender lends a receiver for its cellular messages. All that receivers hold for a search
+// is at most the stream's income of this long, since it counts against every window of the cap.
+constexpr Duration kCreditIncome = 1500ms;
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
-constexpr int64_t kCreditUsual = kCreditKept + 1200;
-constexpr int64_t kSenderKeeps = 1200;    // for its own failover, and for answering probes
-constexpr int64_t kSenderKeepsMin = 250;  // one attach
-constexpr double kRenewalShare = 0.16;    // of the stream's income, for each receiver
-constexpr int64_t kRenewalMin = 2600;     // bytes a second: what a search for a relay takes
-constexpr int64_t kUpkeepBytesPerCar = 600;
-constexpr int64_t kCallBytesPerCar = 3000;  // a second, while it is not heard
+constexpr double kRequestShare = 0.16;  // of the stream's income, for each receiver's requests
 
 }  // namespace
 
@@ -39,11 +34,6 @@ Vacancy Audience::vacancy(Instant now) const {
   if (has_room_for(context_.id(), now)) return Vacancy::kForAnyone;
   const bool any_blind = std::ranges::any_of(watchers_, [&](const Watcher& each) { return each.blind(now); });
   return any_blind ? Vacancy::kForItsOwn : Vacancy::kNone;
-}
-
-double Audience::upkeep_bytes_per_s() const {
-  return static_cast<double>(
-      context_.for_headers(kUpkeepBytesPerCar * (1 + std::ssize(watchers_)) + kCallBytesPerCar * unheard_));
 }
 
 Watcher* Audience::find(CarId car) {
@@ -107,7 +97,8 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
   }
   context_.calendar.note_witness(said->wall, arrived);
   context_.note_peer_overhead(said->overhead_bytes);
-  applicants_.push_back({std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen});
+  applicants_.push_back(
+      {std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, said->writer});
 }
 
 void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now) {
@@ -128,11 +119,11 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
     welcome.wall = context_.wall;
     welcome.overhead_bytes = static_cast<uint8_t>(context_.policy().overhead_bytes);
     packetizer.add_keys(car, welcome);
+    welcome.repairs = context_.policy().repair;
     // Others may be about to join.
     const int64_t share =
-        std::min({budget_.earned() / int64_t{kReceiversMax}, budget_.available(now), left_for_unproved()});
-    welcome.credit =
-        context_.policy().repair ? std::clamp<int64_t>(share, 0, context_.for_headers(kCreditWelcome)) : 0;
+        std::min({search_credit(kReceiversMax), budget_.available(now), left_for_unproved()});
+    welcome.credit = welcome.repairs ? std::max<int64_t>(share, 0) : 0;
   }
   Bytes datagram = wire::begin_direct(wire::Kind::kWelcome, stream_, car);
   const wire::SessionKeys keys =
@@ -146,11 +137,12 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   const Instant arrived = applicant.arrived;
   Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived};
   watcher.credential = peer;
+  watcher.writer = applicant.writer;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);
   watcher.welcomed = watcher.last_notice = now;
-  watcher.renewable = static_cast<double>(context_.for_headers(kCreditUsual));
+  watcher.renewable = static_cast<double>(context_.for_headers(kCreditForRequests));
   watcher.renewed_at = now;
   if (pending_.size() == kPendingMax) drop_oldest_pending(now);
   pending_.push_back({std::move(watcher), std::move(datagram)});
@@ -188,8 +180,7 @@ Watcher* Audience::open(CarId car, ByteView sealed, const wire::Feedback& feedba
 void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived) {
   watcher.last_heard = std::max(watcher.last_heard, arrived);
   watcher.clock.observe({feedback.sent, wire::stamp(arrived)});
-  const auto spent = static_cast<int64_t>(std::min<uint64_t>(feedback.spent, watcher.credit));
-  if (spent > watcher.spent) budget_.settle(spent - std::exchange(watcher.spent, spent));
+  note_spent(watcher, feedback.spent);
   if (feedback.counter != watcher.channel.newest()) return;
 
   watcher.state = feedback;
@@ -198,13 +189,32 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
   watcher.key_wanted_at = feedback.key_wanted ? arrived : kLongAgo;
 }
 
-// What each would hold if `spare` were shared out evenly, with none holding more than `target`.
-int64_t Audience::fair_share(const Watcher& watcher, int64_t target, int64_t spare) const {
-  int64_t pool = spare;
-  for (const Watcher& each : watchers_) pool += std::min(each.held(), target);
-  for (const Pending& each : pending_) pool += std::min(each.watcher.held(), target);
-  const auto count = static_cast<int64_t>(watchers_.size() + pending_.size());
-  return std::min(pool / count, watcher.held() + spare);
+void Audience::note_spent(Watcher& watcher, uint64_t spent) {
+  const auto capped = static_cast<int64_t>(std::min<uint64_t>(spent, watcher.credit));
+  if (capped > watcher.spent) budget_.settle(capped - std::exchange(watcher.spent, capped));
+}
+
+void Audience::note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived) {
+  if (watcher.proved) watcher.last_heard = std::max(watcher.last_heard, arrived);
+  if (probe.trying) note_spent(watcher, probe.trying->spent);
+}
+
+int64_t Audience::seats_taken() const {
+  return std::clamp<int64_t>(std::ssize(watchers_) + std::ssize(pending_), 1, kReceiversMax);
+}
+
+int64_t Audience::search_credit_max(int64_t seats) const {
+  return std::min(context_.for_headers(kCreditKept),
+                  static_cast<int64_t>(budget_.income_per_s() * to_seconds(kCreditIncome)) / seats);
+}
+
+// What each receiver should hold for a search. The receivers own a third of what a young stream has earned.
+int64_t Audience::search_credit(int64_t seats) const {
+  return std::min(search_credit_max(seats), budget_.earned() / (3 * seats));
+}
+
+bool Audience::is_short_of_credit(const Watcher& watcher) const {
+  return watcher.held() < search_credit(seats_taken()) * 3 / 4;
 }
 
 int64_t Audience::left_for_unproved() const {
@@ -214,45 +224,30 @@ int64_t Audience::left_for_unproved() const {
   return left;
 }
 
-void Audience::renew_credit(Watcher& watcher, Instant now) {
+void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
   if (!context_.policy().repair) return;
-  const double rate = std::max(static_cast<double>(context_.for_headers(kRenewalMin)),
-                               kRenewalShare * budget_.income_per_s());
-  watcher.renewable = std::min(static_cast<double>(context_.for_headers(2 * kCreditUsual)),
-                               watcher.renewable + rate * to_seconds(now - watcher.renewed_at));
-  watcher.renewed_at = now;
+  const auto lend = [&](int64_t bytes) {
+    bytes = std::max<int64_t>(watcher.proved ? bytes : std::min(bytes, left_for_unproved()), 0);
+    budget_.lend(bytes);
+    watcher.credit += bytes;
+    return bytes;
+  };
+  const int64_t seats = seats_taken();
+  // Credit that its receiver never hears of would be lost to the sender's own search for a relay.
+  const int64_t spare = budget_.available(now) - (likely_heard ? 0 : path_.failover_bytes());
+  lend(std::min(search_credit(seats) - watcher.held(), spare));
+  watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 
-  // Without the direct link, a receiver that runs dry away from a relay cannot be given more, and one that is
-  // not heard at all has spent more than it has told.
-  const int64_t least = context_.for_headers(kCreditKept);
-  const int64_t kept = least * (1 + (watcher.blind(now) ? 1 : 0) + (watcher.unheard(now) ? 1 : 0));
-  const int64_t usual = kept + kCreditUsual - kCreditKept;
-  // A young stream has earned little. Its receivers share that, and repairs need their part too.
-  const auto sharers =
-      static_cast<int64_t>(std::min<size_t>(watchers_.size() + pending_.size(), kReceiversMax));
-  const int64_t earned_share = budget_.earned() / (1 + (watcher.blind(now) ? sharers : 2 * sharers));
-  const int64_t held = watcher.held();
-  const int64_t target =
-      watcher.proved ? std::clamp(earned_share, least, usual) : std::min(least, held + left_for_unproved());
-  if (held > target - kCreditTopUpMin) return;
-  // What goes beyond upkeep buys requests, and those are no use without the means to repair.
-  // The sender goes on earning and a receiver may lose the direct link at any moment, so the sender keeps
-  // little until the receiver holds plenty. But credit that is never heard of is lost to the search for it.
-  const int64_t available = budget_.available(now);
-  const int64_t keeps = context_.for_headers(kSenderKeeps);
-  const int64_t keeps_first = now - watcher.last_heard > kBlindAfter
-                                  ? keeps
-                                  : std::clamp(held * 3 / 10, context_.for_headers(kSenderKeepsMin), keeps);
-  const int64_t for_upkeep = std::max(std::min(least, fair_share(watcher, target, available - keeps_first)),
-                                      std::min(kept, fair_share(watcher, target, available - 3 * keeps))) -
-                             held;
-  const int64_t for_requests = budget_.available_for_repairs(upkeep_bytes_per_s(), now);
-  const int64_t more =
-      std::min({target - held, std::max(for_upkeep, for_requests), static_cast<int64_t>(watcher.renewable)});
-  if (more <= 0) return;
-  budget_.lend(more);
-  watcher.credit += more;
-  watcher.renewable -= static_cast<double>(more);
+  // Requests are of no use without the means to repair, and a young stream's repairs need their part too.
+  const int64_t most = context_.for_headers(kCreditKept + kCreditForRequests);
+  const double earned = kRequestShare * budget_.income_per_s() * to_seconds(now - watcher.renewed_at);
+  watcher.renewable = std::min(static_cast<double>(2 * most), watcher.renewable + earned);
+  watcher.renewed_at = now;
+  const int64_t wanted = std::min(most, budget_.earned() / (2 * seats)) - watcher.held();
+  if (!watcher.proved || wanted < kCreditForRequests / 4) return;
+  watcher.renewable -=
+      static_cast<double>(lend(std::min({wanted, budget_.available_for_repairs(upkeep_bytes_per_s(), now),
+                                         static_cast<int64_t>(watcher.renewable)})));
 }
 
 void Audience::remove(CarId car, Instant now) {
@@ -299,7 +294,6 @@ bool Audience::has_invalid() const {
 }
 
 void Audience::expire(Instant now) {
-  unheard_ = std::ranges::count_if(watchers_, [&](const Watcher& watcher) { return watcher.unheard(now); });
   std::erase_if(applicants_, [&](const Applicant& each) { return now - each.arrived > wire::kJoinLife; });
   while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
     drop_oldest_pending(now);

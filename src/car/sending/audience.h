@@ -6,7 +6,7 @@
 #pragma once
 
 #include "car/common/context.h"
-#include "car/path/timing.h"
+#include "car/path/sender_path.h"
 #include "car/sending/advertiser.h"
 #include "car/sending/budget.h"
 #include "car/sending/packetizer.h"
@@ -14,9 +14,6 @@
 #include "wire/joining.h"
 
 namespace sidelink::car {
-
-// A receiver whose credit is within this of its target is lent no more.
-inline constexpr int64_t kCreditTopUpMin = 300;
 
 // One receiver, as its sender knows it.
 struct Watcher {
@@ -30,6 +27,7 @@ struct Watcher {
   bool proved = false;
   Instant last_notice = kLongAgo;
   wire::Credential credential;
+  WriterId writer{};
 
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
@@ -37,19 +35,20 @@ struct Watcher {
 
   int64_t credit = 0;  // granted in all
   int64_t spent = 0;
-  double renewable = 0;  // how much more may be granted now: a bad link must not drain the others' share
+  bool funded = false;  // it has held all that it should for a search
+  double renewable =
+      0;  // how much more may be lent for requests: a bad link must not drain the others' share
   Instant renewed_at;
 
   bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
-  bool unheard(Instant now) const { return now - last_heard > kProbeGap + kCallGap; }
   int64_t held() const { return credit - spent; }
-  bool lacks_first_credit() const { return credit < kCreditKept - kCreditTopUpMin; }
+  bool lacks_first_credit() const { return !funded; }
 };
 
 class Audience {
  public:
-  Audience(Context& context, StreamId stream, Budget& budget)
-      : context_(context), stream_(stream), budget_(budget) {}
+  Audience(Context& context, StreamId stream, Budget& budget, const SenderPath& path)
+      : context_(context), stream_(stream), budget_(budget), path_(path) {}
 
   // A genuine join waits for answer_joins(), because a welcome tells of a frame and lends from its earnings.
   void on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived, Instant now);
@@ -59,7 +58,10 @@ class Audience {
   // The watcher that sealed it, unless it is forged or a copy. Takes in its news, but not its requests.
   Watcher* open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived, Instant now);
 
-  void renew_credit(Watcher& watcher, Instant now);
+  void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
+
+  bool is_short_of_credit(const Watcher& watcher) const;
+  void renew_credit(Watcher& watcher, bool likely_heard, Instant now);
   void leave(CarId car, Instant now);
   void remove_all(Instant now);
   void expire(Instant now);
@@ -75,7 +77,7 @@ class Audience {
   std::vector<Watcher*> unproved(Instant now);
   std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
   Vacancy vacancy(Instant now) const;
-  double upkeep_bytes_per_s() const;
+  double upkeep_bytes_per_s() const { return path_.upkeep_bytes_per_s(); }
 
  private:
   struct Applicant {
@@ -84,6 +86,7 @@ class Audience {
     wire::ClockSample clock;
     Instant arrived;
     bool refused_before = false;
+    WriterId writer{};
   };
   struct Answered {
     uint64_t join_name = 0;
@@ -103,7 +106,10 @@ class Audience {
   bool has_room_for(CarId car, Instant now) const;
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
-  int64_t fair_share(const Watcher& watcher, int64_t target, int64_t spare) const;
+  int64_t search_credit_max(int64_t seats) const;
+  int64_t search_credit(int64_t seats) const;
+  int64_t seats_taken() const;
+  void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;
   void remove(CarId car, Instant now);
   void drop_oldest_pending(Instant now);
@@ -113,13 +119,13 @@ class Audience {
   Context& context_;
   StreamId stream_;
   Budget& budget_;
+  const SenderPath& path_;
   std::vector<Watcher> watchers_;
   std::vector<Pending> pending_;
   std::vector<Applicant> applicants_;
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;
-  int64_t unheard_ = 0;  // watchers, at the last frame
 };
 
 }  // namespace sidelink::car

@@ -40,7 +40,7 @@ size_t Granter::size_wanted(Instant capture) {
   }
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
-  if (!trouble || (context_.policy().repair && !(funded && path_.covers_a_search(capture)))) return 0;
+  if (!trouble || (context_.policy().repair && !(funded && path_.covers_a_failover(capture)))) return 0;
   const double upkeep = audience_.upkeep_bytes_per_s();
   const Duration interval = std::min(capture - last_capture_, kCaptureGapMax);
   buyer_.set_links(links(capture));
@@ -117,7 +117,7 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   }
 }
 
-void Granter::note_cellular_notice(const Watcher& watcher, uint32_t counter, Instant now) {
+void Granter::note_answer(const Watcher& watcher, uint32_t counter, Instant now) {
   journeys_[watcher.car].note_sent(false, counter, watcher.clock.to_peer(wire::stamp(now)), now);
 }
 
@@ -222,6 +222,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
       journeys_[watcher.car].note_sent(true, frame.number, watcher.clock.to_peer(wire::stamp(now)), now);
   }
   for (Ask* ask : asks) {
+    path_.note_granted(ask->car, frame.number, now);
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     waiting_since_.erase(ask->car);
     ask->wanted.clear();

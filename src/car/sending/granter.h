@@ -42,7 +42,7 @@ class Granter {
   void forget_all() { frames_.clear(); }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
-  void note_cellular_notice(const Watcher& watcher, uint32_t counter, Instant now);
+  void note_answer(const Watcher& watcher, uint32_t counter, Instant now);
 
   // Acts on the requests that came since the last call. Those that came together are judged together.
   void decide(Instant now);

@@ -22,7 +22,7 @@ constexpr double kGuessSamples = 8;
 constexpr int kSharper = 6;
 
 // Repairs stop after this many samples in a row were too slow, unless that could still be a spike. The first
-// quick notice starts them again.
+// quick answer starts them again.
 constexpr int kLateRunMax = 4;
 constexpr Duration kSpikeMax = 700ms;
 static_assert(kLateRunMax <= 5 && kSpikeMax + kAlike < 1s, "the promise is five late frames, or a second");

@@ -1,5 +1,5 @@
 // How long a repair takes from the sender to one receiver, learnt from what became of the last few dozen
-// repairs and notices that went that way. It assumes no shape of delay: the chance of being in time is the
+// repairs and answers that went that way. It assumes no shape of delay: the chance of being in time is the
 // share of those that would have been, with the newest counting most.
 #pragma once
 
@@ -12,8 +12,9 @@ namespace sidelink::car {
 
 class JourneyHistory {
  public:
-  // A notice with that counter, or a repair of that frame, has left. `sent` is on the receiver's clock, by
-  // the bound that its deadlines follow, so a journey includes the time that the bound gives away.
+  // The answer to the probe with that counter, or a repair of that frame, has left. `sent` is on the
+  // receiver's clock, by the bound that its deadlines follow, so a journey includes the time that the bound
+  // gives away.
   void note_sent(bool repair, uint32_t number, wire::Stamp sent, Instant now);
 
   // The newest that the receiver had when its clock read `told`.

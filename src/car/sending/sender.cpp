@@ -152,9 +152,8 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   answer_probes(now);
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   for (Watcher* watcher : audience_.welcomed(now)) {
-    const bool astray = watcher->proved && !path_.hears(watcher->car, named_, now);
-    const bool poor = watcher->held() < context_.for_headers(kSearchBytes);
-    if (watcher->lacks_first_credit() || poor || watcher->blind(now) || astray) notify(*watcher, {}, now);
+    if (audience_.is_short_of_credit(*watcher) || watcher->blind(now) || path_.misses(watcher->car, now))
+      notify(*watcher, {}, now);
   }
 }
 
@@ -208,33 +207,44 @@ void Sender::answer_joins(Instant now) {
 }
 
 void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now) {
-  on_feedback(car, sealed, std::nullopt, arrived, now);
+  on_feedback(car, sealed, true, arrived, now);
 }
 
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  if (delivery.place.stream != stream_ || delivery.place.sender != context_.id()) return;
+  update_path(now);
   path_.on_delivery(delivery, now);
-  if (delivery.stream == stream_ && delivery.kind == wire::Kind::kFeedbackDown)
-    on_feedback(delivery.from, delivery.payload, delivery.site, delivery.arrived, now);
+  if (delivery.message.probe) on_probe(delivery.place.site, *delivery.message.probe, delivery.arrived, now);
 }
 
-void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived,
-                         Instant now) {
-  const bool direct = !via;
+void Sender::on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant now) {
+  const ByteView feedback = std::exchange(probe.feedback, {});
+  const bool notice_wanted = !feedback.empty() && on_feedback(probe.car, feedback, false, arrived, now);
+  if (!probe.answer_wanted) return;
+  // The relay holds a bare probe until the last was paid for, so one that is replaced here still has to be.
+  const size_t replaced = std::erase_if(
+      probes_, [&](const Unanswered& each) { return each.probe.car == probe.car && each.via == via; });
+  probes_.push_back({via, probe, feedback.empty() || replaced > 0, notice_wanted, arrived});
+  answer_probes(now);
+}
+
+bool Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now) {
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(sealed);
-  if (!feedback) return context_.counters.add(Counter::kMalformed);
-  Watcher* watcher = audience_.open(car, sealed, *feedback, arrived, now);
-  if (watcher == nullptr) return;
-  if (feedback->leaving) return audience_.leave(car, now);
+  if (!feedback) context_.counters.add(Counter::kMalformed);
+  Watcher* watcher = feedback ? audience_.open(car, sealed, *feedback, arrived, now) : nullptr;
+  if (watcher == nullptr) return false;
+  if (feedback->leaving) {
+    audience_.leave(car, now);
+    return false;
+  }
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct) {
     watcher->last_direct = arrived;
     context_.channel.note_sightings(
         feedback->sightings, arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent));
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
-  } else {
-    update_path(now);
-    path_.note_heard(car, *via, arrived);
   }
+  if (feedback->counter == watcher->channel.newest()) path_.note_repaired(car, feedback->repaired, arrived);
 
   granter_.on_feedback(*watcher, *feedback, direct);
   const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
@@ -243,35 +253,34 @@ void Sender::on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, 
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
   // a pause of ours many such requests are waiting, and one notice answers them all.
   const bool misled = asks_ahead && arrived >= watcher->last_notice;
-  const wire::Notice answer{.echo = static_cast<uint16_t>(feedback->counter), .answer = true};
-  if (direct && (feedback->notice_wanted || misled)) notify(*watcher, answer, now);
-  if (!via || !feedback->notice_wanted) return;
-  std::erase_if(probes_, [&](const Probe& probe) { return probe.car == car; });
-  probes_.push_back({car, *via, answer.echo, arrived});
-  answer_probes(now);
+  if (direct && (feedback->notice_wanted || misled)) notify(*watcher, {}, now);
+  return feedback->notice_wanted;
 }
 
 // An answer that cannot be paid for waits for the next frames' earnings, which is cheaper than another probe.
 void Sender::answer_probes(Instant now) {
-  std::erase_if(probes_, [&](const Probe& probe) {
-    Watcher* watcher = audience_.find(probe.car);
-    if (watcher == nullptr || now - probe.arrived > kProbeGap) return true;
-    const uint32_t counter = watcher->channel.counter();
-    if (!path_.answer(probe.via,
-                      {probe.car, seal(*watcher, {.echo = probe.echo, .answer = true}, false, now)}, now))
-      return false;
-    granter_.note_cellular_notice(*watcher, counter, now);
+  std::erase_if(probes_, [&](const Unanswered& each) {
+    const std::vector<Watcher*> welcomed = audience_.welcomed(now);
+    const auto found = std::ranges::find(welcomed, each.probe.car, &Watcher::car);
+    if (found == welcomed.end() || now - each.arrived > kProbeGapMax) return true;
+    Watcher& watcher = **found;
+    audience_.note_probe(watcher, each.probe, each.arrived);
+    // Only a receiver that the direct link does not serve needs its notices this way.
+    const Bytes notice = each.notice_wanted || watcher.blind(now) ? seal(watcher, {}, false, now) : Bytes{};
+    if (!path_.answer(each.via, each.probe, each.bare, notice, now)) return false;
+    granter_.note_answer(watcher, each.probe.counter, now);
     return true;
   });
 }
 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
-  if (!notice.ended) audience_.renew_credit(watcher, now);
+  if (!notice.ended) audience_.renew_credit(watcher, !direct || !watcher.blind(now), now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  notice.site = path_.named();
+  notice.site = path_.named_for(watcher.car, now);
+  notice.called = notice.site != kNoSite && path_.misses(watcher.car, now);
   if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
     large_refused_ = granter_.large_refused(now);
     large_judged_at_ = now;
@@ -296,28 +305,20 @@ void Sender::notify(Watcher& watcher, const wire::Notice& notice, Instant now) {
 
 void Sender::notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now) {
   notify(watcher, notice, now);
-  if (watcher.blind(now) && path_.usable() && path_.reaches(watcher.car, now))
-    path_.call(*path_.site(), {watcher.car, seal(watcher, notice, false, now)}, watcher.credential, now);
+  if (watcher.blind(now))
+    path_.tell(watcher.car, notice.ended ? seal(watcher, notice, false, now) : Bytes{}, now);
 }
 
 void Sender::update_path(Instant now) {
   absl::InlinedVector<SenderPath::ReceiverNews, kReceiversMax> receivers;
   for (const Watcher* watcher : audience_.welcomed(now)) {
     const wire::Feedback& said = watcher->state;
-    receivers.push_back({watcher->car, said.site, said.searching, said.unreachable && !said.searching,
-                         watcher->blind(now), said.repairs});
+    const bool blind = watcher->blind(now);
+    receivers.push_back({watcher->car, watcher->writer, &watcher->credential, blind ? kNoSite : said.site,
+                         said.unreachable && !said.searching, blind});
   }
   path_.set_receivers(receivers, now);
-}
-
-void Sender::call(SiteId via, Instant now) {
-  bool called = false;
-  for (Watcher* watcher : audience_.welcomed(now)) {
-    if (!path_.should_call(watcher->car, via, now)) continue;
-    called = true;
-    if (!path_.call(via, {watcher->car, seal(*watcher, {}, false, now)}, watcher->credential, now)) break;
-  }
-  if (!called) path_.greet(via, now);
+  path_.set_income(budget_.income_per_s());
 }
 
 void Sender::end(Instant now) {
@@ -342,10 +343,10 @@ void Sender::drop_invalid(Instant now) {
 void Sender::tick(Instant now) {
   if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
   granter_.decide(now);
-  for (const SiteId via : path_.tick(now)) call(via, now);
+  path_.tick(now);
   if (std::exchange(named_, path_.named()) == path_.named() || named_ == kNoSite) return;
-  for (Watcher& watcher : audience_.watchers()) {
-    if (!path_.hears(watcher.car, named_, now)) notify_on_every_link(watcher, {}, now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    if (path_.misses(watcher->car, now)) notify_on_every_link(*watcher, {}, now);
   }
 }
 

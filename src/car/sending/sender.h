@@ -35,17 +35,19 @@ class Sender {
   Instant ends_at() const;
 
   StreamId stream() const { return stream_; }
-  const Path& path() const { return path_; }
+  const SenderPath& path() const { return path_; }
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   size_t receiver_count() const { return audience_.watchers().size(); }
   bool below_floor() const { return budget_.below_floor(); }
 
  private:
-  struct Probe {
-    CarId car{};
+  // A probe that is yet to be answered.
+  struct Unanswered {
     SiteId via{};
-    uint16_t echo = 0;
+    wire::Probe probe;  // without its feedback
+    bool bare = false;  // it used up what had been paid for passing one on
+    bool notice_wanted = false;
     Instant arrived;
   };
 
@@ -60,13 +62,14 @@ class Sender {
   void transmit(const SourceFrame& piece, Instant now);
   void finish_frame(size_t bytes, Instant now);
   void answer_joins(Instant now);
-  void on_feedback(CarId car, ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now);
+  // Gives whether it asks for a notice.
+  bool on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now);
+  void on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant now);
   Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
   void notify(Watcher& watcher, const wire::Notice& notice, Instant now);  // on the direct link
   void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
-  void call(SiteId via, Instant now);
 
   Context& context_;
   SourceInfo source_;
@@ -75,7 +78,7 @@ class Sender {
   Packetizer packetizer_{context_.entropy};
   Budget budget_;
   SenderPath path_;
-  Audience audience_{context_, stream_, budget_};
+  Audience audience_{context_, stream_, budget_, path_};
   Granter granter_{context_, stream_, source_, budget_, path_, audience_};
 
   uint64_t frame_count_ = 0;
@@ -93,8 +96,8 @@ class Sender {
   // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
   // refers to it, or a first receiver is in time for it.
   std::vector<SourceFrame> held_;
-  std::vector<Probe> probes_;  // not yet answered
-  SiteId named_ = kNoSite;     // the relay that receivers were last told of
+  std::vector<Unanswered> probes_;
+  SiteId named_ = kNoSite;  // the relay that receivers were last told of
   bool stopped_ = false;
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;

@@ -34,31 +34,31 @@ void read_report(const wire::UsageReport& report, MeteredDatagram& record) {
   }
 }
 
-void read_carried(const wire::CellularDatagram& datagram, const wire::Carried& carried,
-                  MeteredDatagram& record) {
-  const bool at_sender = datagram.kind == Kind::kFeedbackDown || datagram.kind == Kind::kNoticeUp;
-  if (at_sender) record.receivers.push_back(carried.peer);
-  if (record.kind == CellularKind::kNotice) {
-    if (const auto notice = wire::parse_notice(carried.sealed); notice && notice->answer)
-      record.exchange = notice->echo;
-  } else if (const auto feedback = wire::parse_feedback(carried.sealed)) {
-    record.exchange = static_cast<uint16_t>(feedback->counter);
-    record.packets = requested_in(*feedback);
-  }
+void read_probe(const wire::Probe& probe, MeteredDatagram& record) {
+  if (record.direction == Direction::kDown) record.receivers.push_back(probe.car);
+  record.exchange = static_cast<uint16_t>(probe.counter);
+  if (const auto feedback = wire::parse_feedback(probe.feedback)) record.packets = requested_in(*feedback);
+}
+
+void read_answer(const wire::Answer& answer, MeteredDatagram& record) {
+  if (record.direction == Direction::kUp) record.receivers.push_back(answer.car);
+  record.exchange = answer.echo;
 }
 
 void read_message(const wire::CellularDatagram& datagram, MeteredDatagram& record) {
-  std::optional<wire::Carried> carried;
+  const auto read_parts = [&](const auto& message) {
+    if (message.probe) read_probe(*message.probe, record);
+    if (message.answer) read_answer(*message.answer, record);
+  };
   if (record.direction == Direction::kDown) {
     const auto message = wire::parse_down_message(datagram);
     if (!message) return;
-    carried = message->carried;
     record.report = message->reply.saved_report;
+    read_parts(*message);
   } else if (const auto message = wire::parse_up_message(datagram)) {
-    carried = message->carried;
     if (message->heartbeat.report) read_report(*message->heartbeat.report, record);
+    read_parts(*message);
   }
-  if (carried) read_carried(datagram, *carried, record);
 }
 
 void read_repair(const wire::CellularDatagram& datagram, MeteredDatagram& record) {
@@ -89,11 +89,11 @@ CellularKind classify(Kind kind) {
     case Kind::kHeartbeat:
     case Kind::kReply:
       return CellularKind::kHeartbeat;
-    case Kind::kFeedbackUp:
-    case Kind::kFeedbackDown:
+    case Kind::kProbeUp:
+    case Kind::kProbeDown:
       return CellularKind::kFeedback;
-    case Kind::kNoticeUp:
-    case Kind::kNoticeDown:
+    case Kind::kAnswerUp:
+    case Kind::kAnswerDown:
       return CellularKind::kNotice;
     case Kind::kUpload:
       return CellularKind::kUpload;

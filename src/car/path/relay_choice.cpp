@@ -1,0 +1,105 @@
+#include "car/path/relay_choice.h"
+
+namespace sidelink::car {
+namespace {
+
+constexpr Duration kClearlySooner = kFrameDeadline / 2;
+
+}  // namespace
+
+const RelayChoice::Contact& RelayChoice::contact(SiteId site) const {
+  static constexpr Contact kUntried;
+  const auto found = contacts_.find(site);
+  return found == contacts_.end() ? kUntried : found->second;
+}
+
+void RelayChoice::note_asked(SiteId site, Instant now) {
+  contacts_[site].asked = std::min(contacts_[site].asked, now);
+}
+
+void RelayChoice::note_reply(const RelayLink::Delivery& delivery, Instant now) {
+  Contact& from = contacts_[delivery.place.site];
+  from.heard = now;
+  if (delivery.asked >= from.asked) from.asked = kNever;
+  if (delivery.message.reply.unfit) shun(delivery.place.site, now + kShunTime);
+  if (!delivery.round_trip || delivery.asked < from.last.sent) return;
+  from.last = {delivery.asked, *delivery.round_trip};
+  from.slow_since =
+      from.last.took < kFrameDeadline ? kNever : std::min(from.slow_since, now - from.last.took);
+}
+
+void RelayChoice::forget_questions() {
+  for (auto& [site, each] : contacts_) {
+    if (std::exchange(each.asked, kNever) != kNever) each.tried = kLongAgo;
+  }
+}
+
+void RelayChoice::shun(SiteId site, Instant until) {
+  contacts_[site].shunned_until = std::max(contact(site).shunned_until, until);
+}
+
+// A relay that is known to be slow is not taken for a dead one.
+Instant RelayChoice::silent_from(SiteId site) const {
+  const Duration known = std::min(5 * contact(site).last.took / 4, kMoveWait);
+  return contact(site).asked + std::max(link_.sessions().round_trip().wait(), known);
+}
+
+bool RelayChoice::slow(SiteId site) const {
+  const Contact& relay = contact(site);
+  return relay.last.sent + relay.last.took - relay.slow_since >= kRepeatGap;
+}
+
+int RelayChoice::rank(SiteId site) const {
+  const auto reached = std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
+  return 2 * static_cast<int>(reached) + (site == link_.home() ? 1 : 0);
+}
+
+std::vector<SiteId> RelayChoice::candidates(Instant now) const {
+  std::vector<SiteId> sites = link_.candidates(stream_);
+  std::ranges::stable_sort(sites, {}, [&](SiteId site) {
+    return std::pair(std::max(contact(site).shunned_until, now), -rank(site));
+  });
+  return sites;
+}
+
+bool RelayChoice::must_leave(SiteId in_use, Instant now) const {
+  return now < contact(in_use).shunned_until || !link_.in_reach(link_.home(), in_use);
+}
+
+bool RelayChoice::is_best(SiteId in_use, Instant now) const {
+  return !must_leave(in_use, now) && rank(in_use) == 2 * std::ssize(homes_) + 1;
+}
+
+// Of two relays that have failed, the one that failed earlier is likelier to have mended.
+bool RelayChoice::prefers(SiteId site, SiteId in_use, Instant now) const {
+  if (!link_.in_reach(link_.home(), in_use)) return true;
+  const Instant shunned_until = contact(site).shunned_until;
+  if (now < shunned_until) return shunned_until + kProbeGap < contact(in_use).shunned_until;
+  return must_leave(in_use, now) || rank(site) > rank(in_use);
+}
+
+SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) const {
+  const Contact& ours = contact(in_use);
+  for (const SiteId site : candidates(now)) {
+    const Contact& rival = contact(site);
+    if (site == in_use || rival.asked != kNever || now - (rival.last.sent + rival.last.took) > kRepeatGap ||
+        rival.last.sent < rival.tried)
+      continue;
+    if (in_use == kNoSite) return site;
+    const Duration to_beat = rival.last.took + kClearlySooner;
+    const bool quick = rival.last.took < kFrameDeadline ||
+                       (must_leave(in_use, now) && rival.last.took < ours.last.took + kClearlySooner);
+    if (quick && prefers(site, in_use, now)) return site;
+    // Only round trips that began together can be compared.
+    if (ours.asked <= rival.last.sent + kTryGap) {
+      const Instant due = std::max(rival.last.sent, ours.asked) + to_beat;
+      if (now >= due) return site;
+      verdict_due = std::min(verdict_due, due);
+    } else if (slow(in_use) && ours.last.sent >= rival.last.sent && ours.last.took > to_beat) {
+      return site;
+    }
+  }
+  return kNoSite;
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,66 @@
+// Lets cars in: a sender by its attach, and a receiver by its sender's invitation and a try of its own.
+//
+// A car that the relay has not met takes public-key work, so such cars queue, and tick() lets in one at a
+// time between batches of repairs. Receivers go first, since their senders' work is wasted without them.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "relay/forwarder.h"
+#include "relay/known_cars.h"
+#include "relay/waiting_room.h"
+
+namespace sidelink::relay {
+
+class Admission {
+ public:
+  Admission(Context& context, Accounts& accounts, Sessions& sessions, Forwarder& forwarder)
+      : context_(context), accounts_(accounts), sessions_(sessions), forwarder_(forwarder) {}
+
+  void on_attach(const Uplink& uplink);
+
+  // False if the relay does not know the car, and the invitation has no credential.
+  bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
+
+  // For a probe that no session could open. If it is a try for a seat, the seat gets new keys and is given
+  // back. Any other try waits for an invitation.
+  Session* on_unopened_probe(const Uplink& uplink);
+
+  void forget_secrets() { known_cars_.forget_secrets(); }  // the relay's keys have changed
+
+  void tick(Instant now);
+  Instant next_wakeup() const;
+
+ private:
+  struct WaitingAttach {
+    Address from;
+    Bytes datagram;
+    Instant arrived;
+  };
+  struct WaitingInvitation {
+    StreamId stream{};
+    CarId sender{};
+    wire::Invitation invitation;
+    Instant arrived;
+  };
+
+  void attach(const WaitingAttach& waiting, Instant now);
+  bool seat(const WaitingInvitation& waiting, Instant now);
+  Session* find_seat(const WaitingInvitation& waiting);
+  bool open_with_new_keys(Session& seat, const Uplink& uplink);
+  void remember(uint64_t name);
+
+  Context& context_;
+  Accounts& accounts_;
+  Sessions& sessions_;
+  Forwarder& forwarder_;
+  KnownCars known_cars_{context_};
+  WaitingRoom waiting_room_{context_.entropy.next()};
+  uint64_t salt_last_ = context_.entropy.next();
+  std::deque<WaitingAttach> attaches_;
+  std::deque<WaitingInvitation> invitations_;
+  absl::flat_hash_set<uint64_t> answered_;  // attaches, so that a copy gets no second answer
+  std::deque<uint64_t> answered_order_;
+};
+
+}  // namespace sidelink::relay

@@ -1,0 +1,37 @@
+#include "relay/waiting_room.h"
+
+#include "base/random.h"
+#include "relay/context.h"
+
+namespace sidelink::relay {
+
+WaitingRoom::Shelf& WaitingRoom::shelf_for(StreamId stream, CarId car) {
+  return shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
+}
+
+void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from,
+                       Instant arrived) {
+  if (datagram.size() > kTryBytesMax) return;
+  Shelf& shelf = shelf_for(parsed.stream, parsed.car);
+  // A copy must not take the place of its original, or it could have the answer sent elsewhere.
+  if (std::ranges::any_of(shelf, [&](const Try& each) { return std::ranges::equal(each.bytes(), datagram); }))
+    return;
+  Try* place = std::ranges::find_if(shelf, [&](const Try& each) {
+    return each.stream == parsed.stream && each.car == parsed.car && each.from == from;
+  });
+  if (place == shelf.end()) place = std::ranges::min_element(shelf, {}, &Try::arrived);
+  *place = {parsed.stream, parsed.car, from, arrived, static_cast<uint8_t>(datagram.size())};
+  std::ranges::copy(datagram, place->buffer.begin());
+}
+
+std::vector<WaitingRoom::Try> WaitingRoom::take(StreamId stream, CarId car, Instant now) {
+  std::vector<Try> tries;
+  for (Try& each : shelf_for(stream, car)) {
+    if (each.stream == stream && each.car == car && now - each.arrived < kProbeLife)
+      tries.push_back(std::exchange(each, {}));
+  }
+  std::ranges::sort(tries, std::greater{}, &Try::arrived);
+  return tries;
+}
+
+}  // namespace sidelink::relay
