@@ -54,7 +54,7 @@ every 5 s, which works, would look the same.
 
 ## Lag, drift and counted timestamps
 
-This is how it stood at f9f2ca3. The next section has today's rules.
+This is how it stood at f9f2ca3. The next section has the rules of 0.2.0, and [capture-clock.md](capture-clock.md) has today's.
 
 An encoder that falls behind and a camera that slows down while adding a fixed step to its timestamps send the very same packets. The first
 must be withheld for ever, and the second forgiven. No rule can be right for both, so ours goes by what is likely, and errs toward withholding.

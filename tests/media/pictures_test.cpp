@@ -51,6 +51,14 @@ TEST(Pictures, AClipWithWidePixelsKeepsItsShape) {
   expect_ramp(scratch.path("b.mp4"), {}, {128, 72}, 1);
 }
 
+TEST(Pictures, AClipInBt709IsConverted) {
+  const Scratch scratch;
+  run_ffmpeg({"-f", "lavfi", "-i",
+              "color=lime:s=128x96,format=rgb24,scale=out_color_matrix=bt709,format=yuv420p", "-colorspace",
+              "bt709", "-frames:v", "3", scratch.path("a.mp4")});
+  EXPECT_NEAR(middle(*open_pictures(scratch.path("a.mp4"), {}).value()->read().value()), 145, 3) << "not 173";
+}
+
 TEST(Pictures, AClipThatCannotBeRewoundLoopsToo) {
   const Scratch scratch;
   write_ramp(scratch.path("a.mp4"), 25);

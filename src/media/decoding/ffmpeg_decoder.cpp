@@ -43,7 +43,7 @@ class FfmpegDecoder final : public SliceDecoder {
   Result<> start(CameraCodec codec, PictureSize most) {
     const char* name = codec == CameraCodec::kH264 ? "h264" : "mpeg4";
     const std::string line = fmt::format(
-        "-xerror -err_detect explode+bitstream+buffer -copyts -filter_threads 1 -threads 1 -flags "
+        "-xerror -copyts -filter_threads 1 -threads 1 -flags "
         "-output_corrupt "
         "-probesize 32 -analyzeduration 1 -fpsprobesize 0 -c:v {} -f ivf -i pipe:0 "
         "-c:v wrapped_avframe -fps_mode passthrough -enc_time_base -1 -flush_packets 1 -f mkvtimestamp_v2 "

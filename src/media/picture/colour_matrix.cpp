@@ -28,7 +28,7 @@ struct Correction {
 };
 
 std::array<Correction, Picture::kPlanes> corrections(Shares from) {
-  constexpr Shares kTo{0.299, 0.114};
+  static constexpr Shares kTo{0.299, 0.114};
   constexpr double kLumaPerChroma = 219.0 / 224;
   // The change in Y, Cb and Cr of a colour that has no brightness.
   const auto change = [&](double cb, double cr) {
@@ -55,8 +55,11 @@ uint8_t add(uint8_t sample, int16_t change) {
 
 void convert_to_bt601(Picture& picture, ColourMatrix from) {
   if (from == ColourMatrix::kBt601) return;
-  const auto [to_y, to_cb, to_cr] =
+  const std::array all =
       corrections(from == ColourMatrix::kBt709 ? Shares{0.2126, 0.0722} : Shares{0.2627, 0.0593});
+  const Correction to_y = all[0];
+  const Correction to_cb = all[1];
+  const Correction to_cr = all[2];
   const size_t half = picture.width(1);
   std::vector<int16_t> brightening(2 * half);
   int16_t* const changes = brightening.data();

@@ -33,8 +33,9 @@ class Clip final : public PictureSource {
     std::vector<std::string> words{
         "-filter_threads", "1", "-threads", "1", "-protocol_whitelist", "file", "-stream_loop", "-1", "-i",
         "file:" + name_};
-    std::ranges::move(y4m_output(format_.size, fmt::format("fps={},", format_.fps)),
-                      std::back_inserter(words));
+    std::ranges::move(
+        y4m_output(format_.size, fmt::format("fps={},scale=out_color_matrix=bt601,", format_.fps)),
+        std::back_inserter(words));
     Result<std::unique_ptr<Ffmpeg>> started = Ffmpeg::start(words, stop_);
     if (!started) return fail(started.error());
     ffmpeg_ = std::move(*started);

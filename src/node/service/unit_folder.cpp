@@ -8,7 +8,7 @@ namespace sidelink::node {
 
 std::filesystem::path writable_path(const TomlTable& table, std::string_view key, const char* variable) {
   const std::filesystem::path given = table.text(key, "");
-  const std::filesystem::path beside = table.path(key, "");
+  std::filesystem::path beside = table.path(key, "");
   const char* folders = std::getenv(variable);
   if (folders == nullptr || given.empty() || given.is_absolute()) return beside;
   std::error_code ignored;

@@ -1,0 +1,58 @@
+# Telling a camera's slip from its lag
+
+## The problem
+
+When frames fall behind their RTP timestamps, either the frames are late or the timestamps lost time. The first must be withheld and the second
+shown. Up to 8df593e, `CaptureClock` guessed from the shape of the fall: a "slow spell" of a counting camera was forgiven. Mock cameras showed it wrong both
+ways. A slip of two frames, or a small step of the camera's clock, stopped video for good. An encoder that fell behind at the pace of a spell was shown stale. The test of slow
+lags over 150 ms had been dropped to make room for the guess. `counted_timestamps` wanted three even gaps, so it failed on a camera that leaves out every third frame.
+
+## The options
+
+| design | a slip | a lag that looks like a spell | verdict |
+| --- | --- | --- | --- |
+| guess from the shape (8df593e) | forgiven only as a spell of 450 ms or more | shown stale | deleted, with `SlowSpell` and five members of the clock |
+| the quickest frame alone | withheld for good | withheld | the fallback, when there are no reports |
+| take capture times from the reports' wall clock | forgiven | withheld | not built: it trusts the camera's date, and a step of that would hide a lag |
+| **the quickest frame, less what reports prove to be slip** | back at the next report | withheld | chosen |
+
+A slip is the time between two reports, less the advance of their RTP time. The time is the camera's own unless that exceeds ours by 20 ms, which
+means that its date was set. Our first version took the lesser of the two clocks. That lost the network's jitter at every report, and long slow spells left a
+false lag behind.
+
+In 0.2.0 we had rejected reports, because ffmpeg's and GStreamer's run with the wall clock even when the timestamps count frames. That is still so. Such a camera is
+withheld after a slip, the warning names `counted_timestamps`, and with that setting reports are not read.
+
+Three smaller rules remain, and each has evidence of its own and no guess:
+
+- A single short step of the timestamps, while the frame itself came on time, is the camera's clock. A lag would have shown in the arrivals.
+- Timestamps that step by 33 ms for 33.3 slip by 1%, which is 50 ms between reports. When two intervals agree on a rate of up to 2.5%, it is applied between reports too.
+- Reports give a frame's whole age, so a lag that was there from the start shows. We allow them 100 ms of error, a cautious figure that was not measured on real cameras.
+
+The drift logic is unchanged, and now stands alone in `ClockDrift`. We looked for a simpler rule and found none that both follows a 29.97 camera for an hour and
+keeps a standing lag from wearing away. The property test found that drift was then counted twice, by it and by the reports.
+
+## VLC
+
+H.264 piped into VLC 3.0.24 and served over RTSP arrives 1.5 s old. We read its packets with a bare client:
+
+| what might give it away | what we found |
+| --- | --- |
+| an opening backlog | none: the first twelve frames were 1,477 to 1,505 ms old, like all the rest |
+| sender reports | the first came after 129 frames. Its RTP time was exactly the last packet's timestamp, and its wall clock was the present |
+| its caching settings at zero | frames were still 244 to 261 ms old |
+
+So nothing in the packets shows the lag, and no setting brings VLC under 50 ms. It names itself in its SDP, and is refused by that name. Its reports also taught us that one
+which repeats the last timestamp would excuse any lag, so those are ignored from every camera.
+
+## What stays withheld
+
+A camera that sends no reports, and misses two frames or steps by 33 ms, sends the very packets of an encoder that is 67 ms behind or 1% too slow. Both are withheld, and the
+warning says that there were no reports to decide by.
+
+## The first frames
+
+Passed through, the first two frames of an opening burst used to be shown, since withholding them would cost every camera its first key frame. They now wait
+2 ms, and are withheld if the next frame begins in that time. The price is that a first key frame which only just made its deadline now misses it: one that took 47 to 48 ms did so in each
+of three runs, and video began a second later. Letting those frames leave in pieces
+during the wait was worse: a receiver joins at the first piece, and never gets it.
