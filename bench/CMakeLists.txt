@@ -11,7 +11,6 @@ endfunction()
 
 add_subdirectory(cameras)
 add_subdirectory(car)
-add_subdirectory(contenders)
 add_subdirectory(far_cars)
 add_subdirectory(ledger)
 add_subdirectory(media)

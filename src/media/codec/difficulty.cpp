@@ -9,13 +9,7 @@
 namespace sidelink::media {
 namespace {
 
-// The step for the brightness coefficients at each of libvpx's quantisers (RFC 6386, section 14.1).
-constexpr std::array<int, kQuantiserMax + 1> kSteps{
-    4,  5,  6,   7,   8,   9,   11,  12,  13,  14,  16,  17,  19,  21,  22,  23,  24,  25,  27,  28, 29, 30,
-    31, 32, 33,  34,  35,  37,  39,  41,  43,  45,  47,  49,  51,  53,  55,  57,  60,  64,  68,  72, 78, 84,
-    90, 96, 102, 108, 114, 122, 131, 140, 149, 158, 167, 177, 189, 201, 213, 225, 239, 254, 269, 284};
-
-constexpr int kRowsApart = 4;
+constexpr int kRowsApart = 8;
 constexpr int kSamples = kBlockSide * kBlockSide / kRowsApart;
 constexpr int kPixelsApart = 2;  // for the differences within a picture
 constexpr double kGradesPerDoubling = 4;
@@ -68,11 +62,6 @@ int difference(const uint8_t* a, const uint8_t* b, ptrdiff_t stride) {
 }
 
 }  // namespace
-
-int quantiser_for_step(double step) {
-  return std::max(0,
-                  static_cast<int>(std::ranges::upper_bound(kSteps, step, std::less()) - kSteps.begin()) - 1);
-}
 
 double TileDifficulty::typical_bytes(int quantiser, bool key) const {
   static const Costs alone = costs_by(kAlone);

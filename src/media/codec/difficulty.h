@@ -7,14 +7,10 @@
 #include <vector>
 
 #include "base/coverage.h"
+#include "media/codec/quantiser.h"
 #include "media/picture/picture.h"
 
 namespace sidelink::media {
-
-inline constexpr int kQuantiserMax = 63;  // libvpx's scale, on which 0 is the sharpest
-
-// The coarsest quantiser whose step for the brightness coefficients is at most that.
-int quantiser_for_step(double step);
 
 // The macroblocks of one tile, counted by difficulty.
 class TileDifficulty {
@@ -22,7 +18,7 @@ class TileDifficulty {
   // What a tile like it takes on average. A clip's own tiles are steadily up to a third away from that.
   double typical_bytes(int quantiser, bool key) const;
 
-  static constexpr size_t kGrades = 57;  // four to each doubling of the differences between pixels
+  static constexpr size_t kGrades = 53;  // four to each doubling of the differences between pixels
 
  private:
   friend class DifficultyMap;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "media/codec/difficulty.h"
+#include "media/codec/quantiser.h"
 
 namespace sidelink::media {
 namespace {

@@ -8,6 +8,9 @@
 namespace sidelink::media {
 namespace {
 
+// The horizon's step over that of the other tiles. Its extra bytes also get the radio going.
+constexpr double kHorizonStepShare = 0.8;
+
 constexpr double kLearningGain = 0.4;
 constexpr double kSurpriseMax = 0.7;  // a repeated picture or a cut says little about the next picture
 
@@ -32,6 +35,11 @@ Narrowing cause_by_bytes(Narrowing asked) {
 
 }  // namespace
 
+int TilePlan::own_quantiser(int quantiser) const {
+  return std::min(place == 0 ? quantiser_for_step(kHorizonStepShare * kSteps[quantiser]) : quantiser,
+                  quantiser_max);
+}
+
 double bytes_of(std::span<const TilePlan> tiles, int quantiser) {
   double sum = 0;
   for (const TilePlan& tile : tiles) sum += tile.bytes(quantiser);
@@ -40,7 +48,7 @@ double bytes_of(std::span<const TilePlan> tiles, int quantiser) {
 
 int quantiser_for(std::span<const TilePlan> tiles, double bytes) {
   int sharp = 0;
-  int coarse = std::ranges::max_element(tiles, {}, &TilePlan::quantiser_max)->quantiser_max;
+  int coarse = kQuantiserMax;
   while (sharp < coarse) {
     const int middle = (sharp + coarse) / 2;
     if ((bytes_of(tiles, middle) + bytes_of(tiles, middle + 1)) / 2 > bytes) {

@@ -20,15 +20,19 @@ struct TilePlan {
   TileDifficulty difficulty;
   std::array<double, 2> scales{1, 1};  // expected bytes over typical ones: when predicted, and as a key frame
 
+  // These take the frame's quantiser. The horizon's own is sharper than that, and none is coarser than its
+  // limit.
+  int own_quantiser(int quantiser) const;
   double bytes(int quantiser) const {
-    return scales[key] * difficulty.typical_bytes(std::min(quantiser, quantiser_max), key);
+    return scales[key] * difficulty.typical_bytes(own_quantiser(quantiser), key);
   }
+
   double sharpest_key_bytes() const { return difficulty.typical_bytes(0, true); }
 };
 
 double bytes_of(std::span<const TilePlan> tiles, int quantiser);
 
-// The one that brings those tiles nearest to that size. A tile takes its own coarsest if that is sharper.
+// The frame's quantiser that brings those tiles nearest to that size.
 int quantiser_for(std::span<const TilePlan> tiles, double bytes);
 
 class FramePlanner {
@@ -59,7 +63,8 @@ class FramePlanner {
   // Why the last plan covers less than the whole picture, if it does.
   Narrowing cause() const { return cause_; }
 
-  // The tile is then expected to have just that size at that quantiser, and later ones to be more like it.
+  // The tile is then expected to have just that size at that quantiser of its own, and later ones to be more
+  // like it.
   void learn(TilePlan& tile, int quantiser, size_t bytes);
 
  private:

@@ -28,7 +28,7 @@ constexpr int kBinSide = 2;  // pixels of the thumbnail
 constexpr int kBinsAcross = kWidth / kBinSide;
 constexpr int kBinsDown = kHeight / kBinSide;
 constexpr float kReach = 60;  // pixels from an edge at which its vote is halved
-constexpr float kFading = 0.8F;
+constexpr float kFading = 0.65F;
 constexpr float kVotesMin = 0.25F;
 // A point that only one side of the road votes for is anywhere on that side's line, so it counts for little.
 constexpr float kOneSideShare = 0.05F;
@@ -40,7 +40,7 @@ constexpr double kFarRowsEnd = 0.1;
 constexpr double kBendMax = 0.25;
 constexpr double kBendDoubt = 1.5;  // in votes for a straight road
 
-constexpr double kSmoothing = 0.4;
+constexpr double kSmoothing = 0.6;
 constexpr Horizon kMoveMin{0.02, 0.01};
 
 double squared(double value) { return value * value; }

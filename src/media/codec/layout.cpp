@@ -28,19 +28,26 @@ struct Reach {
 constexpr std::array<Reach, 7> kReaches{
     {{0, 48}, {48, 48}, {48, 144}, {144, 144}, {144, 288}, {288, 288}, {288, 720}}};
 constexpr int kTileHeight = 144;
+// With a single row of macroblocks libvpx reads memory that it never wrote, and its bytes differ from run to
+// run.
+constexpr int kLengthMin = 2 * kBlockSide;
+// Cars stand on the road, below the point at which it vanishes. So a window's middle is this much lower.
+constexpr double kDropShare = 0.012;
 
 // What a hard picture needs. A narrow window has only the busiest part, and often an old reference.
 constexpr double kBandBytesShare = 0.2;    // of a frame at the full rate
 constexpr double kNarrowBytesShare = 0.3;  // the same for a band's worth of narrower windows
 constexpr double kWholeBytesShare = 0.9;
 // A tile's bytes for its area, against those of the road.
-constexpr double kBandWeight = 2;
+constexpr double kBandWeight = 1.8;
 constexpr double kSkyWeight = 0.8;
 constexpr Horizon kTypicalHorizon{0.5, 0.55};
 
 int whole_blocks(double pixels) { return kBlockSide * static_cast<int>(std::lround(pixels / kBlockSide)); }
 
-int scaled(int length, int side, int model_side) { return whole_blocks(1.0 * length * side / model_side); }
+int scaled(int length, int side, int model_side) {
+  return length == 0 ? 0 : std::max(kLengthMin, whole_blocks(1.0 * length * side / model_side));
+}
 
 // A stretch of rows or columns.
 struct Span {
@@ -51,14 +58,17 @@ struct Span {
 // One that lies against the far edge also takes any part of a macroblock that is left there.
 Span centred(double share, int length, int side) {
   const int aligned_side = side / kBlockSide * kBlockSide;
-  const int kept = std::clamp(length, kBlockSide, aligned_side);
+  const int kept = std::min(length, aligned_side);
   const int first = std::clamp(whole_blocks(share * side - kept / 2.0), 0, aligned_side - kept);
   return {first, first + kept == aligned_side ? side : first + kept};
 }
 
-Span band_rows(PictureSize size, Horizon horizon) {
-  return centred(horizon.y, scaled(kBandHeight, size.height, kModel.height), size.height);
+Span rows_around(Horizon horizon, int model_height, PictureSize size) {
+  const int height = scaled(model_height, size.height, kModel.height);
+  return centred(horizon.y + kDropShare, height, size.height);
 }
+
+Span band_rows(PictureSize size, Horizon horizon) { return rows_around(horizon, kBandHeight, size); }
 
 Window window_of(Span columns, Span rows) {
   return {static_cast<uint16_t>(columns.first), static_cast<uint16_t>(rows.first),
@@ -76,7 +86,7 @@ std::vector<Window> window_ladder(PictureSize size, Horizon horizon) {
   const auto rows_for = [&](int height) { return scaled(height, size.height, kModel.height); };
   for (const PictureSize narrow : kNarrowWindows)
     add(centred(horizon.x, scaled(narrow.width, size.width, kModel.width), size.width),
-        centred(horizon.y, rows_for(narrow.height), size.height));
+        rows_around(horizon, narrow.height, size));
   const Span band = band_rows(size, horizon);
   for (const Reach reach : kReaches) {
     const int end = band.end + rows_for(reach.below);
@@ -90,15 +100,16 @@ std::vector<Window> window_ladder(PictureSize size, Horizon horizon) {
 std::vector<Window> cut_into_tiles(Window window, PictureSize size, Horizon horizon) {
   if (window.width < size.width) return {window};
   const Span columns{0, size.width};
-  const Span band = band_rows(size, horizon);
   const Span rows{window.y, window.y + window.height};
+  Span band = band_rows(size, horizon);
+  if (band.first - rows.first < kLengthMin) band.first = rows.first;
+  if (rows.end - band.end < kLengthMin) band.end = rows.end;
   // A small picture is quick to encode, so it gains nothing from tiles that are lower than the model's.
   const int height = std::max(kTileHeight, scaled(kTileHeight, size.height, kModel.height));
   // What would be left over as a sliver goes with its neighbour.
   const auto next_height = [&](int left) { return left <= height + height / 3 ? left : height; };
 
-  std::vector<Window> tiles{
-      window_of(columns, {std::max(band.first, rows.first), std::min(band.end, rows.end)})};
+  std::vector<Window> tiles{window_of(columns, band)};
   for (int y = band.end; y < rows.end; y += tiles.back().height)
     tiles.push_back(window_of(columns, {y, y + next_height(rows.end - y)}));
   for (int y = band.first; y > rows.first; y -= tiles.back().height)

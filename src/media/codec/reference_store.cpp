@@ -2,20 +2,13 @@
 
 #include <algorithm>
 
+#include "media/codec/reference_planner.h"
+
 namespace sidelink::media {
 
 const Picture* ReferenceStore::find(FrameNumber number) const {
   const auto found = std::ranges::find(frames_, number, &Frame::number);
   return found == frames_.end() ? nullptr : &found->picture;
-}
-
-std::optional<FrameNumber> ReferenceStore::newest_decoded(const ReferenceState& receivers) const {
-  std::optional<FrameNumber> newest;
-  for (const Frame& frame : frames_)
-    if (const FrameNumber age = receivers.newest - frame.number;
-        age < 64 && (receivers.decoded >> age & 1) != 0)
-      newest = frame.number;
-  return newest;
 }
 
 Picture& ReferenceStore::draft(PictureSize size) {
@@ -26,20 +19,12 @@ Picture& ReferenceStore::draft(PictureSize size) {
 const Picture& ReferenceStore::keep(FrameNumber number, std::optional<FrameNumber> reference, Window window) {
   fill_around(draft_, window, reference ? find(*reference) : nullptr);
   Frame made{number, std::exchange(draft_, {})};
-  const FrameNumber age_max = std::min(kFramesKept - 1, reference ? number - *reference : kFramesKept);
-  const auto outdated = [&](const Frame& frame) {
-    return frame.number == number || (frame.number != reference && number - frame.number > age_max);
-  };
+  const auto outdated = [&](const Frame& frame) { return !stays_kept(frame.number, number, reference); };
   // Fresh memory is slow to touch, so an outdated picture becomes the next draft.
   if (const auto spare = std::ranges::find_if(frames_, outdated); spare != frames_.end())
     draft_ = std::move(spare->picture);
   std::erase_if(frames_, outdated);
   return frames_.emplace_back(std::move(made)).picture;
-}
-
-void ReferenceStore::clear() {
-  if (!frames_.empty()) draft_ = std::move(frames_.back().picture);
-  frames_.clear();
 }
 
 void fill_around(Picture& picture, Window window, const Picture* source) {

@@ -1,5 +1,7 @@
-// The pictures that later frames may be predicted from. The encoder and each decoder keep one by the same
-// rule, so a decoder holds every frame that it has decoded and that the encoder could still choose.
+// The pictures that later frames may be predicted from. The encoder and each decoder keep them by the rule in
+// reference_planner.h, so a decoder holds every frame that it has decoded and that the encoder could still
+// choose.
+//
 //
 // The pictures are ours, and not libvpx's. That is why a tile can be any rectangle in any frame, and why a
 // frame that is never finished spoils nothing.
@@ -15,24 +17,14 @@ namespace sidelink::media {
 
 class ReferenceStore {
  public:
-  // A frame is kept until this many have followed it, and after that for as long as it is the reference. It
-  // must be acknowledged within that time to be of use.
-  static constexpr FrameNumber kFramesKept = 8;
-
   const Picture* find(FrameNumber number) const;
-
-  // The newest frame here that every live receiver has decoded.
-  std::optional<FrameNumber> newest_decoded(const ReferenceState& receivers) const;
 
   // The picture to which the next frame's tiles are written. Its pixels are arbitrary at first.
   Picture& draft(PictureSize size);
 
   // Keeps the draft as that frame. Outside the window it gets the pixels of its reference, or else black, so
-  // that a wider frame has something to be predicted from. Those pixels are never shown. Frames older than
-  // the reference are dropped, because a sender never goes back to one.
+  // that a wider frame has something to be predicted from. Those pixels are never shown.
   const Picture& keep(FrameNumber number, std::optional<FrameNumber> reference, Window window);
-
-  void clear();
 
  private:
   struct Frame {

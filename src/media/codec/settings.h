@@ -5,11 +5,17 @@
 
 namespace sidelink::media {
 
+// As many as are wanted, but no more than half of the cores on which this process may run.
+int suitable_threads(int wanted);
+
 struct EncoderSettings {
   PictureFormat format;
   double bitrate_mbps = 4.0;
   double floor_share = 0.25;  // of the nominal rate
-  int speed = 16;             // libvpx's, from 4 (slow and sharp) to 16
+  int speed = 14;             // libvpx's, from 4 (slow and sharp) to 16
+  // With two, every other tile is encoded on another thread, so the radio never waits. The bytes are the
+  // same.
+  int threads = suitable_threads(2);
 };
 
 }  // namespace sidelink::media

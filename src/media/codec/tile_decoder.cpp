@@ -4,6 +4,7 @@
 
 #include "media/codec/layout.h"
 #include "media/codec/reference_store.h"
+#include "media/codec/seams.h"
 #include "media/codec/size_cache.h"
 #include "media/codec/tile_format.h"
 #include "media/codec/vp8_codec.h"
@@ -31,7 +32,7 @@ struct TileDecoder::State {
   };
 
   ReferenceStore references;
-  SizeCache<TileDecompressor> decompressors;
+  SizeCache<Vp8Decompressor> decompressors;
   Picture shown;
   FrameNumber number = 0;  // of the frame in the draft
   std::optional<FrameNumber> reference;
@@ -43,6 +44,15 @@ struct TileDecoder::State {
     reference = new_reference;
   }
 
+  Result<> decompress(const TilePiece& piece, const Picture* basis) {
+    Vp8Decompressor& decompressor = decompressors.get(size_of(piece.tile));
+    if (!key_frame_size(piece.vp8)) {
+      if (basis == nullptr) return fail("frame {} has no reference, but a tile of it needs one", number);
+      if (Result<> set = decompressor.predict_from(*basis, piece.tile); !set) return set;
+    }
+    return decompressor.decompress(piece.vp8, references.draft(piece.picture), piece.tile);
+  }
+
   Result<> decode(const std::vector<TilePiece>& pieces) {
     const PictureSize size = pieces.front().picture;
     const Picture* basis = reference ? references.find(*reference) : nullptr;
@@ -50,9 +60,7 @@ struct TileDecoder::State {
       return fail("frame {} needs frame {}, which was not decoded", number, *reference);
     for (const TilePiece& piece : pieces) {
       if (std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); })) continue;
-      TileDecompressor& decompressor = decompressors.get(size_of(piece.tile));
-      if (Result<> done = decompressor.decompress(piece.vp8, basis, references.draft(size), piece.tile);
-          !done) {
+      if (Result<> done = decompress(piece, basis); !done) {
         decoded.clear();
         return done;
       }
@@ -92,6 +100,8 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
   if (state.shown.size() != kept.size()) state.shown = Picture(kept.size());
   copy_image(image_of(kept, window), state.shown, window);
   fill_around(state.shown, window, nullptr);
+  for (const TilePiece& piece : *pieces)
+    if (piece.tile.y > window.y) smooth_top_edge(state.shown, piece.tile);
   return DecodedFrame{&state.shown, window};
 }
 

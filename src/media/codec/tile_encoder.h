@@ -31,7 +31,7 @@ struct EncodedFrame {
   size_t bytes = 0;
 };
 
-// Gets a frame's pieces in order. All but the last have `more` set.
+// Gets a frame's pieces in order, on the caller's thread. All but the last have `more` set.
 using PieceSink = std::function<void(SourceFrame)>;
 
 class TileEncoder {

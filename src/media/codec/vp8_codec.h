@@ -1,9 +1,11 @@
-// libvpx's VP8 encoder and decoder, each for pictures of one size, with their own memory of earlier frames
-// switched off or replaced by ours.
+// libvpx's VP8 encoder and decoder, each for pictures of one size, and each able to predict a frame from any
+// window of any picture.
 #pragma once
 
 #include <vpx/vpx_decoder.h>
 #include <vpx/vpx_encoder.h>
+
+#include <optional>
 
 #include "base/coverage.h"
 #include "media/picture/picture.h"
@@ -11,18 +13,18 @@
 namespace sidelink::media {
 
 struct Vp8Tuning {
-  int quantiser = 0;  // libvpx's scale, from 0 (the sharpest) to 63
+  int quantiser = 0;  // see quantiser.h
   int speed = 16;     // libvpx's, from 4 (slow and sharp) to 16
   bool key = false;
 };
 
-class TileCompressor {
+class Vp8Compressor {
  public:
-  // Profiles above 0 are VP8's simpler ones, which are quicker and less sharp.
-  explicit TileCompressor(PictureSize size, unsigned profile = 0);
-  ~TileCompressor();
-  TileCompressor(const TileCompressor&) = delete;
-  TileCompressor& operator=(const TileCompressor&) = delete;
+  // libvpx's threads spin while they wait for each other, so they must have cores to themselves.
+  explicit Vp8Compressor(PictureSize size, int threads = 1);
+  ~Vp8Compressor();
+  Vp8Compressor(const Vp8Compressor&) = delete;
+  Vp8Compressor& operator=(const Vp8Compressor&) = delete;
 
   PictureSize size() const { return size_; }
 
@@ -46,17 +48,23 @@ class TileCompressor {
   Picture padded_;
 };
 
-class TileDecompressor {
+// Nothing if it is not a key frame.
+std::optional<PictureSize> key_frame_size(ByteView vp8);
+
+class Vp8Decompressor {
  public:
-  explicit TileDecompressor(PictureSize size);
-  ~TileDecompressor();
-  TileDecompressor(const TileDecompressor&) = delete;
-  TileDecompressor& operator=(const TileDecompressor&) = delete;
+  explicit Vp8Decompressor(PictureSize size);
+  ~Vp8Decompressor();
+  Vp8Decompressor(const Vp8Decompressor&) = delete;
+  Vp8Decompressor& operator=(const Vp8Decompressor&) = delete;
 
   PictureSize size() const { return size_; }
 
-  // Decodes one tile into that window of the picture. A key frame needs no reference.
-  Result<> decompress(ByteView vp8, const Picture* reference, Picture& picture, Window window);
+  // Has the next frame predicted from that window, and not from the frame before it.
+  Result<> predict_from(const Picture& reference, Window window);
+
+  // Writes the frame's pixels to that window of the picture.
+  Result<> decompress(ByteView vp8, Picture& picture, Window window);
 
  private:
   Result<const vpx_image_t*> decode(ByteView vp8);

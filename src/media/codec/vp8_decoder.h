@@ -1,4 +1,4 @@
-// Decodes one sender's VP8 frames, which come in order but with gaps.
+// Decodes ordinary VP8 frames from a car's own encoder, which come in order but with gaps.
 #pragma once
 
 #include <memory>

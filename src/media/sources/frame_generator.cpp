@@ -54,7 +54,11 @@ SourceInfo FrameGenerator::info() const {
 
 std::optional<FrameNumber> FrameGenerator::choose_reference(Instant capture,
                                                             const ReferenceState& receivers) {
-  if (settings_.built_in) return planner_.plan(number_, receivers).reference;
+  if (settings_.built_in) {
+    const std::optional<FrameNumber> reference = planner_.choose(capture, receivers);
+    planner_.sent(number_, reference, capture);
+    return reference;
+  }
   if (capture - capture_last_ > kCaptureGapMax) place_in_group_ = 0;
   capture_last_ = capture;
   const bool requested =

@@ -3,6 +3,7 @@
 // and sizes aside.
 #pragma once
 
+#include "base/result.h"
 #include "media/codec/reference_planner.h"
 #include "media/sources/frame_source.h"
 
@@ -22,12 +23,12 @@ struct GeneratorSettings {
   bool built_in = false;
 };
 
-class FrameGenerator final : public FrameSource {
+class FrameGenerator {
  public:
   FrameGenerator(const GeneratorSettings& settings, uint64_t seed, CarId car, FrameNumber first = 0);
 
-  SourceInfo info() const override;
-  Result<SourceFrame> next(Instant capture, const ReferenceState& receivers) override;  // never fails
+  SourceInfo info() const;
+  Result<SourceFrame> next(Instant capture, const ReferenceState& receivers);  // never fails
 
  private:
   double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }

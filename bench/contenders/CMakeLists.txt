@@ -1,1 +1,0 @@
-sidelink_benchmark(codec_contenders sidelink_media)

@@ -1,0 +1,159 @@
+#include "media/codec/frame_encoding.h"
+
+#include <algorithm>
+
+#include "media/codec/tile_format.h"
+
+namespace sidelink::media {
+namespace {
+
+// Looking harder for motion nearly doubles the window that one packet holds. A narrow frame has time for
+// that.
+constexpr int kNarrowHorizonSpeedMax = 8;
+
+// A tile is at most this much sharper or coarser than the frame was planned to be, so that no seam shows.
+constexpr int kQuantiserStrayMax = 4;
+
+// Toward the floor, the tiles still to come are counted on for this share of their expected bytes, and for no
+// more than this share of their sharpest key frames.
+constexpr double kExpectedShareTrusted = 0.6;
+constexpr double kKeyShareTrusted = 0.4;
+
+}  // namespace
+
+FrameEncoding::FrameEncoding(const EncoderSettings& settings, Compressors& compressors, FramePlanner& planner,
+                             const Pictures& pictures, const FramePlanner::Scene& scene,
+                             const FramePlanner::Limits& limits)
+    : settings_(settings),
+      compressors_(compressors),
+      planner_(planner),
+      pictures_(pictures),
+      scene_(scene),
+      limits_(limits) {}
+
+Result<bool> FrameEncoding::can_reach(double bytes) {
+  for (TilePlan& tile : planner_.tiles_of(whole_of(scene_.size), scene_, limits_.budget)) {
+    tile.key = true;
+    const Result<Try> sharpest = compress(tile, 0);
+    if (!sharpest) return fail(sharpest.error());
+    planner_.learn(tile, 0, sharpest->piece.size());
+    bytes -= static_cast<double>(sharpest->piece.size());
+    if (bytes <= 0) return true;
+  }
+  return false;
+}
+
+Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceSink& sink) {
+  adopt(planner_.plan(scene_, limits_));
+  Coverage coverage;
+  std::future<Result<Try>> aside;
+  for (size_t place = 0; place < tiles_.size();) {
+    const auto first_try = [&] {
+      if (place % 2 != 0) return aside.get();
+      const int quantiser = first_quantiser(place, spent_);
+      if (place + 1 < tiles_.size()) aside = begin_aside(place + 1, spent_ + tiles_[place].bytes(planned_));
+      return compress(tiles_[place], quantiser);
+    };
+    Result<Bytes> piece = first_try().and_then([&](Try attempt) { return fit(place, std::move(attempt)); });
+    if (!piece) return fail(piece.error());
+    if (place == 0 && static_cast<double>(piece->size()) > limits_.budget.limit) {
+      if (std::vector<TilePlan> narrower = planner_.plan_narrower(scene_, limits_); !narrower.empty()) {
+        if (aside.valid()) aside.get();
+        adopt(std::move(narrower));
+        continue;
+      }
+    }
+    const Window tile = tiles_[place].tile;
+    coverage = coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, planner_.cause());
+    spent_ += static_cast<double>(piece->size());
+    const std::span<const TilePlan> rest = std::span(tiles_).subspan(++place);
+    SourceFrame frame = header;
+    frame.bytes = std::move(*piece);
+    frame.more = !rest.empty();
+    frame.bytes_expected = frame.more ? static_cast<size_t>(spent_ + bytes_of(rest, planned_)) : 0;
+    frame.coverage = coverage;
+    sink(std::move(frame));
+  }
+  planner_.sent(coverage.window);
+  return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};
+}
+
+void FrameEncoding::adopt(std::vector<TilePlan> tiles) {
+  tiles_ = std::move(tiles);
+  planned_ = quantiser_for(tiles_, limits_.budget.aim);
+  int area = 0;
+  for (const TilePlan& tile : tiles_) area += area_of(tile.tile);
+  narrow_ = area < area_of(whole_of(scene_.size));
+}
+
+// What that tile must have for the frame to be sure of its floor.
+double FrameEncoding::bytes_needed(size_t place, double spent) const {
+  double needed = limits_.budget.floor - spent;
+  for (const TilePlan& later : std::span(tiles_).subspan(place + 1))
+    needed -= std::min(kExpectedShareTrusted * later.bytes(planned_),
+                       kKeyShareTrusted * later.sharpest_key_bytes());
+  return needed;
+}
+
+// It also makes the tile a key frame if nothing else could keep the floor.
+int FrameEncoding::first_quantiser(size_t place, double spent) {
+  TilePlan& tile = tiles_[place];
+  const bool keyed = !tile.key && tile.bytes(0) < bytes_needed(place, spent);
+  tile.key = tile.key || keyed;
+  const int aimed = quantiser_for(std::span(tiles_).subspan(place), limits_.budget.aim - spent);
+  return tile.own_quantiser(
+      keyed ? aimed : std::clamp(aimed, planned_ - kQuantiserStrayMax, planned_ + kQuantiserStrayMax));
+}
+
+// A later try replaces an earlier one's pixels in the draft.
+Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) const {
+  Vp8Compressor& compressor = compressors_[tile.place % 2].get(size_of(tile.tile));
+  const int speed =
+      narrow_ && tile.place == 0 ? std::min(settings_.speed, kNarrowHorizonSpeedMax) : settings_.speed;
+  if (!tile.key)
+    if (Result<> set = compressor.predict_from(*pictures_.reference, tile.tile); !set)
+      return fail(set.error());
+  const Result<ByteView> vp8 = compressor.compress(pictures_.source, tile.tile, {quantiser, speed, tile.key});
+  if (!vp8) return fail(vp8.error());
+  compressor.reconstruct(pictures_.draft, tile.tile);
+  return Try{quantiser, write_piece({scene_.size, tile.tile, *vp8})};
+}
+
+// With one thread, or if the system refuses another, the work is done when its result is asked for.
+std::future<Result<FrameEncoding::Try>> FrameEncoding::begin_aside(size_t place, double spent) {
+  const int quantiser = first_quantiser(place, spent);
+  return std::async(
+      settings_.threads > 1 ? std::launch::async | std::launch::deferred : std::launch::deferred,
+      [this, place, quantiser] { return compress(tiles_[place], quantiser); });
+}
+
+// Tries again until the frame can end between its floor and its limit, or this tile can do no more about
+// that.
+Result<Bytes> FrameEncoding::fit(size_t place, Try attempt) {
+  const FrameBudget& budget = limits_.budget;
+  TilePlan& tile = tiles_[place];
+  const std::span<const TilePlan> left = std::span(tiles_).subspan(place);
+  const auto aimed = [&] { return tile.own_quantiser(quantiser_for(left, budget.aim - spent_)); };
+  const double most = budget.limit - spent_ - bytes_of(left.subspan(1), kQuantiserMax);
+  const double least = bytes_needed(place, spent_);
+  for (bool fell_short = false;;) {
+    int quantiser = attempt.quantiser;
+    const auto bytes = static_cast<double>(attempt.piece.size());
+    planner_.learn(tile, quantiser, attempt.piece.size());
+    if (bytes < least && (quantiser > 0 || !tile.key)) {
+      fell_short = true;
+      const bool sharper_will_do = quantiser > 0 && (tile.key || tile.bytes(0) >= least);
+      tile.key = tile.key || !sharper_will_do;
+      quantiser = sharper_will_do ? std::min(aimed(), quantiser * 3 / 4) : aimed();
+    } else if (bytes > most && quantiser < tile.quantiser_max && !fell_short) {
+      quantiser = std::max(aimed(), quantiser + 1);
+    } else {
+      return std::move(attempt.piece);
+    }
+    Result<Try> again = compress(tile, quantiser);
+    if (!again) return fail(again.error());
+    attempt = std::move(*again);
+  }
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,278 @@
+// The built-in encoder keeps its rate, its floor and its sharpness, and narrows when it must.
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "media/codec/encoding_pace.h"
+#include "media/codec/plain_vp8_encoder.h"
+#include "media/codec/vp8_decoder.h"
+#include "media/far_cars.h"
+#include "media/tiled_stream.h"
+
+namespace sidelink::media {
+namespace {
+
+const EncoderSettings kSmall{.format = {.size = {320, 180}}, .bitrate_mbps = 0.4};
+constexpr double kSmallUsualBytes = 0.4e6 / 8 / 30;
+
+std::unique_ptr<PictureSource> road(const EncoderSettings& settings) {
+  return open_pictures("road", settings.format).value();
+}
+
+// Divides the brightness, and adds noise of up to so many grey levels either way.
+Picture spoilt(Picture picture, int divisor, int noise, SeededEntropy& entropy) {
+  Bytes draws(picture.width());
+  for (int y = 0; y < picture.height(); ++y) {
+    entropy.fill(draws);
+    uint8_t* row = picture.row(0, y);
+    for (int x = 0; x < picture.width(); ++x)
+      row[x] = std::clamp(16 + (row[x] - 16) / divisor + draws[x] * (2 * noise + 1) / 256 - noise, 0, 255);
+  }
+  return picture;
+}
+
+SentFrame send(TiledStream& stream, const Picture& picture, size_t small_bytes = 0) {
+  SentFrame frame = stream.encode(picture, small_bytes);
+  if (!frame.encoded.empty) stream.acknowledge(frame);
+  return frame;
+}
+
+TEST(TileEncoder, TheSameInputGivesTheSameBytesOnOneThreadOrTwo) {
+  EncoderSettings one = kSmall, two = kSmall;
+  one.threads = 1;
+  two.threads = 2;
+  const auto pictures = road(kSmall);
+  TiledStream a(one), b(two);
+  for (size_t n = 0; n < 40; ++n) {
+    const Picture& picture = *pictures->read().value();
+    ASSERT_EQ(send(a, picture, n / 10 % 2 * 300).bytes, send(b, picture, n / 10 % 2 * 300).bytes);
+  }
+}
+
+TEST(TileEncoder, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
+  for (const Duration interval : {20ms, 33ms, 40ms}) {
+    for (const bool acknowledged : {false, true}) {
+      const auto pictures = road(kSmall);
+      TiledStream stream(kSmall);
+      stream.interval = interval;
+      size_t bytes = 0;
+      for (int n = 0; n < 120; ++n) {
+        const SentFrame frame = stream.encode(*pictures->read().value());
+        if (acknowledged) stream.acknowledge(frame);
+        if (n >= 40) bytes += frame.bytes.size();
+      }
+      EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / to_seconds(80 * interval), 0.4, 0.03);
+    }
+  }
+}
+
+TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  const Picture* picture = nullptr;
+  size_t bytes = 0;
+  for (int n = 0; n < 180; ++n) {
+    if (n % 6 != 5) picture = pictures->read().value();
+    bytes += send(stream, *picture).bytes.size();
+  }
+  EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / 6, 0.4, 0.012);
+}
+
+TEST(TileEncoder, NarrowsToOnePacketAtOnceAndWidensWithNoKeyFrameAndNoHugeOne) {
+  const auto pictures = road({});
+  TiledStream stream({});
+  for (int n = 0; n < 45; ++n) {
+    SCOPED_TRACE(testing::Message() << "frame " << n);
+    const bool small = n >= 5 && n < 35;
+    const Picture& picture = *pictures->read().value();
+    const SentFrame frame = stream.encode(picture, small ? kSmallestFrameBytes : 0);
+    if (!small || n % 12 == 0) stream.acknowledge(frame);
+    const DecodedFrame shown = stream.decode(frame);
+    EXPECT_EQ(frame.reference.has_value(), n > 0);
+    EXPECT_GT(psnr_db(picture, *shown.picture, shown.window), 30);
+    EXPECT_LE(frame.bytes.size(), small ? kSmallestFrameBytes : 28'000);
+    EXPECT_GT(frame.bytes.size(), small ? kSmallestFrameBytes / 3 : 8'000);
+    if (small) {
+      EXPECT_EQ(frame.encoded.coverage.cause, Narrowing::kLoss);
+      EXPECT_EQ(joined(shown.window, {600, 366, 80, 44}), shown.window) << "the far road";
+    } else if (n > 35) {
+      EXPECT_TRUE(frame.encoded.coverage.whole());
+      EXPECT_EQ(frame.encoded.coverage.cause, Narrowing::kNone);
+    }
+  }
+}
+
+TEST(TileEncoder, TheWindowGrowsWithTheBytesAndSidewaysFirst) {
+  const auto pictures = road({});
+  TiledStream stream({});
+  Window last;
+  for (const size_t bytes : {400, 1'000, 3'300, 14'000}) {
+    Window window;
+    for (int n = 0; n < 4; ++n)
+      window = send(stream, *pictures->read().value(), bytes).encoded.coverage.window;
+    EXPECT_GT(area_of(window), area_of(last)) << bytes;
+    EXPECT_TRUE(window.width == 1280 || window.height <= 96) << bytes;
+    last = window;
+  }
+  EXPECT_EQ(last, whole_of({}));
+}
+
+TEST(TileEncoder, APictureThatIsTooHardIsNarrowedOrLargerButNeverCoarser) {
+  SeededEntropy entropy(1);
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  size_t bytes = 0;
+  for (int n = 0; n < 60; ++n) {
+    const Picture picture = spoilt(*pictures->read().value(), 1, 60, entropy);
+    const SentFrame frame = send(stream, picture, n < 50 ? 0 : 60);
+    const DecodedFrame shown = stream.decode(frame);
+    EXPECT_GT(psnr_db(picture, *shown.picture, shown.window), 24) << n;
+    EXPECT_EQ(frame.encoded.coverage.cause, n < 50 ? Narrowing::kHardPicture : Narrowing::kLoss);
+    if (n < 50) bytes += frame.bytes.size();
+    if (n >= 50) {
+      EXPECT_GT(frame.bytes.size(), 60U);
+    }
+  }
+  EXPECT_NEAR(static_cast<double>(bytes) / 50, kSmallUsualBytes, 0.1 * kSmallUsualBytes);
+}
+
+TEST(TileEncoder, ASlowComputerNarrowsUntilItIsInTimeAndWidensWhenItIsQuickAgain) {
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  EncodingPace pace;
+  for (int n = 0; n < 80; ++n) {
+    const double whole_ms = n == 5 || (n >= 10 && n < 40) ? 70 : 6;
+    stream.area_max = pace.area_max(20ms);
+    const SentFrame frame = send(stream, *pictures->read().value());
+    const Coverage coverage = frame.encoded.coverage;
+    const Duration taken = from_ms(whole_ms * (0.05 + 0.95 * coverage.share()));
+    pace.learn(coverage.share(), taken);
+    EXPECT_GE(frame.bytes.size(), kSmallUsualBytes / 4);
+    if (n >= 13 && n < 40) {
+      EXPECT_EQ(coverage.cause, Narrowing::kSlowComputer) << n;
+      EXPECT_LE(taken, 20ms) << n;
+    } else if ((n > 2 && n < 10) || n > 75) {
+      EXPECT_TRUE(coverage.whole()) << n;
+    }
+  }
+}
+
+TEST(TileEncoder, AStillOrFadingPictureKeepsTheFloorUntilItIsEmpty) {
+  SeededEntropy entropy(1);
+  for (const double floor_share : {0.25, 0.5}) {
+    const EncoderSettings settings{
+        .format = {.size = {640, 360}}, .bitrate_mbps = 1.5, .floor_share = floor_share};
+    const Picture still = *road(settings)->read().value();
+    TiledStream stream(settings);
+    const double floor = stream.encoder().info().floor_bytes_per_s / 30;
+    ASSERT_DOUBLE_EQ(floor, floor_share * 1.5e6 / 8 / 30);
+    for (int n = 0; n < 50; ++n) {
+      const Picture picture = n < 45 ? spoilt(still, n < 20 ? 1 : n - 18, 0, entropy) : Picture(still.size());
+      const SentFrame frame = send(stream, picture, n % 16 == 15 ? kSmallestFrameBytes : 0);
+      if (n < 25 || n >= 45) {
+        EXPECT_EQ(frame.encoded.empty, n >= 45) << n;
+      }
+      if (frame.encoded.empty) {
+        EXPECT_TRUE(frame.pieces.empty());
+      } else if (n % 16 != 15) {
+        EXPECT_GE(frame.bytes.size(), floor) << n;
+      }
+    }
+    EXPECT_LE(send(stream, still).bytes.size(), 2 * 1.5e6 / 8 / 30) << "the light comes back";
+  }
+}
+
+TEST(TileEncoder, ABlackPictureIsEmptyInABurstToo) {
+  EXPECT_TRUE(TiledStream({}).encode(Picture(PictureSize{}), kSmallestFrameBytes).encoded.empty);
+}
+
+TEST(TileEncoder, ADarkNightWithALittleNoiseIsNotEmpty) {
+  SeededEntropy entropy(1);
+  const Picture night = spoilt(*road({})->read().value(), 30, 2, entropy);
+  EXPECT_FALSE(TiledStream({}).encode(night).encoded.empty);
+}
+
+TEST(TileEncoder, FollowsAChangeOfSizeAndRefusesNonsense) {
+  SeededEntropy entropy(1);
+  TiledStream stream(kSmall);
+  for (const PictureSize size : {PictureSize{320, 180}, {50, 34}, {16, 16}, {18, 600}, {1920, 1080}}) {
+    const SentFrame frame = send(stream, spoilt(Picture(size), 1, 10, entropy));
+    EXPECT_FALSE(frame.reference);
+    EXPECT_EQ(stream.decode(frame).picture->size(), size);
+  }
+  const auto encoder = TileEncoder::create(kSmall).value();
+  EXPECT_FALSE(encoder->encode(Picture({2, 2}), {}, {}));
+  EXPECT_FALSE(encoder->encode(Picture({32, 32}), {.horizon = Horizon{0.5, 57}}, {}));
+  EXPECT_FALSE(TileEncoder::create({.bitrate_mbps = 0}));
+}
+
+// The whole of this is bench/far_cars, which takes real clips.
+TEST(Driver, SeesFarCarsByDayByNightAndInRainAndThroughAPlayerToo) {
+  struct Weather {
+    int divisor;
+    int noise;
+  };
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({});
+  FarCars cars(40, 1);
+  PlainVp8Encoder plain;
+  Vp8Decoder player;
+  Sightings direct, played;
+  for (const Weather weather : {Weather{1, 0}, {4, 5}, {1, 14}}) {
+    for (int n = 0; n < 36; ++n) {
+      Picture picture = spoilt(*pictures->read().value(), weather.divisor, weather.noise, entropy);
+      cars.paint(picture, stream.encoder().horizon());
+      const SentFrame frame = stream.encode(picture, n < 4 ? 0 : kSmallestFrameBytes);
+      if (n < 4 || entropy.next() % 40 > static_cast<uint64_t>(n))
+        stream.acknowledge(frame);  // 10 to 90% are lost
+      const DecodedFrame shown = stream.decode(frame);
+      cars.look(picture, *shown.picture, shown.window, direct);
+      cars.look(picture, *player.decode(plain.encode(*shown.picture, false)->bytes).value(), shown.window,
+                played);
+    }
+  }
+  for (const Sightings& sightings : {direct, played}) {
+    EXPECT_GT(sightings.seen, 300);
+    EXPECT_GE(sightings.kept_share(), 0.995);
+    EXPECT_GT(sightings.gone, 30);
+    EXPECT_EQ(sightings.lingering, 0);
+  }
+}
+
+TEST(Driver, WouldNoticeABlurredOrAFrozenPicture) {
+  const Picture clean = *road({})->read().value();
+  FarCars cars(40, 1);
+  Sightings blurred, frozen;
+  Picture last = clean;
+  for (int n = 0; n < 40; ++n) {
+    Picture picture = clean;
+    cars.paint(picture, {});
+    Picture reduced({80, 44}), enlarged(picture.size());
+    scale(picture, reduced);
+    scale(reduced, enlarged);
+    cars.look(picture, enlarged, whole_of({}), blurred);
+    cars.look(picture, last, whole_of({}), frozen);
+    last = picture;
+  }
+  EXPECT_LT(blurred.kept_share(), 0.5);
+  EXPECT_GT(frozen.lingering, 3);
+}
+
+TEST(PlainVp8, IsOneChainThatFollowsTheSizeAndGivesKeyFramesOnRequest) {
+  const auto pictures = road(kSmall);
+  PlainVp8Encoder encoder;
+  Vp8Decoder player;
+  for (int n = 0; n < 8; ++n) {
+    const Picture picture = n < 6 ? *pictures->read().value() : Picture({50, 34});
+    const PlainVp8Frame frame = encoder.encode(picture, n == 3).value();
+    EXPECT_EQ(frame.key, n % 3 == 0);
+    EXPECT_EQ(Vp8Decoder().decode(frame.bytes).has_value(), frame.key);
+    EXPECT_GT(psnr_db(picture, *player.decode(frame.bytes).value()), 33);
+  }
+  EXPECT_FALSE(encoder.encode(Picture({2, 2}), false));
+  EXPECT_FALSE(player.decode({}));
+  EXPECT_FALSE(player.decode(Bytes(100, 0xfe)));
+}
+
+}  // namespace
+}  // namespace sidelink::media
