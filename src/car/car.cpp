@@ -236,7 +236,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
   if (!parsed)
     return context.counters.add(wire::is_old_version(datagram) ? Counter::kOldVersion : Counter::kMalformed);
   const bool ours = sender && sender->stream() == parsed->stream;
-  if (parsed->kind == wire::Kind::kVideo) context.channel.note_video(parsed->stream, parsed->mark, arrived);
+  context.channel.overhear(*parsed, arrived);
   switch (parsed->kind) {
     case wire::Kind::kOffer:
       return on_offer(datagram, arrived);

@@ -38,10 +38,11 @@ void put_claim(ByteWriter& out, const Claim& claim) {
   out.put(claim.standing);
   put_nearest<uint16_t>(out, claim.age, kAgeUnit);
   put_need(out, claim.need);
+  out.put(claim.neighbours);
 }
 
 Claim get_claim(ByteReader& in) {
-  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in)};
+  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>()};
   if (claim.standing > Standing::kYielding) in.reject();
   return claim;
 }

@@ -32,7 +32,9 @@ struct Claim {
   Standing standing = Standing::kIdle;
   Duration age{};  // for which it has been waiting, or has had its place; in units of 0.1 s
   Need need;
+  uint64_t neighbours = 0;  // the bits of the streams that its car knows to be on the air in its range
 };
+constexpr uint64_t bit_of(StreamId stream) { return uint64_t{1} << raw(stream) % 64; }
 void put_claim(ByteWriter& out, const Claim& claim);
 Claim get_claim(ByteReader& in);
 

@@ -1,12 +1,19 @@
 #include "car/channel/neighbours.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace sidelink::car {
 namespace {
 
 constexpr size_t kNeighboursMax = 256;
-constexpr Duration kOnAirFor = 1s;  // a distant stream is decoded only now and then
+
+// A stream has ended once it has been silent for so many times longer than usual, within these limits.
+constexpr int kSilences = 10;
+constexpr Duration kSilenceMin = 600ms;
+constexpr Duration kSilenceMax = 3000ms;
+
+constexpr Duration kReportedFor = 1s;
 constexpr Duration kWaitsFor = 2s;
 constexpr Duration kRememberedFor = 20s;
 
@@ -31,7 +38,10 @@ Turn turn_of(const wire::TurnMark& mark, const wire::Need& need, Instant marked)
 
 }  // namespace
 
-bool Neighbour::on_air(Instant now) const { return has_place() && now - last_news(*this) < kOnAirFor; }
+bool Neighbour::on_air(Instant now) const {
+  return vouched && has_place() &&
+         now - last_news(*this) < std::clamp(kSilences * overheard_every, kSilenceMin, kSilenceMax);
+}
 
 bool Neighbour::waits(Instant now) const {
   return standing == wire::Standing::kWaiting && now - offered_at < kWaitsFor;
@@ -43,7 +53,9 @@ Neighbour* Neighbours::find(StreamId stream) {
 }
 
 Neighbour& Neighbours::add(StreamId stream, Instant now) {
-  std::erase_if(all_, [&](const Neighbour& each) { return now - last_news(each) > kRememberedFor; });
+  std::erase_if(all_, [&](const Neighbour& each) {
+    return now - std::max(last_news(each), each.turn.end) > kRememberedFor;
+  });
   if (all_.size() == kNeighboursMax) all_.erase(std::ranges::min_element(all_, {}, last_news));
   return all_.emplace_back(Neighbour{stream});
 }
@@ -60,8 +72,10 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
                           std::min(claim.standing, wire::Standing::kSending);
   neighbour.since = std::min(same_spell ? neighbour.since : kNever, signed_at - claim.age);
   neighbour.car = car;
+  neighbour.vouched = true;
   neighbour.standing = claim.standing;
   neighbour.need = claim.need;
+  neighbour.neighbours = claim.neighbours;
   neighbour.offered_at = arrived;
 }
 
@@ -71,33 +85,38 @@ bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant
   Turn turn = turn_of(mark, neighbour->need, arrived - kSocketToSocket);
   // Whatever holds a datagram up makes the turn seem to have begun later.
   if (const Turn& known = neighbour->turn;
-      turn.ready > known.ready && turn.ready - known.ready < neighbour->need.period / 2) {
-    turn.ready = known.ready;
-    turn.start = known.start;
+      std::chrono::abs(turn.ready - known.ready) < neighbour->need.period / 2) {
+    turn.ready = std::min(turn.ready, known.ready);
+    turn.start = std::min(turn.start, known.start);
+  } else {
+    const Duration silence = std::min(arrived - neighbour->overheard_at, kSilenceMax);
+    neighbour->overheard_every += (silence - neighbour->overheard_every) / 8;
   }
   neighbour->turn = turn;
   neighbour->overheard_at = arrived;
   return true;
 }
 
-void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent) {
-  if (sighting.ago > kOnAirFor) return;
+void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched) {
+  if (sighting.ago > kReportedFor) return;
   Neighbour* known = find(sighting.stream);
   Neighbour& neighbour = known != nullptr ? *known : add(sighting.stream, sent);
-  const Turn turn = turn_of(sighting.mark, sighting.need, sent - kSocketToSocket - sighting.ago);
-  if (turn.start - neighbour.offered_at > kOnAirFor) {
+  const Turn turn = turn_of(sighting.mark, vouched || !neighbour.vouched ? sighting.need : neighbour.need,
+                            sent - kSocketToSocket - sighting.ago);
+  if (vouched ? turn.start - neighbour.offered_at > kReportedFor : !neighbour.vouched) {
+    neighbour.vouched = vouched;
     neighbour.need = sighting.need;
     neighbour.standing = std::max(neighbour.standing, wire::Standing::kSending);
   }
   if (turn.ready - neighbour.turn.ready > sighting.need.period / 2) neighbour.turn = turn;
-  neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
+  if (vouched) neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
 }
 
 std::vector<wire::Sighting> Neighbours::sightings(StreamId except, Instant now) {
   std::vector<wire::Sighting> seen;
   for (size_t tried = 0; tried < all_.size() && seen.size() < wire::kSightingsMax; ++tried) {
     const Neighbour& each = all_[next_reported_++ % all_.size()];
-    if (each.stream == except || !each.car || !each.has_place() || now - each.overheard_at > kOnAirFor)
+    if (each.stream == except || !each.car || !each.has_place() || now - each.overheard_at > kReportedFor)
       continue;
     const Turn& turn = each.turn;
     const Instant marked = std::min(turn.start + turn.length, now);
@@ -107,6 +126,23 @@ std::vector<wire::Sighting> Neighbours::sightings(StreamId except, Instant now) 
                     {turn.start - turn.ready, marked - turn.start, turn.start + turn.length - marked}});
   }
   return seen;
+}
+
+uint64_t Neighbours::bits_on_air(Instant now) const {
+  uint64_t bits = 0;
+  for (const Neighbour& each : all_) bits |= each.on_air(now) ? wire::bit_of(each.stream) : 0;
+  return bits;
+}
+
+int Neighbours::count_beyond(StreamId own, Instant now) const {
+  uint64_t theirs = 0;
+  uint64_t known = wire::bit_of(own);
+  for (const Neighbour& each : all_) {
+    if (each.on_air(now)) theirs |= each.neighbours;
+    // One that was near a moment ago has ended, which our neighbours' offers may not say yet.
+    if (each.on_air(now) || (each.car && !each.has_place())) known |= wire::bit_of(each.stream);
+  }
+  return std::popcount(theirs & ~known);
 }
 
 size_t Neighbours::count_on_air(Instant now) const {

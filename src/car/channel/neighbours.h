@@ -24,14 +24,17 @@ struct Turn {
 
 struct Neighbour {
   StreamId stream{};
-  std::optional<CarId> car;  // none if only our receivers have heard its offer
+  std::optional<CarId> car;  // none if we have not heard its offer
+  bool vouched = false;      // we have, or our receivers have
   wire::Standing standing = wire::Standing::kSending;
   wire::Need need;
+  uint64_t neighbours = 0;
   Instant since = kNever;  // when it began to wait, or got its place
   Turn turn;               // the newest known
   Instant offered_at = kLongAgo;
   Instant overheard_at = kLongAgo;
   Instant reported_at = kLongAgo;
+  Duration overheard_every = 1s;  // smoothed: a distant stream is decoded only now and then
 
   bool has_place() const { return standing >= wire::Standing::kSending; }
   bool on_air(Instant now) const;  // it has a place, and has lately shown that it uses it
@@ -45,13 +48,17 @@ class Neighbours {
   // Whether the stream counts.
   bool note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
   // `sent` is when the report would have arrived, had nothing held it up.
-  void note_sighting(const wire::Sighting& sighting, Instant sent);
+  void note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched);
 
   // A few of the streams that this car overhears, other than that one. Each call moves on to the next few.
   std::vector<wire::Sighting> sightings(StreamId except, Instant now);
 
   std::span<const Neighbour> all() const { return all_; }
   size_t count_on_air(Instant now) const;
+  uint64_t bits_on_air(Instant now) const;
+  // Streams that only our neighbours hear. They are too far away to be decoded, and near enough to collide
+  // with.
+  int count_beyond(StreamId own, Instant now) const;
 
  private:
   Neighbour* find(StreamId stream);

@@ -29,7 +29,7 @@ void Place::become(Standing standing, Instant now) {
 
 // Negative if the channel is overfull. A stream that is alone always has a place.
 int Place::places_free(const wire::Need& need, Instant now) const {
-  double taken = held() ? need.load_least : 0;
+  double taken = need.load_least * ((held() ? 1 : 0) + neighbours_.count_beyond(stream_, now));
   for (const Neighbour& each : neighbours_.all()) taken += each.on_air(now) ? each.need.load_least : 0;
   const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
   return neighbours_.count_on_air(now) == 0 ? std::max(places, held() ? 0 : 1) : places;
@@ -40,6 +40,11 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
   if (standing_ != Standing::kIdle) return;
   become(Standing::kWaiting, now);
   review_wait(need, now);
+}
+
+void Place::note_used(StreamId stream, Instant now) {
+  stream_ = stream;
+  used_at_ = now;
 }
 
 void Place::review_wait(const wire::Need& need, Instant now) {
@@ -80,7 +85,7 @@ void Place::review(const wire::Need& need, Instant now) {
 }
 
 double Place::fair_load(const wire::Need& need, Instant now) const {
-  std::vector<wire::Need> needs{need};
+  std::vector<wire::Need> needs(1 + neighbours_.count_beyond(stream_, now), need);
   for (const Neighbour& each : neighbours_.all()) {
     if (each.on_air(now)) needs.push_back(each.need);
   }

@@ -24,7 +24,7 @@ class Place {
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
   void note_wanted(const wire::Need& need, Instant now);
-  void note_used(Instant now) { used_at_ = now; }
+  void note_used(StreamId stream, Instant now);
   void review(const wire::Need& need, Instant now);  // at each picture
 
   wire::Standing standing() const { return standing_; }
@@ -42,6 +42,7 @@ class Place {
 
   const Neighbours& neighbours_;
   double share_;
+  StreamId stream_{};  // the last that was sent
   wire::Standing standing_ = wire::Standing::kIdle;
   Instant since_;
   Instant wanted_at_ = kLongAgo;

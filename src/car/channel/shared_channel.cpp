@@ -12,23 +12,14 @@ constexpr double kUpkeepLoad = 0.012;
 // From a frame's last datagram until it is on a display.
 constexpr Duration kShowingTime = 6ms;
 
-// For how long a datagram waits for a gap. A request is in a race, and the rest are not.
-constexpr Duration kRequestWaitMax = 3ms;
-constexpr Duration kRoutineWaitMax = 25ms;
-constexpr size_t kHeldMax = 64;
-
 // Cars that wait for the same gap spread out over this much of it.
 constexpr Duration kGapSpread = 1500us;
 
+constexpr Duration kFeedbackSpread = 12ms;
+constexpr double kRumours = 1;
+
 constexpr double kPeriodMemory = 256;  // frames
 constexpr Duration kOffersHeardFor = 2s;
-
-// A join and its welcome bound the two cars' clocks, so a wait would cost every later frame as much.
-Duration wait_allowed(wire::Kind kind) {
-  if (kind == wire::Kind::kOffer || kind == wire::Kind::kNotice || kind == wire::Kind::kRecords)
-    return kRoutineWaitMax;
-  return kind == wire::Kind::kFeedback || kind == wire::Kind::kResend ? kRequestWaitMax : 0us;
-}
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
@@ -43,9 +34,21 @@ void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Inst
   if (neighbours_.note_video(stream, mark, arrived) && !pieces_.empty()) turn_at_ = kLongAgo;
 }
 
+void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arrived) {
+  if (datagram.kind == wire::Kind::kVideo) return note_video(datagram.stream, datagram.mark, arrived);
+  if (kRumours == 0 || datagram.kind != wire::Kind::kFeedback || datagram.stream == stream_ || !has_place() ||
+      !settings_.shared)
+    return;
+  const std::optional<wire::Feedback> feedback = wire::parse_feedback(datagram.body);
+  if (!feedback) return;
+  for (const wire::Sighting& sighting : feedback->sightings) {
+    if (sighting.stream != stream_) neighbours_.note_sighting(sighting, arrived - 200us, false);
+  }
+}
+
 void SharedChannel::note_sightings(std::span<const wire::Sighting> sightings, Instant sent) {
   for (const wire::Sighting& sighting : sightings) {
-    if (settings_.shared && sighting.stream != stream_) neighbours_.note_sighting(sighting, sent);
+    if (settings_.shared && sighting.stream != stream_) neighbours_.note_sighting(sighting, sent, true);
   }
 }
 
@@ -127,9 +130,7 @@ void SharedChannel::drop_pieces() {
   turn_at_ = kNever;
 }
 
-bool SharedChannel::in_late_turn(Instant capture) const {
-  return turn_.start > turn_.ready && turn_.end > capture;
-}
+bool SharedChannel::in_late_turn(Instant capture) const { return waited_ && turn_.end > capture; }
 
 void SharedChannel::mark_video(std::span<Bytes> datagrams, Instant now) {
   Duration left{};
@@ -140,11 +141,12 @@ void SharedChannel::mark_video(std::span<Bytes> datagrams, Instant now) {
     const wire::DirectDatagram video = *wire::parse_direct(datagram);
     const wire::PacketHeader header = *wire::parse_packet(video.body);
     if (header.index == 0) {
-      const Instant start = std::max(now, turn_.end);
+      const Instant start = std::clamp(turn_.end, now, now + period_);
+      waited_ = ready_ != kNever;
       turn_ = {std::min(std::exchange(ready_, kNever), now), start, start};
       turn_bytes_ = 0;
       stream_ = video.stream;
-      place_.note_used(now);
+      place_.note_used(stream_, now);
     }
     const Duration airtime = airtime_.of_datagram(datagram.size());
     left -= airtime;
@@ -167,29 +169,31 @@ Instant SharedChannel::gap_within(Instant now, Instant latest) {
 }
 
 Instant SharedChannel::next_gap(Instant now) {
-  return settings_.turns && is_crowded(now) ? gap_within(now, now + kRoutineWaitMax) : now;
+  return settings_.turns && is_crowded(now)
+             ? gap_within(now + Duration(jitter_.next() % static_cast<uint64_t>(kFeedbackSpread.count())),
+                          now + kRoutineWaitMax)
+             : now;
 }
 
 void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant now) {
   if (first == datagrams.size() && now < gap_at_) return;
   mark_video(std::span(datagrams).subspan(first), now);
-  if (held_.empty() && !(settings_.turns && is_crowded(now))) return;
-
+  if (const size_t streams = streams_on_air(now); streams > 1) {
+    const auto kept =
+        std::remove_if(datagrams.begin() + static_cast<std::ptrdiff_t>(first), datagrams.end(),
+                       [&](const Bytes& datagram) { return queue_.keep(datagram, streams, now); });
+    datagrams.erase(kept, datagrams.end());
+  }
+  if (queue_.empty()) return;
   // What follows our own frame into the radio's queue is part of its turn.
-  const bool own_turn = now < turn_.end;
-  const auto made = datagrams.begin() + static_cast<std::ptrdiff_t>(first);
-  const auto kept = std::remove_if(made, datagrams.end(), [&](const Bytes& datagram) {
-    const Duration wait = wait_allowed(*wire::kind_of(datagram));
-    if (wait > 0us) held_.push_back({datagram, now + wait});
-    return wait > 0us;
-  });
-  datagrams.erase(kept, datagrams.end());
-  if (held_.empty()) return;
-  const Instant latest = std::max(now, std::ranges::min_element(held_, {}, &Held::latest)->latest);
-  gap_at_ = own_turn || held_.size() > kHeldMax ? now : gap_within(now, latest);
+  gap_at_ = !settings_.turns || now < turn_.end ? now : gap_within(now, std::max(now, queue_.latest()));
   if (gap_at_ > now) return;
-  for (Held& each : std::exchange(held_, {})) datagrams.push_back(std::move(each.datagram));
+  queue_.release(datagrams);
   gap_at_ = kNever;
+}
+
+Instant SharedChannel::frame_due(StreamId stream, Instant now) const {
+  return settings_.turns && is_crowded(now) ? end_if_held_up(stream, neighbours_.all(), now) : kLongAgo;
 }
 
 // Each count divides the next, so a stream's receivers acknowledge the same frames even if they hear

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "base/trouble.h"
 #include "car/channel/airtime.h"
+#include "car/channel/gap_queue.h"
 #include "car/channel/place.h"
 #include "car/channel/settings.h"
 #include "car/channel/turns.h"
@@ -31,7 +32,7 @@ class SharedChannel {
 
   // What the car hears. The offer's signature has been checked.
   void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
-  void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
+  void overhear(const wire::DirectDatagram& datagram, Instant arrived);
   void note_sightings(std::span<const wire::Sighting> sightings, Instant sent);
   std::vector<wire::Sighting> sightings(StreamId except, Instant now) {
     return neighbours_.sightings(except, now);
@@ -45,7 +46,9 @@ class SharedChannel {
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
   Duration period() const { return period_; }
-  wire::Claim claim(Instant now) const { return {place_.standing(), now - place_.since(), need()}; }
+  wire::Claim claim(Instant now) const {
+    return {place_.standing(), now - place_.since(), need(), neighbours_.bits_on_air(now)};
+  }
   SenderTrouble trouble() const;
 
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
@@ -59,7 +62,8 @@ class SharedChannel {
   void pass(std::vector<Bytes>& datagrams, size_t first, Instant now);
   Instant next_wakeup() const { return std::min(turn_at_, gap_at_); }
 
-  // For a receiver's routine feedback.
+  // For a receiver. Until frame_due(), its sender's next frame may only be waiting for its turn.
+  Instant frame_due(StreamId stream, Instant now) const;
   Instant next_gap(Instant now);
   uint32_t frames_per_feedback(Instant now) const;  // 1 while at most one stream is on the air
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
@@ -68,11 +72,7 @@ class SharedChannel {
   ChannelStatus status(Instant now) const;
 
  private:
-  struct Held {
-    Bytes datagram;
-    Instant latest;
-  };
-
+  void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
   wire::Need need() const;
   double load_of(double frame_bytes) const;
   size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
@@ -95,12 +95,13 @@ class SharedChannel {
 
   StreamId stream_{};
   Turn turn_;  // the newest of our own
+  bool waited_ = false;
   size_t turn_bytes_ = 0;
   Duration usual_length_{};
   Instant ready_ = kNever;  // of a frame that has waited, and is about to be passed
   std::deque<Piece> pieces_;
   Instant turn_at_ = kNever;
-  std::vector<Held> held_;
+  GapQueue queue_;
   Instant gap_at_ = kNever;
 };
 

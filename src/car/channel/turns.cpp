@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/frame.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -18,7 +20,12 @@ constexpr Duration kGuardMax = 1200us;
 constexpr double kGuardsShare = 0.25;  // of the channel's time
 
 constexpr Duration kShortDatagram = 300us;
-constexpr Duration kForeseenFor = 1s;
+constexpr Duration kArrivalSlack = 2500us;  // a turn ahead that is just beginning has been heard by then
+constexpr Duration kForeseenFor = 1000ms;
+constexpr Duration kLateMax = 0ms;
+constexpr double kPush = 1;
+constexpr double kNoBackfill = 0;
+constexpr double kHiddenFirst = 0;
 
 using Spans = absl::InlinedVector<Gap, 48>;
 
@@ -40,6 +47,37 @@ bool is_ahead(const Turn& turn, StreamId stream, const WaitingFrame& frame) {
   return stream < frame.stream;
 }
 
+// The turns that have begun, and those expected ahead of the frame's, each with its guard. A turn that runs
+// late holds up those behind it.
+Spans spans_ahead(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Duration guard,
+                  Instant now) {
+  Spans taken;
+  absl::InlinedVector<Turn, 32> expected;
+  Instant free = kLongAgo;
+  for (const Neighbour& each : neighbours) {
+    if (!each.has_place()) continue;
+    const bool near = now - each.overheard_at < 3 * each.need.period / 2;
+    for_each_turn(each.turn, each.need.period,
+                  {now - guard - (near ? kLateMax : 0us), frame.latest + frame.length},
+                  [&](const Turn& turn, bool begun) {
+                    if (begun && near) free = std::max(free, turn.end + guard);
+                    if (!begun && !(kHiddenFirst > 0 && !near) && !is_ahead(turn, each.stream, frame)) return;
+                    if (begun || !near) return taken.push_back({turn.start, turn.end + guard});
+                    expected.push_back(turn);
+                  });
+  }
+  std::ranges::sort(expected, {}, &Turn::start);
+  for (const Turn& turn : expected) {
+    const bool late = kPush > 0 && turn.start < free;
+    const Instant until = (late ? free : turn.start) + turn.length + guard;
+    if (late) free = until;
+    taken.push_back({kNoBackfill > 0 ? turn.ready : turn.start, until});
+  }
+  taken.erase(std::remove_if(taken.begin(), taken.end(), [&](const Gap& span) { return span.until <= now; }),
+              taken.end());
+  return taken;
+}
+
 Duration overlap(const Spans& taken, Instant start, Duration length) {
   Duration sum{};
   for (const Gap& span : taken)
@@ -54,15 +92,7 @@ Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neigh
       1 + std::ranges::count_if(neighbours, [&](const Neighbour& each) { return each.on_air(now); });
   const Duration guard =
       std::min(kGuardMax, std::chrono::round<Duration>(frame.period * kGuardsShare) / streams);
-  Spans taken;
-  for (const Neighbour& each : neighbours) {
-    if (!each.has_place()) continue;
-    for_each_turn(each.turn, each.need.period, {now - guard, frame.latest + frame.length},
-                  [&](const Turn& turn, bool begun) {
-                    if (begun || is_ahead(turn, each.stream, frame))
-                      taken.push_back({turn.start, turn.end + guard});
-                  });
-  }
+  Spans taken = spans_ahead(frame, neighbours, guard, now);
   std::ranges::sort(taken, {}, &Gap::until);
   Instant best = now;
   Duration least = overlap(taken, now, frame.length);
@@ -87,6 +117,18 @@ Instant choose_start_in_ring(const WaitingFrame& frame, std::span<const Neighbou
     rank += (tied ? each.stream < frame.stream : each.turn.start < frame.last.start) ? 1 : 0;
   }
   return std::min(free + rank * kGap, frame.latest);
+}
+
+Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, Instant now) {
+  const auto own = std::ranges::find(neighbours, stream, &Neighbour::stream);
+  if (own == neighbours.end()) return kLongAgo;
+  const Instant ready = own->turn.ready + own->need.period;
+  if (now - ready > kFrameDeadline) return kLongAgo;
+  Instant free = kLongAgo;
+  for (const Neighbour& each : neighbours) {
+    if (each.stream != stream && each.turn.ready < ready + kSameReady) free = std::max(free, each.turn.end);
+  }
+  return free + kGuardMax + own->turn.length + kArrivalSlack;
 }
 
 Gap find_gap(std::span<const Neighbour> neighbours, const Turn& own, Duration own_period, Instant now,

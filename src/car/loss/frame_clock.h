@@ -31,7 +31,7 @@ class FrameClock {
   int count() const { return count_; }
 
   // The camera has stalled, and guesses are useless until it is heard from again.
-  void suspend(Instant until) { suspended_until_ = until; }
+  void suspend(Instant until) { suspended_until_ = std::max(suspended_until_, until); }
 
   // The next frame that is overdue, if any. Each is given once.
   std::optional<Guess> take_overdue(Instant now);

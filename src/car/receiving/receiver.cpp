@@ -155,6 +155,7 @@ void Receiver::tick(Instant now) {
     wakeup_ = std::min(deliver_at, over_at_);
     return;
   }
+  frame_clock_.suspend(context_.channel.frame_due(stream_, now));
   const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
   if (fresh || now >= router_.repeat_at()) ask(fresh, now);
 
