@@ -173,6 +173,21 @@ TEST_F(AssemblerTest, ALateReferenceIsStillHandedOverForTheFramesThatNeedIt) {
   EXPECT_LT(frames[0].deadline, capture(0) + 60ms);
 }
 
+TEST_F(AssemblerTest, ABacklogOfLateFramesIsNotDecodedUnlessTheyFormAChain) {
+  wire::Welcome acknowledged = welcome();
+  acknowledged.codec = Codec::kVp8Tiles;
+  Assembler waking{context, CarId{1}, StreamId{1}, acknowledged, kFirst, clock};
+  for (uint32_t place = 0; place < 50; ++place) {
+    const Packet made = packet(place, 0, 1);
+    add(made);
+    waking.add(made.header, made.bytes, key, false);
+  }
+  EXPECT_EQ(deliver(capture(50)).size(), 50);
+  waking.deliver(0us, 0us, capture(50));
+  EXPECT_EQ(context.output.frames.size(), 7);
+  EXPECT_EQ(context.output.frames.back().number, kFirst + 49);
+}
+
 TEST_F(AssemblerTest, NothingBuildsOnAFrameThatFailedToDecode) {
   add(packet(0, 0, 1));
   deliver(capture(0));

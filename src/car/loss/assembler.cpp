@@ -80,6 +80,12 @@ bool Assembler::may_have_overtaken(const OpenFrame& frame) const {
   return before == nullptr || before->count == 0;
 }
 
+// After a stall, decoding a backlog of late frames would make fresh ones late too. An encoder that follows
+// acknowledgements goes on without them.
+bool Assembler::is_superseded(size_t position) const {
+  return is_acknowledged(codec_) && position + 1 < frames_.size() && frames_[position + 1].count != 0;
+}
+
 Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instant now) {
   Instant next = kNever;
   Instant earlier_hope = kLongAgo;  // until when a frame before this one might yet be shown
@@ -95,7 +101,8 @@ Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instan
     if (frame.count != 0 && frame_interval > 0us && may_have_overtaken(frame))
       earlier_hope = std::max(earlier_hope, due - frame_interval - decode_time);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
-    if (frame.genuine() && has_reference(frame)) {
+    const bool usable = has_reference(frame) && !(now >= kept_until && is_superseded(position));
+    if (frame.genuine() && usable) {
       if (now < waits_until) return std::min(next, waits_until);
       skip_to(position);
       hand_over_first(now);
@@ -105,12 +112,12 @@ Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instan
     } else if (now >= kept_until || (frame.whole() && (hopeless || !frame.genuine()))) {
       give_up(frame);
       frames_.erase(frames_.begin() + static_cast<ptrdiff_t>(position));
-    } else if (frame.has_new_piece() && has_reference(frame) && now >= earlier_hope) {
+    } else if (frame.has_new_piece() && usable && now >= earlier_hope) {
       skip_to(position);
       hand_over_pieces(frames_.front());
       position = 0;
     } else {
-      if (frame.has_new_piece() && has_reference(frame)) next = std::min(next, earlier_hope);
+      if (frame.has_new_piece() && usable) next = std::min(next, earlier_hope);
       // Frames that wait behind a reference past its deadline are being missed, so ask for a fresh start.
       if (frame.whole() && !could_be_shown(frame, now)) key_wanted_ = true;
       next = std::min(next, kept_until);

@@ -56,6 +56,7 @@ class Assembler {
   OpenFrame* open(FrameNumber number, wire::Stamp capture);
   bool has_reference(const OpenFrame& frame) const;
   bool may_have_overtaken(const OpenFrame& frame) const;
+  bool is_superseded(size_t position) const;
   void skip_to(size_t position);
   void hand_over_pieces(OpenFrame& frame);
   void hand_over_first(Instant now);
