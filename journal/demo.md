@@ -20,3 +20,15 @@ in one case: a frame that a needless repair completed just before its original c
   frames were left out of the video. At a niceness of 5, later runs lost none. The demo says so if any are.
 - The budget window is drawn from the cars' counters, which arrive four times a second and not together. It is an
   illustration; the verdict's figure comes from the meter.
+
+## Keeping the verdict, and naming the cause
+
+**A reload lost the verdict,** because the demo exits once the page has it. Serving on until the page is closed was the plain way, but then
+`make demo` would hang on a forgotten tab. A `blob:` copy of the page does not survive a reload either. So the page stores its last three replies,
+and a service worker of five lines serves them when nothing answers. A page that finds a new demo on the same port deletes them.
+
+**"Cost too much, or too late" was one cause,** and the largest. The meter cannot split it: it sees the time left, but not what the sender knew of
+the path, and with legs of 1.5 to 20 ms most requests are neither surely late nor surely in time. So the lab records the sender's own reason, which
+names causes and judges no promise. On `real-street` (20 s, seed 1) the old cause was 6,279 frames for cost, 435 for time and 115 for want of a
+relay. Our first matching took the refusal after a frame's last request, and left 452 frames unexplained, since a sender counts only its first
+refusal of a frame. Taking the one after the first request leaves 18.

@@ -103,11 +103,24 @@ TEST(Figures, EachMissIsBlamedOnTheFirstStepThatFailed) {
     datagram.fate = CellularFate::kLost;
     datagram.arrival = kNever;
   };
+  // The refusals on either side are those of other requests.
+  const auto refuse = [](Refusal reason) {
+    return [reason](Drive& drive) {
+      const Instant heard = drive.all<DirectMessage>()[0].fates[0].arrival;
+      drive.add(Refused{heard - 1ms, kSender, Refusal::kCrowded});
+      drive.add(Refused{heard, kSender, reason});
+      drive.add(Refused{heard + 1ms, kSender, Refusal::kFloor});
+    };
+  };
   const std::map<std::string, std::function<void(Drive&)>> stories{
       {"never_asked", [](Drive& drive) { drive.all<DirectMessage>().clear(); }},
       {"request_lost", [](Drive& drive) { drive.all<DirectMessage>()[0].fates[0].arrival = kNever; }},
       {"request_late", [](Drive& drive) { drive.all<DirectMessage>()[0].fates[0].arrival += 30ms; }},
       {"not_granted", [](Drive&) {}},
+      {"refused_late", refuse(Refusal::kLate)},
+      {"refused_cost", refuse(Refusal::kCost)},
+      {"refused_no_path", refuse(Refusal::kNoPath)},
+      {"repair_off", [](Drive& drive) { drive.run.repair = false; }},
       {"partly_asked", [](Drive& drive) { drive.lose(50, 2); }},
       {"upload_lost", [&](Drive& drive) { lose(drive.upload(50)); }},
       {"spike", [](Drive& drive) { drive.upload(50).in_spike = true; }},

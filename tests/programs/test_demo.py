@@ -3,27 +3,23 @@
 import http.client
 import http.server
 import json
-import os
 import re
-import shutil
 import subprocess
 import tempfile
 import threading
 import time
-import unittest
 from pathlib import Path
 from typing import Any
 
+from browser import BrowserTest
 from fleet import SIDELINK, until
-from selenium.webdriver import Chrome, ChromeOptions
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 # The colour at a point of a view's sky.
 SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImageData(320, 8, 1, 1).data]"
 
 
-class DemoTest(unittest.TestCase):
+class DemoTest(BrowserTest):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
@@ -35,9 +31,9 @@ class DemoTest(unittest.TestCase):
         found = (re.search(r"http://(127\.0\.0\.1:\d+)/", line) for line in self.demo.stdout)
         self.address = next(match[1] for match in found if match)
 
-    def end(self) -> Any:
+    def end(self, status: int = 0) -> Any:
         verdict = self.demo.communicate(timeout=60)[0]
-        self.assertEqual(self.demo.returncode, 0, verdict)
+        self.assertEqual(self.demo.returncode, status, verdict)
         return json.loads((self.folder / "summary.json").read_text())
 
     def call(self, method: str, path: str, host: str = "") -> tuple[int, bytes]:
@@ -49,15 +45,6 @@ class DemoTest(unittest.TestCase):
 
     def figures(self) -> Any:
         return json.loads(self.call("GET", "/state")[1]).get("run", {"now_s": 0})
-
-    def open_browser(self) -> Any:
-        options: Any = ChromeOptions()
-        flags = "headless disable-gpu disable-quic no-first-run disable-background-networking disable-sync"
-        for flag in [*flags.split(), "disable-component-update", *["no-sandbox"] * (os.geteuid() == 0)]:
-            options.add_argument(f"--{flag}")
-        browser = Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)
-        self.addCleanup(browser.quit)
-        return browser
 
     def test_ends_by_itself_and_leaves_the_video(self) -> None:
         self.start("--duration", "4")
@@ -86,9 +73,7 @@ class DemoTest(unittest.TestCase):
         browser = self.open_browser()
         self.start("--duration", "8")
         browser.get(f"http://{self.address}/")
-
-        def text(name: str) -> str:
-            return str(browser.find_element(By.ID, name).text)
+        text = self.text
 
         def colour(view: str) -> Any:
             return browser.execute_script(SKY, f"#{view} canvas")
@@ -124,7 +109,8 @@ class DemoTest(unittest.TestCase):
         self.assertEqual(browser.execute_script("return scrollY"), 0)
         self.assertNotIn("running", text("relays"))
         self.assertEqual(text("news"), "")
-        self.assertEqual([line for line in browser.get_log("browser") if line["level"] == "SEVERE"], [])
+        self.assertRegex(text("rates"), r"all three cars.*only the one.*missed \d")
+        self.assert_no_errors()
 
         browser.find_element(By.ID, "report").click()
         until("the report opens, though the demo has exited", lambda: len(browser.window_handles) == 2)
@@ -134,6 +120,34 @@ class DemoTest(unittest.TestCase):
         faults = browser.execute_script("return charts.faults")
         caused = {fault["what"] for fault in faults if fault["at_s"] > 19}
         self.assertEqual(caused, {"kill", "direct link loses 90%"})
+        self.assertEqual(text("fault-list").count("loses 90%, for receiver"), 2)
+        self.assertIn("handed off", text("fault-list"))
+
+    def test_a_broken_promise_is_plain_to_see_and_outlasts_a_reload(self) -> None:
+        browser = self.open_browser()
+        self.start("--duration", "100")
+        browser.get(f"http://{self.address}/")
+        until("the run is under way", lambda: self.figures()["now_s"] > 3)
+        top = browser.execute_async_script(
+            "const done = arguments[0];"
+            "fetch('/state').then((reply) => reply.json()).then((state) => {"
+            "  showRun({...state, run: {...state.run, lag_ms: 5}}, false);"
+            "  scrollTo(0, 1e4);"
+            "  const box = byId('warning').getBoundingClientRect();"
+            "  done(box.height > 0 && box.top);"
+            "});")
+        self.assertTrue(0 < top < 200, "the warning of a busy machine is in sight")
+
+        self.assertEqual(self.call("PUT", "/buttons/finish")[0], 200)
+        run = self.folder / "run.json"
+        run.write_text(json.dumps({**json.loads(run.read_text()), "budget_share": 0.0001}))
+        self.end(status=1)
+        for _ in range(3):
+            until("the verdict shows", lambda: self.text("verdict") == "A promise was broken")
+            self.assert_verdict_is_red()
+            self.assertRegex(self.text("result"), r"(?s)FAIL.*BROKEN  Cellular bytes")
+            self.assertTrue(browser.find_element(By.ID, "report").is_displayed())
+            browser.refresh()
 
     def test_another_site_cannot_press_the_buttons(self) -> None:
         handler = http.server.BaseHTTPRequestHandler

@@ -1,4 +1,4 @@
-// Names the cause of a missed frame. docs/promises.md explains each name.
+// Names the cause of a missed frame. wording.cpp puts each name into words.
 #include <algorithm>
 #include <array>
 
@@ -50,6 +50,21 @@ Step step_reached(const Frame& frame, const FrameAtReceiver& delivery, uint16_t 
   return story.heard + kGrantNeeds > frame.deadline() ? Step::kRequestLate : Step::kGranting;
 }
 
+// The sender decides as soon as it hears a request, so its reason is that of its next refusal. Records of
+// releases before 0.3.0 have no refusals.
+const char* cause_of_refusal(const Convoy& convoy, const Frame& frame, const FrameAtReceiver& delivery) {
+  constexpr std::array kNames{"refused_late", "refused_cost", "refused_floor", "refused_no_path",
+                              "refused_crowded"};
+  Instant heard = kNever;
+  for (const auto& [packet, story] : delivery.stories) heard = std::min(heard, story.heard);
+  const std::vector<record::Refused>& all = convoy.all<record::Refused>();
+  for (auto refused = std::ranges::lower_bound(all, heard, {}, &record::Refused::at);
+       refused != all.end() && refused->at <= frame.deadline(); ++refused)
+    if (refused->car == frame.stream->sender && raw(refused->reason) < kNames.size())
+      return kNames[raw(refused->reason)];
+  return kStepNames[raw(Step::kGranting)];
+}
+
 }  // namespace
 
 const char* cause_of_miss(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
@@ -76,10 +91,11 @@ const char* cause_of_miss(const Convoy& convoy, const Viewing& viewing, const Fr
       return "receiver_stalled";
     return delivery.whole_direct <= frame.deadline() ? "whole_but_not_shown" : "repaired_but_not_shown";
   }
+  if (!convoy.run().repair) return delivery.whole_first_sent != kNever ? "direct_late" : "repair_off";
   if (first <= Step::kGranting && last > Step::kGranting) return "partly_repaired";
   if (first == Step::kAsking && delivery.whole_first_sent != kNever) return "direct_late";
   if (first == Step::kAsking && last > Step::kAsking) return "partly_asked";
-  return kStepNames[raw(first)];
+  return first == Step::kGranting ? cause_of_refusal(convoy, frame, delivery) : kStepNames[raw(first)];
 }
 
 }  // namespace sidelink::lab::check

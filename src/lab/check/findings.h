@@ -182,7 +182,8 @@ struct SumsBySecond {
   BySecond stream_bytes;
   BySecond cellular_bytes;
   std::map<uint32_t, Peak> worst_window_share;
-  SIDELINK_FIELDS(due, missed, rescued, stream_bytes, cellular_bytes, worst_window_share)
+  BySecond handoffs;
+  SIDELINK_FIELDS(due, missed, rescued, stream_bytes, cellular_bytes, worst_window_share, handoffs)
 };
 
 // A fault as the report draws it.
@@ -191,7 +192,8 @@ struct FaultSpan {
   Instant until;
   std::string where;
   std::string what;
-  SIDELINK_FIELDS(at, until, where, what)
+  uint32_t receiver = 0;  // of each convoy there, if it hits only that one
+  SIDELINK_FIELDS(at, until, where, what, receiver)
 };
 
 // A way of breaking a promise.

@@ -287,13 +287,15 @@ Json chart(const Findings& findings) {
     faults.push_back({{"at_s", seconds_at(fault.at)},
                       {"until_s", fault.until == kNever ? Json() : Json(seconds_at(fault.until))},
                       {"where", fault.where},
-                      {"what", fault.what}});
+                      {"what", fault.what},
+                      {"receiver", fault.receiver == 0 ? Json() : Json(fault.receiver)}});
   return {{"due", series(timeline.due, seconds, std::identity{})},
           {"missed", series(timeline.missed, seconds, std::identity{})},
           {"rescued", series(timeline.rescued, seconds, std::identity{})},
           {"stream_bytes", series(timeline.stream_bytes, seconds, std::identity{})},
           {"cellular_bytes", series(timeline.cellular_bytes, seconds, std::identity{})},
           {"worst_window_share", series(timeline.worst_window_share, seconds, &Peak::value)},
+          {"handoffs", series(timeline.handoffs, seconds, std::identity{})},
           {"ages", ages},
           {"faults", faults}};
 }

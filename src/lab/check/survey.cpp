@@ -14,6 +14,19 @@ namespace {
 
 using namespace record;
 
+// A car's first move only gives the site at which it starts.
+void count_handoffs(const Convoy& convoy, Findings& findings) {
+  for (const Moved& moved : convoy.all<Moved>())
+    if (moved.at > Instant{}) ++findings.timeline.handoffs[second_of(moved.at)];
+}
+
+uint32_t receiver_hit_by(const SiteFault& fault, const RunRecords& records) {
+  if (fault.trouble != SiteTrouble::kBlackout) return 0;
+  for (const BlackoutOfOne& one : records.all<BlackoutOfOne>())
+    if (one.at == fault.at && one.site == fault.site && one.until == fault.until) return one.position;
+  return 0;
+}
+
 void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   check_frames(convoy, findings);
   check_once(convoy, findings);
@@ -33,6 +46,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   measure_small_frames(convoy, findings);
   measure_spend(convoy, faults, findings);
   measure_ceiling(convoy, findings);
+  count_handoffs(convoy, findings);
   for (const CarFault& fault : convoy.all<CarFault>())
     if (fault.trouble != CarTrouble::kStalled)
       findings.faults.push_back({fault.at, fault.until, convoy.name_of(fault.car), name_of(fault.trouble)});
@@ -53,7 +67,8 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
     findings.faults.push_back({fault.at, fault.until, fmt::format("site {}", raw(fault.site)),
                                fault.trouble == SiteTrouble::kBlackout
                                    ? fmt::format("direct link loses {}%", fault.loss_percent)
-                                   : name_of(fault.trouble)});
+                                   : name_of(fault.trouble),
+                               receiver_hit_by(fault, records)});
   return findings;
 }
 

@@ -19,7 +19,13 @@ const char* reason_for(const std::string& cause) {
   constexpr const char* kTooClose = "the frame was complete only at its deadline";
   constexpr const char* kNotWatching = "the viewer was just starting or stopping";
   static const std::map<std::string, const char*> kReasons{
-      {"not_granted", "a repair would have cost too much, or come too late"},
+      {"refused_cost", "a repair would have cost too much"},
+      {"refused_late", "a repair would have come too late"},
+      {"refused_floor", "the video was under its floor rate, so it earned no repairs"},
+      {"refused_no_path", "the cars had no working relay between them"},
+      {"refused_crowded", "the cell was too crowded for a repair"},
+      {"not_granted", "the sender heard the request, but sent no repair"},
+      {"repair_off", "the direct link lost packets, and cellular repair was off"},
       {"partly_repaired", "only part of the frame was repaired"},
       {"never_asked", kNotAsked},
       {"partly_asked", kNotAsked},

@@ -1,6 +1,7 @@
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page.html page.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page.html page.js keeper.js)
 file(READ page.html page)
 file(READ page.js script)
+file(READ keeper.js keeper)
 configure_file(assets.inc.in generated/assets.inc @ONLY)
 
 sidelink_library(demo sidelink_run sidelink_report sidelink_service)

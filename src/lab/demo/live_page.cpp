@@ -34,6 +34,8 @@ std::vector<node::Route> LivePage::routes() {
   };
   std::vector<node::Route> routes{
       {Method::kGet, "/", [page](const HttpRequest&) { return HttpReply(page); }},
+      {Method::kGet, "/keeper.js",
+       [](const HttpRequest&) { return HttpReply{.body = kKeeper, .type = "text/javascript"}; }},
       {Method::kGet, "/state", [this](const HttpRequest&) { return state(); }},
       {Method::kGet, "/report", [this](const HttpRequest&) { return report(); }},
       {Method::kGet, "/picture", [this](const HttpRequest&) { return next_picture(); }},

@@ -4,6 +4,7 @@
 //   GET /state        the figures        PUT /buttons/NAME   burst, jam, handoff, kill or finish
 //   GET /picture      the next picture   PUT /leaving        the verdict has been read, so it may exit
 //   GET /report       once there is one
+//   GET /keeper.js    the page's service worker
 #pragma once
 
 #include <condition_variable>

@@ -4,6 +4,7 @@
 
 const viewNames = ["camera", "direct", "repaired"];
 const buttons = [...document.querySelectorAll("button")];
+const cacheName = "verdict";
 const stateEveryMs = 250;
 const staleAfterMs = 300;
 const refusalLastsMs = 3000;
@@ -169,8 +170,20 @@ function showNews(happening) {
   byId("news").textContent = refused ? refusal.words : happening.length ? `Now: ${happening.join(", ")}` : "";
 }
 
+// keeper.js serves these copies once the demo has exited. A browser that cannot keep them only loses the reload.
+async function keepForReload() {
+  const cache = await caches.open(cacheName);
+  await navigator.serviceWorker.register("/keeper.js");
+  await Promise.all([navigator.serviceWorker.ready, cache.addAll(["/", "/state", "/report"])]);
+}
+
+// Another demo may have had this port before, and its verdict must not pass for this one's.
+async function forgetEarlierDemo() {
+  await caches.delete(cacheName);
+}
+
 // The demo exits once this page has its results, so the link is to a copy of the report.
-async function showVerdict({ passed, text, files }) {
+async function showVerdict({ passed, text, files }, views) {
   over = true;
   const report = await fetch("/report").then((reply) => reply.blob()).catch(() => null);
   showPhase(passed ? "Every promise held" : "A promise was broken", "THE DEMO HAS ENDED");
@@ -179,8 +192,12 @@ async function showVerdict({ passed, text, files }) {
   if (report) Object.assign(byId("report"), { href: URL.createObjectURL(report), hidden: false });
   byId("result").hidden = false;
   byId("result").querySelector("pre").textContent = text;
-  byId("result").querySelector("p").textContent = files;
+  byId("rates").textContent = views
+    ? `The verdict counts all three cars that watched. The views below count only the one on which the jams and bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)}.`
+    : "";
+  byId("files").textContent = files;
   window.scrollTo(0, 0);
+  await keepForReload().catch(() => {});
 }
 
 function showRun({ run, views, ledger }, ended) {
@@ -208,11 +225,12 @@ async function followState() {
   let last = {};
   while (!over) {
     const state = await fetch("/state").then((reply) => reply.json()).catch(() => null);
+    if (state && !state.verdict && Object.keys(last).length === 0) await forgetEarlierDemo().catch(() => {});
     last = state ?? last;
     byId("picture").textContent = last.picture ?? "";
     if (last.run) showRun(last, !state || Boolean(state.verdict));
     if (!state) showPhase("The demo is not running", "THE DEMO HAS ENDED");
-    else if (state.verdict) await showVerdict(state.verdict);
+    else if (state.verdict) await showVerdict(state.verdict, state.views);
     else if (!document.hidden) await put("/watching");
     await sleep(stateEveryMs);
   }

@@ -61,6 +61,16 @@ struct Narrowed {
   SIDELINK_FIELDS(at, car, number, view, cause)
 };
 
+enum class Refusal : uint8_t { kLate, kCost, kFloor, kNoPath, kCrowded };
+
+// A sender refused one or more requests, and this is its own account of why.
+struct Refused {
+  Instant at;
+  CarId car{};
+  Refusal reason{};
+  SIDELINK_FIELDS(at, car, reason)
+};
+
 // For a real clip, the PSNR of a camera's picture against what a screen might show, in hundredths of a dB.
 struct Scored {
   Instant at;  // of capture
@@ -166,6 +176,15 @@ struct SiteFault {
   static constexpr size_t kFieldsInVersion1 = 7;
   SIDELINK_FIELDS(at, site, trouble, until, cut_from_cars, cut_from_sites, one_way, loss_percent,
                   disk_lost_from, sync_extra, process, frozen_for)
+};
+
+// The blackout with this span and site hits only the car at that position in each convoy.
+struct BlackoutOfOne {
+  Instant at;
+  SiteId site{};
+  Instant until;
+  uint32_t position = 0;
+  SIDELINK_FIELDS(at, site, until, position)
 };
 
 // The billed bytes of one car for one stream at one site.

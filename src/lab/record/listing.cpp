@@ -19,7 +19,7 @@ constexpr std::array kRecordNames{
     "source_started", "captured",      "watching",   "shown",        "blanked",        "moved",
     "car_fault",      "ledger_answer", "held_entry", "direct_frame", "direct_message", "direct_totals",
     "cellular",       "size_asked",    "leg_delays", "scored",       "closed_day",     "ledger_video",
-    "beacon",         "claimed",       "crowd",      "narrowed"};
+    "beacon",         "claimed",       "crowd",      "narrowed",     "refused"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {
@@ -40,6 +40,9 @@ struct Describer {
     return pick(standing, std::array{"idle", "waiting", "sending", "yielding"});
   }
   static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend", "notice"}); }
+  static Json of(Refusal reason) {
+    return pick(reason, std::array{"late", "cost", "floor", "no_path", "crowded"});
+  }
   static Json of(Direction direction) { return pick(direction, std::array{"up", "down"}); }
   static Json of(CellularFate fate) { return pick(fate, std::array{"delivered", "lost", "unbilled"}); }
   static Json of(CellularKind kind) {

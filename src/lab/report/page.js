@@ -8,18 +8,22 @@ const axisWidth = 120; // the same for every timeline, so that they line up
 
 const words = (name) => name.replaceAll("_", " ");
 const faultWords = {
-  kill: "relay killed",
-  pause: "relay frozen",
-  cut: "relay cut off",
-  lag: "relay too slow",
-  drop_repairs: "relay drops repairs",
-  cell_outage: "no cellular service",
-  kill_car: "car's program killed",
-  pause_car: "car's program frozen",
-  clock_step: "car's clock jumps",
-  stall_uplink: "car's uplink held up",
-  slow_leg: "car's cellular slowed",
+  kill: "the relay is killed",
+  pause: "the relay is frozen",
+  cut: "the relay is cut off",
+  lag: "the relay is too slow",
+  drop_repairs: "the relay drops repairs",
+  slow_disk: "the relay's disk is slow",
+  full_disk: "the relay's disk is full",
+  cell_outage: "there is no cellular service",
+  kill_car: "the car's program is killed",
+  pause_car: "the car's program is frozen",
+  clock_step: "the car's clock jumps",
+  stall_uplink: "the car's uplink is held up",
+  slow_leg: "the car's cellular is slowed",
 };
+const faultsListedMax = 30;
+const sameMomentS = 0.05;
 const stageLooks = {
   camera: ["camera", colours.grey],
   encoding: ["encoding, until the first packet", "#7a4fb0"],
@@ -180,31 +184,85 @@ function drawTimelines() {
   ]);
 }
 
+// The checker lists a fault once for each site that it hits. Here those become one fault again.
+function gatherFaults() {
+  const gathered = [];
+  const near = (one, other) => Math.abs(one - other) < sameMomentS;
+  for (const fault of charts.faults) {
+    const site = fault.where.match(/^site (\d+)$/)?.[1];
+    const same = site && gathered.find((each) => each.sites.length > 0 && !each.sites.includes(site) && each.what === fault.what &&
+      each.receiver === fault.receiver && near(each.at_s, fault.at_s) && near(faultEnd(each), faultEnd(fault)));
+    if (same) same.sites.push(site);
+    else gathered.push({ ...fault, sites: site ? [site] : [] });
+  }
+  return gathered;
+}
+
+const faultName = ({ what }) => faultWords[what] ?? `the ${words(what)}`;
+
+function faultPlace({ sites, where }) {
+  if (sites.length === 0) return where.replace(/ \(.*/, "");
+  if (sites.length === 1) return `site ${sites[0]}`;
+  if (sites.length === run.sites) return "every site";
+  return sites.length > 3 ? `${sites.length} sites` : `sites ${sites.sort((a, b) => a - b).join(", ")}`;
+}
+
+function listFaults(faults, handoffs) {
+  const sentences = faults.slice(0, faultsListedMax).map((fault) => {
+    const span = fault.until_s === null ? `From ${fault.at_s.toFixed(1)} s on` : `${fault.at_s.toFixed(1)} to ${fault.until_s.toFixed(1)} s`;
+    const whom = fault.receiver ? `for receiver ${fault.receiver} ` : "";
+    return `${span}: ${faultName(fault)}, ${whom}${fault.sites.length > 0 ? "at" : "in"} ${faultPlace(fault)}.`;
+  });
+  if (faults.length > faultsListedMax) sentences.push(`The chart shows ${counted(faults.length - faultsListedMax, "later fault")} too.`);
+  if (handoffs > 0) sentences.push(`Cars were handed off to another site ${counted(handoffs, "time")}.`);
+  byId("fault-list").append(...sentences.map((sentence) => element("li", sentence)));
+}
+
+// Faults of different kinds that overlap at one place go into rows of their own, so that none hides another.
+function faultRows(faults) {
+  const rows = [];
+  const clash = (one, other) => one.what !== other.what && one.at_s < faultEnd(other) && other.at_s < faultEnd(one);
+  for (const fault of faults) {
+    const place = fault.receiver ? `receiver ${fault.receiver}` : faultPlace(fault);
+    const row = rows.find((each) => each.place === place && !each.faults.some((other) => clash(fault, other)));
+    if (row) row.faults.push(fault);
+    else rows.push({ place, faults: [fault] });
+  }
+  return rows.sort((a, b) => a.place.localeCompare(b.place, "en", { numeric: true }));
+}
+
 function drawFaults() {
-  const figure = byId("faults").parentElement;
-  figure.hidden = charts.faults.length === 0;
-  byId("fault-note").textContent = figure.hidden
+  const faults = gatherFaults();
+  const handoffs = charts.handoffs.reduce((sum, each) => sum + each, 0);
+  listFaults(faults, handoffs);
+  byId("fault-note").textContent = faults.length === 0
     ? "None was injected."
     : `Cars took up a neighbour's relay ${counted(summary.failovers.with_fault, "time")} because of them.`;
-  if (figure.hidden) return;
-  const place = (fault) => fault.where.replace(/ \(.*/, "");
-  const places = [...new Set(charts.faults.map(place))].sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
-  const palette = [colours.red, colours.blue, colours.orange, colours.green, "#7a4fb0", "#8a6a3c", "#e07a9a", "#d9b926", "#1c2430", colours.grey];
-  // Thinner, and in front, since a relay's fault at the same site may lie behind it.
-  const onTheLink = (what) => what.startsWith("direct link");
-  const datasets = [...new Set(charts.faults.map((fault) => fault.what))].map((what, number) => ({
-    label: faultWords[what] ?? words(what),
-    data: charts.faults.filter((fault) => fault.what === what).map((fault) => ({ x: [fault.at_s, faultEnd(fault)], y: place(fault) })),
+  const rows = faultRows(faults);
+  const palette = [colours.red, colours.blue, colours.orange, colours.green, "#7a4fb0", "#8a6a3c", "#e07a9a", "#d9b926", "#1c2430", "#7fb2e5"];
+  const datasets = [...new Set(faults.map(faultName))].map((label, number) => ({
+    label,
     backgroundColor: palette[number % palette.length],
-    barThickness: onTheLink(what) ? 8 : 16,
-    order: onTheLink(what) ? 0 : 1,
-    grouped: false,
+    data: rows.flatMap((row, y) => row.faults.filter((fault) => faultName(fault) === label).map((fault) => ({ x: [fault.at_s, faultEnd(fault)], y: `${y}` }))),
   }));
-  figure.style.height = `${70 + 26 * places.length}px`;
+  if (handoffs > 0) {
+    const data = charts.handoffs.flatMap((each, second) => (each > 0 ? [{ x: [second, second + 1], y: `${rows.length}` }] : []));
+    datasets.push({ label: "a second with handoffs", backgroundColor: colours.grey, data });
+    rows.push({ place: "handoffs" });
+  }
+  const figure = byId("faults").parentElement;
+  figure.hidden = rows.length === 0;
+  if (figure.hidden) return;
+  figure.style.height = `${70 + 26 * rows.length + 22 * Math.floor(datasets.length / 5)}px`;
   new Chart("faults", {
     type: "bar",
-    data: { labels: places, datasets },
-    options: { indexAxis: "y", scales: { x: timeAxis(), y: { afterFit: fixWidth, ticks: { autoSkip: false } } } },
+    data: { labels: rows.map((_, y) => `${y}`), datasets },
+    options: {
+      indexAxis: "y",
+      datasets: { bar: { barThickness: 16, grouped: false } },
+      scales: { x: timeAxis(), y: { afterFit: fixWidth, ticks: { autoSkip: false, callback: (y) => rows[y].place } } },
+      plugins: { tooltip: { callbacks: { title: ([item]) => rows[item.label].place } } },
+    },
   });
 }
 

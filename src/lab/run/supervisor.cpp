@@ -211,6 +211,7 @@ Result<> Supervisor::black_out(SiteId site, Duration span, double level, uint32_
   if (std::clamp(level, 0.0, 1.0) != level) return fail("a blackout's level is from 0 to 1");
   return live_event(Fault::kBlackout, site, span).map([&](Event event) {
     event.level = level;
+    event.car = car;
     record_site_fault(scenario_, event, *recorder_);
     streets_.tell({{"do", "blackout"},
                    {"at", event.at.count()},

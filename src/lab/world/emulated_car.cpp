@@ -66,6 +66,7 @@ void EmulatedCar::kill() {
   camera_.reset();
   screens_.clear();
   process_.reset();
+  refusals_ = {};
   radio_.discard_waiting();
   modem_.discard_waiting();
   paused_ = false;
@@ -133,6 +134,7 @@ RunTime EmulatedCar::advance() {
   if (screens_wake_ <= now) run_screens(now);
   if (process_->due() <= recorded(now)) process_->run();
   if (camera_wake_ <= now) run_camera();
+  if (camera_) refusals_.look(car()->counters(), context_.plan.id, recorded(now), context_.recorder);
   if (store_wake_ <= now) store_entries(now);
   return std::max(now + 1us,
                   std::min({process_->due().time_since_epoch(), camera_wake_, screens_wake_, store_wake_}));

@@ -7,6 +7,7 @@
 
 #include "lab/world/camera.h"
 #include "lab/world/emulated_ports.h"
+#include "lab/world/refusal_log.h"
 #include "lab/world/screen.h"
 
 namespace sidelink::lab {
@@ -50,6 +51,7 @@ class EmulatedCar final : public CarPort {
   std::optional<node::CarProcess> process_;
   std::unique_ptr<Camera> camera_;
   std::vector<EmulatedScreen> screens_;
+  RefusalLog refusals_;
   RunTime camera_wake_ = kEndOfTime;
   RunTime screens_wake_ = kEndOfTime;
   RunTime store_wake_ = kEndOfTime;

@@ -89,6 +89,8 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
       }
     }
     recorder.add(fault);
+    if (event.fault == Fault::kBlackout && event.car != 0)
+      recorder.add(record::BlackoutOfOne{fault.at, site, fault.until, event.car});
   }
 }
 

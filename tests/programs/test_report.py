@@ -1,0 +1,66 @@
+"""report.html as its reader sees it."""
+
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+from browser import BrowserTest
+from fleet import SIDELINK
+
+FAULTS = """
+duration_s = 12
+city = { sites = 3 }
+convoys = [{ count = 1, handoff_every_s = [4, 5] }]
+events = [
+  { at_s = 2, do = "blackout", site = [0, 1, 2], for_s = 4, level = 0.05, car = 2 },
+  { at_s = 3, do = "blackout", site = [0, 1, 2], for_s = 2, level = 0.9, car = 2 },
+  { at_s = 7, do = "kill", site = [1], for_s = 2 },
+]
+"""
+
+
+class Report(BrowserTest):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (self.folder / "faults.toml").write_text(FAULTS)
+        self.open_browser()
+
+    def show(self, *words: str, expect: int = 0) -> None:
+        done = subprocess.run([SIDELINK, *words], cwd=self.folder, capture_output=True, text=True)
+        self.assertEqual(done.returncode, expect, done.stdout + done.stderr)
+        self.browser.get((self.folder / "out/report.html").as_uri())
+        self.assert_no_errors()
+
+    def test_each_fault_has_a_row_and_a_sentence_of_its_own(self) -> None:
+        self.show("sim", "faults.toml", "--out", "out")
+        self.assertEqual(self.text("verdict"), "Every promise held")
+        listed = self.text("fault-list").splitlines()
+        self.assertEqual(listed[:3], [
+            "2.0 to 6.0 s: the direct link loses 5%, for receiver 2 at every site.",
+            "3.0 to 5.0 s: the direct link loses 90%, for receiver 2 at every site.",
+            "7.0 to 9.0 s: the relay is killed, at site 1."])
+        self.assertRegex(listed[3], r"^Cars were handed off to another site \d+ times")
+        rows = self.browser.execute_script(
+            "return Chart.getChart('faults').data.datasets.map((set) => set.data.map((bar) => bar.y))")
+        self.assertEqual([len(bars) for bars in rows[:3]], [1, 1, 1])
+        self.assertEqual(len({bars[0] for bars in rows}), 4)
+
+    def test_misses_are_blamed_on_the_cost_the_time_or_the_lack_of_repair(self) -> None:
+        (self.folder / "street.toml").write_text("duration_s = 20\nconvoys = [{ count = 10 }]\n")
+        self.show("sim", "street.toml", "--out", "out")
+        self.assertIn("A repair would have cost too much ", self.text("reasons"))
+        self.assertIn("A repair would have come too late", self.text("reasons"))
+        self.show("sim", "street.toml", "--out", "out", "--repair", "off")
+        self.assertIn("cellular repair was off", self.text("reasons").splitlines()[1])
+        self.assertNotIn("a repair", self.text("reasons").lower())
+
+    def test_a_broken_promise_is_plain_to_see(self) -> None:
+        self.show("sim", "faults.toml", "--out", "out")
+        run = self.folder / "out/run.json"
+        run.write_text(json.dumps({**json.loads(run.read_text()), "budget_share": 0.001}))
+        self.show("check", "out", expect=1)
+        self.assertEqual(self.text("verdict"), "1 promise broken")
+        self.assert_verdict_is_red()
+        self.assertEqual(self.text("promises").count("✓ held"), 5)
+        self.assertRegex(self.text("promises"), r"(?s)under 0.1% .*✗ broken \d+ time.*At \d+\.\d+ s")
