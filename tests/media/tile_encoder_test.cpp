@@ -181,8 +181,19 @@ TEST(TileEncoder, AStillOrFadingPictureKeepsTheFloorUntilItIsEmpty) {
   }
 }
 
-TEST(TileEncoder, ABlackPictureIsEmptyInABurstToo) {
-  EXPECT_TRUE(TiledStream({}).encode(Picture(PictureSize{}), kSmallestFrameBytes).encoded.empty);
+TEST(TileEncoder, BlacknessAndBarsAreEmptyAtOnceAndInABurstToo) {
+  const Picture black(PictureSize{});
+  Picture bars = black;
+  for (int y = 0; y < bars.height(); ++y)
+    for (int x = 0; x < bars.width(); ++x) bars.row(0, y)[x] = 235 - x / 183 * 30;
+  const auto pictures = road({});
+  TiledStream stream({});
+  for (const size_t small_bytes : {size_t{0}, kSmallestFrameBytes}) {
+    for (const Picture* empty : std::array<const Picture*, 2>{&black, &bars}) {
+      EXPECT_FALSE(send(stream, *pictures->read().value(), small_bytes).encoded.empty);
+      EXPECT_TRUE(send(stream, *empty, small_bytes).encoded.empty);
+    }
+  }
 }
 
 TEST(TileEncoder, ADarkNightWithALittleNoiseIsNotEmpty) {

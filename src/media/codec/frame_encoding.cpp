@@ -31,16 +31,17 @@ FrameEncoding::FrameEncoding(const EncoderSettings& settings, Compressors& compr
       scene_(scene),
       limits_(limits) {}
 
-Result<bool> FrameEncoding::can_reach(double bytes) {
+Result<double> FrameEncoding::sharpest_key_bytes(double enough) {
+  double bytes = 0;
   for (TilePlan& tile : planner_.tiles_of(whole_of(scene_.size), scene_, limits_.budget)) {
     tile.key = true;
     const Result<Try> sharpest = compress(tile, 0);
     if (!sharpest) return fail(sharpest.error());
     planner_.learn(tile, 0, sharpest->piece.size());
-    bytes -= static_cast<double>(sharpest->piece.size());
-    if (bytes <= 0) return true;
+    bytes += static_cast<double>(sharpest->piece.size());
+    if (bytes >= enough) break;
   }
-  return false;
+  return bytes;
 }
 
 Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceSink& sink) {

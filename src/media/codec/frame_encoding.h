@@ -27,8 +27,8 @@ class FrameEncoding {
                 const Pictures& pictures, const FramePlanner::Scene& scene,
                 const FramePlanner::Limits& limits);
 
-  // Whether the whole picture's sharpest key frame has that many bytes. It encodes tiles until it knows.
-  Result<bool> can_reach(double bytes);
+  // The size of the whole picture's sharpest key frame. It stops encoding tiles once they have `enough`.
+  Result<double> sharpest_key_bytes(double enough);
 
   // `header` has the number, reference and capture of every piece.
   Result<EncodedFrame> send(const SourceFrame& header, const PieceSink& sink);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 namespace sidelink::media {
 namespace {
@@ -32,6 +33,11 @@ constexpr float kFading = 0.65F;
 constexpr float kVotesMin = 0.25F;
 // A point that only one side of the road votes for is anywhere on that side's line, so it counts for little.
 constexpr float kOneSideShare = 0.05F;
+
+// Vehicles, posts and trees stand along a true horizon, whereas a dashboard's lines meet on bare tarmac. A
+// row counts in full if one near it has this share of the upright edges of the busiest row.
+constexpr float kClutterShare = 0.6F;
+constexpr double kBareRowShare = 0.1;
 
 // On a bend, the edges just below the horizon point further round than those at the car. As shares of the
 // picture:
@@ -68,6 +74,7 @@ void HorizonFinder::learn(const Picture& picture) {
 void HorizonFinder::find_edges() {
   constexpr float kScale = 16 * 16 * kCellWidth * kCellHeight;
   edges_.clear();
+  uprights_.assign(kHeight / kCellHeight, 0);
   for (int top = 1; top + kCellHeight < kHeight; top += kCellHeight) {
     for (int left = 1; left + kCellWidth < kWidth; left += kCellWidth) {
       int xx = 0;
@@ -87,6 +94,7 @@ void HorizonFinder::find_edges() {
           xy += dx * dy;
         }
       }
+      uprights_[top / kCellHeight] += std::sqrt(static_cast<float>(xx));
       const auto energy = static_cast<float>(xx + yy);
       if (energy < kScale * kContrastMin * kContrastMin || xy == 0) continue;
       const auto level = static_cast<float>(yy - xx);
@@ -128,7 +136,12 @@ std::optional<Horizon> HorizonFinder::best_point() const {
   };
   std::optional<Horizon> best;
   double best_score = kVotesMin;
+  const float busiest = std::max(1.0F, std::ranges::max(uprights_));
   for (int y = 1; y + 1 < kBinsDown; ++y) {
+    const size_t row = std::clamp<size_t>(y * kBinSide / kCellHeight, 1, uprights_.size() - 3);
+    const float clutter =
+        std::min(1.0F, std::ranges::max(std::span(uprights_).subspan(row - 1, 4)) / busiest / kClutterShare);
+    const double plausible = std::lerp(kBareRowShare, 1.0, squared(clutter));
     for (int x = 1; x + 1 < kBinsAcross; ++x) {
       const int at = y * kBinsAcross + x;
       if (from_left_[at] + from_right_[at] < best_score) continue;
@@ -140,7 +153,8 @@ std::optional<Horizon> HorizonFinder::best_point() const {
       const double surprise =
           squared(point.x - 0.5) + squared(point.y - 0.5) +
           std::min(0.1, squared(point.x - expected.x) + 4 * squared(point.y - expected.y));
-      const double score = (std::sqrt(left * right) + kOneSideShare * (left + right)) / (1 + 6 * surprise);
+      const double score =
+          plausible * (std::sqrt(left * right) + kOneSideShare * (left + right)) / (1 + 6 * surprise);
       if (score <= best_score) continue;
       best_score = score;
       best = point;

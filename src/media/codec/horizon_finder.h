@@ -35,6 +35,7 @@ class HorizonFinder {
   unsigned count_ = 0;  // of pictures
   Bytes thumbnail_;
   std::vector<Edge> edges_;
+  std::vector<float> uprights_;   // how strong the upright edges are in each row of cells
   std::vector<float> from_left_;  // the fading votes of edges that rise to the right
   std::vector<float> from_right_;
   double bend_ = 0;  // how far the distant road lies to the right of where the near road points

@@ -8,9 +8,13 @@
 namespace sidelink::media {
 namespace {
 
-// A picture is tried as a key frame, to see whether it is empty, if that is expected to be under this many
-// floors.
-constexpr double kDoubtfulFloorsMax = 3;
+// A picture is tried as a key frame, to see whether it is empty, if that is expected to be under so many
+// floors. A test pattern's can be a fifth of what is expected.
+constexpr double kDoubtfulFloorsMax = 8;
+// One that proves to have this many floors vouches for those after it, while they are expected to be much
+// like it.
+constexpr double kVouchingFloorsMin = 1.5;
+constexpr double kLikenessMin = 0.8;
 
 bool within(double value, double least, double most) { return value >= least && value <= most; }
 
@@ -21,14 +25,25 @@ struct TileEncoder::State {
   FrameNumber number = 0;
   Budgeter budgeter;
   PictureSize size{0, 0};
-  bool fell_short =
-      false;  // of the floor, so that the predictions are not to be trusted for the next picture
+  double vouched_for = 0;  // the expected size of the sharpest key frame of a picture that vouches, or 0
   ReferencePlanner reference_planner;
   ReferenceStore references;
   DifficultyMap difficulty;
   FramePlanner planner;
   HorizonFinder finder;
   Compressors compressors;
+
+  Result<bool> is_empty(FrameEncoding& encoding) {
+    const double floor = floor_bytes(settings, size, budgeter.interval());
+    const double expected = difficulty.of(whole_of(size)).typical_bytes(0, true);
+    if (within(expected, kLikenessMin * vouched_for, vouched_for / kLikenessMin)) return false;
+    vouched_for = 0;
+    if (expected > kDoubtfulFloorsMax * floor) return false;
+    return encoding.sharpest_key_bytes(kVouchingFloorsMin * floor).map([&](double bytes) {
+      if (bytes >= kVouchingFloorsMin * floor) vouched_for = expected;
+      return bytes < floor;
+    });
+  }
 
   Result<EncodedFrame> encode(const Picture& picture, const EncodeRequest& request, const PieceSink& sink) {
     const std::optional<FrameNumber> reference = reference_planner.choose(request.capture, request.receivers);
@@ -39,12 +54,9 @@ struct TileEncoder::State {
                            {difficulty, size, request.horizon.value_or(finder.horizon()), !reference},
                            {budget, request.area_max, request.receivers.cause});
 
-    const double floor = floor_bytes(settings, size, budgeter.interval());
-    if (fell_short || difficulty.of(whole_of(size)).typical_bytes(0, true) < kDoubtfulFloorsMax * floor) {
-      const Result<bool> detailed = encoding.can_reach(floor);
-      if (!detailed) return fail(detailed.error());
-      if (!*detailed) return EncodedFrame{.empty = true};
-    }
+    const Result<bool> empty = is_empty(encoding);
+    if (!empty) return fail(empty.error());
+    if (*empty) return EncodedFrame{.empty = true};
 
     const SourceFrame header{.number = number++, .reference = reference, .capture = request.capture};
     Result<EncodedFrame> frame = encoding.send(header, sink);
@@ -52,7 +64,7 @@ struct TileEncoder::State {
     references.keep(header.number, reference, frame->coverage.window);
     reference_planner.sent(header.number, reference, request.capture);
     budgeter.spend(frame->bytes);
-    fell_short = static_cast<double>(frame->bytes) < budget.floor;
+    if (static_cast<double>(frame->bytes) < budget.floor) vouched_for = 0;
     return frame;
   }
 };
