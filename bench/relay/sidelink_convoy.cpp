@@ -87,7 +87,8 @@ class SidelinkConvoy final : public Convoy {
 
   void ask(size_t receiver, bool answered) override {
     const Instant now = node::system_now();
-    post(receiver, {.probe = wire::Probe{.answer_wanted = answered, .feedback = stamped(now)}}, now);
+    post(receiver, {.probe = wire::Probe{.answer_wanted = answered, .feedback = stamped(now), .paid = true}},
+         now);
     expect(kSender, now);
     meter().sent(Message::kCarried, now);
   }

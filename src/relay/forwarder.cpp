@@ -45,16 +45,15 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
 }
 
 void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
-  // A receiver that sends feedback has paid for both legs.
-  if (!probe.feedback.empty()) return pass_on(seat, probe, moment);
-  if (!probe.answer_wanted || probe.counter != seat.channel->newest()) return;
+  if (probe.trying) seat.routed = true;  // its car may have left the stream, and come back
+  if (probe.paid) return pass_on(seat, probe, moment);
+  if (!probe.answer_wanted || !probe.feedback.empty() || probe.counter != seat.channel->newest()) return;
   hold(seat, probe, moment.arrived);
   pass_on_held(seat, moment);
 }
 
 void Forwarder::hold(Session& seat, const wire::Probe& probe, Instant arrived) const {
   seat.held = probe;
-  seat.routed = true;
   seat.echo = static_cast<uint16_t>(probe.counter);
   seat.echo_arrived = arrived;
   if (probe.trying) seat.revocation_version = probe.trying->revocation_version;

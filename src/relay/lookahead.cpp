@@ -9,7 +9,8 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kAttach || (!ways_.empty() && ways_.back().stream == datagram.stream))
     return;
   sessions_.prefetch_members(datagram.stream);
-  wire::Receivers& receivers = ways_.emplace_back(Way{datagram.stream}).receivers;
+  ways_.emplace_back().stream = datagram.stream;
+  wire::Receivers& receivers = ways_.back().receivers;
   if (datagram.kind == wire::Kind::kProbeUp) {
     receivers = {datagram.car};
   } else if (datagram.kind == wire::Kind::kUpload) {

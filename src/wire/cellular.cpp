@@ -93,7 +93,7 @@ Probe get_probe(ByteReader& in, const CellularDatagram& datagram) {
               .counter = up ? datagram.counter : get_small_varint(in)};
   bool is_try = false;
   bool has_feedback = false;
-  get_flags(in, probe.answer_wanted, is_try, has_feedback);
+  get_flags(in, probe.answer_wanted, is_try, has_feedback, probe.paid);
   if (is_try) probe.trying = {get_small_varint(in), in.get<SiteId>(), up ? get_small_varint(in) : 0};
   if (has_feedback) probe.feedback = get_sealed(in);
   return probe;
@@ -104,7 +104,7 @@ void put_probe(ByteWriter& out, const Probe& probe, bool up) {
     out.put(probe.car);
     out.put_varint(probe.counter);
   }
-  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty());
+  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty(), probe.paid);
   if (probe.trying) {
     out.put_varint(probe.trying->spent);
     out.put(probe.trying->home);
@@ -210,10 +210,11 @@ Bytes begin_cellular(const CellularDatagram& header, Bytes bytes) {
 
 std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   ByteReader in(datagram.body);
-  UpMessage message;
+  std::optional<UpMessage> parsed(std::in_place);
+  UpMessage& message = *parsed;
   Heartbeat& heartbeat = message.heartbeat;
   bool has_report = false;
-  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report);
+  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report, heartbeat.receipt_wanted);
   if (has_report) heartbeat.report = get_usage_report(in, datagram.stream_on_day());
   if (datagram.kind == Kind::kHeartbeat) message.invitations = get_invitations(in);
   if (datagram.kind == Kind::kProbeUp) message.probe = get_probe(in, datagram);
@@ -221,12 +222,14 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   get_options(in, [&](Option type, ByteView value) {
     if (type == Option::kRevocations) heartbeat.revocations_after = ByteReader(value).get<uint32_t>();
   });
-  return if_ok(in, message);
+  if (!in.ok()) parsed.reset();
+  return parsed;
 }
 
 void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message) {
   const Heartbeat& heartbeat = message.heartbeat;
-  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value());
+  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value(),
+            heartbeat.receipt_wanted);
   if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream_on_day);
   if (message.kind() == Kind::kHeartbeat) put_invitations(out, message.invitations);
   if (message.probe) put_probe(out, *message.probe, true);

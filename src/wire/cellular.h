@@ -47,6 +47,7 @@ struct Heartbeat {
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
   std::optional<UsageReport> report;
+  bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat, and pays for passing on one probe.
@@ -74,6 +75,7 @@ struct Probe {
   // Going up, these two are in the header.
   CarId car{};
   uint32_t counter = 0;
+  bool paid = false;  // the receiver has paid for its way down too, as it must for one with feedback
 };
 
 // A sender's message to one receiver. Without `echo` it answers no probe, and calls for one.

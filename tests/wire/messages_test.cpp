@@ -295,10 +295,10 @@ TEST(Layout, Grants) {
 TEST(Layout, Probe) {
   const Bytes sealed = hex("9998");
   expect_layout(UpMessage{.probe = Probe{true}}, kWrite, up(Kind::kProbeUp), hex("00 01"));
-  const Probe full{true, Probe::Try{300, kSite, 6}, sealed, kCar, 5};
-  expect_layout(UpMessage{.probe = full}, kWrite, up(Kind::kProbeUp), hex("00 07 ac02 0e0f 06 02 9998"));
+  const Probe full{true, Probe::Try{300, kSite, 6}, sealed, kCar, 5, true};
+  expect_layout(UpMessage{.probe = full}, kWrite, up(Kind::kProbeUp), hex("00 0f ac02 0e0f 06 02 9998"));
   expect_layout(DownMessage{.probe = full}, kWrite, down(Kind::kProbeDown),
-                hex("00 0000 0000  0a0b0c0d 05 07 ac02 0e0f 02 9998"));
+                hex("00 0000 0000  0a0b0c0d 05 0f ac02 0e0f 02 9998"));
 }
 
 TEST(Layout, Answer) {

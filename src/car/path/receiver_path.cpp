@@ -117,6 +117,7 @@ Instant ReceiverPath::due(SiteId site) const {
   if (site != named_)
     return std::max({repeat_at(tried(site), search_begins(), kProbeGap), alone_from, try_at_});
   const Instant since = std::max(search_begins(), named_since_);
+  if (told_to_wait_ && tried(site) >= named_since_ && alone_from > since) return tried(site) + kProbeGap;
   // A relay that has just ignored a probe is the least likely to answer, so it takes the last turn.
   if (tried(site) < since)
     return since > named_since_ && alone_from < since ? std::max(since, try_at_) + 1us : since;
@@ -145,11 +146,13 @@ Instant ReceiverPath::search(Instant now) {
   return due(first_due());
 }
 
-bool ReceiverPath::post(SiteId site, const wire::Probe& probe, int64_t kept, Instant now) {
+bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant now) {
   const uint32_t counter = link_.sessions().probe_counter();
-  // A sender that has been revoked answers nothing, so only the relay's own reply can tell of that.
+  // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
+  // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
   const bool asks_relay =
       probe.trying && site == relay_ && credit_.available(now) > context_.for_headers(kCreditKept) / 2;
+  probe.paid = asks_relay || !probe.feedback.empty();
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))
     return false;

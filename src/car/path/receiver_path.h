@@ -48,7 +48,7 @@ class ReceiverPath {
   Instant search(Instant now);
   Instant tried(SiteId site) const;
   Instant due(SiteId site) const;
-  bool post(SiteId site, const wire::Probe& probe, int64_t kept, Instant now);
+  bool post(SiteId site, wire::Probe probe, int64_t kept, Instant now);
 
   Context& context_;
   RelayLink& link_;

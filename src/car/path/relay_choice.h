@@ -41,7 +41,8 @@ class RelayChoice {
   // Whether that relay would be better than the one in use, if both answered alike.
   bool prefers(SiteId site, SiteId in_use, Instant now) const;
   bool must_leave(SiteId in_use, Instant now) const;  // it is shunned, or out of reach
-  bool is_best(SiteId in_use, Instant now) const;     // none can be preferred to it
+  bool leaves_someone_out(SiteId site) const { return rank(site) < 2 * std::ssize(homes_); }
+  bool is_best(SiteId in_use, Instant now) const;  // none can be preferred to it
 
   // The relay to change to, of those that have just answered, or kNoSite. It must be asked again by
   // `verdict_due`, which it lowers.

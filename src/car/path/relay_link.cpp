@@ -38,7 +38,7 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
 bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
   // An acknowledgement rides on a later downlink of the same session, which a car that keeps moving on may
-  // never stay for.
+  // never stay for. Such a car pays for one of its own.
   const bool outrunning = reports_unanswered_ > 1 && session != nullptr && session->name != reported_in_;
   const bool is_try = message.probe && message.probe->trying;
   const bool reports = session != nullptr && !is_try && (outrunning || now - reported_at_ >= kReportGap);
@@ -51,9 +51,12 @@ size_t RelayLink::caused_bytes(const wire::UpMessage& message) const {
   const size_t bare_probe = reply + wire::kStatusBytes + wire::kBareProbeBytesMax;
   size_t bytes = message.invitations.size() * (bare_probe + wire::kTryBytesMax);
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
+  if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
+  if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
-  if (message.probe && !message.probe->feedback.empty())
-    bytes += bare_probe + wire::kSealedLengthBytes + message.probe->feedback.size();
+  if (const auto& probe = message.probe; probe && probe->paid)
+    bytes +=
+        bare_probe + (probe->trying ? wire::kTryBytesMax : wire::kSealedLengthBytes + probe->feedback.size());
   if (const auto& answer = message.answer) {
     bytes += reply + wire::kBareAnswerBytesMax + (answer->greeted ? wire::kGreetingBytes : 0);
     if (!answer->notice.empty()) bytes += wire::kSealedLengthBytes + answer->notice.size();

@@ -48,6 +48,8 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
     if (old.credential == nullptr || old.offline != news.offline || old.blind != news.blind ||
         (news.home != kNoSite && news.home != old.home))
       wakeup_ = now;
+    if (news.searching && !old.searching && now - peer->heard(named_) > kAnswerWait)
+      peer->overdue_at = wakeup_ = std::min(peer->overdue_at, now);
     peer->news = news;
     peer->credential = *news.credential;
     if (news.home == kNoSite) peer->news.home = old.home;
@@ -344,8 +346,10 @@ void SenderPath::try_others(Instant now) {
   }
   if (!is_due(std::max(first_due, try_at_), now)) return;
 
-  const bool needed = !answering_ || slow || choice_.must_leave(relay_, now);
-  const bool paid = reach(first, astray, needed ? 0 : failover_bytes(), now);
+  const bool needed =
+      !answering_ || slow || choice_.must_leave(relay_, now) || choice_.leaves_someone_out(relay_);
+  // A move that is only for the better costs as much as a failover, and must leave enough for two more.
+  const bool paid = reach(first, astray, needed ? 0 : (astray || doubted ? 1 : 3) * failover_bytes(), now);
   try_at_ = now + (paid ? kTryGap : kTryGap / 2);
   is_due(try_at_, now);
   if (!paid) return;

@@ -20,6 +20,7 @@ class SenderPath {
     SiteId home = kNoSite;
     bool offline = false;
     bool blind = false;  // the direct link does not reach it
+    bool searching = false;
   };
 
   SenderPath(Context& context, RelayLink& link, StreamId stream, Allowance& budget)

@@ -224,7 +224,7 @@ void Sender::on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant no
   // The relay holds a bare probe until the last was paid for, so one that is replaced here still has to be.
   const size_t replaced = std::erase_if(
       probes_, [&](const Unanswered& each) { return each.probe.car == probe.car && each.via == via; });
-  probes_.push_back({via, probe, feedback.empty() || replaced > 0, notice_wanted, arrived});
+  probes_.push_back({via, probe, !probe.paid || replaced > 0, notice_wanted, arrived});
   answer_probes(now);
 }
 
@@ -267,7 +267,10 @@ void Sender::answer_probes(Instant now) {
     audience_.note_probe(watcher, each.probe, each.arrived);
     // Only a receiver that the direct link does not serve needs its notices this way.
     const Bytes notice = each.notice_wanted || watcher.blind(now) ? seal(watcher, {}, false, now) : Bytes{};
-    if (!path_.answer(each.via, each.probe, each.bare, notice, now)) return false;
+    if (!path_.answer(each.via, each.probe, each.bare, notice, now)) {
+      if (each.arrived >= watcher.last_notice) notify(watcher, {}, now);  // which tells it to wait
+      return false;
+    }
     granter_.note_answer(watcher, each.probe.counter, now);
     return true;
   });
@@ -315,7 +318,7 @@ void Sender::update_path(Instant now) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
     receivers.push_back({watcher->car, watcher->writer, &watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind});
+                         said.unreachable && !said.searching, blind, said.searching && !blind});
   }
   path_.set_receivers(receivers, now);
   path_.set_income(budget_.income_per_s());

@@ -1,7 +1,5 @@
 #include "lab/check/repair_path.h"
 
-#include <cmath>
-
 #include "lab/check/rules.h"
 
 namespace sidelink::lab::check {
@@ -182,9 +180,12 @@ std::vector<Interval> RepairPath::find_unaffordable() const {
     const auto receivers = std::ranges::count_if(stream.viewings, [&](const Viewing& viewing) {
       return viewing.from <= heard[i] && heard[i] < viewing.closed;
     });
-    const double frames = std::floor(to_seconds(heard[i] - stream.first_capture()) * group.fps) + 1;
-    if (convoy_.run().budget_share * frames * group.frame_bytes() <
-        kBytesToReachARelay * static_cast<double>(receivers))
+    double video = 0;
+    for (const Frame& frame : stream.frames_in(stream.first_capture() - 1us, heard[i])) {
+      video += convoy_.channel().fair_frame_bytes(stream.sender, frame.capture(), frame.bytes_sent(),
+                                                  group.frame_bytes(), group.fps);
+    }
+    if (convoy_.run().budget_share * video < kBytesToReachARelay * static_cast<double>(receivers))
       spans.push_back({heard[i], heard[i + 1]});
   }
   return spans;
