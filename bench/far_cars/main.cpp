@@ -26,6 +26,7 @@ struct Options {
   PictureSize size;
   int rounds = 1;
   int grey_levels = 40;
+  double raised = 0;
   uint64_t seed = 1;
   bool plain = false;
   std::string pictures;
@@ -83,7 +84,8 @@ class Drive {
   void go_through(const Spell& spell) {
     for (int i = 0; i < spell.frames; ++i) {
       Picture picture = *source_.read().value();
-      cars_.paint(picture, stream_.encoder().horizon());
+      const Horizon horizon = stream_.encoder().horizon();
+      cars_.paint(picture, {horizon.x, horizon.y - options_.raised});
       const SentFrame frame = stream_.encode(picture, spell.small_bytes);
       SIDELINK_ASSERT(!frame.encoded.empty);
       const double packets = std::ceil(static_cast<double>(frame.bytes.size()) / kSmallestFrameBytes);
@@ -145,6 +147,8 @@ int main(int count, char** words) {
   app.add_option("--height", options.size.height);
   app.add_option("--rounds", options.rounds, "Each has 975 frames")->check(CLI::PositiveNumber);
   app.add_option("--grey-levels", options.grey_levels, "The cars' contrast");
+  app.add_option("--raised", options.raised,
+                 "Paint the cars this share of the picture above the horizon, as on a hill");
   app.add_option("--seed", options.seed);
   app.add_flag("--plain", options.plain, "Look after the picture has been encoded again for an RTP player");
   app.add_option("--pictures", options.pictures, "Write the last picture of each spell here, as raw I420");

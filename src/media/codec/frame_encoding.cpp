@@ -11,8 +11,8 @@ namespace {
 // that.
 constexpr int kNarrowHorizonSpeedMax = 8;
 
-// A tile is at most this much sharper or coarser than the frame was planned to be, so that no seam shows.
-constexpr int kQuantiserStrayMax = 4;
+// A tile's step is within this factor of what the frame was planned with, so that no seam shows.
+constexpr double kStrayMax = 1.35;
 
 // Toward the floor, the tiles still to come are counted on for this share of their expected bytes, and for no
 // more than this share of their sharpest key frames.
@@ -75,13 +75,13 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     frame.coverage = coverage;
     sink(std::move(frame));
   }
-  planner_.sent(coverage.window);
+
   return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};
 }
 
 void FrameEncoding::adopt(std::vector<TilePlan> tiles) {
   tiles_ = std::move(tiles);
-  planned_ = quantiser_for(tiles_, limits_.budget.aim);
+  planned_ = planner_.settle(tiles_, limits_.budget);
   int area = 0;
   for (const TilePlan& tile : tiles_) area += area_of(tile.tile);
   narrow_ = area < area_of(whole_of(scene_.size));
@@ -102,8 +102,10 @@ int FrameEncoding::first_quantiser(size_t place, double spent) {
   const bool keyed = !tile.key && tile.bytes(0) < bytes_needed(place, spent);
   tile.key = tile.key || keyed;
   const int aimed = quantiser_for(std::span(tiles_).subspan(place), limits_.budget.aim - spent);
+  if (keyed) return tile.own_quantiser(aimed);
+  const int step = kSteps[planned_];
   return tile.own_quantiser(
-      keyed ? aimed : std::clamp(aimed, planned_ - kQuantiserStrayMax, planned_ + kQuantiserStrayMax));
+      std::clamp(aimed, quantiser_for_step(step / kStrayMax), quantiser_for_step(step * kStrayMax)));
 }
 
 // A later try replaces an earlier one's pixels in the draft.

@@ -11,6 +11,10 @@ namespace {
 // The horizon's step over that of the other tiles. Its extra bytes also get the radio going.
 constexpr double kHorizonStepShare = 0.8;
 
+// A frame's step over the last one's. Sharpening what the reference already shows costs far more than is
+// expected.
+constexpr double kSharpeningMin = 0.95;
+
 constexpr double kLearningGain = 0.4;
 constexpr double kSurpriseMax = 0.7;  // a repeated picture or a cut says little about the next picture
 
@@ -67,6 +71,7 @@ std::vector<TilePlan> FramePlanner::plan(const Scene& scene, const Limits& limit
   const bool new_request = std::max(wanted, wanted_last) > kRequestChangeMin * std::min(wanted, wanted_last);
   // The ladder is shorter near the picture's edge, so the whole picture is not always the same rung.
   if (new_request || rung_ >= ladder.size()) rung_ = kUnset;
+  if (new_request) quantiser_last_ = 0;
   frames_to_hold_ = new_request ? 0 : std::max(0, frames_to_hold_ - 1);
 
   const size_t by_bytes = widest_for_bytes(ladder, scene, limits.budget);
@@ -89,6 +94,13 @@ std::vector<TilePlan> FramePlanner::plan_narrower(const Scene& scene, const Limi
   cause_ = cause_by_bytes(limits.cause);
   frames_to_hold_ = kFramesHeld;
   return tiles_of(ladder[rung_], scene, limits.budget);
+}
+
+int FramePlanner::settle(std::span<const TilePlan> tiles, const FrameBudget& budget) {
+  window_last_ = tiles.front().tile;
+  for (const TilePlan& tile : tiles) window_last_ = joined(window_last_, tile.tile);
+  const int sharpest = budget.one_tile ? 0 : quantiser_for_step(kSharpeningMin * kSteps[quantiser_last_]);
+  return quantiser_last_ = std::max(sharpest, quantiser_for(tiles, budget.aim));
 }
 
 size_t FramePlanner::widest_for_bytes(std::span<const Window> ladder, const Scene& scene,

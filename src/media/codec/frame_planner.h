@@ -57,8 +57,8 @@ class FramePlanner {
 
   std::vector<TilePlan> tiles_of(Window window, const Scene& scene, const FrameBudget& budget) const;
 
-  // Says what the frame of the last plan covered in the end.
-  void sent(Window window) { window_last_ = window; }
+  // The frame's quantiser for those tiles, which must be the plan that is sent.
+  int settle(std::span<const TilePlan> tiles, const FrameBudget& budget);
 
   // Why the last plan covers less than the whole picture, if it does.
   Narrowing cause() const { return cause_; }
@@ -79,6 +79,7 @@ class FramePlanner {
   size_t rung_ = kUnset;                                 // of the ladder of windows
   Narrowing cause_ = Narrowing::kNone;
   Window window_last_;
+  int quantiser_last_ = 0;
   double wanted_last_ = 0;
   int frames_to_hold_ = 0;  // before the window may widen again
 };
