@@ -139,6 +139,8 @@ TEST(CaptureClock, NoReportExcusesALag) {
   EXPECT_GT(least({late, late}), 76) << "the encoder is behind";
   EXPECT_GT(least({nominal, nominal}), 76) << "the network holds up the reports too";
   EXPECT_GT(least({late, nominal, 0}), 76) << "the reports only repeat the last frame's timestamp";
+  for (const int frames : {-2, 1})
+    EXPECT_GT(least({late, [=](int n) { return nominal(n + frames); }, 0}), 76) << "or a nearby frame's";
   EXPECT_GT(least({[&](int n) { return late(n) + (n < 300 ? 0 : 9000); }, late}), 76) << "its date is set";
 }
 
@@ -175,6 +177,7 @@ TEST(CaptureClock, TheWarningNamesWhatIsKnown) {
   for (int n = 0; n < 9; ++n) clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n))});
   EXPECT_THAT(clock.explain(80ms), HasSubstr("no usable RTCP sender reports"));
   clock.on_report({0, 0, ticks(270), Instant{270ms}});
+  clock.time_of(ticks(nominal(9)), Instant{from_ms(nominal(9))});
   EXPECT_THAT(clock.explain(80ms), HasSubstr("the camera or its network is behind"));
   EXPECT_THAT(CaptureClock({.counted = true}).explain(80ms), testing::Not(HasSubstr("counted_timestamps")));
 }
@@ -210,6 +213,14 @@ TEST(CaptureClock, CountedTimestampsStillShowABacklog) {
   const auto backlog = [](int n) { return n < 60 ? nominal(n) : std::max(nominal(n), 2500.0 + (n - 60)); };
   const auto all = ages(90, backlog, nominal, {.counted = true});
   for (int n = 60; n < 90; ++n) EXPECT_NEAR(all[n], backlog(n) - nominal(n), 3) << n;
+}
+
+TEST(CaptureClock, TimestampsThatStandStillShowABacklogToo) {
+  const auto backlog = [](int n) { return n < 60 ? nominal(n) : std::max(nominal(n), 3000.0 + (n - 60)); };
+  const auto all = ages(150, backlog, [](int) { return 7.0; });
+  EXPECT_LT(*std::max_element(all.begin(), all.begin() + 60), 1);
+  for (int n = 60; n < 90; ++n) EXPECT_GT(all[n], backlog(n) - nominal(n) - 3) << n;
+  EXPECT_LT(most_from(all, 100), 1);
 }
 
 TEST(CaptureClock, AJumpOfTheCamerasClockChangesNoAge) {

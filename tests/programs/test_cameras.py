@@ -16,7 +16,8 @@ from scripted_camera import Camera, RtspCamera, age_ms, number_of, shoot
 WIDTH, HEIGHT = 256, 144  # of the picture that says that the view is lost, too
 PICTURE_BYTES = WIDTH * HEIGHT * 3 // 2
 RAW = f'raw = "ahead.y4m"\nwidth = {WIDTH}\nheight = {HEIGHT}'
-VIDEO = "[video]\nautostart = true\nbitrate_mbps = 0.3\nfloor_percent = 0\n"
+# At this rate no picture is too hard to show whole, so no mask hides the bars that tell its age.
+VIDEO = "[video]\nautostart = true\nbitrate_mbps = 2\nfloor_percent = 0\n"
 DOCS = Path(__file__).resolve().parents[2] / "docs"
 
 

@@ -15,6 +15,7 @@ constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend,
 constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps for longer are no backlog
 // Some servers begin a session with the frames since their last key frame.
 constexpr Duration kReplayMax = 2s;
+constexpr Duration kIntervalMin = 8ms;  // between the frames of the quickest camera
 constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
 // A server may take a frame's timestamp a frame or two away from its true capture.
 constexpr Duration kReportError = 100ms;
@@ -39,16 +40,14 @@ bool keep_a_pace(const FrameSpacing& gaps, Duration step) {
 }  // namespace
 
 FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
-  const Duration step = rtp_.between(timestamp_, timestamp);
+  const Duration step = rtp_.between(timestamps_[0], timestamp);
   const Duration gap = arrived - arrived_;
-  uint32_t skipped = 0;
-  if (gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap))) {
-    skipped = UINT32_MAX;
-    start_afresh(step, arrived);
-  } else {
-    skipped = follow(timestamp, step, arrived);
-  }
-  timestamp_ = timestamp;
+  const bool afresh = gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap));
+  if (afresh) start_afresh(step, arrived);
+  std::shift_right(timestamps_.begin(), timestamps_.end(), 1);
+  timestamps_[0] = timestamp;
+  read_report();
+  const uint32_t skipped = afresh ? UINT32_MAX : follow(step, arrived);
   broken_ = false;
   if (const std::optional<Duration> age = reports_.age_of(timestamp, due_))
     delay_reported_ = *age > timing_.delay_min + kReportError ? *age : 0us;
@@ -56,10 +55,11 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   return {answered_, skipped};
 }
 
-// A report that only repeats the last frame's timestamp tells when that frame was sent, and not what time it
-// is, so it would excuse any lag. Reports that run with the wall clock would convict counted timestamps.
-void CaptureClock::on_report(const SenderReport& report) {
-  if (report.timestamp != timestamp_ && !timing_.counted) reports_.add(report);
+// A report that only repeats a frame's timestamp tells when that frame was sent, and not what time it is, so
+// it would excuse any lag. Reports that run with the wall clock would convict counted timestamps.
+void CaptureClock::read_report() {
+  const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
+  if (report && !counted() && std::ranges::count(timestamps_, report->timestamp) == 0) reports_.add(*report);
 }
 
 void CaptureClock::forget() {
@@ -69,7 +69,7 @@ void CaptureClock::forget() {
 }
 
 bool CaptureClock::is_behind_last(uint32_t timestamp) const {
-  return due_ != kLongAgo && rtp_.between(timestamp_, timestamp) < 0us;
+  return due_ != kLongAgo && rtp_.between(timestamps_[0], timestamp) < 0us;
 }
 
 bool CaptureClock::in_first_backlog() const { return !settled_ && gained_ > kFrameDeadline; }
@@ -84,28 +84,30 @@ void CaptureClock::start_afresh(Duration step, Instant arrived) {
   const Duration gap = arrived - arrived_;
   const bool behind = due_ != kLongAgo && !is_jump(step, gap) && step < gap - kJumpMin;
   // A camera may send its first report just ahead of its first frame.
-  const SenderReports first_reports = due_ == kLongAgo ? reports_ : SenderReports(rtp_);
+  const std::optional<SenderReport> report = report_new_;
   forget();
-  reports_ = first_reports;
+  if (report && arrived - report->arrived < kCaptureGapMax) report_new_ = report;
   began_ = due_ = arrived_ = arrived;
   gained_ = behind ? gap : 0us;
   drift_.begin_at(arrived);
 }
 
 // Gives how many frames may have been left out before this one.
-uint32_t CaptureClock::follow(uint32_t timestamp, Duration step, Instant arrived) {
+uint32_t CaptureClock::follow(Duration step, Instant arrived) {
   const Duration gap = arrived - arrived_;
   const Duration lag_last = lag();
-  if (is_jump(step, gap)) {
+  gaps_.add(gap);
+  if (counted() && step == 0us) {
+    step = std::max(gaps_.median(), kIntervalMin);
+  } else if (is_jump(step, gap)) {
     // Such a timestamp says nothing of this frame, so the frame is taken to be no later than the last was.
     step = std::max(gap, std::min(steps_[0], kCaptureGapMax));
     reports_.note_jump();
   }
   steps_.add(step);
-  gaps_.add(gap);
   due_ += step;
   arrived_ = arrived;
-  const Duration slip = std::clamp(find_slip(timestamp), 0us, std::max(lag(), 0us));
+  const Duration slip = std::clamp(find_slip(), 0us, std::max(lag(), 0us));
   due_ += slip;
   gained_ -= std::min(lag(), 0us);
   due_ += drift_.follow(step, lag(), arrived);
@@ -115,11 +117,11 @@ uint32_t CaptureClock::follow(uint32_t timestamp, Duration step, Instant arrived
   return skipped;
 }
 
-Duration CaptureClock::find_slip(uint32_t timestamp) {
-  if (timing_.counted) return keep_a_pace(gaps_, steps_[0]) ? lag() : 0us;
+Duration CaptureClock::find_slip() {
+  if (counted()) return keep_a_pace(gaps_, steps_[0]) ? lag() : 0us;
   const Duration set_back = clock_set_back(steps_, gaps_);
   reports_.note_excused(set_back + from_ms(to_ms(steps_[0]) * drift_.likely()));
-  return set_back + reports_.take_slip(timestamp, steps_[0]);
+  return set_back + reports_.take_slip(timestamps_[0], steps_[0]);
 }
 
 void CaptureClock::settle(Duration lag_last) {
@@ -127,7 +129,7 @@ void CaptureClock::settle(Duration lag_last) {
     return steps_[back] > 0us && gaps_[back] >= steps_[back] * 3 / 4;
   };
   // Frames that are counted evenly and sent unevenly keep their pace only over several.
-  const bool paced_unevenly = timing_.counted && keep_a_pace(gaps_, steps_[0]);
+  const bool paced_unevenly = counted() && keep_a_pace(gaps_, steps_[0]);
   if (!(paced(0) && paced(1)) && !paced_unevenly && arrived_ - began_ < kSettlingMax) return;
   settled_ = true;
   // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
@@ -138,11 +140,11 @@ void CaptureClock::settle(Duration lag_last) {
 std::string CaptureClock::explain(Duration age) const {
   constexpr std::string_view kRemedy = "; if its timestamps only count frames, set counted_timestamps = true";
   const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
-  if (timing_.counted) return fact + ": the camera or its network held them up";
+  if (counted()) return fact + ": the camera or its network held them up";
   if (delay_reported_ > 0us)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);
-  if (reports_.age_of(timestamp_, arrived_))
+  if (reports_.age_of(timestamps_[0], arrived_))
     return fmt::format("{}: the camera or its network is behind, unless its next RTCP report shows a slip{}",
                        fact, kRemedy);
   return fmt::format(

@@ -6,9 +6,11 @@
 // - the drift of the camera's clock (see ClockDrift);
 // - a slip that the camera's reports prove (see SenderReports);
 // - a step of the timestamps alone, while the frames themselves kept coming at their pace;
-// - any lag of timestamps that are declared only to count frames, once frames come at a steady pace again.
+// - any lag of timestamps that stand still or are declared only to count frames, once frames come at a steady
+// pace again.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -30,7 +32,7 @@ class CaptureClock {
   // Takes frames in capture order. `arrived` is when the first packet came. Each capture is later than the
   // one before.
   FrameTime time_of(uint32_t timestamp, Instant arrived);
-  void on_report(const SenderReport& report);
+  void on_report(const SenderReport& report) { report_new_ = report; }
   // Frames may be missing before the next, or the camera may have started again.
   void note_break() { broken_ = true; }
   void forget();  // what came so far was not the camera's video
@@ -46,15 +48,20 @@ class CaptureClock {
 
  private:
   bool is_jump(Duration step, Duration gap) const;
+  void read_report();
   void start_afresh(Duration step, Instant arrived);
-  uint32_t follow(uint32_t timestamp, Duration step, Instant arrived);
-  Duration find_slip(uint32_t timestamp);
+  uint32_t follow(Duration step, Instant arrived);
+  Duration find_slip();
   void settle(Duration lag_last);
+  // Timestamps that stand still say no more than a count would.
+  bool counted() const {
+    return timing_.counted || (timestamps_[0] == timestamps_[1] && timestamps_[1] == timestamps_[2]);
+  }
   Duration lag() const { return arrived_ - due_; }
 
   CaptureTiming timing_;
   RtpClock rtp_;
-  uint32_t timestamp_ = 0;
+  std::array<uint32_t, 8> timestamps_{};  // of the last frames, the newest first
   Instant due_ = kLongAgo;  // when the last frame would have come, had it been as quick as the quickest
   Instant arrived_ = kLongAgo;
   Instant answered_ = kLongAgo;
@@ -69,6 +76,7 @@ class CaptureClock {
   FrameSpacing captures_;  // by their timestamps and what those have slipped
   ClockDrift drift_;
   SenderReports reports_{rtp_};
+  std::optional<SenderReport> report_new_;  // since the last frame
   Duration delay_reported_{};  // of even the quickest frame, if the reports put that beyond doubt
 };
 

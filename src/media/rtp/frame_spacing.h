@@ -26,6 +26,8 @@ class FrameSpacing {
   // The newest is 0. Those not yet known are zero.
   Duration operator[](size_t back) const { return spans_[back]; }
 
+  Duration median() const { return shortest(count_ / 2); }
+
   // The longest span that recurs. Some cameras space their frames unevenly, as when they make 20 a second by
   // leaving out every third of 30.
   Duration usual_most() const { return count_ == 0 ? 0us : shortest(count_ - 1 - count_ / 6); }
