@@ -78,7 +78,7 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
   if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream);
   LiveStep step(feed, config.source, stream);
   // systemd would restart us each second to try the password again, and the camera would lock us out.
-  const Result<> reached = step.open();
+  Result<> reached = step.open();
   if (!reached && !(feed.settings().memory->refusals > 0 && is_under_systemd())) return reached;
   feed.start(std::move(step));
   return {};
