@@ -9,47 +9,66 @@ namespace {
 using wire::Kind;
 
 // A request, and the resend that answers it, are in a race with the frame's deadline.
-constexpr Duration kUrgentWaitMax = 3ms;
+constexpr Duration kUrgentWaitMax = 6ms;
 
-// Between one car's requests on average, for each stream on the air. All together take about a tenth of the
-// time.
-constexpr Duration kRequestGap = 8ms;
-constexpr double kRequestsSaved = 4;
+// Between one car's datagrams of a sort, on average, for each stream on the air. However many those are, a
+// receiver and its sender must still hear from each other.
+constexpr Duration kRequestGap = 16ms;
+constexpr Duration kFeedbackGap = 12ms;
+constexpr Duration kFeedbackGapMax = 180ms;
+constexpr Duration kNoticeGap = 7ms;
+constexpr Duration kNoticeGapMax = 110ms;
+constexpr Duration kResendGap = 8ms;
+constexpr int kSaved = 6;  // so many may go together after a pause
 
 constexpr size_t kHeldMax = 64;
 
+bool begins_with(ByteView bytes, ByteView start) {
+  return bytes.size() >= start.size() && std::equal(start.begin(), start.end(), bytes.begin());
+}
+
 }  // namespace
 
-bool GapQueue::may_request(size_t streams, Instant now) {
-  const Duration gap = kRequestGap * static_cast<int64_t>(streams);
-  const Instant paid_until = std::max(requests_paid_until_, now) + gap;
-  if (paid_until - now > kRequestsSaved * gap) return false;
-  requests_paid_until_ = paid_until;
+GapQueue::Sort GapQueue::sort_of(const wire::DirectDatagram& datagram) {
+  if (datagram.kind == Kind::kFeedback) {
+    const wire::Feedback feedback = wire::parse_feedback(datagram.body).value();
+    return feedback.leaving ? Sort::kOther : feedback.requests.empty() ? Sort::kFeedback : Sort::kRequest;
+  }
+  if (datagram.kind == Kind::kNotice) {
+    const wire::Notice notice = wire::parse_notice(datagram.body).value();
+    return notice.ended || notice.rejoin ? Sort::kOther : Sort::kNotice;
+  }
+  return datagram.kind == Kind::kResend ? Sort::kResend : Sort::kOther;
+}
+
+bool GapQueue::is_within_rate(Sort sort, size_t streams, Instant now) {
+  if (sort == Sort::kOther) return true;
+  const auto count = static_cast<int64_t>(streams);
+  const std::array gaps{kRequestGap * count, std::min(kFeedbackGap * count, kFeedbackGapMax),
+                        std::min(kNoticeGap * count, kNoticeGapMax), kResendGap * count};
+  const Duration gap = gaps.at(raw(sort));
+  const Instant paid_until = std::max(paid_until_.at(raw(sort)), now) + gap;
+  if (paid_until - now > kSaved * gap) return false;
+  paid_until_.at(raw(sort)) = paid_until;
   return true;
 }
 
 bool GapQueue::keep(const Bytes& datagram, size_t streams, Instant now) {
   const wire::DirectDatagram parsed = wire::parse_direct(datagram).value();
-  // A join and its welcome bound the two cars' clocks, so a wait would cost every later frame as much.
-  if (parsed.kind == Kind::kVideo || parsed.kind == Kind::kJoin || parsed.kind == Kind::kWelcome ||
-      held_.size() == kHeldMax)
-    return false;
-  const bool request =
-      parsed.kind == Kind::kFeedback && !wire::parse_feedback(parsed.body).value().requests.empty();
-  // Feedback, a notice and an offer each restate all that the last one said.
-  const bool restates = parsed.kind != Kind::kResend && parsed.kind != Kind::kRecords;
-  const auto earlier = std::ranges::find_if(held_, [&](const Held& each) {
-    const ByteView same = restates ? parsed.header : ByteView(datagram);
-    return each.request == request && each.datagram.size() >= same.size() &&
-           std::equal(same.begin(), same.end(), each.datagram.begin());
-  });
+  // A join's stamp bounds the two cars' clocks, so a wait would cost the frames that follow as much.
+  if (parsed.kind == Kind::kVideo || parsed.kind == Kind::kJoin || held_.size() == kHeldMax) return false;
+  const Sort sort = sort_of(parsed);
+  // Feedback and notices restate all that the last one to the same car said.
+  const ByteView same = sort < Sort::kResend ? parsed.header : ByteView(datagram);
+  const auto earlier = std::ranges::find_if(
+      held_, [&](const Held& each) { return each.sort == sort && begins_with(each.datagram, same); });
   if (earlier != held_.end()) {
     earlier->datagram = datagram;
-  } else if (request && !may_request(streams, now)) {
-    ++requests_dropped_;
+  } else if (is_within_rate(sort, streams, now)) {
+    const bool urgent = sort == Sort::kRequest || sort == Sort::kResend || parsed.kind == Kind::kWelcome;
+    held_.push_back({datagram, sort, now + (urgent ? kUrgentWaitMax : kRoutineWaitMax)});
   } else {
-    const bool urgent = request || parsed.kind == Kind::kResend;
-    held_.push_back({datagram, request, now + (urgent ? kUrgentWaitMax : kRoutineWaitMax)});
+    ++dropped_;
   }
   return true;
 }

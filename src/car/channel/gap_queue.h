@@ -1,10 +1,11 @@
 // Keeps short datagrams until there is a gap between turns, and keeps them few.
 //
-// A lost packet brings requests, and requests that collide with video bring more. The protocol answers loss
-// with copies, which on a crowded channel would feed that until nothing got through. So here a datagram
-// replaces an earlier one that says the same thing, and a car's requests are held to a rate.
+// The protocol answers loss with copies and quick repeats. On a crowded channel those collide with video and
+// bring more loss, until nothing gets through. So here a datagram replaces an earlier one that says the same
+// thing, and each sort is held to a rate that falls as streams come.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "wire/direct.h"
@@ -21,20 +22,22 @@ class GapQueue {
   bool empty() const { return held_.empty(); }
   Instant latest() const;  // by which they must go, gap or no gap
   void release(std::vector<Bytes>& datagrams);
-  uint64_t requests_dropped() const { return requests_dropped_; }
+  uint64_t dropped() const { return dropped_; }
 
  private:
+  enum class Sort : uint8_t { kRequest, kFeedback, kNotice, kResend, kOther };
   struct Held {
     Bytes datagram;
-    bool request = false;
+    Sort sort{};
     Instant latest;
   };
 
-  bool may_request(size_t streams, Instant now);
+  static Sort sort_of(const wire::DirectDatagram& datagram);
+  bool is_within_rate(Sort sort, size_t streams, Instant now);
 
   std::vector<Held> held_;
-  Instant requests_paid_until_ = kLongAgo;
-  uint64_t requests_dropped_ = 0;
+  std::array<Instant, raw(Sort::kOther)> paid_until_{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+  uint64_t dropped_ = 0;
 };
 
 }  // namespace sidelink::car

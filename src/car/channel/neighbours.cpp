@@ -138,7 +138,7 @@ int Neighbours::count_beyond(StreamId own, Instant now) const {
   uint64_t theirs = 0;
   uint64_t known = wire::bit_of(own);
   for (const Neighbour& each : all_) {
-    if (each.on_air(now)) theirs |= each.neighbours;
+    if (each.on_air(now) || each.waits(now)) theirs |= each.neighbours;
     // One that was near a moment ago has ended, which our neighbours' offers may not say yet.
     if (each.on_air(now) || (each.car && !each.has_place())) known |= wire::bit_of(each.stream);
   }

@@ -16,6 +16,11 @@ constexpr Duration kWarningFlight = 300ms;  // for the warning to reach every vi
 // the channel is full where it stands.
 constexpr Duration kFirstRefusal = 150ms;
 
+// On a channel that is nearly full, streams begin one at a time. Otherwise their first frames would drown
+// each other's offers, and all would find room.
+constexpr double kCautiousBelow = 0.4;  // of the share left free
+constexpr Duration kSettling = 200ms;
+
 // Streams that begin at the same moment can overfill the channel a little, which is no reason to end one.
 constexpr int kExcessBorne = 2;
 
@@ -49,7 +54,13 @@ void Place::note_used(StreamId stream, Instant now) {
 
 void Place::review_wait(const wire::Need& need, Instant now) {
   if (!need.narrows()) return become(Standing::kSending, now);
-  const int places = places_free(need, now);
+  const auto just_placed = [&](const Neighbour& each) {
+    return each.on_air(now) && now - each.since < kSettling;
+  };
+  int places = places_free(need, now);
+  if (places * need.load_least < kCautiousBelow * share_ &&
+      std::ranges::any_of(neighbours_.all(), just_placed))
+    places = 0;
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   const auto ahead = std::ranges::count_if(
       neighbours_.all(), [&](const Neighbour& each) { return each.waits(now) && each.since < since_; });

@@ -103,7 +103,7 @@ Instant SharedChannel::start_for(const SourceFrame& frame, Instant ready, Instan
 
 bool SharedChannel::hold(const SourceFrame& piece, uint8_t index, Instant now) {
   if (pieces_.empty()) {
-    if (index > 0 || !settings_.turns || neighbours_.all().empty()) return false;
+    if (index > 0 || !settings_.turns || !has_place() || neighbours_.all().empty()) return false;
     const Instant start = start_for(piece, now, now);
     if (start <= now) return false;
     turn_at_ = start;

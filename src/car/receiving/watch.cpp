@@ -128,7 +128,7 @@ Instant Watch::keep_joining(Instant now) {
     return kNever;
   }
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
-  if (waits && join_ && now < join_->began + kWaitingJoinGap)
+  if (waits && join_ && join_->sent && now < join_->began + kWaitingJoinGap)
     return std::min(join_->began + kWaitingJoinGap, entry->last_heard + kOfferLife);
   const bool current = join_ && join_->stream == entry->offer.stream &&
                        now - join_->began <= wire::kJoinLife &&
@@ -137,7 +137,9 @@ Instant Watch::keep_joining(Instant now) {
   if (now >= join_->due) {
     context_.output.direct.push_back(
         wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
-    join_->due = now + retry_gap(now - join_->began, context_.channel.is_crowded(now), entry->offer.trouble);
+    join_->sent = true;
+    join_->due = context_.channel.next_gap(
+        now + retry_gap(now - join_->began, context_.channel.is_crowded(now), entry->offer.trouble));
   }
   return join_->due;
 }
@@ -150,7 +152,7 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      wire::begin_direct(wire::Kind::kJoin, offer.stream, context_.id()),
                      entry.last_heard,
                      now,
-                     now});
+                     context_.channel.next_gap(now)});
   const Bytes payload = wire::encode(wire::Join{
       offer.number, context_.wall, static_cast<uint8_t>(context_.policy().overhead_bytes), context_.writer});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);

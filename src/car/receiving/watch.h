@@ -36,6 +36,7 @@ class Watch {
     Instant offer_heard;
     Instant began;
     Instant due;
+    bool sent = false;
   };
   // Video or a notice that came before its key. A stream's first frame nearly always does, and may even come
   // before its offer.
