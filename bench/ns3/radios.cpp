@@ -24,6 +24,7 @@ using ns3::Ptr;
 
 constexpr uint16_t kIpv6 = 0x86dd;
 constexpr uint8_t kBestEffortSlots = 6;
+constexpr double kLateMsMax = 3;
 constexpr double kDriverMsMin = 0.1;
 constexpr double kDriverMsMax = 0.3;
 
@@ -122,6 +123,8 @@ Milliseconds Radios::keep_pace() {
   const Clock::time_point due = after(zero_, simulated_ms());
   std::this_thread::sleep_until(due);
   const Milliseconds late = Clock::now() - due;
+  // While it catches up the channel is faster than a real one, so a long delay is written off instead.
+  if (late.count() > kLateMsMax) zero_ = after(zero_, late.count() - kLateMsMax);
   reader_.read({}, [this](size_t car, const IpPacket& bytes) {
     ++carried_[car][car];
     const Ptr<ns3::NetDevice> radio = radios_.Get(car);

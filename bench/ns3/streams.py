@@ -29,7 +29,7 @@ FPS = 30
 PERIOD_MS = 1000 / FPS
 SITES = 3
 RELAY_HTTP, CAR_HTTP = 9700, 9741
-WARM_UP_S = 4
+START_GAP_S, WARM_UP_S = 0.5, 4
 
 Process = subprocess.Popen[bytes]
 Bridge = subprocess.Popen[str]
@@ -175,8 +175,8 @@ def run_once(options: argparse.Namespace, seed: int, folder: Path) -> float:
             car.host.ask(CAR_HTTP, "/ready")
         time.sleep(1)
         set_phases([convoy[0] for convoy in convoys], phases)
-        time.sleep(0.3)
         for sender, *receivers in convoys:
+            time.sleep(START_GAP_S)
             for car in receivers:
                 car.host.ask(CAR_HTTP, f"/v1/watching/{sender.number}", "PUT")
         time.sleep(WARM_UP_S)
