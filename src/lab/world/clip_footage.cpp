@@ -78,7 +78,9 @@ Result<std::unique_ptr<Footage>> open_clip(const CarContext& context, FrameNumbe
   const VideoSpec& video = context.video;
   const media::PictureFormat format{{static_cast<int>(video.width), static_cast<int>(video.height)},
                                     video.fps};
-  auto encoder = media::TileEncoder::create({.format = format, .bitrate_mbps = video.bitrate_mbps}, first);
+  media::EncoderSettings settings{.format = format, .bitrate_mbps = video.bitrate_mbps};
+  if (context.charges_codec()) settings.threads = 1;
+  auto encoder = media::TileEncoder::create(settings, first);
   if (!encoder) return fail(encoder.error());
   auto pictures = media::open_pictures(video.file, format);
   if (!pictures) return fail(pictures.error());
