@@ -1,6 +1,6 @@
 // What the built-in codec costs in time and buys in sharpness, for frames of the usual size and for smaller
-// ones, with three receivers that each lose 8% of frames. Times are processor time, in milliseconds. Usage:
-// codec_speed SOURCE [WIDTH HEIGHT [SPEED]], where SOURCE is "road" or a clip.
+// ones, with three receivers that each lose 8% of frames. Times are processor time on one thread, in
+// milliseconds. Usage: codec_speed SOURCE [WIDTH HEIGHT [SPEED]], where SOURCE is "road" or a clip.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -46,7 +46,7 @@ struct Samples {
 // With `small_bytes` of 0 frames have the usual size.
 Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t small_bytes) {
   TiledStream stream(settings, kReceiversMax);
-  PlainVp8Encoder plain;
+  PlainVp8Encoder plain(1);
   SeededEntropy entropy(1);
   Samples samples;
   for (int i = 0; i < kFrames; ++i) {
@@ -96,7 +96,7 @@ Result<> measure_all(const std::string& name, const EncoderSettings& settings) {
 }  // namespace sidelink::media
 
 int main(int count, char** words) {
-  sidelink::media::EncoderSettings settings;
+  sidelink::media::EncoderSettings settings{.threads = 1};
   if (count > 3) settings.format.size = {std::atoi(words[2]), std::atoi(words[3])};
   if (count > 4) settings.speed = std::atoi(words[4]);
   if (const auto measured = sidelink::media::measure_all(count > 1 ? words[1] : "road", settings);

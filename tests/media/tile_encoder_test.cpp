@@ -42,6 +42,7 @@ TEST(TileEncoder, TheSameInputGivesTheSameBytesOnOneThreadOrTwo) {
   two.threads = 2;
   const auto pictures = road(kSmall);
   TiledStream a(one), b(two);
+  a.area_max = b.area_max = 0.9;  // so small a picture gets a second thread only on a slow computer
   for (size_t n = 0; n < 40; ++n) {
     const Picture& picture = *pictures->read().value();
     ASSERT_EQ(send(a, picture, n / 10 % 2 * 300).bytes, send(b, picture, n / 10 % 2 * 300).bytes);
@@ -226,7 +227,7 @@ TEST(Driver, SeesFarCarsByDayByNightAndInRainAndThroughAPlayerToo) {
   const auto pictures = road({});
   TiledStream stream({});
   FarCars cars(40, 1);
-  PlainVp8Encoder plain;
+  PlainVp8Encoder plain(1);
   Vp8Decoder player;
   Sightings direct, played;
   for (const Weather weather : {Weather{1, 0}, {4, 5}, {1, 14}}) {
@@ -271,7 +272,7 @@ TEST(Driver, WouldNoticeABlurredOrAFrozenPicture) {
 
 TEST(PlainVp8, IsOneChainThatFollowsTheSizeAndGivesKeyFramesOnRequest) {
   const auto pictures = road(kSmall);
-  PlainVp8Encoder encoder;
+  PlainVp8Encoder encoder(2, [] { return Instant{}; });
   Vp8Decoder player;
   for (int n = 0; n < 8; ++n) {
     const Picture picture = n < 6 ? *pictures->read().value() : Picture({50, 34});
@@ -283,6 +284,18 @@ TEST(PlainVp8, IsOneChainThatFollowsTheSizeAndGivesKeyFramesOnRequest) {
   EXPECT_FALSE(encoder.encode(Picture({2, 2}), false));
   EXPECT_FALSE(player.decode({}));
   EXPECT_FALSE(player.decode(Bytes(100, 0xfe)));
+}
+
+TEST(PlainVp8, BeginsAgainOnOneThreadAfterAStallAndOnSeveralAMinuteLater) {
+  Instant now{};
+  Duration each_reading{};
+  PlainVp8Encoder encoder(2, [&] { return now += each_reading; });
+  std::string keys;
+  for (const Duration taken : {5ms, 5ms, 90ms, 5ms, 90ms, 5ms, 61'000ms, 5ms}) {
+    each_reading = taken;
+    keys += encoder.encode(Picture({64, 64}), false)->key ? 'K' : '.';
+  }
+  EXPECT_EQ(keys, "K..K..K.");
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ constexpr int kNarrowHorizonSpeedMax = 8;
 // A tile's step is within this factor of what the frame was planned with, so that no seam shows.
 constexpr double kStrayMax = 1.35;
 
+// One thread encodes fewer pixels than this about as quickly as the radio sends them.
+constexpr int kTwoThreadsAreaMin = 600'000;
+
 // Toward the floor, the tiles still to come are counted on for this share of their expected bytes, and for no
 // more than this share of their sharpest key frames.
 constexpr double kExpectedShareTrusted = 0.6;
@@ -21,23 +24,21 @@ constexpr double kKeyShareTrusted = 0.4;
 
 }  // namespace
 
-FrameEncoding::FrameEncoding(const EncoderSettings& settings, Compressors& compressors, FramePlanner& planner,
-                             const Pictures& pictures, const FramePlanner::Scene& scene,
+FrameEncoding::FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
                              const FramePlanner::Limits& limits)
-    : settings_(settings),
-      compressors_(compressors),
-      planner_(planner),
-      pictures_(pictures),
-      scene_(scene),
-      limits_(limits) {}
+    : tools_(tools), pictures_(pictures), scene_(scene), limits_(limits) {}
+
+FrameEncoding::~FrameEncoding() {
+  if (aside_.valid()) aside_.wait();
+}
 
 Result<double> FrameEncoding::sharpest_key_bytes(double enough) {
   double bytes = 0;
-  for (TilePlan& tile : planner_.tiles_of(whole_of(scene_.size), scene_, limits_.budget)) {
+  for (TilePlan& tile : tools_.planner.tiles_of(whole_of(scene_.size), scene_, limits_.budget)) {
     tile.key = true;
     const Result<Try> sharpest = compress(tile, 0);
     if (!sharpest) return fail(sharpest.error());
-    planner_.learn(tile, 0, sharpest->piece.size());
+    tools_.planner.learn(tile, 0, sharpest->piece.size());
     bytes += static_cast<double>(sharpest->piece.size());
     if (bytes >= enough) break;
   }
@@ -45,27 +46,23 @@ Result<double> FrameEncoding::sharpest_key_bytes(double enough) {
 }
 
 Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceSink& sink) {
-  adopt(planner_.plan(scene_, limits_));
+  adopt(tools_.planner.plan(scene_, limits_));
   Coverage coverage;
-  std::future<Result<Try>> aside;
+
   for (size_t place = 0; place < tiles_.size();) {
-    const auto first_try = [&] {
-      if (place % 2 != 0) return aside.get();
-      const int quantiser = first_quantiser(place, spent_);
-      if (place + 1 < tiles_.size()) aside = begin_aside(place + 1, spent_ + tiles_[place].bytes(planned_));
-      return compress(tiles_[place], quantiser);
-    };
-    Result<Bytes> piece = first_try().and_then([&](Try attempt) { return fit(place, std::move(attempt)); });
+    Result<Bytes> piece =
+        first_try(place).and_then([&](Try attempt) { return fit(place, std::move(attempt)); });
     if (!piece) return fail(piece.error());
     if (place == 0 && static_cast<double>(piece->size()) > limits_.budget.limit) {
-      if (std::vector<TilePlan> narrower = planner_.plan_narrower(scene_, limits_); !narrower.empty()) {
-        if (aside.valid()) aside.get();
+      if (std::vector<TilePlan> narrower = tools_.planner.plan_narrower(scene_, limits_); !narrower.empty()) {
+        if (aside_.valid()) aside_.wait();
         adopt(std::move(narrower));
         continue;
       }
     }
     const Window tile = tiles_[place].tile;
-    coverage = coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, planner_.cause());
+    coverage =
+        coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, tools_.planner.cause());
     spent_ += static_cast<double>(piece->size());
     const std::span<const TilePlan> rest = std::span(tiles_).subspan(++place);
     SourceFrame frame = header;
@@ -81,10 +78,9 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
 
 void FrameEncoding::adopt(std::vector<TilePlan> tiles) {
   tiles_ = std::move(tiles);
-  planned_ = planner_.settle(tiles_, limits_.budget);
-  int area = 0;
-  for (const TilePlan& tile : tiles_) area += area_of(tile.tile);
-  narrow_ = area < area_of(whole_of(scene_.size));
+  planned_ = tools_.planner.settle(tiles_, limits_.budget);
+  area_ = 0;
+  for (const TilePlan& tile : tiles_) area_ += area_of(tile.tile);
 }
 
 // What that tile must have for the frame to be sure of its floor.
@@ -110,9 +106,9 @@ int FrameEncoding::first_quantiser(size_t place, double spent) {
 
 // A later try replaces an earlier one's pixels in the draft.
 Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) const {
-  Vp8Compressor& compressor = compressors_[tile.place % 2].get(size_of(tile.tile));
-  const int speed =
-      narrow_ && tile.place == 0 ? std::min(settings_.speed, kNarrowHorizonSpeedMax) : settings_.speed;
+  Vp8Compressor& compressor = tools_.compressors[tile.place % 2].get(size_of(tile.tile));
+  const bool careful = tile.place == 0 && area_ > 0 && area_ < area_of(whole_of(scene_.size));
+  const int speed = careful ? std::min(tools_.speed, kNarrowHorizonSpeedMax) : tools_.speed;
   if (!tile.key)
     if (Result<> set = compressor.predict_from(*pictures_.reference, tile.tile); !set)
       return fail(set.error());
@@ -122,12 +118,19 @@ Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int qua
   return Try{quantiser, write_piece({scene_.size, tile.tile, *vp8})};
 }
 
-// With one thread, or if the system refuses another, the work is done when its result is asked for.
-std::future<Result<FrameEncoding::Try>> FrameEncoding::begin_aside(size_t place, double spent) {
+void FrameEncoding::begin_aside(size_t place, double spent) {
   const int quantiser = first_quantiser(place, spent);
-  return std::async(
-      settings_.threads > 1 ? std::launch::async | std::launch::deferred : std::launch::deferred,
-      [this, place, quantiser] { return compress(tiles_[place], quantiser); });
+  aside_ = std::async(std::launch::deferred,
+                      [this, place, quantiser] { return compress(tiles_[place], quantiser); });
+  const bool slow = limits_.area_max < 1 || area_ >= kTwoThreadsAreaMin;
+  if (slow && tools_.side_thread) tools_.side_thread->offer([aside = aside_] { aside.wait(); });
+}
+
+Result<FrameEncoding::Try> FrameEncoding::first_try(size_t place) {
+  if (place % 2 != 0) return aside_.get();
+  const int quantiser = first_quantiser(place, spent_);
+  if (place + 1 < tiles_.size()) begin_aside(place + 1, spent_ + tiles_[place].bytes(planned_));
+  return compress(tiles_[place], quantiser);
 }
 
 // Tries again until the frame can end between its floor and its limit, or this tile can do no more about
@@ -142,7 +145,7 @@ Result<Bytes> FrameEncoding::fit(size_t place, Try attempt) {
   for (bool fell_short = false;;) {
     int quantiser = attempt.quantiser;
     const auto bytes = static_cast<double>(attempt.piece.size());
-    planner_.learn(tile, quantiser, attempt.piece.size());
+    tools_.planner.learn(tile, quantiser, attempt.piece.size());
     if (bytes < least && (quantiser > 0 || !tile.key)) {
       fell_short = true;
       const bool sharper_will_do = quantiser > 0 && (tile.key || tile.bytes(0) >= least);

@@ -6,14 +6,21 @@
 #include <future>
 
 #include "media/codec/frame_planner.h"
+#include "media/codec/side_thread.h"
 #include "media/codec/size_cache.h"
 #include "media/codec/tile_encoder.h"
 #include "media/codec/vp8_codec.h"
 
 namespace sidelink::media {
 
-// One set is for the tiles at even places, and one for those at odd places, so that two threads share none.
-using Compressors = std::array<SizeCache<Vp8Compressor>, 2>;
+// What is kept from frame to frame.
+struct EncodingTools {
+  int speed = 0;
+  // For the tiles at even places, and for those at odd places, so that two threads share none.
+  std::array<SizeCache<Vp8Compressor>, 2> compressors;
+  FramePlanner planner;
+  std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread
+};
 
 class FrameEncoding {
  public:
@@ -23,9 +30,9 @@ class FrameEncoding {
     Picture& draft;            // gets the pixels that a decoder will
   };
 
-  FrameEncoding(const EncoderSettings& settings, Compressors& compressors, FramePlanner& planner,
-                const Pictures& pictures, const FramePlanner::Scene& scene,
+  FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
                 const FramePlanner::Limits& limits);
+  ~FrameEncoding();
 
   // The size of the whole picture's sharpest key frame. It stops encoding tiles once they have `enough`.
   Result<double> sharpest_key_bytes(double enough);
@@ -43,19 +50,20 @@ class FrameEncoding {
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent);
   Result<Try> compress(const TilePlan& tile, int quantiser) const;
-  std::future<Result<Try>> begin_aside(size_t place, double spent);
+  void begin_aside(size_t place, double spent);
+  Result<Try> first_try(size_t place);
   Result<Bytes> fit(size_t place, Try attempt);
 
-  const EncoderSettings& settings_;
-  Compressors& compressors_;
-  FramePlanner& planner_;
+  EncodingTools& tools_;
   Pictures pictures_;
   FramePlanner::Scene scene_;
   FramePlanner::Limits limits_;
   std::vector<TilePlan> tiles_;
-  bool narrow_ = false;
+  int area_ = 0;     // of those, in pixels
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
+  std::shared_future<Result<Try>>
+      aside_;  // the first try at an odd place, made by whichever thread first waits for it
 };
 
 }  // namespace sidelink::media

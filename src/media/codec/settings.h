@@ -13,8 +13,8 @@ struct EncoderSettings {
   double bitrate_mbps = 4.0;
   double floor_share = 0.25;  // of the nominal rate
   int speed = 14;             // libvpx's, from 4 (slow and sharp) to 16
-  // With two, every other tile is encoded on another thread, so the radio never waits. The bytes are the
-  // same.
+  // With two, every other tile of a large frame is encoded on another thread, so that the radio need not
+  // wait. The bytes are the same.
   int threads = suitable_threads(2);
 };
 

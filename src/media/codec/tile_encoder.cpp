@@ -29,9 +29,9 @@ struct TileEncoder::State {
   ReferencePlanner reference_planner;
   ReferenceStore references;
   DifficultyMap difficulty;
-  FramePlanner planner;
+
   HorizonFinder finder;
-  Compressors compressors;
+  EncodingTools tools;
 
   Result<bool> is_empty(FrameEncoding& encoding) {
     const double floor = floor_bytes(settings, size, budgeter.interval());
@@ -50,7 +50,7 @@ struct TileEncoder::State {
     const Picture* basis = reference ? references.find(*reference) : nullptr;
     difficulty.measure(picture, basis);
     const FrameBudget budget = budgeter.next(size, request.capture, request.receivers);
-    FrameEncoding encoding(settings, compressors, planner, {picture, basis, references.draft(size)},
+    FrameEncoding encoding(tools, {picture, basis, references.draft(size)},
                            {difficulty, size, request.horizon.value_or(finder.horizon()), !reference},
                            {budget, request.area_max, request.receivers.cause});
 
@@ -77,8 +77,12 @@ Result<std::unique_ptr<TileEncoder>> TileEncoder::create(const EncoderSettings& 
   if (!within(settings.speed, 4, 16))
     return fail("the encoder's speed must be from 4 to 16, not {}", settings.speed);
   if (Result<> usable = check_size(settings.format.size); !usable) return fail(usable.error());
-  return std::unique_ptr<TileEncoder>(new TileEncoder(
-      std::make_unique<State>(State{.settings = settings, .number = first, .budgeter = Budgeter(settings)})));
+  auto state = std::make_unique<State>(State{.settings = settings,
+                                             .number = first,
+                                             .budgeter = Budgeter(settings),
+                                             .tools = {.speed = settings.speed}});
+  if (settings.threads > 1) state->tools.side_thread = std::make_unique<SideThread>();
+  return std::unique_ptr<TileEncoder>(new TileEncoder(std::move(state)));
 }
 
 TileEncoder::TileEncoder(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -1,7 +1,5 @@
 #include "media/codec/vp8_image.h"
 
-#include <libyuv/convert.h>
-
 #include <algorithm>
 
 #include "media/codec/layout.h"
@@ -22,9 +20,12 @@ vpx_image_t image_of(const Picture& picture, Window window) {
 
 void copy_image(const vpx_image_t& image, Picture& picture, Window to) {
   const vpx_image_t target = image_of(picture, to);
-  libyuv::I420Copy(image.planes[0], image.stride[0], image.planes[1], image.stride[1], image.planes[2],
-                   image.stride[2], target.planes[0], target.stride[0], target.planes[1], target.stride[1],
-                   target.planes[2], target.stride[2], to.width, to.height);
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int shift = plane == 0 ? 0 : 1;
+    for (int y = 0; y < to.height >> shift; ++y)
+      std::copy_n(image.planes[plane] + y * image.stride[plane], to.width >> shift,
+                  target.planes[plane] + y * target.stride[plane]);
+  }
 }
 
 vpx_ref_frame_t reference_of(const Picture& picture, Window window, Picture& padded) {

@@ -1,6 +1,6 @@
 #include "media/rtp/rtp_input.h"
 
-#include "media/sources/frame_source.h"
+#include "media/sources/key_requests.h"
 
 namespace sidelink::media {
 namespace {

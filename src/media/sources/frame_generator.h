@@ -3,9 +3,10 @@
 // and sizes aside.
 #pragma once
 
+#include "base/frame.h"
 #include "base/result.h"
 #include "media/codec/reference_planner.h"
-#include "media/sources/frame_source.h"
+#include "media/sources/key_requests.h"
 
 namespace sidelink::media {
 

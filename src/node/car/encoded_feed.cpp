@@ -1,6 +1,6 @@
 #include "node/car/encoded_feed.h"
 
-#include "media/sources/frame_source.h"
+#include "media/sources/key_requests.h"
 
 namespace sidelink::node {
 

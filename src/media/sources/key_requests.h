@@ -1,7 +1,7 @@
-// What all sources of frames have in common.
+// Asking for key frames from a source whose encoder is not ours.
 #pragma once
 
-#include "base/frame.h"
+#include "base/time.h"
 
 namespace sidelink::media {
 
