@@ -6,6 +6,7 @@
 #include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
 #include "car/usage/frame_counter.h"
+#include "wire/renewal.h"
 
 namespace sidelink::car {
 
@@ -20,6 +21,7 @@ struct Car::Parts {
   std::optional<Sender> sender;
   std::list<Watch> watches;
   uint64_t stream_bytes_counted = 0;
+  int64_t spend_counted = 0;  // of the stream that is being sent
   Instant ticked_at;
   std::optional<uint32_t> trust_version_enforced;  // none: the credentials in use are due for another look
 
@@ -41,17 +43,22 @@ struct Car::Parts {
   // A frame that waited for its first receiver goes out later than it was given.
   void count_stream_bytes() {
     const uint64_t sent = context.counters[Counter::kStreamBytes];
-    if (sender && sent > stream_bytes_counted)
-      usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
+    if (sender && sent > stream_bytes_counted) {
+      const int64_t spend = sender->cellular_spent() - std::exchange(spend_counted, sender->cellular_spent());
+      usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted,
+                                           .stream_spend = static_cast<uint64_t>(spend)});
+    }
     stream_bytes_counted = sent;
   }
 
   void tick_watch(Watch& watch, Instant now) {
     const size_t handed_before = context.output.frames.size();
     watch.tick(now);
+    const Receiver* receiver = watch.receiver();
+    if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
+      frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     for (const ReceivedFrame& frame : std::span(context.output.frames).subspan(handed_before))
       frames.note_handed_over(frame, now);
-    const Receiver* receiver = watch.receiver();
     receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
                         : frames.note_silent(watch.sender());
   }
@@ -69,6 +76,7 @@ struct Car::Parts {
   void end_stream(Instant now) {
     if (sender) sender->end(now);
     sender.reset();
+    spend_counted = 0;
   }
 
   Sender& open_stream() {
@@ -143,6 +151,10 @@ void Car::set_city(std::shared_ptr<const wire::City> city, Instant now) {
 void Car::set_identity(const wire::Identity& identity) {
   SIDELINK_ASSERT(identity.credential.id == parts_->context.config.identity.credential.id);
   parts_->context.config.identity = identity;
+  std::optional<wire::Credential>& renewal = parts_->context.renewal;
+  if (renewal &&
+      (!wire::same_keys(*renewal, identity.credential) || renewal->expiry <= identity.credential.expiry))
+    renewal.reset();
 }
 
 void Car::set_site(SiteId site, Instant /*now*/) {
@@ -329,6 +341,7 @@ std::optional<RoundTripSample> Car::last_round_trip() const {
 
 std::optional<std::chrono::seconds> Car::clock_error() const { return parts_->context.calendar.error(); }
 
+const std::optional<wire::Credential>& Car::renewal() const { return parts_->context.renewal; }
 WriterId Car::writer() const { return parts_->context.writer; }
 const wire::Trust& Car::trust() const { return parts_->context.trust; }
 Troubles& Car::troubles() { return parts_->context.troubles; }

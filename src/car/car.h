@@ -84,6 +84,8 @@ class Car {
   std::optional<RoundTripSample> last_round_trip() const;  // to the relay
   // How far its wall clock is ahead of the time that other clocks agree on, once that is known.
   std::optional<std::chrono::seconds> clock_error() const;
+  // A later credential that a relay has sent. Store it, and then give it to set_identity().
+  const std::optional<wire::Credential>& renewal() const;
   WriterId writer() const;
   const wire::Trust& trust() const;  // with the revocations learnt from relays
   const Counters<Counter>& counters() const;

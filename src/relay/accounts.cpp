@@ -139,7 +139,7 @@ void Accounts::submit_report(const Payer& payer, WriterId writer, const wire::Us
     Reported& reported = reported_[{payer.car, first.stream}];
     reported.handshake = payer.handshake;
     count_video(reported.video, first.video);
-    const bool routine = report.entries.size() == 1 && !receipt.closing_echo;
+    const bool routine = report.entries.size() == 1 && !report.standing && !receipt.closing_echo;
     if (routine && accounts_.size() > kAccountsBusy && now - reported.submitted < kReportGapBusy) return;
     reported.submitted = now;
   }
@@ -150,6 +150,11 @@ void Accounts::submit_report(const Payer& payer, WriterId writer, const wire::Us
   for (const wire::ReportEntry& entry : report.entries) {
     const EntryKey key{payer.car, entry.stream, entry.site, entry.side, entry.writer.value_or(writer)};
     submission.entries.push_back({key, entry.up, entry.down, entry.video, entry.tally});
+  }
+  if (std::optional<CarStanding> standing = report.standing) {
+    standing->car = payer.car;
+    standing->seen = std::chrono::floor<std::chrono::hours>(context_.wall);
+    submission.entries.push_back(to_entry(*standing));
   }
   tickets_.push_back({now, receipt});
 }

@@ -26,6 +26,7 @@ class Admission {
   // back. Any other try waits for an invitation.
   Session* on_unopened_probe(const Uplink& uplink);
 
+  KnownCars& known_cars() { return known_cars_; }
   void forget_secrets() { known_cars_.forget_secrets(); }  // the relay's keys have changed
 
   void tick(Instant now);

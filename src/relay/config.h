@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/ledger_entry.h"
 #include "wire/city.h"
+#include "wire/credential_list.h"
 
 namespace sidelink::relay {
 
@@ -17,7 +18,8 @@ struct Config {
   SiteId site{};
   wire::Identity identity;
   std::shared_ptr<const wire::City> city;
-  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram
+  std::shared_ptr<const wire::CredentialList> credentials;  // for renewing cars; may be null
+  size_t overhead_bytes = kIpv4HeaderBytes;                 // billed with each cellular datagram
   size_t cars_max = 50'000;
   size_t cache_bytes_max = 64 << 20;
   bool overload_control = true;  // off only to measure what it is worth

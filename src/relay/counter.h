@@ -29,6 +29,8 @@
   X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
   X(kCarClocksWrong, "car_clocks_wrong", "Reports from a car whose wall clock is wrong") \
   X(kLimitReached, "limit_reached", "Sessions or seats refused at a size limit") \
+  X(kRenewalsSent, "renewals_sent", "Renewed credentials sent to cars") \
+  X(kRenewalsFaulty, "renewals_faulty", "Renewals not sent, because the list of credentials is damaged") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
   X(kOldVersion, "old_version", "Datagrams in an older version of the wire") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \

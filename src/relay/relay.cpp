@@ -3,6 +3,7 @@
 #include "relay/admission.h"
 #include "relay/backhaul.h"
 #include "relay/lookahead.h"
+#include "relay/renewals.h"
 
 namespace sidelink::relay {
 namespace {
@@ -114,11 +115,16 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   // What was paid for passing on a stranger's probe pays for the reply that says so.
   if (!heartbeat.reply_wanted && !strangers) return true;
 
-  wire::Reply reply = sessions.take_reply(session, moment.now);
-  reply.strangers = strangers;
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
     record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
+  // A renewal may be signed by a fleet key that only a record announces, so the records go first.
+  Bytes renewal;
+  if (heartbeat.revocations_after && !record)
+    renewal = take_renewal(session, heartbeat.expiry_held, admission.known_cars(), context);
+  wire::Reply reply = sessions.take_reply(session, moment.now);
+  reply.strangers = strangers;
+  reply.renewal = renewal;
   if (record) reply.revocations = *record;
   sessions.send(session, {reply}, {.arrived = moment.arrived}, moment.now);
   return true;
@@ -138,6 +144,11 @@ void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant /*no
   parts_->context.config.city = std::move(merged);
   parts_->backhaul.follow_city();
   parts_->sessions.end_invalid();
+}
+
+void Relay::set_credentials(std::shared_ptr<const wire::CredentialList> credentials) {
+  parts_->context.config.credentials = std::move(credentials);
+  parts_->sessions.review_renewals();
 }
 
 void Relay::set_identity(const wire::Identity& identity) {

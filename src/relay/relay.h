@@ -20,6 +20,7 @@ class Relay {
 
   void set_wall_time(WallTime wall);                                          // about once a second
   void set_city(const std::shared_ptr<const wire::City>& city, Instant now);  // ends revoked sessions at once
+  void set_credentials(std::shared_ptr<const wire::CredentialList> credentials);
   void set_identity(const wire::Identity& identity);
 
   // Only for speed: these are about to be fed to it.

@@ -1,5 +1,7 @@
 #include "relay/sessions.h"
 
+#include "relay/renewals.h"
+
 namespace sidelink::relay {
 namespace {
 
@@ -73,6 +75,7 @@ void Sessions::note_opened(Session& session, const Uplink& uplink) {
 // which it sends in.
 void Sessions::prove(Session& session, Instant now) {
   session.proved = true;
+  session.renewal_waits = renewal_for(session.credential, context_) != nullptr;
   context_.counters.add(session.is_seat() ? Counter::kSeats : Counter::kAttaches);
   accounts_.note_handshake_proved(session.payer(), now);
   Session* other = route(session.stream, session.sender, session.car);
@@ -83,7 +86,8 @@ void Sessions::prove(Session& session, Instant now) {
 wire::Reply Sessions::status(const Session& session, Instant now) const {
   wire::Reply reply{
       .unfit = context_.draining || context_.backlog.starved(now),
-      .more_revocations = context_.config.city->trust.revocation_version() > session.revocation_version,
+      .more_revocations = context_.config.city->trust.revocation_version() > session.revocation_version ||
+                          session.renewal_waits,
       .echo = session.echo,
       .held = now - session.echo_arrived};
   if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(now)};
@@ -178,6 +182,11 @@ bool Sessions::end_if_invalid(const Session& session) {
   context_.counters.add(Counter::kSessionsRevoked);
   erase(session.id);
   return true;
+}
+
+void Sessions::review_renewals() {
+  for (auto& [id, session] : sessions_)
+    session.renewal_waits = renewal_for(session.credential, context_) != nullptr;
 }
 
 void Sessions::end_invalid() {

@@ -46,6 +46,7 @@ struct Session {
   Instant echo_arrived;
   std::optional<wire::ReportNumber> saved_report;
   uint32_t revocation_version = 0;
+  bool renewal_waits = false;
 
   // Of a seat.
   uint32_t counter_min = 0;         // older probes are replays
@@ -98,6 +99,7 @@ class Sessions {
 
   void erase(uint32_t id);
   void end_invalid();
+  void review_renewals();  // after the list of credentials has changed
   void tick(Instant now);
   Instant next_wakeup() const;
 

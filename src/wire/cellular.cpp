@@ -16,7 +16,7 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
 constexpr Duration kProbeGapUnit = 8ms;
 
 // Going up, an option asks for something. Coming down, the option of the same type brings it.
-enum class Option : uint8_t { kRevocations = 1 };
+enum class Option : uint8_t { kRevocations = 1, kRenewal = 2 };
 
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
 bool names_site(Kind kind) { return kind == Kind::kAttach || is_downlink(kind); }
@@ -220,7 +220,10 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   if (datagram.kind == Kind::kProbeUp) message.probe = get_probe(in, datagram);
   if (datagram.kind == Kind::kAnswerUp) message.answer = get_answer(in, true);
   get_options(in, [&](Option type, ByteView value) {
-    if (type == Option::kRevocations) heartbeat.revocations_after = ByteReader(value).get<uint32_t>();
+    if (type != Option::kRevocations) return;
+    ByteReader held(value);
+    heartbeat.revocations_after = held.get<uint32_t>();
+    heartbeat.expiry_held = get_wall_time(held);
   });
   if (!in.ok()) parsed.reset();
   return parsed;
@@ -235,9 +238,11 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
   if (message.probe) put_probe(out, *message.probe, true);
   if (message.answer) put_answer(out, *message.answer, true);
   if (heartbeat.revocations_after) {
-    Bytes version;
-    ByteWriter(version).put(*heartbeat.revocations_after);
-    put_option(out, Option::kRevocations, version);
+    Bytes held;
+    ByteWriter value(held);
+    value.put(*heartbeat.revocations_after);
+    put_wall_time(value, heartbeat.expiry_held);
+    put_option(out, Option::kRevocations, held);
   }
 }
 
@@ -248,6 +253,7 @@ std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) 
   if (datagram.kind == Kind::kAnswerDown) message.answer = get_answer(in, false);
   get_options(in, [&](Option type, ByteView value) {
     if (type == Option::kRevocations) message.reply.revocations = value;
+    if (type == Option::kRenewal) message.reply.renewal = value;
   });
   return if_ok(in, message);
 }
@@ -257,6 +263,7 @@ void put_message(ByteWriter& out, const DownMessage& message) {
   if (message.probe) put_probe(out, *message.probe, false);
   if (message.answer) put_answer(out, *message.answer, false);
   if (!message.reply.revocations.empty()) put_option(out, Option::kRevocations, message.reply.revocations);
+  if (!message.reply.renewal.empty()) put_option(out, Option::kRenewal, message.reply.renewal);
 }
 
 double burst_share(CellRoom room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }

@@ -47,6 +47,7 @@ struct Heartbeat {
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
   std::optional<UsageReport> report;
+  WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
   bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
 };
 
@@ -111,7 +112,7 @@ struct Reply {
   };
 
   bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
-  bool more_revocations = false;  // than the car last said that it has
+  bool more_revocations = false;  // than the car last said that it has; or a renewal waits for it
   bool strangers = false;         // an invitation named a car whose credential the relay lacks
   uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
   Duration held{};                // since that arrived, rounded down, and at most kHeldMax
@@ -121,6 +122,7 @@ struct Reply {
   // The relay's count of the downlinks before this one, for its session and day. It may be too low.
   std::optional<uint64_t> down_count;
   ByteView revocations;
+  ByteView renewal;  // only in place of `revocations`, and shorter
 };
 inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 28) - 1;
 inline constexpr Duration kHeldUnit = 50us;

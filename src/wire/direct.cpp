@@ -154,6 +154,7 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   notice.site = in.get<SiteId>();
   if (has_timing) notice.timing = get_timing(in);
   if (in.remaining() > 0) notice.trouble = in.get<SenderTrouble>();
+  if (in.remaining() > 0) notice.refusal = in.get<MissCause>();
   if (!in.ok()) return {};
   return notice;
 }
@@ -165,7 +166,9 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   out.put_varint(notice.credit);
   out.put(notice.site);
   if (notice.timing) put_timing(out, *notice.timing);
-  if (notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
+  const bool refused = notice.refusal != MissCause::kNone;
+  if (refused || notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
+  if (refused) out.put(notice.refusal);
 }
 
 Notice::Timing get_timing(ByteReader& in) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/frame.h"
+#include "base/miss_cause.h"
 #include "base/trouble.h"
 #include "wire/clock_bound.h"
 #include "wire/packet.h"
@@ -95,6 +96,7 @@ struct Notice {
   uint8_t receivers = 0;
   std::optional<Timing> timing;
   SenderTrouble trouble{};  // only on the direct link
+  MissCause refusal{};      // why a repair for this receiver was refused in the last second, if one was
 };
 std::optional<Notice> parse_notice(ByteView sealed);
 void put_notice(ByteWriter& out, const Notice& notice);

@@ -15,6 +15,7 @@ bool same_keys(const Credential& a, const Credential& b);  // of the same member
 
 // A renewal travels as the fields that differ: the expiry, the issuer and the signature.
 inline constexpr size_t kRenewalBytes = 4 + 1 + sizeof(Signature);
+static_assert(kRenewalBytes <= kRevocationBytesMax, "a car pays for either one alike");
 Bytes pack_renewal(const Credential& renewed);
 // Nothing unless the fleet signed it for these keys, and it outlasts `held`.
 std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& held, const Trust& trust);

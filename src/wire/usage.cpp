@@ -14,6 +14,7 @@ constexpr uint64_t kTotalMax = uint64_t{1} << 44;
 constexpr int kCountMask = 0x1f;
 constexpr int kHasClock = 0x80;
 constexpr int kOwnClockWrong = 0x40;
+constexpr int kHasStanding = 0x20;
 
 uint64_t get_total(ByteReader& in) {
   const uint64_t total = in.get_varint();
@@ -34,6 +35,21 @@ Video get_reported_video(ByteReader& in) {
       std::max(video.rescued, video.narrow) > video.shown)
     in.reject();
   return video;
+}
+
+CarStanding get_standing(ByteReader& in) {
+  const uint64_t serial = in.get_varint();
+  const WallTime expiry = get_wall_time(in);
+  const uint64_t version = in.get_varint();
+  if (serial > UINT32_MAX || version >> kVersionBits != 0) in.reject();
+  return {
+      .serial = static_cast<uint32_t>(serial), .expiry = expiry, .version = static_cast<Version>(version)};
+}
+
+void put_standing(ByteWriter& out, const CarStanding& standing) {
+  out.put_varint(standing.serial);
+  put_wall_time(out, standing.expiry);
+  out.put_varint(raw(standing.version));
 }
 
 ReportEntry get_entry(ByteReader& in, StreamId stream) {
@@ -99,6 +115,7 @@ UsageReport get_usage_report(ByteReader& in, StreamId stream) {
   if (report.number >= kUntalliedRefused || count > int{kReportEntriesMax}) in.reject();
   if ((count_and_flags & kHasClock) != 0)
     report.clock = {get_wall_time(in), (count_and_flags & kOwnClockWrong) != 0};
+  if ((count_and_flags & kHasStanding) != 0) report.standing = get_standing(in);
   for (int i = 0; i < count && in.ok(); ++i) report.entries.push_back(get_entry(in, stream));
   return report;
 }
@@ -106,8 +123,9 @@ UsageReport get_usage_report(ByteReader& in, StreamId stream) {
 void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId stream) {
   out.put(report.number);
   const int flags = !report.clock ? 0 : kHasClock | (report.clock->own_is_wrong ? kOwnClockWrong : 0);
-  out.put(static_cast<uint8_t>(report.entries.size() | flags));
+  out.put(static_cast<uint8_t>(report.entries.size() | flags | (report.standing ? kHasStanding : 0)));
   if (report.clock) put_wall_time(out, report.clock->agreed);
+  if (report.standing) put_standing(out, *report.standing);
   for (const ReportEntry& entry : report.entries) put_entry(out, entry, stream);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/calendar.h"
+#include "base/car_standing.h"
 #include "base/ledger_entry.h"
 
 namespace sidelink::wire {
@@ -43,6 +44,7 @@ struct UsageReport {
   ReportNumber number = 0;
   std::vector<ReportEntry> entries;
   std::optional<ClockCheck> clock{};
+  std::optional<CarStanding> standing{};  // only its serial, expiry and version travel
 };
 // `stream` is that of the datagram that carries the report, on that datagram's day.
 UsageReport get_usage_report(ByteReader& in, StreamId stream);

@@ -180,7 +180,7 @@ TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   hand_over(5, 5ms, false);
   frames.note_newest(kSender, kStream, 98);
   frames.forget(kSender);
-  EXPECT_EQ(usage->held().at(0).video, (Video{100, 2, 1, 0}));
+  EXPECT_EQ(usage->held().at(0).video, (Video{.due = 100, .shown = 2, .rescued = 1, .missed_slow_cell = 98}));
   EXPECT_EQ(context.counters[Counter::kFramesDue], 100);
 }
 

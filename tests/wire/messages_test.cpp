@@ -264,7 +264,8 @@ TEST(Layout, Heartbeat) {
       true, false, 6,
       UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}};
   const Bytes fields = hex("05") + written(put_usage_report, *full.report, kStream) + hex("00");
-  expect_layout(full, write_heartbeat, read_heartbeat, fields + hex("01 04 00000006"), fields.size());
+  expect_layout(full, write_heartbeat, read_heartbeat, fields + hex("01 08 00000006 00000000"),
+                fields.size());
   expect_layout(UpMessage{.invitations = {{kCar, kWriter, 300}, {CarId{2}, kWriter, 0, Credential{}}}},
                 kWrite, up(Kind::kHeartbeat),
                 hex("00 02  0a0b0c0d 1112131415161718 ac02 00  00000002 1112131415161718 00 01") +

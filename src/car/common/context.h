@@ -17,6 +17,7 @@ struct Context {
   WallTime wall;
   WriterId writer{};
   wire::Trust trust;
+  std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
   size_t radio_queue_bytes = 0;     // as the driver last said
   size_t peers_overhead_bytes = 0;  // the most that a car in one of our streams has said that it pays

@@ -1,5 +1,7 @@
 #include "car/path/relay_link.h"
 
+#include "wire/renewal.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -104,7 +106,9 @@ void RelayLink::fetch_revocations(const Route& route, Instant now) {
   const uint32_t version = context_.trust.revocation_version();
   if (session == nullptr || !session->more_revocations) return;
   if (fetched_.first == version && now - fetched_.second < kRepeatGap) return;
-  if (post(route, {{.reply_wanted = true, .revocations_after = version}}, now)) fetched_ = {version, now};
+  const WallTime expiry = context_.renewal.value_or(context_.config.identity.credential).expiry;
+  if (post(route, {{.reply_wanted = true, .revocations_after = version, .expiry_held = expiry}}, now))
+    fetched_ = {version, now};
 }
 
 void RelayLink::enter(StreamId stream) {
@@ -130,6 +134,11 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   if (!delivery) return {};
   const wire::Reply& reply = delivery->message.reply;
   if (!reply.revocations.empty()) context_.trust.apply_revocations(reply.revocations);
+  if (!reply.renewal.empty()) {
+    const wire::Credential held = context_.renewal.value_or(context_.config.identity.credential);
+    if (const auto renewed = wire::unpack_renewal(reply.renewal, held, context_.trust))
+      context_.renewal = renewed;
+  }
   if (!reply.saved_report) return delivery;
   usage_.note_saved(*reply.saved_report);
   reports_unanswered_ = 0;

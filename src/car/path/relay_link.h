@@ -37,7 +37,8 @@ class RelayLink {
   bool attach(const Route& route, bool with_credential, Instant now);
   bool post(const Route& route, wire::UpMessage message, Instant now);
 
-  // Asks for the relay's next revocation record, if it has one and none was just asked for.
+  // Asks for the relay's next revocation record, or else this car's renewal, if it has one and none was just
+  // asked for.
   void fetch_revocations(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.

@@ -102,6 +102,17 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
 }
 
+Circumstances Receiver::circumstances(Instant now) const {
+  // More streams than this cannot all have their full rate on one channel.
+  constexpr size_t kStreamsFitting = 3;
+  return {.path = context_.policy().repair ? path_.status(now).state : PathState::kOff,
+          .channel_full = context_.channel.status(now).streams > kStreamsFitting,
+          .told_at = last_notice_,
+          .trouble = sender_trouble_,
+          .refusal = refusal_,
+          .large_refused = large_refused_};
+}
+
 void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now) {
   const bool direct = !via;
   const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
@@ -129,6 +140,8 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   }
   if (notice->counter != channel_.newest()) return;
   large_refused_ = notice->large_refused;
+  refusal_ = notice->refusal;
+  if (direct) sender_trouble_ = notice->trouble;
   // Doubts are only worth telling where that is free.
   detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
 }

@@ -8,6 +8,7 @@
 #include "car/path/receiver_path.h"
 #include "car/receiving/cellular_arrivals.h"
 #include "car/receiving/request_router.h"
+#include "car/usage/miss_judge.h"
 #include "wire/joining.h"
 
 namespace sidelink::car {
@@ -36,6 +37,7 @@ class Receiver {
   StreamId stream() const { return stream_; }
   FrameNumber newest_frame() const { return frame_clock_.newest_known(); }
   const ReceiverPath& path() const { return path_; }
+  Circumstances circumstances(Instant now) const;
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_heard() const { return std::max(last_direct_, last_notice_); }
@@ -68,6 +70,8 @@ class Receiver {
 
   Instant over_at_ = kNever;
   bool large_refused_ = false;
+  SenderTrouble sender_trouble_{};
+  MissCause refusal_{};
   bool key_wanted_told_ = true;
   bool searching_told_ = false;
   bool notices_by_cellular_ = false;  // the last answer had one, so the sender does not hear us

@@ -63,6 +63,7 @@ class Budget final : public Allowance {
   double income_per_s() const { return share_ * rate_; }
   double stream_bytes_per_s() const { return rate_; }
   int64_t earned() const { return static_cast<int64_t>(share_ * static_cast<double>(streamed_)); }
+  int64_t spent() const { return spent_; }  // credit counts once it is settled
   bool below_floor() const;
 
  private:

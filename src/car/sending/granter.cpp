@@ -149,6 +149,9 @@ void Granter::decide(Instant now) {
     buyer_.set_links(links(now));
     const Asks chosen = buyer_.choose(frame, asks, audience_.upkeep_bytes_per_s(), now);
     if (!chosen.empty()) grant(frame, chosen, now);
+    for (const Ask& ask : frame.asks) {
+      if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
+    }
   }
 }
 
@@ -161,7 +164,7 @@ std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask,
 }
 
 bool Granter::chain_broken() const {
-  const auto forsaken = [](const Ask& ask) { return ask.refused && !ask.wanted.empty(); };
+  const auto forsaken = [](const Ask& ask) { return ask.refusal && !ask.wanted.empty(); };
   return chain_ && !frames_.empty() && std::ranges::any_of(frames_.back().asks, forsaken);
 }
 

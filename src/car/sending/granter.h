@@ -9,6 +9,7 @@
 #include "car/sending/buyer.h"
 #include "car/sending/frame_sizer.h"
 #include "car/sending/journey_history.h"
+#include "car/sending/recent_refusals.h"
 #include "car/sending/repair_quota.h"
 #include "car/sending/resender.h"
 
@@ -32,6 +33,7 @@ class Granter {
   Narrowing narrowing() const {
     return sizer_.radio_bytes_per_s() ? Narrowing::kSlowRadio : Narrowing::kLoss;
   }
+  MissCause refusal(CarId car, Instant now) const { return refusals_.of(car, now); }
   bool asked_small(Instant capture) const { return sizer_.asked_small(capture); }
 
   // Packets can be repaired as soon as they are kept. A frame that is not finished before the next is
@@ -72,6 +74,7 @@ class Granter {
   std::map<CarId, Instant> waiting_since_;  // each receiver's first request since its last repair
   Buyer buyer_;
   Resender resender_;
+  RecentRefusals refusals_;
   std::deque<SentFrame> frames_;
   std::optional<Duration> encode_time_;  // from capture to sending a frame's last piece, smoothed
   Instant last_capture_ = kLongAgo;

@@ -282,6 +282,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (!notice.ended) audience_.renew_credit(watcher, !direct || !watcher.blind(now), now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
+  notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
   notice.site = path_.named_for(watcher.car, now);

@@ -39,6 +39,7 @@ class Sender {
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   size_t receiver_count() const { return audience_.watchers().size(); }
+  int64_t cellular_spent() const { return budget_.spent(); }
   bool below_floor() const { return budget_.below_floor(); }
 
  private:

@@ -37,16 +37,16 @@ struct Ask {
   Duration decode_time{};
   Duration since_shown{};
 
-  double chance = 0;        // of a repair being in time, as last judged
-  double value = 0;         // in frames, when it was first priced
-  bool guaranteed = false;  // it is cheap, and its receiver has long been asking in vain
-  bool refused = false;
+  double chance = 0;               // of a repair being in time, as last judged
+  double value = 0;                // in frames, when it was first priced
+  bool guaranteed = false;         // it is cheap, and its receiver has long been asking in vain
+  std::optional<Counter> refusal;  // the latest
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
 
   // Counted once, however often the receiver asks again.
   void refuse(Counter reason, Counters<Counter>& counters) {
-    if (!std::exchange(refused, true)) counters.add(reason);
+    if (!std::exchange(refusal, reason)) counters.add(reason);
   }
 };
 

@@ -6,6 +6,37 @@ namespace {
 // At up to 120 frames a second, one that is further behind the newest is past its deadline.
 constexpr FrameNumber kFramesInFlightMax = 7;
 
+constexpr Duration kLookGap = 30ms;
+// If no notice comes for this long, the last one has to do.
+constexpr Duration kExplanationWaitMax = 1s;
+
+Video missed_for(MissCause cause, uint64_t frames) {
+  Video video;
+  switch (cause) {
+    case MissCause::kSlowCell:
+      video.missed_slow_cell = frames;
+      break;
+    case MissCause::kNoRelay:
+      video.missed_no_relay = frames;
+      break;
+    case MissCause::kFullChannel:
+      video.missed_full_channel = frames;
+      break;
+    case MissCause::kCamera:
+      video.missed_camera = frames;
+      break;
+    case MissCause::kRepairsOff:
+      video.missed_repairs_off = frames;
+      break;
+    case MissCause::kCap:
+      video.missed_cap = frames;
+      break;
+    default:
+      break;  // a cause from a later release
+  }
+  return video;
+}
+
 }  // namespace
 
 FrameCounter::Progress& FrameCounter::progress_of(CarId sender, StreamId stream, FrameNumber counted) {
@@ -13,6 +44,7 @@ FrameCounter::Progress& FrameCounter::progress_of(CarId sender, StreamId stream,
   Progress& progress = found->second;
   if (!is_new && progress.stream == stream) return progress;
   count(progress, progress.newest, {});
+  explain(progress);
   return progress = {stream, counted, counted};
 }
 
@@ -22,7 +54,34 @@ void FrameCounter::count(Progress& progress, FrameNumber through, Video video) {
   context_.counters.add(Counter::kFramesDue, video.due);
   context_.counters.add(Counter::kFramesShown, video.shown);
   context_.counters.add(Counter::kFramesRescued, video.rescued);
+  if (const uint64_t missed = video.due - video.shown; missed > 0) {
+    const MissCause cause = plain_cause(progress.circumstances, progress.narrowing);
+    video += missed_for(cause, missed);
+    if (progress.unexplained == 0) progress.unexplained_since = progress.looked_at;
+    if (cause == MissCause::kNone) progress.unexplained += missed;
+  }
   usage_.count_video(progress.stream, video);
+}
+
+void FrameCounter::explain(Progress& progress) {
+  if (const uint64_t frames = std::exchange(progress.unexplained, 0); frames > 0)
+    usage_.count_video(progress.stream, missed_for(repair_cause(progress.circumstances), frames));
+}
+
+bool FrameCounter::wants_circumstances(CarId sender, Instant now) const {
+  const auto found = senders_.find(sender);
+  return found != senders_.end() && now - found->second.looked_at >= kLookGap;
+}
+
+void FrameCounter::note_circumstances(CarId sender, const Circumstances& circumstances, Instant now) {
+  const auto found = senders_.find(sender);
+  if (found == senders_.end()) return;
+  Progress& progress = found->second;
+  progress.circumstances = circumstances;
+  progress.looked_at = now;
+  if (circumstances.told_at > progress.unexplained_since ||
+      now - progress.unexplained_since > kExplanationWaitMax)
+    explain(progress);
 }
 
 void FrameCounter::note_handed_over(const ReceivedFrame& frame, Instant now) {
@@ -36,7 +95,10 @@ void FrameCounter::note_handed_over(const ReceivedFrame& frame, Instant now) {
     shown = false;
   }
   count(progress, frame.number,
-        {.shown = shown ? 1U : 0U, .rescued = shown && progress.chain_repaired ? 1U : 0U});
+        {.shown = shown ? 1U : 0U,
+         .rescued = shown && progress.chain_repaired ? 1U : 0U,
+         .narrow = shown && !frame.coverage.whole() ? 1U : 0U});
+  progress.narrowing = frame.coverage.cause;
 }
 
 void FrameCounter::note_newest(CarId sender, StreamId stream, FrameNumber number) {
@@ -50,8 +112,10 @@ void FrameCounter::note_not_shown(CarId sender) {
 }
 
 void FrameCounter::note_silent(CarId sender) {
-  if (const auto found = senders_.find(sender); found != senders_.end())
-    count(found->second, found->second.newest, {});
+  const auto found = senders_.find(sender);
+  if (found == senders_.end()) return;
+  count(found->second, found->second.newest, {});
+  explain(found->second);
 }
 
 void FrameCounter::forget(CarId sender) {

@@ -1,7 +1,8 @@
-// Counts the frames that were due at this car, shown and rescued. It goes by frame numbers, so a frame of
-// which nothing arrived counts too, once any later one is heard of.
+// Counts the frames that were due at this car, shown, narrow and rescued, and why the others were missed. It
+// goes by frame numbers, so a frame of which nothing arrived counts too, once any later one is heard of.
 #pragma once
 
+#include "car/usage/miss_judge.h"
 #include "car/usage/usage_log.h"
 
 namespace sidelink::car {
@@ -10,6 +11,9 @@ class FrameCounter {
  public:
   FrameCounter(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
+  // They are looked at about once for each frame, and not at every tick.
+  bool wants_circumstances(CarId sender, Instant now) const;
+  void note_circumstances(CarId sender, const Circumstances& circumstances, Instant now);
   void note_handed_over(const ReceivedFrame& frame, Instant now);
   // The newest frame that the sender is known to have sent.
   void note_newest(CarId sender, StreamId stream, FrameNumber number);
@@ -25,10 +29,16 @@ class FrameCounter {
     bool chain_repaired = false;  // the last frame, or one that it depends on, needed a repair
     // Totals never fall, so a frame that was counted as shown and then was not comes off the next one.
     uint32_t not_shown = 0;
+    Circumstances circumstances{};
+    Instant looked_at = kLongAgo;
+    Narrowing narrowing{};     // of the last frame
+    uint64_t unexplained = 0;  // missed frames whose cause waits for the sender's next notice
+    Instant unexplained_since{};
   };
 
   Progress& progress_of(CarId sender, StreamId stream, FrameNumber counted);
   void count(Progress& progress, FrameNumber through, Video video);
+  void explain(Progress& progress);
 
   Context& context_;
   UsageLog& usage_;

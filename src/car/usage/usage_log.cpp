@@ -12,10 +12,16 @@ constexpr wire::ReportNumber kClockCheckEvery = 8;  // reports, and in the first
 // Saved totals are kept a while, because a car that rejoins a stream must go on from them, not from zero.
 constexpr size_t kTotalsKept = 128;
 
+// A car that never reaches a relay stops counting frames under new keys here, so that its state stays small.
+constexpr size_t kTotalsWithVideoMax = 4096;
+
+constexpr Duration kStandingGap = 1h;  // it is also reported at once when it changes
+
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
-  return totals.up + totals.down + totals.video.due + totals.video.shown + totals.video.stream_bytes +
-         totals.video.stream_spend;
+  uint64_t sum = totals.up + totals.down;
+  for (const auto count : kVideoCounts) sum += totals.video.*count;
+  return sum;
 }
 
 void add_to(auto& totals, const LedgerEntry& entry) {
@@ -111,11 +117,11 @@ void UsageLog::take_back(const CellularSend& send) {
 }
 
 void UsageLog::count_video(StreamId stream, const Video& video) {
-  if (!context_.policy().repair) return;  // it never reports
   const auto last =
       std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
   const SiteId site = last == reported_to_.end() ? home_ : last->second;
-  if (site != kNoSite) add({.key = key_of(on_day(stream, today()), site), .video = video});
+  const EntryKey key = key_of(on_day(stream, today()), site);
+  if (totals_.size() < kTotalsWithVideoMax || totals_.contains(key)) add({.key = key, .video = video});
 }
 
 // The driver may yet drop a repair that is still queued, and the ledger never takes a total back.
@@ -175,6 +181,9 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   if (const auto agreed = context_.calendar.agreed();
       agreed && (new_site || report_number_ % kClockCheckEvery == 0))
     report.clock = {*agreed, std::chrono::abs(context_.wall - *agreed) > kClockWrongBeyond};
+  const wire::Credential& own = context_.config.identity.credential;
+  const CarStanding standing{.serial = own.serial, .expiry = own.expiry, .version = this_version()};
+  if (standing != standing_saved_ || now_ - standing_saved_at_ > kStandingGap) report.standing = standing;
   if (day_of(stream_on_day) == kNoDay) return report;  // its datagram may yet be given a day
 
   wire::ReportEntry& first = report.entries.front();
@@ -218,6 +227,10 @@ void UsageLog::note_saved(wire::ReportNumber number) {
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));
+  }
+  if (report->standing && number < wire::kUntalliedRefused) {
+    standing_saved_ = *report->standing;
+    standing_saved_at_ = now_;
   }
   reports_.erase(report);
 }

@@ -81,6 +81,8 @@ class UsageLog {
   RelayCounts relay_counts_;
   std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
+  CarStanding standing_saved_;
+  Instant standing_saved_at_ = kLongAgo;
   wire::ReportNumber report_number_ = 0;
   uint64_t uses_ = 0;
 };

@@ -107,9 +107,21 @@ Instant CarService::look_for_trouble() {
   const car::Car& core = process_->core();
   clock_monitor_.look(clock_.wall(), core.clock_error(), member_files_.identity.credential, core.trust(),
                       clock_.now());
+  if (const auto& renewal = core.renewal()) keep_renewal(*renewal);
   path_monitor_.look(core);
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
   return system_now() + 1s;
+}
+
+// It is used only once it is on the disk, so the city never hears of a credential that a power cut could
+// undo.
+void CarService::keep_renewal(const wire::Credential& renewal) {
+  disk_writer_->store(config_.member.data, renewal, [this, renewal] {
+    if (process_->core().renewal() != renewal) return;
+    member_files_.identity.credential = renewal;
+    process_->change().set_identity(member_files_.identity);
+    spdlog::info("took a renewed credential from its relay, good until {}", text_of(renewal.expiry));
+  });
 }
 
 Result<> CarService::start_video() {
@@ -340,8 +352,10 @@ std::optional<Address> CarService::http_address() const {
 // Video does not need cellular, so a car without it is still ready.
 Result<> CarService::readiness() {
   if (!process_->core().trust().still_valid(member_files_.identity.credential, clock_.wall()))
-    return fail("this car's credential has been revoked, or has expired by a clock that reads {}",
-                text_of(clock_.wall()));
+    return fail(
+        "this car's credential has been revoked, or has expired by a clock that reads {}. If it has expired, "
+        "give it the list from `sidelink renew`, and reload it",
+        text_of(clock_.wall()));
   if (!direct_->is_up()) return fail("the direct link is down");
   if (disk_writer_->failing()) return fail("cannot write to the disk");
   return {};

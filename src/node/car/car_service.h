@@ -84,6 +84,7 @@ class CarService {
   // On the loop's thread.
   void follow_site();
   Instant look_for_trouble();
+  void keep_renewal(const wire::Credential& renewal);
   Result<> readiness();
   Metrics metrics();
 

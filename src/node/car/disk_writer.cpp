@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/service/stored_renewal.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -12,7 +14,8 @@ constexpr Duration kWriteEvery = 800ms;
 
 DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
                        DriveRecorder* recorder, uint32_t revocations_known)
-    : car_(car),
+    : loop_(loop),
+      car_(car),
       watches_(watches),
       file_(std::move(file)),
       recorder_(recorder),
@@ -29,6 +32,15 @@ DiskWriter::~DiskWriter() {
 Instant DiskWriter::cycle() {
   if (!busy_) write();
   return system_now() + kWriteEvery;
+}
+
+void DiskWriter::store(const std::filesystem::path& folder, const wire::Credential& renewal,
+                       std::function<void()> stored) {
+  disk_.loop().post([this, folder, renewal, trust = car_.core().trust(), stored = std::move(stored)] {
+    const Result<> outcome = store_renewal(folder, renewal, trust);
+    if (outcome) return loop_.post(stored);
+    if (failures_++ == 0) spdlog::error("cannot keep a renewed credential: {}", outcome.error().message);
+  });
 }
 
 void DiskWriter::write() {

@@ -1,4 +1,5 @@
-// Takes what a car must keep to the disk, on a thread of its own: its state, and the traces of a drive.
+// Takes what a car must keep to the disk, on a thread of its own: its state, a renewed credential, and the
+// traces of a drive.
 #pragma once
 
 #include <atomic>
@@ -16,8 +17,13 @@ class DiskWriter {
   // `recorder` may be null. `revocations_known` is the city file's revocation version.
   DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
              DriveRecorder* recorder, uint32_t revocations_known);
+
   // Writes once more and waits for it. The loop must have stopped.
   ~DiskWriter();
+
+  // Stores a renewal in `folder`, and then calls `stored` on the loop. After a failure, call it again.
+  void store(const std::filesystem::path& folder, const wire::Credential& renewal,
+             std::function<void()> stored);
 
   uint64_t failures() const { return failures_; }
   bool failing() const { return failing_; }
@@ -26,6 +32,7 @@ class DiskWriter {
   Instant cycle();
   void write();
 
+  EventLoop& loop_;
   CarProcess& car_;
   const Watches& watches_;
   StateFile file_;  // the disk thread's

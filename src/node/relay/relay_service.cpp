@@ -113,6 +113,7 @@ Result<> RelayService::start_core() {
   core.site = site_;
   core.identity = member_files_.identity;
   core.city = member_files_.city;
+  core.credentials = member_files_.credentials;
   if (core.overhead_bytes == 0) core.overhead_bytes = header_bytes(*core.city);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_);
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
@@ -176,6 +177,7 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
     return fail("{}: this site's address has changed, which takes a restart", name);
   if (const Result<> taken = process_->set_city(member_files.city); !taken)
     return fail("{}: {}", name, taken.error().message);
+  process_->set_credentials(member_files.credentials);
   queries_->set_trust(member_files.city->trust);
   if (member_files.identity.credential != member_files_.identity.credential) {
     process_->set_identity(member_files.identity);
