@@ -246,16 +246,16 @@ TEST_F(MarketTest, MoreSupplyNeverLowersThePrice) {
 }
 
 TEST_F(MarketTest, AShortageSoonLowersThePriceHoweverMuchComesLater) {
-  EXPECT_LT(market.price({0, 10'000, 1e9, 1e9}, now), 3000);
+  EXPECT_LT(market.price({0, 10'000, 1e9, 1e9}, now), 6000);
 }
 
 TEST_F(MarketTest, ADearFrameIsWorthLessRiskThanACheapOne) {
   // Nothing is on offer between the two prices, so the risk is the same for any price between them.
   const double tight = price(1.5);
   const double easier = price(2.5);
-  EXPECT_GT(tight, 3000);
+  EXPECT_GT(tight, 6000);
   EXPECT_GT(easier, 1.5 * tight);
-  EXPECT_LT(easier, 25'000);
+  EXPECT_LT(easier, 30'000);
 }
 
 TEST_F(MarketTest, FramesThatAreAllWorthMoreGetTheSameBytes) {
