@@ -200,7 +200,7 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   if (!index) return fail(index.error());
 
   Parts& parts = *parts_;
-  if (parts.sender && parts.sender->begun() && parts.context.channel.hold(frame, *index, now)) return {};
+  if (watched() && parts.context.channel.hold(frame, *index, now)) return {};
   parts.through_channel(now, [&] { parts.send_piece(frame, *index, now); });
   return {};
 }
