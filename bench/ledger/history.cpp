@@ -43,6 +43,25 @@ std::vector<Row> entries_of(CarId car, Day day, uint64_t streams, Entropy& entro
   return rows;
 }
 
+struct Sums {
+  std::vector<BillLine> lines;
+  std::vector<Row> tallies;
+};
+
+Sums sums_of(std::span<const Row> entries) {
+  Bill bill({.stream = false});
+  for (const Row& entry : entries) bill.add(entry);
+  return {bill.take(), tally_up(entries)};
+}
+
+void move_to(Day day, std::vector<Row>& tallies) {
+  for (Row& row : tallies) {
+    EntryKey key = to_entry_key(row.key);
+    key.stream = on_day(key.stream, day);
+    row.key = to_key(key);
+  }
+}
+
 }  // namespace
 
 // Day after day, as a relay gets them, which decides how full SQLite's pages are.
@@ -51,25 +70,30 @@ std::map<Day, uint64_t> seed_history(const History& history, const std::filesyst
   ledger.database().execute("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF");
   SeededEntropy entropy(1);
   std::map<Day, uint64_t> billed;
+  std::map<CarId, Sums> last_sums;
   for (int age = history.closed_days + kOpenDays; age >= 0; --age) {
     const Day day = history.today - age * kOneDay;
     const StreamId id = statement_id(day, kBallot);
     const bool detailed = age <= kOpenDays + kDetailsLast.count();
     Transaction transaction(ledger.database());
     for (const CarId car : history.cars) {
-      const std::vector<Row> entries = entries_of(car, day, age > 0 ? history.streams : 1, entropy);
-      Bill bill({.stream = false});
-      for (const Row& entry : entries) bill.add(entry);
-      const std::vector<BillLine> lines = bill.take();
-      for (const BillLine& line : lines) billed[day] += line.billed.total();
+      // The days without details all repeat the first, which is much quicker and takes the same room.
+      Sums& sums = last_sums[car];
+      std::vector<Row> entries;
+      if (detailed || sums.lines.empty()) {
+        entries = entries_of(car, day, age > 0 ? history.streams : 1, entropy);
+        sums = sums_of(entries);
+      }
+      move_to(day, sums.tallies);
+      for (const BillLine& line : sums.lines) billed[day] += line.billed.total();
       if (age <= kOpenDays) {
         ledger.merge(entries);
         continue;
       }
       ledger.merge(std::array{ballot_row(shard_of(car), day, kBallot, CloseStage::kArchived, {kBallot, {}})});
-      ledger.merge(pack_statement(car, id, lines));
+      ledger.merge(pack_statement(car, id, sums.lines));
       if (detailed) ledger.merge(pack_details(car, id, entries, ClosedDays()));
-      ledger.merge(pack_tallies(car, id, tally_up(entries)));
+      ledger.merge(pack_tallies(car, id, sums.tallies));
     }
     transaction.commit();
   }

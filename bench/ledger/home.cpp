@@ -57,9 +57,10 @@ LedgerEntry Home::next_entry() {
   const StreamId stream =
       make_stream_id(setup_.today, mix(uint64_t{raw(car)} << 32 | (setup_.long_streams ? 0 : stay / 10)));
   const auto side = static_cast<Side>(updates_++ % 2);
-  return {{car, stream, static_cast<SiteId>(stay % 60), side, WriterId{writer_}},
-          8000 * (second + 1),
-          2000 * (second + 1)};
+  const uint64_t up = 8000 * (second + 1);
+  const uint64_t down = 2000 * (second + 1);
+  const Tally tally{side == Side::kCar ? kOwnTally : static_cast<uint32_t>(writer_) | 2, 60 * up, 60 * down};
+  return {{car, stream, static_cast<SiteId>(stay % 60), side, WriterId{writer_}}, up, down, {}, tally};
 }
 
 Instant Home::cycle(ledger::Replica& replica) {

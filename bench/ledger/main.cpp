@@ -302,7 +302,7 @@ bool run(const Options& options) {
 int main(int argc, char** argv) {
   sidelink::bench::Options options;
   CLI::App app(
-      "Measures the replicated ledger against its targets. It needs about 3 GB of disk, and 7 GB a relay "
+      "Measures the replicated ledger against its targets. It needs about 3 GB of disk, and 10 GB a relay "
       "with --closed-days 548.");
   app.add_option("folder", options.folder, "A new folder, removed afterwards")
       ->required()

@@ -118,9 +118,6 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const Result<node::MemberFiles> member = load_operator(shared.city, shared.identity);
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
-  if (!options.older_than && !is_plausible(period->first))
-    return fail("{} cannot be closed: the bytes of such a date are billed in the next open day",
-                options.period);
   const Result<Day> agreed =
       today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city);
   if (!agreed) return unsure(agreed.error());

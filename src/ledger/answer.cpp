@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kPackedLineBytes = 16;  // about what a line or an entry takes in the payload of a closed day
 
+constexpr std::chrono::days kShortPeriod{100};
+
 Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& question) {
   std::vector<KeyRange> ranges(question.car_days.size());
   std::ranges::transform(question.car_days, ranges.begin(),
@@ -22,7 +24,12 @@ Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& 
   };
   const KeyRange period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
   if (!filter.car && !filter.sliced()) return std::vector{period};
-  return store.days(period).map([&](const std::vector<RowKey>& days) {
+  // Trying each day of a short period is quicker than finding out which of them have rows.
+  Result<std::vector<RowKey>> used;
+  if (last - first >= kShortPeriod) used = store.days(period);
+  for (auto day = first; last - first < kShortPeriod && day <= last; day += kOneDay)
+    used->push_back(key(day));
+  return used.map([&](const std::vector<RowKey>& days) {
     for (const RowKey& day : days)
       ranges.push_back(
           {key(day.day(), filter.car_first), branch(key(day.day(), filter.car_last), Level::kCar).last});

@@ -34,7 +34,7 @@ std::vector<Row> merged(std::span<const Row> some, std::span<const Row> more) {
 
 void add_adjustment(const BillLine& before, const BillLine& after, LateEntries& late) {
   BillLine line = growth(before, after);
-  line.adjustment = line.open = line.billed.total();
+  line.open = line.billed.total();
   if (line != growth(after, after)) late.adjustments.push_back(line);
 }
 
@@ -66,7 +66,7 @@ bool ClosedEntries::details_lost(Day day) const {
   });
 }
 
-void ClosedEntries::judge(std::span<const Row> entries, LateEntries& late) const {
+LateEntries ClosedEntries::judge(std::span<const Row> entries) const {
   const Day day = entries.front().key.day();
   // A backup of one period lacks the later days that would show why the details are gone.
   const bool rolled_up =
@@ -78,9 +78,11 @@ void ClosedEntries::judge(std::span<const Row> entries, LateEntries& late) const
   for (const Row& entry : entries) {
     if (has_tally(entry) || !lost) (has_tally(entry) && rolled_up ? tallied : detailed).push_back(entry);
   }
+  LateEntries late;
   judge_by_details(detailed, late);
   judge_by_tallies(tallied, late);
   normalize(late.entries);
+  return late;
 }
 
 void ClosedEntries::judge_by_details(std::span<const Row> entries, LateEntries& late) const {
@@ -147,8 +149,7 @@ BillLine ClosedEntries::billed_with_tallies(Day day) const {
 }
 
 std::vector<Row> ClosedEntries::needless(std::span<const Row> entries) const {
-  LateEntries late;
-  judge(entries, late);
+  const LateEntries late = judge(entries);
   const bool keeps_tallies = days_.keeps_tallies(entries.front().key.day());
   std::vector<Row> rows;
   std::ranges::copy_if(entries, std::back_inserter(rows), [&](const Row& entry) {

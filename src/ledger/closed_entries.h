@@ -24,8 +24,8 @@ class ClosedEntries {
   // `packed` has the car's decided rows of every day that may have taken in the entries to be judged.
   ClosedEntries(const ClosedDays& days, std::span<const Row> packed);
 
-  // Adds to `late` what is due for these entries, which are of one day and in key order.
-  void judge(std::span<const Row> entries, LateEntries& late) const;
+  // What is due for these entries, which are of one day and in key order.
+  LateEntries judge(std::span<const Row> entries) const;
   // Those of them on which no answer depends, now or after their day is rolled up.
   std::vector<Row> needless(std::span<const Row> entries) const;
 

@@ -20,12 +20,7 @@ class Attempt {
   Result<bool> run(Entropy& entropy) {
     if (const Result<> read = read_ballots(); !read) return fail(read.error());
     Ballot highest = kFirstTallyingBallot;
-    for (const auto& [day, proposal] : proposals_) {
-      highest = std::max(highest, known_.state(day).highest);
-      if (!is_plausible(day) && !known_.begun().contains(day))
-        return fail("{} cannot be closed: the bytes of such a date are billed in the next open day",
-                    to_string(day));
-    }
+    for (const auto& [day, proposal] : proposals_) highest = std::max(highest, known_.state(day).highest);
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
     for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
@@ -58,7 +53,9 @@ class Attempt {
   }
 
   Result<> propose() {
-    const Filter period{proposals_.begin()->first, proposals_.rbegin()->first};
+    // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
+    const Filter period{std::max(proposals_.begin()->first, kFirstPlausibleDay),
+                        std::min(proposals_.rbegin()->first, kLastPlausibleDay)};
     const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
     if (!car_days) return fail(car_days.error());
     for (auto& [day, proposal] : proposals_) {
@@ -85,8 +82,7 @@ class Attempt {
     const Question question{layout_.fingerprint(), shard_, {day, day}};
     LateEntriesByCar late;
     Result<> read = read_late_entries(layout_, question, known_, ask_, late);
-    if (read && is_plausible(day) && closing_alone())
-      read = read_undated_entries(layout_, question, known_, ask_, late);
+    if (read && closing_alone()) read = read_undated_entries(layout_, question, known_, ask_, late);
     if (!read) return read;
 
     const StreamId id = statement_id(day, ballot_);
@@ -97,7 +93,7 @@ class Attempt {
       for (const Row& entry : entries) by_site.add(entry);
       std::ranges::copy(by_site.take(), std::back_inserter(kept.adjustments));
       kept.details.insert(kept.details.end(), entries.begin(), entries.end());
-      if (is_plausible(day)) std::ranges::move(tally_up(entries), std::back_inserter(kept.tallies));
+      std::ranges::move(tally_up(entries), std::back_inserter(kept.tallies));
       std::ranges::move(pack_statement(car, id, kept.adjustments), std::back_inserter(packed));
       std::ranges::move(pack_details(car, id, kept.details, known_), std::back_inserter(packed));
       std::ranges::move(pack_tallies(car, id, kept.tallies), std::back_inserter(packed));

@@ -107,18 +107,23 @@ class LateReader {
     return {};
   }
 
-  // With no day in which they are due, they are shown under their own.
+  // If the car has no plausible day in which they are due, they are shown under their own, or the next open
+  // one.
   void judge(CarId car, std::span<const Row> packed, std::optional<Day> due) {
     const ClosedEntries closed(days_, packed);
-    LateEntries judged;
     for_each_branch(found_.at(car), Level::kCar, [&](std::span<const Row> entries) {
-      if (wanted(due.value_or(entries.front().key.day()))) closed.judge(entries, judged);
+      const Day own = entries.front().key.day();
+      const Day shown = due.value_or(days_.next_short_of(CloseStage::kDecided, own));
+      if (wanted(shown)) add(car, closed.judge(entries), shown, shown != own);
     });
+  }
+
+  void add(CarId car, LateEntries judged, Day shown, bool as_adjustments) {
     if (judged.entries.empty()) return;
     LateEntries& late = late_[car];
     for (BillLine& line : judged.adjustments) {
-      line.day = due.value_or(line.day);
-      if (!due) line.adjustment = 0;
+      line.day = shown;
+      line.adjustment = as_adjustments ? line.billed.total() : 0;
       late.adjustments.push_back(line);
     }
     std::ranges::move(judged.entries, std::back_inserter(counting_));

@@ -62,7 +62,19 @@ void get_counts(ByteReader& in, Row& row) {
   if (form == TallyForm::kOwnTotals) row.tally = {kOwnTally, row.up, row.down};
   if (form != TallyForm::kWhole) return;
   row.tally = {static_cast<uint32_t>(in.get_varint()), in.get_varint(), in.get_varint()};
-  if (row.tally.name == kNoTally || std::max(row.tally.up, row.tally.down) > kTotalMax) in.reject();
+  if (row.tally.name == kNoTally) in.reject();
+}
+
+bool is_possible(const Row& row) {
+  const EntryKey key = to_entry_key(row.key);
+  const Section section = row.key.section();
+  const bool at_home =
+      section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
+  const Side side_max = section == Section::kStandings ? Side::kStanding : Side::kUnbilled;
+  const auto in_bounds = [&](const auto count) { return row.video.*count <= kTotalMax; };
+  return at_home && section <= Section::kLosses && key.side <= side_max &&
+         std::ranges::all_of(kVideoCounts, in_bounds) &&
+         std::max({row.up, row.down, row.tally.up, row.tally.down}) <= kTotalMax;
 }
 
 constexpr uint64_t kStreamRest = (uint64_t{1} << 48) - 1;
@@ -213,9 +225,6 @@ void put_extra(ByteWriter& out, const Row& row) {
 void get_extra(ByteReader& in, Row& row) {
   if (row.key.section() == Section::kEntries) {
     get_counts(in, row);
-    for (const auto count : kVideoCounts) {
-      if (row.video.*count > kTotalMax) in.reject();
-    }
   } else {
     const ByteView payload = in.get_bytes(in.get_varint());
     row.payload.assign(payload.begin(), payload.end());
@@ -234,22 +243,17 @@ void put_rows(ByteWriter& out, std::span<const Row> rows) {
   }
 }
 
-std::vector<Row> get_rows(ByteReader& in) {
+std::vector<Row> get_rows(ByteReader& in, const KeyRange& range) {
   std::vector<Row> rows;
-  for (RowKey before; in.remaining() > 0; before = rows.back().key) {
-    Row& row = rows.emplace_back(Row{get_key(in, before, Level::kEntry)});
+  for (RowKey before; in.remaining() > 0;) {
+    Row row{before = get_key(in, before, Level::kEntry)};
     const uint64_t up_and_extra = in.get_varint();
     row.up = up_and_extra / 2;
     row.down = in.get_varint();
     if (up_and_extra % 2 == 1) get_extra(in, row);
-    const EntryKey key = to_entry_key(row.key);
-    const Section section = row.key.section();
-    const bool at_home =
-        section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
-    const Side side_max = section == Section::kStandings ? Side::kStanding : Side::kUnbilled;
-    if (!at_home || section > Section::kLosses || key.side > side_max ||
-        std::max(row.up, row.down) > kTotalMax)
-      in.reject();
+    if (!range.holds(row.key)) continue;
+    if (!is_possible(row)) in.reject();
+    rows.push_back(std::move(row));
   }
   return rows;
 }

@@ -58,11 +58,14 @@ Level below(Level level);
 struct KeyRange {
   RowKey first;
   RowKey last;
+
+  bool holds(const RowKey& key) const { return !(key < first) && !(last < key); }
 };
 
 // The branch at that level which holds the key. Its first key also serves as its name.
 KeyRange branch(const RowKey& key, Level level);
 KeyRange shard_range(Shard shard);
+inline KeyRange all_keys() { return {RowKey{}, shard_range(kShards - 1).last}; }
 // The first key past the branch, or none at the end of all keys.
 std::optional<RowKey> key_after(const RowKey& key, Level level);
 
@@ -113,7 +116,8 @@ void for_each_branch(std::span<const Row> rows, Level level, const Visit& visit)
 void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level);
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
-std::vector<Row> get_rows(ByteReader& in);  // to the end of the input; an impossible row rejects it
+// Reads to the end of the input, and gives the rows in the range. An impossible one rejects the input.
+std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys());
 // A row's video and tally, or its payload. It takes no bytes if the row has none of them.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);

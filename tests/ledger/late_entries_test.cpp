@@ -105,12 +105,24 @@ TEST_F(Late, BytesWithAnAbsurdDateAreBilledInTheNextOpenDay) {
   EXPECT_EQ(billed().up, 120);
   save({count(3, Side::kCar, 3, 0)});
   EXPECT_EQ(total(3, 3).billed.up, 123);
-  EXPECT_FALSE(close_days(layout_, kShard, std::array{day(kDay1970)}, city_.entropy, city_.ask()));
+  close(kDay1970, kDay1970);
+  EXPECT_EQ(total(kDay1970, kDay1970).billed.up, 0);
   close(3, 4);
   EXPECT_EQ(total(3, 3).billed.up, 123);
   save({count(kUndated, Side::kCar, 25, 0)});
   EXPECT_EQ(total(5, 5).adjustment, 5);
   expect_billed_once({128, 0}, absurd, 5);
+}
+
+TEST_F(Late, ACityWhoseClocksAreAllUnsetCanStillCloseItsDays) {
+  save({count(kDay1970, Side::kCar, 100, 0)});
+  close(kDay1970, kDay1970);
+  save({count(kDay1970, Side::kCar, 130, 0)});
+  EXPECT_EQ(total(kDay1970, kDay1970).billed.up, 100);
+  EXPECT_EQ(total(kDay1970 + 1, kDay1970 + 1).adjustment, 30);
+  close(0, 0);
+  EXPECT_EQ(total(1, 1).adjustment, 30);
+  EXPECT_EQ(billed().up, 130);
 }
 
 TEST_F(Late, AnEntryThatOnlyAReturningDiskHoldsReachesTheOtherHomes) {

@@ -29,3 +29,8 @@ add_library(mock_camera MODULE mock_camera.cpp)
 set_target_properties(mock_camera PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_compile_options(mock_camera PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
 target_link_options(mock_camera PRIVATE -fno-sanitize=all)
+
+add_library(wrong_date MODULE ${PROJECT_SOURCE_DIR}/tests/outside/wrong_date.cpp)
+set_target_properties(wrong_date PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_compile_options(wrong_date PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
+target_link_options(wrong_date PRIVATE -fno-sanitize=all)

@@ -19,7 +19,7 @@ TEST_P(Weeks, EveryByteIsBilledOnce) {
   const check::Judgement judgement = judged_run(scenario_from(text));
   EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
   EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0);
-  EXPECT_GT(judgement.summary["ledger"]["metered_bytes"], 20'000);
+  EXPECT_GT(judgement.summary["cellular"]["bytes"], 20'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Weeks,

@@ -63,9 +63,9 @@ std::vector<Row> LedgerFile::logged_rows(const KeyRange& range) {
   std::vector<Row> logged;
   // Only entries are logged.
   if (range.first.shard() == range.last.shard() && range.first.section() != Section::kEntries) return logged;
-  read_log([&](uint64_t, std::span<const Row> rows) {
-    std::ranges::copy_if(rows, std::back_inserter(logged),
-                         [&](const Row& row) { return !(row.key < range.first) && !(range.last < row.key); });
+  Statement(database_, "SELECT * FROM log").each([&](const Statement& result) {
+    std::ranges::move(logged_batch(result, version_, range), std::back_inserter(logged));
+    return true;
   });
   normalize(logged);
   return logged;

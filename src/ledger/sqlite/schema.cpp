@@ -93,9 +93,12 @@ ByteReader checked_blob(const Statement& result) {
   return ByteReader(bytes);
 }
 
-std::vector<Row> logged_batch(const Statement& result, int version) {
+std::vector<Row> logged_batch(const Statement& result, int version, const KeyRange& range) {
   ByteReader in = checked_blob(result);
-  return version == 1 ? get_rows_of_version_1(in) : get_rows(in);
+  if (version > 1) return get_rows(in, range);
+  std::vector<Row> rows = get_rows_of_version_1(in);
+  std::erase_if(rows, [&](const Row& row) { return !range.holds(row.key); });
+  return rows;
 }
 
 }  // namespace sidelink::ledger

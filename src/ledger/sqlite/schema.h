@@ -25,6 +25,6 @@ int open_schema(Database& database, Database::Access access);
 // The log, the outbox and the membership have the columns (id, bytes, checksum).
 uint64_t checksum(ByteView bytes);
 ByteReader checked_blob(const Statement& result);
-std::vector<Row> logged_batch(const Statement& result, int version);
+std::vector<Row> logged_batch(const Statement& result, int version, const KeyRange& range = all_keys());
 
 }  // namespace sidelink::ledger

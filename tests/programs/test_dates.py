@@ -1,0 +1,91 @@
+"""Wrong clocks, and files of release 0.2.0, on real relays and cars."""
+
+import csv
+import datetime
+import shutil
+import time
+from pathlib import Path
+
+from dates import DAY_S, shifted
+from fleet import GENERATED, FleetTest, Member, until, watching
+
+RELEASED_FILES = Path(__file__).parent.parent / "ledger" / "version-2"
+
+
+class DatesTest(FleetTest):
+    def bill(self, by: str) -> list[dict[str, str]]:
+        return list(csv.DictReader(self.sidelink("ledger", "--by", by, "--format", "csv").splitlines()))
+
+    def convoy(self, sender_ahead_s: float, receiver_ahead_s: float) -> list[Member]:
+        cars = [self.loopback_car(1, GENERATED, "site = 0"), self.loopback_car(2, watching(1), "site = 0")]
+        for car, ahead_s in zip(cars, (sender_ahead_s, receiver_ahead_s)):
+            car.prefix = shifted(ahead_s)
+            car.start().prefix = []
+        return cars
+
+    def found_city_at_noon(self, day: datetime.date) -> float:
+        """Gives how far ahead of this machine's clock that is."""
+        ahead_s = datetime.datetime.combine(day, datetime.time(12), datetime.UTC).timestamp() - time.time()
+        self.operator_prefix = shifted(ahead_s)
+        self.found_city(cars=2)
+        return ahead_s
+
+    def test_a_clock_that_the_timer_shares_with_one_relay_closes_no_day_early(self) -> None:
+        noon = self.found_city_at_noon(datetime.date(2027, 3, 10))
+        self.start_relays([shifted(noon + 20 * DAY_S), shifted(noon), shifted(noon)])
+        self.sidelink("ledger", "close", "2027-03-09")
+        self.operator_prefix = shifted(noon + 20 * DAY_S)
+        for down, expect in ((2, 0), (1, 1)):
+            self.relays[down].stop()
+            self.sidelink("ledger", "close", "--older-than", "1", expect=expect)
+            self.assertEqual([file.name for file in (self.folder / "archive").iterdir()], ["2027-03-09.db"])
+
+    def test_one_wrong_clock_is_reported_and_moves_no_bytes(self) -> None:
+        noon = self.found_city_at_noon(datetime.date(2027, 3, 10))
+        wrong = noon - 11 * DAY_S
+        self.start_relays([shifted(noon)] * 3)
+        cars = self.convoy(wrong, noon)
+        until("the car knows", lambda: cars[0].metric("clock_wrong"))
+        until("its relay knows", lambda: self.relays[0].metric("car_clocks_wrong_total"))
+        self.assertEqual([cars[1].metric("clock_wrong"), self.relays[0].metric("clock_wrong")], [0, 0])
+        for member in (*cars, self.relays[0]):
+            member.stop()
+
+        self.relays[0].prefix = shifted(wrong)
+        until("the relay is ready", self.relays[0].start().ready)
+        before = self.billed()
+        cars = self.convoy(noon, noon)
+        until("the relay knows", lambda: self.relays[0].metric("clock_wrong"))
+        until("more is billed", lambda: self.billed() > before)
+        self.assertEqual([row["day"] for row in self.bill("day")], ["2027-03-10"])
+
+    def start_released_city(self, car_state: str) -> list[Member]:
+        noon = self.found_city_at_noon(datetime.date(2027, 1, 20))
+        for site in range(3):
+            shutil.copytree(RELEASED_FILES / "killed-relay", self.folder / "data" / f"relay-{site}")
+        shutil.copytree(RELEASED_FILES / car_state, self.folder / "data" / "car-1")
+        self.start_relays([shifted(noon)] * 3)
+        self.assertEqual(self.older_bytes(), self.released_bytes())
+        return self.convoy(noon, noon)
+
+    def released_bytes(self) -> int:
+        rows = csv.DictReader((RELEASED_FILES / "bill.csv").read_text().splitlines())
+        return sum(int(row["bytes"]) for row in rows)
+
+    def older_bytes(self) -> int:
+        return self.billed("--to", "2027-01-19")
+
+    def test_a_released_cars_backlog_is_billed(self) -> None:
+        self.start_released_city("car-with-a-backlog")
+        until("it is billed", lambda: self.older_bytes() == self.released_bytes() + 8734 + 6480)
+        self.sidelink("ledger", "close", "--older-than", "0")
+        self.assertEqual(self.older_bytes(), self.released_bytes() + 8734 + 6480)
+
+    def test_entries_whose_details_the_release_dropped_are_refused_openly(self) -> None:
+        sender = self.start_released_city("car-with-a-repeat")[0]
+        until("the car is told", lambda: sender.metric("entries_refused_total"))
+        self.assertGreater(self.relays[1].metric("ledger_entries_too_late_total"), 0)
+        self.assertIn("car 1 on 2027-01-05", self.relays[1].log.read_text())
+        until("its new bytes are billed", lambda: self.billed("--day", "2027-01-20", "--car", "1"))
+        self.assertGreaterEqual(sender.metric("entries_held"), sender.metric("entries_refused_total"))
+        self.assertEqual(self.older_bytes(), self.released_bytes())
