@@ -163,7 +163,7 @@ TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {
   }
   Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 4");
   EXPECT_THAT(open_sqlite_store({folder.path()}).error().message,
-              HasSubstr("ledger.db: its format is version 3"));
+              HasSubstr("ledger.db: its format is version 4"));
   EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));
 }
 
