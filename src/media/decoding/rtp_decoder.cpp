@@ -1,5 +1,6 @@
 #include "media/decoding/rtp_decoder.h"
 
+#include "base/frame.h"
 #include "media/sources/key_requests.h"
 
 namespace sidelink::media {
