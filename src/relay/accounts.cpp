@@ -9,6 +9,7 @@ constexpr Duration kIdleMax = 30s;
 constexpr size_t kIdleAccountsKept = 32;  // for one session: far more streams than a car is in at once
 constexpr int kAccountsPerTick = 64;
 constexpr Duration kClockCheckLife = 10min;
+constexpr std::chrono::seconds kMidnightSpan = 1min;  // longer than a silent car keeps its session
 
 // Over two days of a whole fleet. A car's day that is forgotten and then goes on only gets a second tally.
 constexpr size_t kTalliesKept = 100'000;
@@ -65,11 +66,11 @@ void Accounts::count_sent(const Payer& payer, StreamId stream_on_day, size_t dat
   count(payer, stream_on_day, 0, context_.billed(datagram_bytes), now);
 }
 
-// What a car sends before it knows the date is counted by that car alone, since it may yet give it one. An
-// honest car uploads only after it has heard our clock.
+// What a car sends before it knows the date is counted by that car alone, since it may yet give it one. Only
+// an attach or a probe can be sent before it has heard our clock.
 void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t datagram_bytes,
                               Instant now) {
-  if (parsed.day != kNoDay || parsed.kind == wire::Kind::kUpload)
+  if (parsed.day != kNoDay || parsed.kind != wire::Kind::kProbeUp)
     count(payer, parsed.stream_on_day(), context_.billed(datagram_bytes), 0, now);
 }
 
@@ -107,6 +108,12 @@ void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instan
   if (!check.own_is_wrong) return;
   context_.counters.add(Counter::kCarClocksWrong);
   car_with_wrong_clock_ = car;
+}
+
+Day Accounts::day_after_midnight(Day day, Instant now) const {
+  if (!agreed_ || now >= agreed_until_) return day;
+  const WallTime time = agreed_->read(now);
+  return day_of(time - kMidnightSpan) == day ? day_of(time) : day;
 }
 
 WallTime Accounts::agreed_time(Instant now) const {

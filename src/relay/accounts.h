@@ -40,6 +40,8 @@ class Accounts {
   // A datagram is filed under the day that it names, whichever that is. A car chooses the day, and what is
   // sent to it names day_for() the last that it chose. Sizes are those of UDP payloads.
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
+  Day day_after_midnight(Day day,
+                         Instant now) const;  // the next, if that one has just ended by the cars' clocks
   void count_sent(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes, Instant now);
   void count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t datagram_bytes,
                       Instant now);

@@ -95,6 +95,7 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
 }
 
 wire::Reply Sessions::take_reply(Session& session, Instant now) const {
+  session.day = accounts_.day_after_midnight(session.day, now);
   wire::Reply reply = status(session, now);
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
   reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
@@ -118,6 +119,7 @@ void Sessions::send(Session& session, const wire::DownMessage& message, Send sen
 }
 
 void Sessions::send_repair(Session& session, ByteView packet, Send send, Instant now) {
+  session.day = accounts_.day_after_midnight(session.day, now);
   send.bytes = begin(session, wire::Kind::kRepair);
   ByteWriter(send.bytes).put_bytes(packet);
   seal_and_send(session, std::move(send), now);

@@ -70,6 +70,19 @@ TEST_F(LostDownlinks, AreSavedWithinMomentsByARelayWithFewCars) {
   }
 }
 
+TEST(Accounts, ASilentCarsDownlinksMoveOnAtMidnightByTheCarsClocksAlone) {
+  constexpr Day kDay{std::chrono::year{2027} / 1 / 5};
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy, .wall = kDay + 24h + 5s};
+  relay::Accounts accounts(context);
+  const Instant now{};
+  EXPECT_EQ(accounts.day_after_midnight(kDay, now), kDay);
+  accounts.submit_report({}, {}, {.clock = wire::ClockCheck{kDay + 24h - 2s}}, {}, now);
+  EXPECT_EQ(accounts.day_after_midnight(kDay, now + 1s), kDay);
+  EXPECT_EQ(accounts.day_after_midnight(kDay, now + 3s), kDay + 24h);
+  EXPECT_EQ(accounts.day_after_midnight(kDay - std::chrono::days{9}, now + 3s), kDay - std::chrono::days{9});
+}
+
 TEST(Accounts, GoOnFromTheirTotalsAfterALongSilenceAndGoWithTheirSession) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy};

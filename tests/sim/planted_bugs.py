@@ -25,6 +25,9 @@ BUGS = {
     "ledger-superseded-vote": LOST,
     "ledger-woken-process": LOST,
     "ledger-no-write-back": "total_fell",
+    "ledger-close-late-entry-dropped": LOST,
+    "ledger-close-rolled-up-day-billed-again": "double_counted",
+    "car-stored-entry-redated": "double_counted",
 }
 
 
