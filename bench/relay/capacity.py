@@ -4,6 +4,7 @@
   cars      ordinary traffic of more and more cars, up to and past the load at which the relay breaks
   flood     10,000 cars, with their repairs multiplied; unlike real cars, they ignore all word to hold back
   homes     10,000 cars at each of five sites, so that the relay also stores the other four's entries
+  failover  10,000 cars that the relay has never met come at once, while it serves 700
   compare   repairs alone, through sidelink, coturn and a bare forwarder in turn
 
 Every line is one run on a fresh relay. It wants about 8 cores: the load and the other relays need some too.
@@ -13,6 +14,7 @@ import argparse
 import json
 import os
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,6 +27,7 @@ HEARTBEATS = {"heartbeats-per-s": 1.93, "report-share": 0.45}
 ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "answered-share": 1, "repairs-per-s": 8.9,
                          "repair-packets": 1.48, "released-share": 0.18}
 CARS_TARGET = 10_000
+CARS_USUAL = 700
 COMPARED_CARS = 400
 # A name, packets in each repair, whether they reach the relay's socket as one (GRO), and packets a second.
 COMPARED_LOADS = [
@@ -36,22 +39,29 @@ COMPARED_LOADS = [
 ]
 
 
+def generate(options: argparse.Namespace, kind: str, relay: relays.Relay, site: int,
+             settings: dict[str, float]) -> "subprocess.Popen[bytes]":
+    command = [str(relays.LOAD), f"--relay={kind}", f"--fleet={relay.folder}", f"--site={site}",
+               f"--port={relay.ports[site]}", f"--pid={relay.pid}"]
+    command += [f"--{key}={value}" for key, value in ({"seconds": options.seconds} | settings).items()]
+    return subprocess.Popen(command, stdout=subprocess.PIPE)
+
+
+def result_of(generator: "subprocess.Popen[bytes]") -> Any:
+    output = generator.communicate()[0]
+    if generator.returncode != 0:
+        raise SystemExit("the load generator failed")
+    return json.loads(output)
+
+
 def run(options: argparse.Namespace, kind: str, load: dict[str, float], busy_homes: bool = False) -> Any:
     with relays.start(kind, options.core, options.sidelink) as relay, ExitStack() as stack:
-        def generate(site: int, settings: dict[str, float]) -> "subprocess.Popen[bytes]":
-            command = [str(relays.LOAD), f"--relay={kind}", f"--fleet={relay.folder}", f"--site={site}",
-                       f"--port={relay.ports[site]}", f"--pid={relay.pid}", f"--seconds={options.seconds}"]
-            command += [f"--{key}={value}" for key, value in settings.items()]
-            return stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
-
         # To the ledger, a car that only reports once a second is as much work as any.
+        reporters = {"cars": load["cars"], "threads": 1, "heartbeats-per-s": 1, "report-share": 1}
         for site in range(1, relays.SITES if busy_homes else 0):
-            generate(site, {"cars": load["cars"], "threads": 1, "heartbeats-per-s": 1, "report-share": 1})
-        generator = generate(0, load | {"threads": options.threads})
-        output = generator.communicate()[0]
-        if generator.returncode != 0:
-            raise SystemExit("the load generator failed")
-        return json.loads(output) | {"memory_mb": relay.memory_peak_mb()}
+            stack.enter_context(generate(options, kind, relay, site, reporters))
+        result = result_of(generate(options, kind, relay, 0, load | {"threads": options.threads}))
+        return result | {"memory_mb": relay.memory_peak_mb()}
 
 
 def print_row(*cells: object) -> None:
@@ -83,6 +93,19 @@ def serve(options: argparse.Namespace, loads: list[tuple[int, int]], busy_homes:
                       arrived(result["heartbeats"]), arrived(result["reports"]), f"{result['memory_mb']:.0f}")
 
 
+def fail_over(options: argparse.Namespace) -> None:
+    print_heading("newcomers with a path", "the last after, s", "the others' repairs delivered")
+    crowd = ORDINARY | {"cars": CARS_TARGET, "first-car": CARS_USUAL + 1, "at-once": 1, "seconds": 1,
+                        "threads": options.threads}
+    for _ in range(options.repeats):
+        with relays.start("sidelink", options.core, options.sidelink) as relay:
+            usual = generate(options, "sidelink", relay, 0, ORDINARY | {"cars": CARS_USUAL, "seconds": 10})
+            time.sleep(5)  # until those have connected
+            result = result_of(generate(options, "sidelink", relay, 0, crowd))
+            print_row(f"{result['cars_connected']:,}", f"{result['connected_s']:.2f}",
+                      arrived(result_of(usual)["repairs"]))
+
+
 def compare(options: argparse.Namespace) -> None:
     print_heading("repairs", "offered a second", "relay", "delivered", "hold p99, ms", "a CPU-second")
     for shape, packets, offload, rate in COMPARED_LOADS:
@@ -101,6 +124,7 @@ PARTS: dict[str, Callable[[argparse.Namespace], None]] = {
     "cars": lambda options: serve(options, [(cars, 1) for cars in options.cars]),
     "flood": lambda options: serve(options, [(CARS_TARGET, times) for times in options.times]),
     "homes": lambda options: serve(options, [(CARS_TARGET, 1)], busy_homes=True),
+    "failover": fail_over,
     "compare": compare,
 }
 
@@ -108,7 +132,7 @@ PARTS: dict[str, Callable[[argparse.Namespace], None]] = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
-    parser.add_argument("--cars", nargs="+", type=int, default=[700, 5_000, CARS_TARGET, 12_500, 15_000])
+    parser.add_argument("--cars", nargs="+", type=int, default=[CARS_USUAL, 5_000, CARS_TARGET, 12_500, 15_000])
     parser.add_argument("--times", nargs="+", type=int, default=[2, 4, 8], help="the floods' multiples")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
     parser.add_argument("--repeats", type=int, default=3)

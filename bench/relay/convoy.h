@@ -55,6 +55,7 @@ class Convoy {
   void receive(size_t car);
 
   virtual bool connected() const = 0;
+  virtual Instant connected_at() const { return kLongAgo; }  // when the last of its cars was, if it knows
   virtual void beat(size_t car, bool report) = 0;  // connects that car, and from then on keeps it connected
   virtual void repair(const Repair& repair) = 0;
   virtual void ask(size_t /*receiver*/, bool /*answered*/) {}  // feedback to the sender, and a notice back

@@ -22,6 +22,7 @@ void Generator::run(Instant start, Instant ramp_end, Instant until) {
   for (Instant now = start; now < until; now = node::system_now()) {
     for (; !expected_.empty() && now - expected_.front().since > kReadDelay; expected_.pop_front())
       expected_.front().convoy->receive(expected_.front().car);
+    poll_connecting(now);
     const Instant due = send_next();
     std::this_thread::sleep_for(due - node::system_now());
   }
@@ -30,6 +31,22 @@ void Generator::run(Instant start, Instant ramp_end, Instant until) {
 size_t Generator::connected_cars() const {
   return kConvoyCars *
          std::ranges::count_if(convoys_, [](const auto& convoy) { return convoy->connected(); });
+}
+
+Instant Generator::last_connected() const {
+  Instant last = kLongAgo;
+  for (const auto& convoy : convoys_) last = std::max(last, convoy->connected_at());
+  return last;
+}
+
+// A relay that has a queue of newcomers may answer a sender at any time, and its receivers wait for that.
+void Generator::poll_connecting(Instant now) {
+  if (now - polled_ < 4 * kReadDelay) return;
+  polled_ = now;
+  std::erase_if(connecting_, [](Convoy* convoy) {
+    convoy->receive(kSender);
+    return convoy->connected();
+  });
 }
 
 Convoy* Generator::draw_convoy() {
@@ -47,6 +64,7 @@ void Generator::beat() {
   if (beat_next_s_ >= place * ramp_s_) {
     Convoy& convoy = *convoys_[car / kConvoyCars];
     convoy.receive(car % kConvoyCars);
+    if (car % kConvoyCars == kSender && !convoy.connected()) connecting_.insert(&convoy);
     convoy.beat(car % kConvoyCars, std::fmod(reports, 1) < traffic_.report_share);
   }
   beat_next_s_ += 1 / (traffic_.heartbeats_per_s * static_cast<double>(cars));

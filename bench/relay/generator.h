@@ -2,6 +2,7 @@
 // down when the relay does.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "lab/scenario/draw.h"
@@ -31,10 +32,12 @@ class Generator {
   // Cars connect one after another between `start` and `ramp_end`, and all else begins after that.
   void run(Instant start, Instant ramp_end, Instant until);
   size_t connected_cars() const;
+  Instant last_connected() const;
 
  private:
   Instant send_next();  // if it is due. Returns when it is, or was
   void beat();
+  void poll_connecting(Instant now);
   lab::Dice draw() { return dice_[++draws_]; }
   Convoy* draw_convoy();
 
@@ -42,6 +45,8 @@ class Generator {
   lab::Dice dice_;
   uint64_t draws_ = 0;
   std::deque<Expected> expected_;
+  std::set<Convoy*> connecting_;
+  Instant polled_ = kLongAgo;
   Meter meter_;
   std::vector<std::unique_ptr<Convoy>> convoys_;
 

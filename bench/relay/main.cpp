@@ -25,6 +25,8 @@ struct Options {
   uint16_t site = 0;
   pid_t pid = 0;
   uint32_t cars = 400;
+  uint32_t first_car = 1;
+  bool at_once = false;
   uint32_t threads = 2;
   double seconds = 5;
   bool offload = true;
@@ -97,7 +99,7 @@ Result<> load(const Options& options) {
   for (uint32_t thread = 0; thread < options.threads; ++thread) {
     Generator& generator = generators.emplace_back(options.traffic, thread);
     for (uint32_t car = thread * kConvoyCars; car < options.cars; car += options.threads * kConvoyCars) {
-      const uint32_t number = options.site << 16 | (car + 1);
+      const uint32_t number = options.site << 16 | (car + options.first_car);
       auto convoy =
           (*make_convoy)({generator.expected(), generator.meter(), loopback_address(options.port), number});
       if (auto opened = convoy->open(car_port, options.offload); !opened) return opened;
@@ -106,7 +108,8 @@ Result<> load(const Options& options) {
   }
 
   const Instant start = node::system_now();
-  const Instant ramp_end = start + 1s + from_seconds(options.cars / kHandshakesPerSecond);
+  const Instant ramp_end =
+      options.at_once ? start : start + 1s + from_seconds(options.cars / kHandshakesPerSecond);
   const Instant from = ramp_end + kWarmUp;
   const Instant until = from + from_seconds(options.seconds);
   std::vector<std::jthread> threads;
@@ -121,6 +124,9 @@ Result<> load(const Options& options) {
 
   nlohmann::json summary = summarise(generators);
   summary["cpu_s"] = cpu_s;
+  Instant connected = start;
+  for (const Generator& generator : generators) connected = std::max(connected, generator.last_connected());
+  summary["connected_s"] = to_seconds(connected - start);
   fmt::print("{}\n", summary.dump());
   return {};
 }
@@ -140,6 +146,8 @@ int main(int argc, char** argv) {
   app.add_option("--site", options.site)->check(CLI::Range(0, 99));
   app.add_option("--pid", options.pid, "the process whose CPU time to report");
   app.add_option("--cars", options.cars)->check(CLI::Range(4, 60'000));
+  app.add_option("--first-car", options.first_car, "the number of the first")->check(CLI::Range(1, 5'000));
+  app.add_flag("--at-once", options.at_once, "all cars connect in the first round of heartbeats");
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 64));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.1, 600.0));
   app.add_option("--offload", options.offload, "whether the cars' sockets use GSO and GRO");

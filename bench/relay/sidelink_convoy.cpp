@@ -41,6 +41,8 @@ class SidelinkConvoy final : public Convoy {
 
   bool connected() const override { return std::ranges::all_of(cars_, &Car::bound); }
 
+  Instant connected_at() const override { return connected_at_; }
+
   void beat(size_t position, bool report) override {
     Car& car = cars_[position];
     const Instant now = node::system_now();
@@ -179,6 +181,7 @@ class SidelinkConvoy final : public Convoy {
     if (datagram->kind == Kind::kAttached) return on_attached(arrival.bytes);
     const auto [reply, probe, answered] =
         datagram->kind == Kind::kRepair ? wire::DownMessage{} : wire::parse_down_message(*datagram).value();
+    if (reply.greeting && !car.bound) connected_at_ = std::max(connected_at_, arrival.at);
     if (reply.greeting && !std::exchange(car.bound, true))
       car.channel.emplace(
           wire::SessionKeys{.receive = car.secret->downlink_key(seat(), reply.greeting->salt)});
@@ -202,7 +205,6 @@ class SidelinkConvoy final : public Convoy {
     if (!sender.channel) return;  // it answers an attempt that has since been given up
     sender.bound = true;
     connect();
-    expect(kSender, node::system_now());
   }
 
   SystemEntropy entropy_;
@@ -211,6 +213,7 @@ class SidelinkConvoy final : public Convoy {
   StreamId stream_{};
   Day day_ = day_of(node::Clock().wall());
   FrameNumber frame_ = 0;
+  Instant connected_at_ = kLongAgo;
   uint32_t attach_number_ = 0;
   uint64_t attach_name_ = 0;
   std::array<Car, kConvoyCars> cars_;

@@ -6,6 +6,12 @@ namespace {
 constexpr size_t kWaitingMax = 2048;  // of each kind
 constexpr size_t kAnsweredMax = 200'000;
 
+constexpr size_t kCrowd = 64;
+
+// How many cars of a queue to let in at once. Each holds up repairs for about 0.1 ms, which is worth it when
+// a dead relay's cars all need a path.
+size_t turns_for(size_t waiting) { return std::min<size_t>((waiting + 7) / 8, 6); }
+
 std::optional<wire::Probe> try_in(const wire::CellularDatagram& parsed) {
   const std::optional<wire::UpMessage> message = wire::parse_up_message(parsed);
   return message && message->probe->trying ? message->probe : std::nullopt;
@@ -146,13 +152,14 @@ bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
 void Admission::tick(Instant now) {
   for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; attaches_.pop_front())
     context_.counters.add(Counter::kAttachesShed);
-  if (!invitations_.empty()) {
+  for (size_t left = turns_for(attaches_.size()); left > 0 && invitations_.size() < kCrowd; --left) {
+    attach(attaches_.front(), now);
+    attaches_.pop_front();
+  }
+  for (size_t left = turns_for(invitations_.size()); left > 0; --left) {
     known_cars_.introduce(*invitations_.front().invitation.credential);
     seat(invitations_.front(), now);
     invitations_.pop_front();
-  } else if (!attaches_.empty()) {
-    attach(attaches_.front(), now);
-    attaches_.pop_front();
   }
 }
 

@@ -1,6 +1,6 @@
 // Lets cars in: a sender by its attach, and a receiver by its sender's invitation and a try of its own.
 //
-// A car that the relay has not met takes public-key work, so such cars queue, and tick() lets in one at a
+// A car that the relay has not met takes public-key work, so such cars queue, and tick() lets in a few at a
 // time between batches of repairs. Receivers go first, since their senders' work is wasted without them.
 #pragma once
 

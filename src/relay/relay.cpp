@@ -98,7 +98,8 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.report) {
-    const auto closing_echo = heartbeat.closing ? std::optional(session.echo) : std::nullopt;
+    const auto closing_echo =
+        heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     accounts.submit_report(session.payer(), session.writer, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);
@@ -118,6 +119,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
     record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
+<<<<<<< ours
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
   if (heartbeat.revocations_after && !record)
@@ -125,6 +127,9 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   wire::Reply reply = sessions.take_reply(session, moment.now);
   reply.strangers = strangers;
   reply.renewal = renewal;
+=======
+  if (message->probe && message->probe->trying) reply.greeting = {session.name, context.wall};
+>>>>>>> theirs
   if (record) reply.revocations = *record;
   sessions.send(session, {reply}, {.arrived = moment.arrived}, moment.now);
   return true;

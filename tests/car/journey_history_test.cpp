@@ -65,6 +65,14 @@ TEST_F(JourneyHistoryTest, OnAThinLinkALargeRepairIsLate) {
   EXPECT_LT(chance(13), 0.1);
 }
 
+TEST_F(JourneyHistoryTest, ASpacingThatRefusesEveryRepairFades) {
+  notices(20, 20ms);
+  repair(8, 20ms, 25ms);
+  ASSERT_LT(chance(2), 0.1);
+  notices(6, 20ms);
+  EXPECT_GT(chance(2), 0.5);
+}
+
 TEST_F(JourneyHistoryTest, OneSlowNoticeIsOnlyASpike) {
   notices(40, 20ms);
   notices(1, 130ms);

@@ -98,7 +98,7 @@ class Street {
 
   // Each starts that party, or starts it again with nothing but its disk.
   void start_relay(SiteId site);
-  void start_car(const wire::Identity& identity);
+  void start_car(const wire::Identity& identity, const std::optional<car::Policy>& policy = {});
   void stop_relay(SiteId site) { relays_.at(raw(site)).core.reset(); }
   // A car that is its own sender streams. Only the cars of one sender hear each other.
   void add_car(CarId id, CarId sender, SiteId site);

@@ -122,10 +122,7 @@ Instant ReceiverPath::due(SiteId site) const {
   if (tried(site) < since)
     return since > named_since_ && alone_from < since ? std::max(since, try_at_) + 1us : since;
   if (called_since_ != kNever) return std::min(repeat_at(tried(site), since), tried(site) + kMoveWait);
-  return repeat_at(tried(site), since,
-                   told_to_wait_        ? kProbeGapMax
-                   : alone_from < since ? kProbeGap
-                                        : kRepeatGap);
+  return repeat_at(tried(site), since, alone_from < since ? kProbeGap : kRepeatGap);
 }
 
 // Gives when it is next due.

@@ -78,8 +78,35 @@ bool RelayChoice::prefers(SiteId site, SiteId in_use, Instant now) const {
   return must_leave(in_use, now) || rank(site) > rank(in_use);
 }
 
+Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, Instant now) const {
+  const Contact& relay = contact(site);
+  if (trouble.kind == Trouble::kNone) {
+    if (!prefers(site, in_use, now)) return kNever;
+    return relay.tried + (must_leave(in_use, now) ? kProbeGap : kProbeGapMax);
+  }
+  if (relay.tried < trouble.since) return kLongAgo;
+  if (trouble.kind == Trouble::kSilent) return relay.tried + kProbeGap;
+  // A try that was lost must not keep the stream on a slow relay for a whole round.
+  const bool lost = trouble.kind == Trouble::kSlow && relay.asked != kNever;
+  return repeat_at(relay.tried, trouble.since, lost ? kRepeatGap : kProbeGap);
+}
+
+std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble, Instant now) const {
+  std::pair first{kNoSite, kNever};
+  if (trouble.kind == Trouble::kNone && is_best(in_use, now)) return first;
+  std::vector<SiteId> sites = candidates(now);
+  // A silent relay may only have restarted, so it takes the second turn.
+  if (std::erase(sites, in_use) > 0 && trouble.kind == Trouble::kSilent)
+    sites.insert(sites.begin() + (sites.empty() ? 0 : 1), in_use);
+  for (const SiteId site : sites) {
+    if (const Instant due = try_due(site, in_use, trouble, now); due < first.second) first = {site, due};
+  }
+  return first;
+}
+
 SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) const {
   const Contact& ours = contact(in_use);
+  if (ours.asked == kNever && !slow(in_use) && in_use != kNoSite && is_best(in_use, now)) return kNoSite;
   for (const SiteId site : candidates(now)) {
     const Contact& rival = contact(site);
     if (site == in_use || rival.asked != kNever || now - (rival.last.sent + rival.last.took) > kRepeatGap ||

@@ -21,6 +21,18 @@ class RelayChoice {
     Instant shunned_until = kLongAgo;
   };
 
+  // What is wrong at the relay in use, from least to worst.
+  struct Trouble {
+    enum Kind : uint8_t {
+      kNone,
+      kDoubted,  // a repair is missing, and the relay has been asked whether it is there
+      kAstray,   // a receiver has not been heard through it for a while
+      kSlow,
+      kSilent,
+    } kind = kNone;
+    Instant since = kLongAgo;
+  };
+
   RelayChoice(const RelayLink& link, StreamId stream) : link_(link), stream_(stream) {}
 
   const Contact& contact(SiteId site) const;
@@ -36,13 +48,12 @@ class RelayChoice {
   bool silent(SiteId site, Instant now) const { return now >= silent_from(site); }
   bool slow(SiteId site) const;  // for longer than a spike
 
-  std::vector<SiteId> candidates(Instant now) const;  // best first
-
-  // Whether that relay would be better than the one in use, if both answered alike.
-  bool prefers(SiteId site, SiteId in_use, Instant now) const;
   bool must_leave(SiteId in_use, Instant now) const;  // it is shunned, or out of reach
   bool leaves_someone_out(SiteId site) const { return rank(site) < 2 * std::ssize(homes_); }
   bool is_best(SiteId in_use, Instant now) const;  // none can be preferred to it
+
+  // Which relay to try next, and when. It is kNever if there is no reason to try any.
+  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, Instant now) const;
 
   // The relay to change to, of those that have just answered, or kNoSite. It must be asked again by
   // `verdict_due`, which it lowers.
@@ -50,6 +61,9 @@ class RelayChoice {
 
  private:
   int rank(SiteId site) const;
+  std::vector<SiteId> candidates(Instant now) const;            // best first
+  bool prefers(SiteId site, SiteId in_use, Instant now) const;  // if both answered alike
+  Instant try_due(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
 
   const RelayLink& link_;
   StreamId stream_;

@@ -44,7 +44,10 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const bool outrunning = reports_unanswered_ > 1 && session != nullptr && session->name != reported_in_;
   const bool is_try = message.probe && message.probe->trying;
   const bool reports = session != nullptr && !is_try && (outrunning || now - reported_at_ >= kReportGap);
-  return (reports && send(route, message, wire::kReportEntriesMax, now)) || send(route, message, 0, now);
+  message.heartbeat.receipt_wanted = outrunning;
+  if (reports && send(route, message, wire::kReportEntriesMax, now)) return true;
+  message.heartbeat.receipt_wanted = false;
+  return send(route, message, 0, now);
 }
 
 // The most that the downlinks which a message causes can be billed.

@@ -277,8 +277,7 @@ void SenderPath::tick(Instant now) {
   answering_ = session != nullptr && session->channel.counter() < wire::kCounterWorn &&
                !is_due(choice_.silent_from(relay_), now);
   judge_repairs(now);
-  if (named_ == relay_ && (!answering_ || choice_.contact(relay_).asked != kNever || choice_.slow(relay_) ||
-                           !choice_.is_best(relay_, now))) {
+  if (named_ == relay_) {
     const SiteId winner = choice_.winner(session == nullptr ? kNoSite : relay_, now, wakeup_);
     if (winner != kNoSite && link_.sessions().find(place(winner)) != nullptr) name(winner, now);
   }
@@ -311,11 +310,7 @@ void SenderPath::call_relay(Instant now) {
   }
 }
 
-// What only might help must leave enough for a failover.
-void SenderPath::try_others(Instant now) {
-  const RelayChoice::Contact& ours = choice_.contact(relay_);
-  const bool slow = choice_.slow(relay_);
-  const bool doubted = ours.asked == doubted_at_;
+RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
   Instant astray_since = kNever;
   astray_count_ = 0;
   for (const Peer& peer : peers_) {
@@ -323,51 +318,41 @@ void SenderPath::try_others(Instant now) {
     astray_since = std::min(astray_since, peer.overdue_at);
     ++astray_count_;
   }
-  const bool astray = answering_ && astray_since != kNever;
-  if (answering_ && !slow && !doubted && !astray && choice_.is_best(relay_, now)) return;
+  const RelayChoice::Contact& ours = choice_.contact(relay_);
+  if (!answering_) return {Trouble::kSilent, std::min(ours.asked, std::max(named_since_, ours.heard))};
+  if (choice_.slow(relay_)) return {Trouble::kSlow, ours.slow_since};
+  if (astray_since != kNever && !choice_.must_leave(relay_, now)) return {Trouble::kAstray, astray_since};
+  return {ours.asked == doubted_at_ ? Trouble::kDoubted : Trouble::kNone, doubted_at_};
+}
 
-  const Instant since = answering_ ? std::min({ours.slow_since, doubted ? ours.asked : kNever, astray_since})
-                                   : std::min(ours.asked, std::max(named_since_, ours.heard));
-  std::vector<SiteId> sites = choice_.candidates(now);
-  std::erase(sites, relay_);
-  // A silent relay may only have restarted, so it takes the second turn.
-  if (!answering_ && link_.sessions().trusts(relay_) && link_.in_reach(link_.home(), relay_))
-    sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
-  SiteId first = kNoSite;
-  Instant first_due = kNever;
-  for (const SiteId site : sites) {
-    const Instant tried = choice_.contact(site).tried;
-    // A try that was lost must not keep the stream on a slow relay for a whole round.
-    const bool lost = slow && choice_.contact(site).asked != kNever;
-    Instant due = tried < since && since != kNever ? kLongAgo : tried + kProbeGap;
-    if (due != kLongAgo && (lost || astray)) due = repeat_at(tried, since, lost ? kRepeatGap : kProbeGap);
-    if (answering_ && !slow && !doubted && !astray && !choice_.prefers(site, relay_, now)) due = kNever;
-    if (due < first_due) std::tie(first, first_due) = std::pair(site, due);
-  }
-  if (!is_due(std::max(first_due, try_at_), now)) return;
+void SenderPath::try_others(Instant now) {
+  const Trouble trouble = find_trouble(now);
+  const auto [site, due] = choice_.next_try(relay_, trouble, now);
+  if (!is_due(std::max(due, try_at_), now)) return;
 
-  const bool needed =
-      !answering_ || slow || choice_.must_leave(relay_, now) || choice_.leaves_someone_out(relay_);
-  // A move that is only for the better costs as much as a failover, and must leave enough for two more.
-  const bool paid = reach(first, astray, needed ? 0 : (astray || doubted ? 1 : 3) * failover_bytes(), now);
+  // A try that only might help must leave enough for a failover. One that is only for the better leads to a
+  // move, which costs as much as a failover itself.
+  const bool needed = trouble.kind >= Trouble::kSlow || choice_.must_leave(relay_, now) ||
+                      (trouble.kind == Trouble::kNone && choice_.leaves_someone_out(relay_));
+  const int64_t kept = needed ? 0 : (trouble.kind == Trouble::kNone ? 3 : 1) * failover_bytes();
+  const bool paid = reach(site, trouble.kind, kept, now);
   try_at_ = now + (paid ? kTryGap : kTryGap / 2);
   is_due(try_at_, now);
   if (!paid) return;
-  choice_.note_tried(first, now);
+  choice_.note_tried(site, now);
   // The relay in use is asked at the same moment, so that the two can be compared.
-  if (first != relay_ && ours.asked != now && (slow || !answering_))
-    call(relay_, false, slow ? 0 : failover_bytes(), now);
+  if (site != relay_ && trouble.kind >= Trouble::kSlow && choice_.contact(relay_).asked != now)
+    call(relay_, false, trouble.kind == Trouble::kSlow ? 0 : failover_bytes(), now);
 }
 
 // A session that has been ignored, or long quiet, may be gone at the relay.
-bool SenderPath::reach(SiteId site, bool inviting, int64_t kept, Instant now) {
+bool SenderPath::reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant now) {
   const RelaySession* session = link_.sessions().find(place(site));
   const bool ignored = choice_.contact(site).asked != kNever;
   if (site != relay_ && session != nullptr && !ignored && now - session->last_heard < 2 * kProbeGap)
-    return call(site, inviting, kept, now);
+    return call(site, trouble == Trouble::kAstray, kept, now);
   // Half of an attach is the credential, which is left out only when nothing hangs on the attach.
-  const bool known =
-      kept > 0 && !inviting && doubted_at_ < now - kRepeatGap && link_.sessions().known_at(site);
+  const bool known = kept > 0 && trouble == Trouble::kNone && link_.sessions().known_at(site);
   if (!link_.attach({place(site), budget_, kept}, !known, now)) return false;
   choice_.note_asked(site, now);
   return true;

@@ -60,6 +60,8 @@ class SenderPath {
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
  private:
+  using Trouble = RelayChoice::Trouble;
+
   // One receiver at one relay.
   struct Seat {
     Instant invited = kLongAgo;
@@ -88,8 +90,9 @@ class SenderPath {
   void settle_move(Instant now);
   void judge_repairs(Instant now);
   void call_relay(Instant now);
+  Trouble find_trouble(Instant now);
   void try_others(Instant now);
-  bool reach(SiteId site, bool inviting, int64_t kept, Instant now);
+  bool reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant now);
   bool call(SiteId site, bool inviting, int64_t kept, Instant now);
   Duration probe_gap() const;
   Duration plan_probe(const Peer& peer, Instant now) const;

@@ -204,8 +204,8 @@ int64_t Audience::seats_taken() const {
 }
 
 int64_t Audience::search_credit_max(int64_t seats) const {
-  return std::min(context_.for_headers(kCreditKept),
-                  static_cast<int64_t>(budget_.income_per_s() * to_seconds(kCreditIncome)) / seats);
+  const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kCreditIncome));
+  return std::min(context_.for_headers(kCreditKept), std::min(income, budget_.lendable() / 2) / seats);
 }
 
 // What each receiver should hold for a search. The receivers own a third of what a young stream has earned.

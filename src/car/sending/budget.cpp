@@ -5,8 +5,9 @@
 namespace sidelink::car {
 namespace {
 
-// Replies, and closing reports, are paid for ahead and can fall in a later window than their payment.
-constexpr int64_t kInFlightBytes = 2000;
+// Replies, and the passing on of probes, are paid for ahead and can fall in a later window than their
+// payment.
+constexpr int64_t kInFlightBytes = 1200;
 
 // A failover costs as much as the upkeep of this long.
 int64_t failover_bytes(double upkeep_bytes_per_s) {
@@ -100,6 +101,11 @@ int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool exc
     if (mark->capture + kBudgetWindow < now) break;
   }
   return static_cast<int64_t>(least) - spent_ - lent_;
+}
+
+int64_t Budget::lendable() const {
+  return static_cast<int64_t>(share_ * counted_ * to_seconds(kBudgetWindow - kCaptureGapMax)) -
+         kInFlightBytes;
 }
 
 int64_t Budget::available(Instant now) const {

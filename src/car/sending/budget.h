@@ -53,6 +53,7 @@ class Budget final : public Allowance {
 
   // Credit may be spent at any moment, so it counts against every window until it is settled: reported as
   // spent, or lapsed. Then it counts as spent at that moment, which is never earlier than the truth.
+  int64_t lendable() const;  // in all. More would leave nothing for a window that has just begun
   void lend(int64_t bytes) { lent_ += bytes; }
   void settle(int64_t bytes) {
     lent_ -= bytes;
