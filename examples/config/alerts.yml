@@ -68,7 +68,7 @@ groups:
       - alert: LedgerEntriesTooLate
         expr: increase(sidelink_relay_ledger_entries_too_late_total[1h]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} dropped entries that came too late to bill; its log names a car and day"}
+        annotations: {summary: "{{ $labels.instance }} refused entries of release 0.2.0 that may be repeats; its log names a car and day"}
       - alert: CarsExpiring
         expr: sum(sidelink_relay_cars_expiring) > 0
         for: 15m

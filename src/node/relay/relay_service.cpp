@@ -303,7 +303,8 @@ Metrics RelayService::metrics() const {
   out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
             to_seconds(oldest_open_day_.value_or(std::chrono::floor<std::chrono::days>(clock_.wall()))
                            .time_since_epoch()));
-  out.counter("ledger_entries_too_late", "Entries not billed, since their day's details had been dropped",
+  out.counter("ledger_entries_too_late",
+              "Entries of release 0.2.0 refused, since it had dropped their details",
               store_->entries_too_late());
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
