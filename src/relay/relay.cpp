@@ -119,7 +119,6 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
     record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
-<<<<<<< ours
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
   if (heartbeat.revocations_after && !record)
@@ -127,9 +126,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   wire::Reply reply = sessions.take_reply(session, moment.now);
   reply.strangers = strangers;
   reply.renewal = renewal;
-=======
   if (message->probe && message->probe->trying) reply.greeting = {session.name, context.wall};
->>>>>>> theirs
   if (record) reply.revocations = *record;
   sessions.send(session, {reply}, {.arrived = moment.arrived}, moment.now);
   return true;
