@@ -1,0 +1,54 @@
+// The time that a real camera and codec take, with the whole product in virtual time.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/judged_run.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+// The summary's figures for frames, on a link without bursts. Every promise must hold.
+nlohmann::json frames_of(const std::string& video, int convoys = 4, double duration_s = 8) {
+  const check::Judgement judgement =
+      judged_run(scenario_from(fmt::format(
+                     "duration_s = {}\ndirect.burst_loss = 0\nconvoys = [{{ count = {}, receivers = 1 }}]\n"
+                     "[video]\ncapture_ms = 8\ndecode_ms = 2.5\n{}",
+                     duration_s, convoys, video)),
+                 1);
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  return judgement.summary["frames"];
+}
+
+TEST(RealCar, WholeFramesAreChargedOneStageAfterAnother) {
+  const nlohmann::json stages = frames_of("encode_ms = 6")["stages_ms"]["whole"];
+  EXPECT_NEAR(stages["camera"], 8, 0.01);
+  EXPECT_NEAR(stages["encoding"], 6, 0.05);
+  EXPECT_NEAR(stages["decoding"], 2.5, 0.1);
+}
+
+TEST(RealCar, TilesOverlapTheStagesAndSoSaveFrames) {
+  const nlohmann::json whole = frames_of("encode_ms = 6", 12);
+  const nlohmann::json tiled = frames_of("encode_ms = 6\nbuilt_in = true", 12);
+  EXPECT_LT(tiled["age_ms"]["p50"], whole["age_ms"]["p50"].get<double>() - 5);
+  EXPECT_LT(tiled["stages_ms"]["repaired"]["decoding"], 1.2);
+  EXPECT_LT(tiled["missed_share"], 0.7 * whole["missed_share"].get<double>());
+  EXPECT_EQ(tiled["view_share"], 1);
+}
+
+TEST(RealCar, AComputerTooSlowForTheWholePictureShowsPartOfIt) {
+  EXPECT_EQ(frames_of("encode_ms = 70\nbuilt_in = true")["shown"], 0);
+  const nlohmann::json narrowed = frames_of("encode_ms = 70\nbuilt_in = true\nadaptive = true");
+  EXPECT_LT(narrowed["missed_share"], 0.2);
+  EXPECT_LT(narrowed["view_share"], 0.3);
+}
+
+TEST(RealCar, AClipsTilesAreChargedByArea) {
+  const nlohmann::json frames =
+      frames_of("encode_ms = 6\nfile = \"road\"\nwidth = 640\nheight = 360\nbitrate_mbps = 2", 1, 1);
+  EXPECT_LT(frames["missed_share"], 0.3);
+  EXPECT_LT(frames["stages_ms"]["whole"]["encoding"], 4);
+  EXPECT_LT(frames["stages_ms"]["whole"]["decoding"], 2);
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
