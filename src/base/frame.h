@@ -48,9 +48,8 @@ struct SourceFrame {
   std::optional<FrameNumber> reference;  // none: it stands alone
   Instant capture;
   Bytes bytes;
-  bool more = false;          // another piece of this frame follows
-  size_t bytes_expected = 0;  // with `more`: the source's guess at the whole frame's size, or 0
-  Coverage coverage;          // only the last piece's counts, so a source may narrow a frame as it goes
+  bool more = false;  // another piece of this frame follows
+  Coverage coverage;  // only the last piece's counts, so a source may narrow a frame as it goes
 };
 
 // What a source may know of its receivers when it encodes the next frame.

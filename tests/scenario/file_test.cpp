@@ -93,6 +93,8 @@ TEST_F(ScenarioFile, RefusalsNameTheFileLineAndKey) {
       {"[video]\nfps = \"30\"", "s.toml:2: "},
       {"[video]\nbitrate_mbps = 900", "gives frames of"},
       {"[video]\nfile = \"nowhere.mp4\"", "there is no file"},
+      {"[video]\ndecode_ms = -1", "s.toml:2: "},
+      {"[video]\nbuilt_in = true\nkeyframe_every = 30", "chooses its key frames"},
       {"[direct]\ndelay_ms = [3, 1]", "low first"},
       {"[direct]\ndelay_ms = 3", "must be a pair"},
       {"[direct]\nburst_loss = 0.7", "above the mean of burst_level"},

@@ -65,7 +65,7 @@ class GeneratedFootage final : public Footage {
       if (end == begin) continue;
       frame.bytes[begin] = static_cast<uint8_t>(std::lround(share.area * kAreaParts));
       const ByteView bytes = ByteView(frame.bytes).subspan(begin, end - begin);
-      sink({frame.number, frame.reference, frame.capture, Bytes(bytes.begin(), bytes.end()), more, size,
+      sink({frame.number, frame.reference, frame.capture, Bytes(bytes.begin(), bytes.end()), more,
             frame.coverage},
            share.area);
       begin = end;

@@ -68,7 +68,6 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     SourceFrame frame = header;
     frame.bytes = std::move(*piece);
     frame.more = !rest.empty();
-    frame.bytes_expected = frame.more ? static_cast<size_t>(spent_ + bytes_of(rest, planned_)) : 0;
     frame.coverage = coverage;
     sink(std::move(frame));
   }

@@ -215,7 +215,6 @@ void RtpInput::prove() {
     return;
   frame_.state = State::kPassed;
   put_piece();
-  bytes_last_[frame_.key ? 1 : 0] = frame_.bytes.size();
   if (frame_.reference) reference_ = number_;
   ++number_;
   sequence_.confirm();
@@ -225,16 +224,13 @@ void RtpInput::prove() {
 
 void RtpInput::put_piece() {
   const bool more = frame_.state == State::kArriving;
-  const size_t expected =
-      std::max(frame_.bytes.size(), prove_at_ == kNever ? bytes_last_[frame_.key ? 1 : 0] : 0);
   const ByteView piece = ByteView(frame_.bytes).subspan(std::exchange(frame_.bytes_out, frame_.bytes.size()));
   ++frame_.pieces_out;
   frames_.push_back({.number = number_,
                      .reference = frame_.key ? std::nullopt : reference_,
                      .capture = frame_.capture,
                      .bytes = {piece.begin(), piece.end()},
-                     .more = more,
-                     .bytes_expected = more ? expected : 0});
+                     .more = more});
 }
 
 bool RtpInput::fits(size_t frame_bytes) {

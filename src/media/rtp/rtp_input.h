@@ -106,7 +106,6 @@ class RtpInput : RtpSequence::Reader {
   Frame frame_;
   FrameNumber number_ = 0;
   std::optional<FrameNumber> reference_;  // none: nothing passes until a key frame
-  std::array<size_t, 2> bytes_last_{};    // of the last frame that was not a key frame, and that was
   Instant key_request_at_ = kLongAgo;
   Instant problem_at_ = kLongAgo;
 

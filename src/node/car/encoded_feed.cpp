@@ -92,7 +92,6 @@ Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_d
       .capture = capture,
       .bytes = {bytes.begin(), bytes.end()},
       .more = more,
-      .bytes_expected = more ? advice_->bytes : 0,
       .coverage = declared_.value_or(Coverage{})};
   begun_ = frame;
   if (!more) advice_.reset();
