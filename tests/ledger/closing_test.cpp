@@ -189,6 +189,18 @@ TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
   }
 }
 
+TEST_F(Closing, AnOldDayIsDueToBeClosedOnceItHasAnAdjustment) {
+  std::mutex mutex;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    const std::scoped_lock lock(mutex);
+    return city_.ask()(home, question);
+  };
+  close(0, 0);
+  EXPECT_THAT(days_to_close(layout_, day(400), ask).value(), testing::Not(testing::Contains(day(1))));
+  save({count(0, Side::kCar, 10, 0)});
+  EXPECT_THAT(days_to_close(layout_, day(400), ask).value(), testing::Contains(day(1)));
+}
+
 TEST_F(Closing, TheOldestOpenDayIsTheFirstWithEntriesOrWithoutItsArchive) {
   const auto oldest = [&] { return oldest_open_day(*city_.nodes[site(0)].store, ~ShardSet()).value(); };
   EXPECT_EQ(oldest(), std::nullopt);

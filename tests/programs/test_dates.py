@@ -3,11 +3,12 @@
 import csv
 import datetime
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 from dates import DAY_S, shifted
-from fleet import GENERATED, FleetTest, Member, until, watching
+from fleet import GENERATED, SIDELINK, FleetTest, Member, until, watching
 
 RELEASED_FILES = Path(__file__).parent.parent / "ledger" / "version-2"
 
@@ -58,6 +59,15 @@ class DatesTest(FleetTest):
         until("the relay knows", lambda: self.relays[0].metric("clock_wrong"))
         until("more is billed", lambda: self.billed() > before)
         self.assertEqual([row["day"] for row in self.bill("day")], ["2027-03-10"])
+
+    def test_a_close_warns_of_bytes_that_two_wrong_clocks_dated_ahead(self) -> None:
+        noon = self.found_city_at_noon(datetime.date(2027, 3, 10))
+        self.start_relays([shifted(noon)] * 3)
+        self.convoy(noon + 30 * DAY_S, noon + 30 * DAY_S)
+        until("they are billed", self.billed)
+        close = [*self.operator_prefix, str(SIDELINK), "ledger", "close", "--older-than", "1"]
+        said = subprocess.run(close, cwd=self.folder, capture_output=True, text=True, check=True).stderr
+        self.assertIn("`sidelink ledger --from 2027-04-09`", said)
 
     def start_released_city(self, car_state: str) -> list[Member]:
         noon = self.found_city_at_noon(datetime.date(2027, 1, 20))

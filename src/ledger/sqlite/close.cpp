@@ -107,12 +107,11 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
   std::map<Day, size_t> shards_archived;
   const Result<> read = for_each_shard({}, kThreads, [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
-      const Filter open{
-          .day_first = kFirstPlausibleDay, .day_last = last, .closed = known.statements({}, last)};
-      return list_car_days(layout, {layout.fingerprint(), shard, open}, ask)
+      const Filter period{kFirstPlausibleDay, last};
+      return list_car_days(layout, {layout.fingerprint(), shard, period}, ask)
           .map([&](const std::vector<RowKey>& keys) {
             const std::scoped_lock lock(mutex);
-            for (const RowKey& key : keys) used.insert(key.day());
+            for (const RowKey& key : keys) used.insert(known.next_short_of(CloseStage::kDecided, key.day()));
             for (const auto& [day, state] : known.begun()) {
               used.insert(day);
               shards_archived[day] += state.stage == CloseStage::kArchived ? 1 : 0;

@@ -22,8 +22,8 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
 // details.
 Result<std::set<Day>> days_archived(const Layout& layout, Day first, Day last, const AskSite& ask);
 
-// The days up to `last` that are still to close or archive: those with entries, those that were begun, and
-// any of the last month that follow one of these or a closed day.
+// The days up to `last` that are still to close or archive: those with entries or adjustments, those that
+// were begun, and any of the last month that follow one of these or a closed day.
 Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask);
 
 }  // namespace sidelink::ledger
