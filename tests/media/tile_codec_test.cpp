@@ -148,7 +148,7 @@ TEST(TileCodec, TilesThatOverlapOrLeaveAHoleAreRefused) {
   TilePiece misfit = read_pieces(frame.bytes)->front();
   misfit.tile.width -= kBlockSide;
   EXPECT_FALSE(TileDecoder().decode(0, {}, write_piece(misfit))) << "its VP8 frame has another size";
-  misfit.tile.x = 3 * kBlockSide;
+  misfit.tile.x = 18 * kBlockSide;
   EXPECT_FALSE(read_pieces(write_piece(misfit))) << "it lies beyond the picture";
 }
 
@@ -176,9 +176,11 @@ TEST(Seams, ASmallStepBecomesASlopeAndALargeOneStays) {
   Picture picture({32, 32});
   for (int y = 0; y < 32; ++y)
     for (int x = 0; x < 32; ++x) picture.row(0, y)[x] = y < 16 ? 100 : x < 16 ? 108 : 120;
-  smooth_top_edge(picture, {0, 16, 32, 16});
+  smooth_seams(picture, {0, 16, 32, 16}, {0, 0, 32, 32});
   for (int y = 1; y < 32; ++y) EXPECT_LE(picture.row(0, y)[0] - picture.row(0, y - 1)[0], 1);
   EXPECT_EQ(picture.row(0, 16)[31] - picture.row(0, 15)[31], 20);
+  smooth_seams(picture, {16, 16, 16, 16}, {0, 16, 32, 16});
+  for (int x = 1; x < 32; ++x) EXPECT_LE(picture.row(0, 31)[x] - picture.row(0, 31)[x - 1], 2);
 }
 
 // Plans frames for one receiver, and gives each one's distance from its reference, or 0 for a key frame.

@@ -64,7 +64,11 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     coverage =
         coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, tools_.planner.cause());
     spent_ += static_cast<double>(piece->size());
-    const std::span<const TilePlan> rest = std::span(tiles_).subspan(++place);
+    // A frame that has proved far too hard ends here. After each pair the tiles make a rectangle.
+    if (++place % 2 == 0 && spent_ > limits_.budget.aim &&
+        spent_ + bytes_of(std::span(tiles_).subspan(place), kQuantiserMax) > limits_.budget.limit)
+      tiles_.resize(place);
+    const std::span<const TilePlan> rest = std::span(tiles_).subspan(place);
     SourceFrame frame = header;
     frame.bytes = std::move(*piece);
     frame.more = !rest.empty();
@@ -106,7 +110,7 @@ int FrameEncoding::first_quantiser(size_t place, double spent) {
 // A later try replaces an earlier one's pixels in the draft.
 Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) const {
   Vp8Compressor& compressor = tools_.compressors[tile.place % 2].get(size_of(tile.tile));
-  const bool careful = tile.place == 0 && area_ > 0 && area_ < area_of(whole_of(scene_.size));
+  const bool careful = tile.at_horizon && area_ > 0 && area_ < area_of(whole_of(scene_.size));
   const int speed = careful ? std::min(tools_.speed, kNarrowHorizonSpeedMax) : tools_.speed;
   if (!tile.key)
     if (Result<> set = compressor.predict_from(*pictures_.reference, tile.tile); !set)

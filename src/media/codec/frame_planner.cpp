@@ -26,8 +26,8 @@ constexpr double kRequestChangeMin = 1.25;
 constexpr double kSettledShare = 0.5;
 constexpr double kWideningMargin = 0.9;
 
-// With a reference so old that it is of no use, a key frame is smaller. It is slower too, so only the
-// horizon's tile becomes one for that reason.
+// With a reference so old that it is of no use, a key frame is smaller. It is slower too, so only a tile at
+// the horizon becomes one for that reason.
 constexpr double kKeySavingMin = 1.3;
 
 // A window that time has narrowed must still be able to keep the floor.
@@ -40,7 +40,7 @@ Narrowing cause_by_bytes(Narrowing asked) {
 }  // namespace
 
 int TilePlan::own_quantiser(int quantiser) const {
-  return std::min(place == 0 ? quantiser_for_step(kHorizonStepShare * kSteps[quantiser]) : quantiser,
+  return std::min(at_horizon ? quantiser_for_step(kHorizonStepShare * kSteps[quantiser]) : quantiser,
                   quantiser_max);
 }
 
@@ -136,16 +136,18 @@ std::vector<TilePlan> FramePlanner::tiles_of(Window window, const Scene& scene,
   std::vector<TilePlan> plans;
   for (const Window tile : cut_into_tiles(window, scene.size, scene.horizon)) {
     const size_t place = plans.size();
+    const bool at_horizon = plans.empty() || tile.y == plans.front().tile.y;
     const auto& levels = levels_[std::min(place, kPlaces - 1)];
     TilePlan plan{.tile = tile,
                   .place = place,
-                  .quantiser_max = place == 0 ? budget.horizon_quantiser_max : budget.quantiser_max,
+                  .at_horizon = at_horizon,
+                  .quantiser_max = at_horizon ? budget.horizon_quantiser_max : budget.quantiser_max,
                   .difficulty = scene.difficulty.of(tile),
                   .scales = {std::exp(levels[0]), std::exp(levels[1])}};
     // What was learnt is mostly how well motion is followed, and an old reference allows none of that.
     if (joined(window_last_, tile) != window_last_) plan.scales[0] = std::max(plan.scales[0], 1.0);
     const auto typical = [&](bool key) { return plan.difficulty.typical_bytes(plan.quantiser_max, key); };
-    plan.key = scene.key || (place == 0 && typical(false) > kKeySavingMin * typical(true));
+    plan.key = scene.key || (at_horizon && typical(false) > kKeySavingMin * typical(true));
     plans.push_back(plan);
   }
   return plans;

@@ -14,7 +14,8 @@ namespace sidelink::media {
 
 struct TilePlan {
   Window tile;
-  size_t place = 0;  // in the order of sending, in which the horizon's tile comes first
+  size_t place = 0;  // in the order of sending
+  bool at_horizon = false;
   bool key = false;
   int quantiser_max = 0;
   TileDifficulty difficulty;
@@ -68,7 +69,7 @@ class FramePlanner {
   void learn(TilePlan& tile, int quantiser, size_t bytes);
 
  private:
-  static constexpr size_t kPlaces = 8;
+  static constexpr size_t kPlaces = 10;
   static constexpr size_t kUnset = SIZE_MAX;
 
   size_t widest_for_bytes(std::span<const Window> ladder, const Scene& scene,

@@ -28,6 +28,7 @@ struct Reach {
 constexpr std::array<Reach, 7> kReaches{
     {{0, 48}, {48, 48}, {48, 144}, {144, 144}, {144, 288}, {288, 288}, {288, 720}}};
 constexpr int kTileHeight = 144;
+constexpr double kFirstTileShare = 0.375;  // of the band
 // With a single row of macroblocks libvpx reads memory that it never wrote, and its bytes differ from run to
 // run.
 constexpr int kLengthMin = 2 * kBlockSide;
@@ -39,7 +40,7 @@ constexpr double kBandBytesShare = 0.2;    // of a frame at the full rate
 constexpr double kNarrowBytesShare = 0.3;  // the same for a band's worth of narrower windows
 constexpr double kWholeBytesShare = 0.9;
 // A tile's bytes for its area, against those of the road.
-constexpr double kBandWeight = 1.8;
+constexpr double kBandWeight = 2.6;
 constexpr double kSkyWeight = 0.8;
 constexpr Horizon kTypicalHorizon{0.5, 0.55};
 
@@ -73,6 +74,17 @@ Span band_rows(PictureSize size, Horizon horizon) { return rows_around(horizon, 
 Window window_of(Span columns, Span rows) {
   return {static_cast<uint16_t>(columns.first), static_cast<uint16_t>(rows.first),
           static_cast<uint16_t>(columns.end - columns.first), static_cast<uint16_t>(rows.end - rows.first)};
+}
+
+// The radio has nothing to do until the first tile is encoded. So that is only the end of the band that is
+// further from the horizon, which fills about two packets.
+std::vector<Window> cut_band(Span rows, PictureSize size, Horizon horizon) {
+  const int width = whole_blocks(kFirstTileShare * size.width);
+  if (width < kLengthMin) return {window_of({0, size.width}, rows)};
+  const int cut = horizon.x >= 0.5 ? width : whole_blocks(size.width - width);
+  const Window left = window_of({0, cut}, rows);
+  const Window right = window_of({cut, size.width}, rows);
+  return horizon.x >= 0.5 ? std::vector{left, right} : std::vector{right, left};
 }
 
 }  // namespace
@@ -109,11 +121,18 @@ std::vector<Window> cut_into_tiles(Window window, PictureSize size, Horizon hori
   // What would be left over as a sliver goes with its neighbour.
   const auto next_height = [&](int left) { return left <= height + height / 3 ? left : height; };
 
-  std::vector<Window> tiles{window_of(columns, band)};
-  for (int y = band.end; y < rows.end; y += tiles.back().height)
-    tiles.push_back(window_of(columns, {y, y + next_height(rows.end - y)}));
-  for (int y = band.first; y > rows.first; y -= tiles.back().height)
-    tiles.push_back(window_of(columns, {y - next_height(y - rows.first), y}));
+  if (band.first == rows.first && band.end == rows.end) return {window};
+  std::vector<Window> tiles = cut_band(band, size, horizon);
+  for (Span done = band; done.first > rows.first || done.end < rows.end;) {
+    if (const int above = next_height(done.first - rows.first); above > 0) {
+      tiles.push_back(window_of(columns, {done.first - above, done.first}));
+      done.first -= above;
+    }
+    if (const int below = next_height(rows.end - done.end); below > 0) {
+      tiles.push_back(window_of(columns, {done.end, done.end + below}));
+      done.end += below;
+    }
+  }
   return tiles;
 }
 
@@ -145,7 +164,7 @@ TypicalCut typical_cut(double bytes, double usual_bytes, Narrowing cause) {
   double total = 0;
   for (const Window tile : tiles) {
     const double area = 1.0 * area_of(tile) / kModel.width / kModel.height;
-    const double weight = tile == tiles.front() ? kBandWeight : tile.y < tiles.front().y ? kSkyWeight : 1;
+    const double weight = tile.y == tiles.front().y ? kBandWeight : tile.y < tiles.front().y ? kSkyWeight : 1;
     cut.pieces.push_back({area, weight * area});
     total += weight * area;
   }

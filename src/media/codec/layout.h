@@ -30,8 +30,9 @@ struct Horizon {
 // picture.
 std::vector<Window> window_ladder(PictureSize size, Horizon horizon);
 
-// The tiles of one of those windows, in the order of sending: the one that holds the horizon, those below it,
-// and then the sky, which has the fewest bytes. The first few of them always make a rectangle.
+// The tiles of one of those windows, in the order of sending: the band, and then outward from it, upward and
+// downward in turn, since the tiles nearest to it have the most bytes. The first few always make a rectangle.
+// A window no larger than the band is one tile.
 std::vector<Window> cut_into_tiles(Window window, PictureSize size, Horizon horizon);
 
 Coverage coverage_of(Window window, PictureSize size, Narrowing cause);

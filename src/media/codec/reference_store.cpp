@@ -16,7 +16,7 @@ Picture& ReferenceStore::draft(PictureSize size) {
   return draft_;
 }
 
-const Picture& ReferenceStore::keep(FrameNumber number, std::optional<FrameNumber> reference, Window window) {
+void ReferenceStore::keep(FrameNumber number, std::optional<FrameNumber> reference, Window window) {
   fill_around(draft_, window, reference ? find(*reference) : nullptr);
   Frame made{number, std::exchange(draft_, {})};
   const auto outdated = [&](const Frame& frame) { return !stays_kept(frame.number, number, reference); };
@@ -24,7 +24,7 @@ const Picture& ReferenceStore::keep(FrameNumber number, std::optional<FrameNumbe
   if (const auto spare = std::ranges::find_if(frames_, outdated); spare != frames_.end())
     draft_ = std::move(spare->picture);
   std::erase_if(frames_, outdated);
-  return frames_.emplace_back(std::move(made)).picture;
+  frames_.push_back(std::move(made));
 }
 
 void fill_around(Picture& picture, Window window, const Picture* source) {

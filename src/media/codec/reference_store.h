@@ -24,7 +24,7 @@ class ReferenceStore {
 
   // Keeps the draft as that frame. Outside the window it gets the pixels of its reference, or else black, so
   // that a wider frame has something to be predicted from. Those pixels are never shown.
-  const Picture& keep(FrameNumber number, std::optional<FrameNumber> reference, Window window);
+  void keep(FrameNumber number, std::optional<FrameNumber> reference, Window window);
 
  private:
   struct Frame {

@@ -6,27 +6,34 @@
 namespace sidelink::media {
 namespace {
 
-constexpr int kRowsEachSide = 4;
+constexpr int kDepth = 4;     // pixels on each side
 constexpr int kStepMax = 12;  // grey levels
+
+// `first` is the first pixel beyond the edge. Pixels follow at `along`, and lie `across` apart through the
+// edge.
+void smooth_edge(uint8_t* first, int length, ptrdiff_t along, ptrdiff_t across) {
+  for (int i = 0; i < length; ++i) {
+    uint8_t* const after = first + i * along;
+    uint8_t* const before = after - across;
+    // What the slopes on both sides do not explain.
+    const int step = *after - *before - (after[across] - *after + *before - before[-across]) / 2;
+    if (std::abs(step) < 2 || std::abs(step) > kStepMax) continue;
+    for (int depth = 0; depth < kDepth; ++depth) {
+      const int change = step * (kDepth - depth) / (2 * kDepth);
+      before[-depth * across] = static_cast<uint8_t>(std::clamp(before[-depth * across] + change, 0, 255));
+      after[depth * across] = static_cast<uint8_t>(std::clamp(after[depth * across] - change, 0, 255));
+    }
+  }
+}
 
 }  // namespace
 
-void smooth_top_edge(Picture& picture, Window tile) {
+void smooth_seams(Picture& picture, Window tile, Window window) {
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     const int shift = plane == 0 ? 0 : 1;
-    const ptrdiff_t stride = picture.width(plane);
-    uint8_t* const first = picture.row(plane, tile.y >> shift) + (tile.x >> shift);
-    for (uint8_t* below = first; below != first + (tile.width >> shift); ++below) {
-      uint8_t* const above = below - stride;
-      // What the slopes on both sides do not explain.
-      const int step = *below - *above - (below[stride] - *below + *above - above[-stride]) / 2;
-      if (std::abs(step) < 2 || std::abs(step) > kStepMax) continue;
-      for (int row = 0; row < kRowsEachSide; ++row) {
-        const int change = step * (kRowsEachSide - row) / (2 * kRowsEachSide);
-        above[-row * stride] = static_cast<uint8_t>(std::clamp(above[-row * stride] + change, 0, 255));
-        below[row * stride] = static_cast<uint8_t>(std::clamp(below[row * stride] - change, 0, 255));
-      }
-    }
+    uint8_t* const corner = picture.row(plane, tile.y >> shift) + (tile.x >> shift);
+    if (tile.y > window.y) smooth_edge(corner, tile.width >> shift, 1, picture.width(plane));
+    if (tile.x > window.x) smooth_edge(corner, tile.height >> shift, picture.width(plane), 1);
   }
 }
 

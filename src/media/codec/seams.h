@@ -7,8 +7,8 @@
 
 namespace sidelink::media {
 
-// Turns small steps across the tile's top edge into slopes. Anything as plain as a car's outline is left
-// alone. There must be a macroblock's height of picture above that edge.
-void smooth_top_edge(Picture& picture, Window tile);
+// Turns small steps across the tile's top and left edges into slopes, unless they are edges of the window.
+// Anything as plain as a car's outline is left alone.
+void smooth_seams(Picture& picture, Window tile, Window window);
 
 }  // namespace sidelink::media

@@ -20,7 +20,7 @@ double area_of_piece(ByteView piece) {
 }
 
 struct TileDecoder::State {
-  // A tile that is in the store's draft.
+  // A tile that is in the store's draft, and in the picture to be shown.
   struct DecodedTile {
     PictureSize picture;
     Window tile;
@@ -50,7 +50,11 @@ struct TileDecoder::State {
       if (basis == nullptr) return fail("frame {} has no reference, but a tile of it needs one", number);
       if (Result<> set = decompressor.predict_from(*basis, piece.tile); !set) return set;
     }
-    return decompressor.decompress(piece.vp8, references.draft(piece.picture), piece.tile);
+    Picture& draft = references.draft(piece.picture);
+    return decompressor.decompress(piece.vp8, draft, piece.tile).map([&] {
+      if (shown.size() != piece.picture) shown = Picture(piece.picture);
+      copy_image(image_of(draft, piece.tile), shown, piece.tile);
+    });
   }
 
   Result<> decode(const std::vector<TilePiece>& pieces) {
@@ -96,12 +100,9 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
 
   Window window = pieces->front().tile;
   for (const TilePiece& piece : *pieces) window = joined(window, piece.tile);
-  const Picture& kept = state.references.keep(number, reference, window);
-  if (state.shown.size() != kept.size()) state.shown = Picture(kept.size());
-  copy_image(image_of(kept, window), state.shown, window);
+  state.references.keep(number, reference, window);
   fill_around(state.shown, window, nullptr);
-  for (const TilePiece& piece : *pieces)
-    if (piece.tile.y > window.y) smooth_top_edge(state.shown, piece.tile);
+  for (const TilePiece& piece : *pieces) smooth_seams(state.shown, piece.tile, window);
   return DecodedFrame{&state.shown, window};
 }
 

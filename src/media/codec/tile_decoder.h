@@ -12,7 +12,7 @@
 namespace sidelink::media {
 
 struct DecodedFrame {
-  // Black outside the window. It is a copy on which the caller may draw, and is valid until the next frame.
+  // Black outside the window. It is a copy on which the caller may draw, and is valid until the next call.
   Picture* picture = nullptr;
   Window window;  // what the frame's tiles cover
 };

@@ -18,6 +18,16 @@ constexpr unsigned kProfile = 1;
 // A macroblock is copied from the reference without any transform if its squared error is under this share of
 // the squared step. Next to nothing of such a block would have outlasted the quantiser.
 constexpr double kSkippedErrorShare = 0.5;
+// At fine steps more is let go, up to about three grey levels in each pixel, since that is mostly the
+// sensor's noise.
+constexpr double kNoiseErrorShare = 2.5;
+constexpr double kNoiseErrorMax = 2500;
+
+unsigned skipped_error(int quantiser) {
+  const int squared_step = kSteps.at(quantiser) * kSteps.at(quantiser);
+  return static_cast<unsigned>(
+      std::max(kSkippedErrorShare * squared_step, std::min(kNoiseErrorShare * squared_step, kNoiseErrorMax)));
+}
 
 // Probabilities carried from frame to frame would be a hidden reference to the previous one.
 constexpr vpx_enc_frame_flags_t kKeyFlags = VP8_EFLAG_NO_UPD_ENTROPY | VPX_EFLAG_FORCE_KF;
@@ -88,12 +98,11 @@ Result<ByteView> Vp8Compressor::compress(const Picture& picture, Window window, 
 
 Result<ByteView> Vp8Compressor::compress(const vpx_image_t& image, Vp8Tuning tuning) {
   config_.rc_min_quantizer = config_.rc_max_quantizer = tuning.quantiser;
-  const int step = kSteps.at(tuning.quantiser);
-  const auto skipped_error = static_cast<unsigned>(kSkippedErrorShare * step * step);
   // A positive speed would be a limit within which libvpx adapts to the wall clock. A negative one is exact.
   if (vpx_codec_enc_config_set(&codec_, &config_) != VPX_CODEC_OK ||
       vpx_codec_control(&codec_, VP8E_SET_CPUUSED, -tuning.speed) != VPX_CODEC_OK ||
-      vpx_codec_control(&codec_, VP8E_SET_STATIC_THRESHOLD, skipped_error) != VPX_CODEC_OK ||
+      vpx_codec_control(&codec_, VP8E_SET_STATIC_THRESHOLD, skipped_error(tuning.quantiser)) !=
+          VPX_CODEC_OK ||
       vpx_codec_encode(&codec_, &image, count_++, 1, tuning.key ? kKeyFlags : kInterFlags, VPX_DL_REALTIME) !=
           VPX_CODEC_OK)
     return fail("the VP8 encoder failed: {}", vpx_codec_error(&codec_));
