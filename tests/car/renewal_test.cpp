@@ -68,6 +68,18 @@ TEST_F(Renewal, ReachesEveryCarOnceAndCostsNoFrame) {
   }
 }
 
+// The stream's cars know each other by the credentials with which they joined, so they join again.
+TEST_F(Renewal, AStreamThatOutlastsTheOldCredentialsGoesOnWithRepairs) {
+  hand_to_relays(trip->fleet, kStart + 2000h);
+  trip->run(4s);
+  for (const CarId id : kCars) adopt(id, kStart + 2000h);
+  trip->run(3s);
+  trip->wall = kStart + 100h;
+  EXPECT_EQ(trip->run_counting_missed(3s), 0);
+  lose_a_packet_of_every(10);
+  EXPECT_EQ(trip->run_counting_missed(3s), 0);
+}
+
 TEST_F(Renewal, UnderANewFleetKeyFollowsTheRecordThatAnnouncesIt) {
   trip->fleet.rotate_key(trip->entropy);
   trip->publish();

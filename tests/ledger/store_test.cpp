@@ -7,6 +7,7 @@
 #include "ledger/open_store.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/database.h"
+#include "ledger/sqlite/folder.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "support/scratch_folder.h"
 
@@ -203,6 +204,12 @@ TEST(Backup, OneThatFailsLeavesNoFileAndADamagedOneIsRefused) {
   flip_a_total(folder / "b.db");
   EXPECT_THAT(restore_backup(folder / "b.db", ~ShardSet(), folder / "relay").error().message,
               HasSubstr("b.db: an entry fails its checksum"));
+}
+
+TEST(SyncFolder, SaysWhenItCannot) {
+  const ScratchFolder folder;
+  EXPECT_TRUE(sync_folder(folder.path()));
+  EXPECT_FALSE(sync_folder(folder / "missing"));
 }
 
 }  // namespace

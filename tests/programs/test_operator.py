@@ -9,6 +9,7 @@ import tomllib
 from pathlib import Path
 
 from fleet import GENERATED, FleetTest, until, watching
+from lossy_radio import lossy_radio
 
 RULES = Path(__file__).parents[2] / "examples/config/alerts.yml"
 
@@ -66,6 +67,24 @@ class Operator(FleetTest):
         self.assertGreater(lines[0]["stream_bytes"], 10_000 * shown)
         self.assertTrue(0 < lines[0]["cap_used_share"] < 1)
         self.assertGreaterEqual(lines[1]["frames_due"] - lines[1]["frames_missed"], shown)
+
+    def test_frames_missed_while_the_sender_had_repairs_off_are_reported_in_a_later_drive(self) -> None:
+        self.start_relays()
+        receiver = self.loopback_car(2, watching(1), "site = 0")
+        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 50 == 0)
+        sender = self.loopback_car(1, GENERATED + "[cellular]\nrepair = false\n", "site = 0").start()
+        receiver.start().await_more("frames_due_total", 90)
+        for car in (receiver, sender):
+            car.stop()
+        self.assertEqual(self.billed(), 0)
+        self.loopback_car(1, GENERATED, "site = 0").start()
+        receiver.start()
+
+        def causes() -> list[str]:
+            bill = self.sidelink("ledger", "--video", "--car", "2", "--by", "stream", "--format", "json")
+            return [line.get("main_cause") for line in json.loads(bill)["rows"]]
+
+        until("the first drive has its line", lambda: "repairs_off" in causes())
 
     def test_a_party_on_version_1_is_named(self) -> None:
         relay = self.member("relay", 0).start()

@@ -21,10 +21,10 @@ class Rotation(FleetTest):
 
     def assert_served_at(self, site: int) -> None:
         """A move needs a new handshake, so it shows that the keys work now."""
-        attaches = self.relays[site].metric("attaches_total")
+        before = {name: self.relays[site].metric(name) for name in ("attaches_total", "seats_total")}
         for car in (self.sender, self.receiver):
             car.api("PUT", "site", site=site)
-        until(f"both attach at {site}", lambda: self.relays[site].metric("attaches_total") >= attaches + 2)
+        until(f"both are at {site}", lambda: all(self.relays[site].metric(n) > before[n] for n in before))
         self.receiver.await_more("frames_received_total", 15)
         until("that site is billed", lambda: self.billed("--site", str(site)) > 0)
 
