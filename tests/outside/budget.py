@@ -41,7 +41,8 @@ def _bills(drive: Drive, verdict: Verdict) -> dict[int, list[Datagram]]:
     """Each datagram goes to the camera's latest stream among those that bore the name that it gives."""
     starts: dict[int, dict[int, float]] = defaultdict(dict)
     for (name, _), frame in drive.on_air.items():
-        starts[name][frame.session] = min(frame.captured, starts[name].get(frame.session, inf))
+        if frame.count:
+            starts[name][frame.session] = min(frame.captured, starts[name].get(frame.session, inf))
     bills = defaultdict(list)
     for sent in drive.up + drive.down:
         named = starts.get(sent.message.stream)

@@ -15,7 +15,7 @@ from .capture import Capture
 from .machine import Clock, Log
 from .plan import CAPTURE_DELAY, ENCODED, Absence, Convoy, Plan
 from .road import MODEM_ADDRESS, Ports, Road
-from .video import CAMERA_PORT, DISPLAY_PORT, PICTURE_SIZE
+from .video import CAMERA_PORT, DISPLAY_PORT, HORIZON, PICTURE_SIZE
 
 _RTCP_PORT = 5007
 
@@ -33,7 +33,8 @@ def _config(convoy: Convoy, car: int, fleet: Path, at: float) -> str:
         return shared + (f'[video]\nrtp = "127.0.0.1:{CAMERA_PORT}"\nrtcp = "127.0.0.1:{_RTCP_PORT}"\n'
                          f'capture_delay_ms = {round(CAPTURE_DELAY * 1000)}\n'
                          f'floor_percent = {convoy.floor_percent}\nautostart = true\n'
-                         + ("reencode = true\nwidth = %d\nheight = %d\n" % PICTURE_SIZE if encoded else ""))
+                         + ("reencode = true\nwidth = %d\nheight = %d\nhorizon = [%s, %s]\n"
+                            % (*PICTURE_SIZE, *HORIZON) if encoded else ""))
     return shared + (f'[[outputs]]\nname = "ahead"\nrtp = "127.0.0.1:{DISPLAY_PORT}"\n'
                      f'codec = "{"vp8" if encoded else "h264"}"\n')
 

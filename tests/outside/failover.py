@@ -10,8 +10,12 @@ _LAG_THAT_MUST_BE_SENT = 0.025
 
 
 def _must_be_sent(drive: Drive, frame: Frame) -> bool:
-    return frame.lag < _LAG_THAT_MUST_BE_SENT and (frame.reference is None
-                                                   or drive.frames[frame.reference].count > 0)
+    """After a gap in capture, a frame that is passed through may build on one that the camera left out."""
+    if frame.reference is None:
+        return frame.lag < _LAG_THAT_MUST_BE_SENT
+    reference = drive.frames[frame.reference]
+    return (frame.lag < _LAG_THAT_MUST_BE_SENT and reference.count > 0
+            and frame.captured - reference.captured < 1.5 / FPS)
 
 
 def _check_start(viewer: Viewer, frames: list[Frame], verdict: Verdict) -> None:

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from .plan import ENCODED
 from .record import Drive, Record
 from .verdict import TIMER_TOLERANCE, Verdict, arrivals, missing, shown, stall_note
 from .video import VIEW_LOST
@@ -32,13 +33,14 @@ def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[
         newest = max(newest, frame.number)
         if missing(frame, packets[car, frame.number], output.at):
             verdict.fail("frames.not_whole", output.at, f"{case}: a packet had not reached the car")
-        if frame.reference is not None and frame.reference not in decoded:
+        # The built-in encoder's frames are decoded in the car, which may use one that came too late to show.
+        if frame.reference is not None and (
+                missing(drive.frames[frame.reference], packets[car, frame.reference], output.at)
+                if drive.convoy.kind == ENCODED else frame.reference not in decoded):
             verdict.fail("frames.reference_missing", output.at, case)
         if frame.reference is None:
             decoded.clear()
         decoded.add(frame.number)
-        if output.hidden:
-            continue
         if output.at <= frame.deadline:
             verdict.keep_worst("frames.age_ms_max", age)
         else:

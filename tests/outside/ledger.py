@@ -28,7 +28,7 @@ def acknowledgements(drive: Drive) -> list[tuple[float, int, wire.Entry]]:
             run = -1 - drive.restarts(sent.car, sent.at)
             reports[sent.car, message.report] = [replace(entry, writer=entry.writer or run)
                                                  for entry in message.entries]
-        elif message.kind >= wire.REPLY and message.report is not None:
+        elif message.kind >= wire.ATTACHED and message.report is not None:
             found += [(sent.earliest, sent.car, entry) for entry in reports[sent.car, message.report]]
     return found
 

@@ -11,13 +11,14 @@ from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from . import capture, wire
+from . import air, capture, wire
 from .capture import Packet
 from .cars import radio_address
 from .machine import BrokenRecord
 from .plan import CAPTURE_DELAY, ENCODED, Absence, Convoy, Fault, Plan
 from .queries import IN_FULL
 from .road import MODEM_ADDRESS
+from .video import LABELS
 
 LIFE = 0.050
 _CAMERA_DRIFT = 0.002
@@ -30,7 +31,7 @@ LedgerKey = tuple[int, int, int]
 class Frame:
     """`deadline` is later than capture + 50 ms only if our camera was too late for the car to know it.
 
-    `lag` is the plan's, and earns no such grace. `count` is its packets on the air, and 0 if it had none.
+    `lag` is the plan's, and earns no such grace. `count` is its packets, and 0 unless all of them were aired.
     """
 
     number: int
@@ -46,16 +47,12 @@ class Frame:
 
 @dataclass
 class Output:
-    """`number` is VIEW_LOST for the blank picture, and None for a picture that is neither that nor ours.
-
-    A `hidden` one is only for the player to decode.
-    """
+    """`number` is VIEW_LOST for the blank picture, and None for one that is neither that nor ours."""
 
     at: float
     finished: float
     number: int | None
     digest: str
-    hidden: bool = False
 
 
 @dataclass
@@ -195,64 +192,56 @@ def _part_streams(frames: list[Frame]) -> None:
             frame.session, before = session, frame.captured
 
 
-def _last_packets(drive: Drive) -> list[tuple[Datagram, int]]:
-    """Each frame on the air, as its last packet and its size."""
-    return [(sent, (one.count - 1) * wire.PACKET_VIDEO_BYTES + one.video_bytes - wire.RECEIVER_TAG_BYTES)
-            for sent in drive.aired
-            if (one := sent.message).kind == wire.VIDEO and one.packets[0][1] == one.count - 1]
+def _handed(drive: Drive) -> list[float]:
+    return [frame.captured + frame.lag + CAPTURE_DELAY for frame in drive.frames]
 
 
-def _put_on_air(drive: Drive, frame: Frame, message: wire.Message) -> None:
-    frame.count = message.count
-    drive.on_air[message.stream, message.packets[0][0]] = frame
+def _put_on_air(drive: Drive, frame: Frame, sent: air.Broadcast) -> None:
+    frame.count = sent.count if sent.whole else 0
+    drive.on_air[sent.stream, sent.name] = frame
 
 
-def _match_by_size(drive: Drive) -> None:
-    """A frame on the air is the camera's newest of exactly that size. The product's stamps are not used."""
-    by_size = defaultdict(list)
-    for frame in drive.frames:
-        by_size[frame.size].append(frame)
-    for sent, size in _last_packets(drive):
-        earlier = [frame for frame in by_size[size] if frame.captured + frame.lag < sent.at]
-        if not earlier:
-            raise BrokenRecord(f"at {sent.at:.3f} s car {sent.car} aired a frame of no known size")
-        _put_on_air(drive, earlier[-1], sent.message)
+def _match_by_size(drive: Drive, aired: list[air.Broadcast]) -> None:
+    """A frame on the air is the camera's newest of its size. The product's stamps are not used.
+
+    One that was given up halfway has no size, and is taken for the camera's newest.
+    """
+    handed, receivers = _handed(drive), len(drive.outputs)
+    for sent in aired:
+        newest = bisect_left(handed, sent.began + CAPTURE_DELAY) - 1
+        frame = next((drive.frames[n] for n in range(newest, -1, -1)
+                      if not sent.whole or sent.could_hold(drive.frames[n].size, receivers)), None)
+        if frame is None:
+            raise BrokenRecord(f"at {sent.began:.3f} s car {drive.convoy.cars[0]} aired a frame of no "
+                               "known size")
+        if sent.whole or not frame.count:
+            _put_on_air(drive, frame, sent)
 
 
-def _match_by_time(drive: Drive) -> None:
+def _match_by_time(drive: Drive, aired: list[air.Broadcast]) -> None:
     """A frame of the car's own encoder is taken for the newest picture that it can have been made from."""
-    handed = [frame.captured + frame.lag + CAPTURE_DELAY for frame in drive.frames]
-    aired, number = _last_packets(drive), len(handed)
-    for sent, size in reversed(aired):
-        number = min(number, bisect_left(handed, sent.at)) - 1
+    handed = _handed(drive)
+    number = len(handed)
+    for sent in reversed(aired):
+        number = min(number, bisect_left(handed, sent.began)) - 1
         if number < 0:
-            raise BrokenRecord(f"car {sent.car} aired more frames than it had pictures")
-        drive.frames[number].size, drive.frames[number].digest = size, ""
-        _put_on_air(drive, drive.frames[number], sent.message)
-    for message in (sent.message for sent, _ in aired if sent.message.reference_distance):
-        name = message.packets[0][0]
-        reference = drive.on_air[message.stream, name - message.reference_distance]
-        drive.on_air[message.stream, name].reference = reference.number
+            raise BrokenRecord(f"car {drive.convoy.cars[0]} aired more frames than it had pictures")
+        drive.frames[number].size, drive.frames[number].digest = sent.video_bytes(len(drive.outputs)), ""
+        _put_on_air(drive, drive.frames[number], sent)
+    for sent in (sent for sent in aired if sent.reference_distance):
+        reference = drive.on_air[sent.stream, sent.name - sent.reference_distance]
+        drive.on_air[sent.stream, sent.name].reference = reference.number
 
 
-def _add_vp8_outputs(drive: Drive, car: int, rows: list[Any]) -> None:
-    """A picture is the newest frame of its size that had reached the car. The first sets the digest."""
-    packets: dict[int, dict[int, float]] = defaultdict(dict)
-    for seen in drive.heard + drive.delivered:
-        if seen.car == car and seen.message.kind in (wire.VIDEO, wire.REPAIR):
-            (name, index), stream = seen.message.packets[0], seen.message.stream
-            packets[drive.on_air[stream, name].number].setdefault(index, seen.at)
-    whole = defaultdict(list)
-    for frame in drive.frames:
-        if len(packets[frame.number]) == frame.count > 0:
-            whole[frame.size].append((frame, max(packets[frame.number].values())))
-    following = len(drive.frames)
-    for _, at, finished, size, digest, hidden in reversed([row for row in rows if row[0] == car]):
-        known = [frame for frame, since in whole[size] if since < at and frame.number < following]
-        if known:
-            following, known[-1].digest = known[-1].number, known[-1].digest or digest
-        drive.outputs[car].append(Output(at, finished, following if known else None, digest, hidden))
-    drive.outputs[car].sort(key=lambda output: output.at)
+def _add_labelled_outputs(drive: Drive, rows: list[Any]) -> None:
+    """A decoded picture is the camera's newest that bore its label."""
+    captured = [frame.captured for frame in drive.frames]
+    for car, at, finished, label in rows:
+        newest = bisect_left(captured, at) - 1
+        number = None if label is None else newest - (newest - label) % LABELS
+        drive.outputs[car].append(Output(at, finished, None if number is None or number < 0 else number, ""))
+    for outputs in drive.outputs.values():
+        outputs.sort(key=lambda output: output.at)
 
 
 def _load_links(drive: Drive, folder: Path, plan: Plan, start: float) -> None:
@@ -281,12 +270,12 @@ def _load_drive(record: Record, number: int, folder: Path) -> None:
     drive.departures = {mark: (at, car) for car, at, mark in reversed(road["up"])}
     drive.arrivals = {mark: at for at, mark in reversed(road["down"])}
     _load_links(drive, folder, record.plan, driver["start"][0][0])
+    aired = air.broadcasts((sent.at, sent.message) for sent in drive.aired)
     if drive.convoy.kind == ENCODED:
-        _match_by_time(drive)
-        for car in drive.outputs:
-            _add_vp8_outputs(drive, car, road["vp8"])
+        _match_by_time(drive, aired)
+        _add_labelled_outputs(drive, road["labelled"])
     else:
-        _match_by_size(drive)
+        _match_by_size(drive, aired)
     _part_streams(drive.frames)
     drive.moves = [(car, at, site) for car, at, site in driver["moved"]]
     drive.flags = [(at, flagged) for at, flagged in driver["below floor"]]

@@ -15,12 +15,22 @@ _HOPELESS_FRAMES = 5
 Wanted = tuple[int, int, int]
 
 
-def _first_requests(drive: Drive) -> dict[Wanted, float]:
+def _aired_packets(drive: Drive) -> dict[tuple[int, int], set[int]]:
+    aired = defaultdict(set)
+    for message in (sent.message for sent in drive.aired if sent.message.kind == wire.VIDEO):
+        aired[message.stream, message.packets[0][0]].add(message.packets[0][1])
+    return aired
+
+
+def _first_requests(drive: Drive, aired: dict[tuple[int, int], set[int]]) -> dict[Wanted, float]:
     asked: dict[Wanted, float] = {}
     for sent in drive.aired + drive.up:
-        if sent.message.kind in (wire.DIRECT_FEEDBACK, wire.FEEDBACK_UP):
-            for name, index in sent.message.packets:
-                if frame := drive.on_air.get((sent.message.stream, name)):
+        message = sent.message
+        if message.kind in (wire.DIRECT_FEEDBACK, wire.PROBE_UP):
+            rests = [(name, index) for name, first in message.rests for index in aired[message.stream, name]
+                     if index >= first]
+            for name, index in message.packets + rests:
+                if frame := drive.on_air.get((message.stream, name)):
                     key = (sent.car, frame.number, index)
                     asked[key] = min(sent.at, asked.get(key, inf))
     return asked
@@ -57,7 +67,8 @@ class _Lateness:
 
 
 def _check_drive(drive: Drive, lateness: _Lateness, verdict: Verdict) -> None:
-    asked = _first_requests(drive)
+    aired = _aired_packets(drive)
+    asked = _first_requests(drive, aired)
     pauses = [(one.at, one.until) for one in drive.absent(drive.convoy.cars[0], -inf, inf) if not one.killed]
     crossed: set[tuple[str, Wanted]] = set()
     for sent in drive.up + drive.down:
@@ -65,7 +76,7 @@ def _check_drive(drive: Drive, lateness: _Lateness, verdict: Verdict) -> None:
         if message.kind not in (wire.UPLOAD, wire.RELEASE, wire.REPAIR):
             continue
         frame = drive.on_air.get((message.stream, message.packets[0][0]))
-        if frame is None or any(index >= frame.count for _, index in message.packets):
+        if frame is None or any(index not in aired[message.stream, name] for name, index in message.packets):
             verdict.fail("once.unknown_packet", sent.at, f"car {sent.car}, {message.packets}")
             continue
         if message.kind == wire.REPAIR:
@@ -82,7 +93,7 @@ def _check_drive(drive: Drive, lateness: _Lateness, verdict: Verdict) -> None:
                 verdict.fail(f"once.{step}_twice", sent.at, case)
             crossed.add((step, key))
             verdict.figures[f"once.packets_{step}"] += 1
-            if min(asked.get(key, inf), asked.get((*key[:2], wire.WHOLE_FRAME), inf)) > sent.earliest:
+            if asked.get(key, inf) > sent.earliest:
                 verdict.fail("once.unasked", sent.at, f"{step} {case}")
 
 

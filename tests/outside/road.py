@@ -104,13 +104,14 @@ class Road:
         for at, lag in self._camera.times():
             self._at(at, partial(self._film, at, lag))
         display = Vp8Display if self._convoy.kind == ENCODED else H264Display
+        self._displays = {car: display(car, ports[car].video, clock, log) for car in self._convoy.cars[1:]}
         for car, ends in ports.items():
             self._readers[ends.radio] = partial(self._broadcast, car)
             self._readers[ends.modem] = partial(self._uplink, car)
             if car == self._convoy.cars[0]:
                 self._readers[ends.video.fileno()] = partial(self._key_request, ends.video)
             else:
-                self._readers[ends.video.fileno()] = display(car, ends.video, clock, log).read
+                self._readers[ends.video.fileno()] = self._displays[car].read
             self._new_address(car)
             for at, _ in self._convoy.moves[car][1::2]:
                 self._at(at, partial(self._new_address, car))
@@ -124,6 +125,9 @@ class Road:
             while self._timers and self._timers[0][0] <= self._clock.now():
                 heapq.heappop(self._timers)[2]()
         self._sockets.close()
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        for display in self._displays.values():
+            display.close()
 
     def _at(self, at: float, action: Callable[[], object]) -> None:
         heapq.heappush(self._timers, (at, next(self._order), action))

@@ -210,7 +210,7 @@ class Budget(Doctored):
         self.assert_broken("budget.repair_below_floor", "budget.below_floor_not_flagged")
 
     def test_no_stream_named(self) -> None:
-        self.drive.up = [replace(self.drive.up[0], message=wire.Message(wire.HEARTBEAT, 0))]
+        self.drive.up = [replace(self.drive.up[0], message=wire.Message(wire.CALL, 0))]
         self.assert_broken("budget.no_stream_named")
 
 
@@ -242,7 +242,7 @@ class Failover(Doctored):
         self.assert_broken("failover.stream_did_not_start")
 
     def test_any_leg_missing_for_two_seconds(self) -> None:
-        for kind in (wire.FEEDBACK_UP, wire.FEEDBACK_DOWN, wire.NOTICE_UP, wire.NOTICE_DOWN):
+        for kind in (wire.PROBE_UP, wire.PROBE_DOWN, wire.ANSWER_UP, wire.ANSWER_DOWN):
             self.take(PARKED)
             self.only_faults(Fault("kill", self.drive.convoy.site(self.car, 0), 3, 7))
             self.drive.up, self.drive.delivered = (

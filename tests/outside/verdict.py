@@ -53,7 +53,7 @@ def missing(frame: Frame, packets: dict[int, float], by: float) -> int:
 def shown(drive: Drive, car: int) -> dict[int, float]:
     """When each frame that was fresh left for the display."""
     return {output.number: output.at for output in drive.outputs[car]
-            if output.number is not None and 0 <= output.number < len(drive.frames) and not output.hidden
+            if output.number is not None and 0 <= output.number < len(drive.frames)
             and output.at <= drive.frames[output.number].deadline}
 
 

@@ -1,7 +1,8 @@
 """The two ends of the video: a camera that sends H.264 over RTP, and displays that take RTP back.
 
 A frame to be passed through is one grey macroblock, behind an SEI unit of noise that starts with the frame's
-number. A frame for the car's own encoder is a small picture of noise, in uncompressed macroblocks.
+number. A frame for the car's own encoder is a small picture of noise, in uncompressed macroblocks, with
+the low eight bits of its number painted in the middle.
 """
 
 import hashlib
@@ -9,7 +10,9 @@ import random
 import re
 import socket
 import struct
+import subprocess
 from abc import ABC, abstractmethod
+from collections import deque
 
 from .machine import Clock, Log, read_stamped
 from .plan import CAPTURE_DELAY, CHAINED, ENCODED, FPS, VIDEO_BYTES_PER_S, Convoy
@@ -17,6 +20,11 @@ from .plan import CAPTURE_DELAY, CHAINED, ENCODED, FPS, VIDEO_BYTES_PER_S, Convo
 CAMERA_PORT, DISPLAY_PORT = 5004, 6004
 VIEW_LOST = -1
 PICTURE_SIZE = (224, 128)
+LABELS = 256
+HORIZON = (0.5, 0.56)
+_LABEL_COLUMN, _LABEL_ROW = 6, 4
+_DARK, _LIGHT = 40, 210
+_SIZES = 25
 _PARAMETER_SETS = [bytes.fromhex("6742c01fda79"), bytes.fromhex("68ce3c80")]
 _FRAGMENT, _AGGREGATE, _FRAGMENT_BYTES = 28, 24, 1400
 # The declared delay must be no less than the true one, and the send call takes a moment.
@@ -45,10 +53,27 @@ def _slice(key: bool, number: int, since_key: int) -> bytes:
                   else f"01000001 1 00110 1 {since_key % 16:04b} 000 1 010 010 1")
 
 
+def _label_block(bits: int) -> bytes:
+    """A grey macroblock, each of whose quarters shows a bit."""
+    return b"".join(bytes([_LIGHT if bits >> (y // 8 * 2 + half) & 1 else _DARK]) * 8
+                    for y in range(16) for half in range(2)) + b"\x80" * 128
+
+
+def _read_label(patch: bytes) -> int | None:
+    """`patch` is the 32 by 16 grey pixels of two such blocks."""
+    levels = [patch[(4 + bit % 4 // 2 * 8) * 32 + 4 + bit // 4 * 16 + bit % 2 * 8] for bit in range(8)]
+    if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 20 for level in levels):
+        return None
+    return sum((level > 128) << bit for bit, level in enumerate(levels))
+
+
 def _picture(number: int, samples: bytes) -> list[bytes]:
     across, down = (side // 16 for side in PICTURE_SIZE)
     uncompressed = "000011010"
-    blocks = _bytes(uncompressed).join(samples[384 * n:384 * (n + 1)] for n in range(across * down))
+    macroblocks = [samples[384 * n:384 * (n + 1)] for n in range(across * down)]
+    label = _LABEL_ROW * across + _LABEL_COLUMN
+    macroblocks[label:label + 2] = _label_block(number), _label_block(number >> 4)
+    blocks = _bytes(uncompressed).join(macroblocks)
     return [bytes.fromhex("6742c01f") + _bytes(f"1 1 011 010 0 {across:07b} {down:07b} 1 1 0 0 1"),
             _PARAMETER_SETS[1], _bytes(_key_slice_header(number) + uncompressed) + blocks + b"\x80"]
 
@@ -66,6 +91,12 @@ def _sei(user_data: bytes) -> bytes:
     return b"\x06\x05" + size + user_data + b"\x80"
 
 
+def ivf(frames: list[bytes]) -> bytes:
+    """VP8 frames in the simplest file that ffmpeg reads."""
+    return struct.pack("<4sHH4sHHIIQ", b"DKIF", 0, 32, b"VP80", 0, 0, FPS, 1, len(frames)) + b"".join(
+        struct.pack("<IQ", len(frame), number) + frame for number, frame in enumerate(frames))
+
+
 class Camera:
     """Logs each frame: number, capture time, planned lag, when it was handed over, key, bytes, digest."""
 
@@ -74,6 +105,7 @@ class Camera:
         self._convoy, self._draw, self._out, self._clock, self._log = convoy, draw, out, clock, log
         self._noise = draw.randbytes(200_000).translate(bytes(96 + n % 64 for n in range(256)))
         self._number = self._sequence = self._since_key = 0
+        self._recent_sizes: deque[int] = deque(maxlen=20)
         self.key_wanted = True
 
     def times(self) -> list[tuple[float, float]]:
@@ -93,13 +125,19 @@ class Camera:
             found.append((due, due - at))
         return found
 
+    def _size_factor(self) -> float:
+        """Frames near each other differ by more than their pieces' headers, so a size names a frame."""
+        step = self._draw.choice([step for step in range(_SIZES) if step not in self._recent_sizes])
+        self._recent_sizes.append(step)
+        return 0.9 + 0.2 * step / (_SIZES - 1)
+
     def _units(self, key: bool) -> list[bytes]:
         offset = self._draw.randrange(100_000)
         if self._convoy.kind == ENCODED:
             return _picture(self._number, self._noise[offset:])
         weight = (2 if key else 0.97) if self._convoy.kind == CHAINED else 1
         weight *= self._convoy.rate_share(self._clock.now())
-        size = int(VIDEO_BYTES_PER_S / FPS * weight * self._draw.uniform(0.9, 1.1))
+        size = int(VIDEO_BYTES_PER_S / FPS * weight * self._size_factor())
         label = _sei(b"<frame %d>" % self._number + self._noise[offset:offset + size])
         return (_PARAMETER_SETS if key else []) + [label, _slice(key, self._number, self._since_key)]
 
@@ -143,6 +181,9 @@ class _Display(ABC):
             if packet[1] & 0x80:
                 self._finish(at)
 
+    def close(self) -> None:
+        """Logs whatever had to wait until the run was over."""
+
     @abstractmethod
     def _unpack(self, payload: bytes) -> None:
         """Adds an RTP payload to the picture."""
@@ -177,7 +218,20 @@ class H264Display(_Display):
 
 
 class Vp8Display(_Display):
-    """A frame of the car's own encoder has no number of ours, so its size is logged in that place."""
+    """Keeps the frames, and has ffmpeg decode them after the run to read their labels."""
+
+    def __init__(self, car: int, source: socket.socket, clock: Clock, log: Log) -> None:
+        super().__init__(car, source, clock, log)
+        self._frames: list[tuple[float, float, bytes]] = []
+
+    def close(self) -> None:
+        crop = f"crop=32:16:{_LABEL_COLUMN * 16}:{_LABEL_ROW * 16},extractplanes=y"
+        patches = subprocess.run(["ffmpeg", "-v", "error", "-i", "-", "-vf", crop, "-fps_mode", "passthrough",
+                                  "-f", "rawvideo", "-"], input=ivf([frame for *_, frame in self._frames]),
+                                 stdout=subprocess.PIPE).stdout
+        for number, (began, finished, _) in enumerate(self._frames):
+            patch = patches[512 * number:512 * (number + 1)]
+            self._log.add("labelled", self._car, began, finished, _read_label(patch) if patch else None)
 
     def _unpack(self, payload: bytes) -> None:
         """Skips the payload descriptor of RFC 7741."""
@@ -192,5 +246,4 @@ class Vp8Display(_Display):
         if not frame[0] & 1 and frame[6:10] == struct.pack("<HH", 256, 144):
             self._log.add("output", self._car, self._began, at, VIEW_LOST, "")
         else:
-            self._log.add("vp8", self._car, self._began, at, len(frame), _digest([frame[1:]]),
-                          not frame[0] & 0x10)
+            self._frames.append((self._began, at, frame))

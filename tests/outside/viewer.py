@@ -102,10 +102,10 @@ class Viewer:
                        for fault, (began, _) in self.drive.faults.items())
 
     def _round_trips(self) -> list[Span]:
-        """A message must be seen on all four legs, in order."""
+        """A probe and its answer must be seen on all four legs, in order."""
         sender = self.pair[0]
-        legs = [(wire.FEEDBACK_UP, self.car, sender), (wire.FEEDBACK_DOWN, sender, self.car),
-                (wire.NOTICE_UP, sender, self.car), (wire.NOTICE_DOWN, self.car, sender)]
+        legs = [(wire.PROBE_UP, self.car, self.car), (wire.PROBE_DOWN, sender, self.car),
+                (wire.ANSWER_UP, sender, self.car), (wire.ANSWER_DOWN, self.car, -1)]
         progress: dict[tuple[int, int, int], list[float]] = {}
         for seen in sorted(self.drive.up + self.drive.delivered, key=lambda seen: seen.at):
             message = seen.message

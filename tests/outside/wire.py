@@ -3,14 +3,13 @@
 from dataclasses import dataclass, field
 
 VIDEO, DIRECT_FEEDBACK = 4, 6
-ATTACH, HEARTBEAT, UPLOAD, RELEASE, FEEDBACK_UP, NOTICE_UP = 8, 9, 10, 11, 12, 13
-ATTACHED, REPLY, REPAIR, FEEDBACK_DOWN, NOTICE_DOWN = 16, 17, 18, 19, 20
-WHOLE_FRAME = -1
+ATTACH, CALL, UPLOAD, RELEASE, PROBE_UP, ANSWER_UP = 8, 9, 10, 11, 12, 13
+ATTACHED, REPLY, REPAIR, PROBE_DOWN, ANSWER_DOWN = 16, 17, 18, 19, 20
 NO_DAY = 65535
-PACKET_VIDEO_BYTES = 1156
-RECEIVER_TAG_BYTES = 36
-_VERSION = 2
-_VIDEO_OVERHEAD = 1 + 8 + 14 + 12
+TAG_BYTES = 12
+_VERSION = 3
+_NO_PIECE = 2047
+_TURN_BYTES = 3
 
 
 @dataclass(frozen=True)
@@ -28,19 +27,22 @@ class Entry:
 
 @dataclass
 class Message:
-    """`packets` are the (frame, index) carried, granted or asked for. `number` ties answer to question.
+    """`packets` are the (frame, index) carried, granted or asked for. `number` ties answer to probe.
 
-    `stream` is without its `day`, under which the datagram is billed. `report` numbers a car's `entries`, or
-    names those that a relay has saved.
+    A request in `rests` is for that packet and all after it. A packet's `count` is 0 while its frame is
+    unfinished. `stream` is without its `day`, under which the datagram is billed. `report` numbers a car's
+    `entries`, or names those that a relay has saved.
     """
 
     kind: int
     stream: int
     day: int = 0
     packets: list[tuple[int, int]] = field(default_factory=list)
+    rests: list[tuple[int, int]] = field(default_factory=list)
     count: int = 0
     reference_distance: int = 0
-    video_bytes: int = 0
+    payload_bytes: int = 0
+    begins_piece: bool = False
     cars: list[int] = field(default_factory=list)
     number: int | None = None
     report: int | None = None
@@ -62,6 +64,9 @@ class _Reader:
             raise ValueError(f"a datagram is shorter than its documented layout: {self._data.hex()}")
         return self._data[self._at - size:self._at]
 
+    def taken(self) -> int:
+        return self._at
+
     def number(self, size: int) -> int:
         return int.from_bytes(self.take(size), "big")
 
@@ -77,22 +82,25 @@ class _Reader:
 
 
 def _packet(reader: _Reader, message: Message) -> None:
-    message.packets = [(reader.number(4), reader.number(2))]
-    message.count = reader.number(2)
+    frame, place = reader.number(4), reader.number(4)
+    message.packets = [(frame, place >> 22)]
+    message.count = 0 if place >> 11 & 1 else place >> 12 & 1023
+    message.begins_piece = place & _NO_PIECE != _NO_PIECE
     message.reference_distance = reader.number(6) % 65536
 
 
 def _feedback(reader: _Reader, message: Message) -> None:
-    message.number, flags = reader.number(4) % 65536, reader.number(1)
-    reader.take(4)
+    flags = reader.take(9)[4]
     reader.var()
-    reader.take(4)
+    reader.take(5)
     reader.take(8 if flags & 32 else 0)
     reader.take(8 if flags & 128 else 0)
     for _ in range(reader.take(3)[2] if flags & 64 else 0):
-        frame, doubtful = reader.number(4), reader.number(1) & 1
-        indexes = reader.indexes() + (reader.indexes() if doubtful else [])
-        message.packets += [(frame, index) for index in indexes or [WHOLE_FRAME]]
+        frame, kind = reader.number(4), reader.number(1)
+        indexes = reader.indexes() + (reader.indexes() if kind & 1 else [])
+        message.packets += [(frame, index) for index in indexes]
+        if kind & 2 or not indexes:
+            message.rests.append((frame, max(indexes, default=0)))
 
 
 def _entry(reader: _Reader, message: Message) -> Entry:
@@ -100,28 +108,31 @@ def _entry(reader: _Reader, message: Message) -> Entry:
     day, stream = split_day(reader.number(8)) if flags & 1 else (message.day, message.stream)
     day = reader.number(2) if flags & 4 else day
     site, writer = reader.number(2), reader.number(8) if flags & 2 else None
-    entry = Entry(stream, day, site, writer, reader.var(), reader.var(), bool(flags & 32))
-    for _ in range((3 if flags & 8 else 0) + (1 if flags & 16 else 0)):
+    entry = Entry(stream, day, site, writer, reader.var(), reader.var(), bool(flags & 16))
+    video_counts = reader.var().bit_count() if flags & 8 else 0
+    for _ in range(video_counts + (2 if flags & 64 else 0)):
         reader.var()
     return entry
 
 
 def _heartbeat(reader: _Reader, message: Message) -> None:
-    flags = reader.number(1)
-    reader.take(4 if flags & 8 else 0)
-    reader.take(142 if flags & 16 else 0)
-    if flags & 32:
-        message.report = reader.number(2)
-        message.entries = [_entry(reader, message) for _ in range(reader.number(1))]
+    if not reader.number(1) & 4:
+        return
+    message.report, flags = reader.number(2), reader.number(1)
+    reader.take(4 if flags & 0x80 else 0)
+    if flags & 0x20:
+        reader.var()
+        reader.take(4)
+        reader.var()
+    message.entries = [_entry(reader, message) for _ in range(flags & 0x1F)]
 
 
 def _reply(reader: _Reader, message: Message) -> None:
-    flags = reader.number(1)
-    reader.take(9)
-    message.report = reader.number(2) if flags & 4 else None
-    if flags & 16:
+    flags = reader.take(5)[0]
+    reader.take((12 if flags & 8 else 0) + (5 if flags & 16 else 0))
+    message.report = reader.number(2) & 0x7FFF if flags & 32 else None
+    if flags & 64:
         reader.var()
-    reader.take(reader.number(1) if flags & 8 else 0)
 
 
 def _grant(reader: _Reader, message: Message) -> None:
@@ -134,13 +145,50 @@ def _grant(reader: _Reader, message: Message) -> None:
         message.packets = [(frame, index) for index in reader.indexes()]
 
 
-def _carried(reader: _Reader, message: Message) -> None:
-    message.cars = [reader.number(4)]
-    if message.kind in (NOTICE_UP, NOTICE_DOWN):
-        answers, echo = reader.take(5)[4] & 1, reader.number(2)
-        message.number = echo if answers else None
-    else:
+def _name_prober(reader: _Reader, message: Message) -> None:
+    message.cars, message.number = [reader.number(4)], reader.var() % 65536
+
+
+def _probe_up(reader: _Reader, message: Message) -> None:
+    _name_prober(reader, message)
+    _heartbeat(reader, message)
+    flags = reader.number(1)
+    if flags & 2:
+        reader.var()
+        reader.take(2)
+        reader.var()
+    if flags & 4:
+        reader.var()
         _feedback(reader, message)
+
+
+def _answer(reader: _Reader, message: Message) -> None:
+    message.number = reader.number(2) if reader.number(1) & 1 else None
+
+
+def _from_sender(reader: _Reader, message: Message) -> None:
+    reader.var()
+    if message.kind in (UPLOAD, RELEASE):
+        _grant(reader, message)
+        return
+    _heartbeat(reader, message)
+    if message.kind == ANSWER_UP:
+        message.cars = [reader.number(4)]
+        _answer(reader, message)
+
+
+def _from_relay(reader: _Reader, message: Message) -> None:
+    reader.take(2)
+    if message.kind != ATTACHED:
+        reader.var()
+    if message.kind == REPAIR:
+        _packet(reader, message)
+        return
+    _reply(reader, message)
+    if message.kind == PROBE_DOWN:
+        _name_prober(reader, message)
+    elif message.kind == ANSWER_DOWN:
+        _answer(reader, message)
 
 
 def parse(data: bytes, size: int) -> Message:
@@ -151,19 +199,17 @@ def parse(data: bytes, size: int) -> Message:
         raise ValueError(f"a datagram is not of version {_VERSION}: {data.hex()}")
     day, stream = split_day(reader.number(8))
     message = Message(kind, stream, day)
-    if HEARTBEAT <= kind <= NOTICE_UP:
-        reader.take(8)
-    elif REPLY <= kind <= NOTICE_DOWN:
-        reader.take(6)
-    if kind in (HEARTBEAT, FEEDBACK_UP, NOTICE_UP):
-        _heartbeat(reader, message)
-    elif kind in (REPLY, FEEDBACK_DOWN, NOTICE_DOWN):
-        _reply(reader, message)
-    if kind in (VIDEO, REPAIR):
+    if kind == VIDEO:
+        reader.take(_TURN_BYTES)
         _packet(reader, message)
-        message.video_bytes = size - _VIDEO_OVERHEAD if kind == VIDEO else 0
-    elif kind in (DIRECT_FEEDBACK, FEEDBACK_UP, FEEDBACK_DOWN, NOTICE_UP, NOTICE_DOWN):
-        _carried(reader, message)
-    elif kind in (UPLOAD, RELEASE):
-        _grant(reader, message)
+        message.payload_bytes = size - reader.taken() - TAG_BYTES
+    elif kind == DIRECT_FEEDBACK:
+        message.cars = [reader.number(4)]
+        _feedback(reader, message)
+    elif kind == PROBE_UP:
+        _probe_up(reader, message)
+    elif CALL <= kind <= ANSWER_UP:
+        _from_sender(reader, message)
+    elif ATTACHED <= kind <= ANSWER_DOWN:
+        _from_relay(reader, message)
     return message
