@@ -1,6 +1,7 @@
 // What cars tell their neighbours so that streams can share one radio channel.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/bytes.h"
@@ -16,6 +17,8 @@ enum class Standing : uint8_t {
   kSending,   // it has a place
   kYielding,  // it will give its place up within seconds
 };
+
+inline constexpr std::array kStandingNames{"idle", "waiting", "sending", "yielding"};
 
 // What a stream needs of the channel. A load is a share of the channel's time, in units of 0.0001 on the
 // wire. A stream that cannot narrow its picture has one load for both.

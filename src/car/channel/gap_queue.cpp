@@ -9,7 +9,7 @@ namespace {
 using wire::Kind;
 
 // A request, and the resend that answers it, are in a race with the frame's deadline.
-constexpr Duration kUrgentWaitMax = 6ms;
+constexpr Duration kUrgentWaitMax = 11ms;
 
 // Between one car's datagrams of a sort, on average, for each stream on the air. However many those are, a
 // receiver and its sender must still hear from each other.

@@ -21,6 +21,7 @@ struct ChannelStatus {
   size_t streams_waiting = 0;
   std::optional<double> fair_bytes_per_s;  // if that is less than this car's stream would take
   Duration turn_wait{};                    // of its last frame
+  uint64_t datagrams_dropped = 0;          // in all, for being over their ration
 };
 
 }  // namespace sidelink::car

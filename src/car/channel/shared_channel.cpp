@@ -16,7 +16,10 @@ constexpr Duration kShowingTime = 6ms;
 constexpr Duration kGapSpread = 1500us;
 
 constexpr Duration kFeedbackSpread = 12ms;
-constexpr double kRumours = 1;
+constexpr Duration kSteadyingMax = 5ms;
+constexpr Duration kSteadyingLeak = 100us;
+constexpr double kShareUsedMin = 0.75;
+constexpr int kShareMemory = 256;  // frames
 
 constexpr double kPeriodMemory = 256;  // frames
 constexpr Duration kOffersHeardFor = 2s;
@@ -31,12 +34,14 @@ void SharedChannel::note_offer(CarId car, StreamId stream, const wire::Claim& cl
 }
 
 void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
-  if (neighbours_.note_video(stream, mark, arrived) && !pieces_.empty()) turn_at_ = kLongAgo;
+  if (!neighbours_.note_video(stream, mark, arrived)) return;
+  if (!pieces_.empty()) turn_at_ = kLongAgo;
+  if (!queue_.empty() && mark.left == 0us) gap_at_ = kLongAgo;
 }
 
 void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arrived) {
   if (datagram.kind == wire::Kind::kVideo) return note_video(datagram.stream, datagram.mark, arrived);
-  if (kRumours == 0 || datagram.kind != wire::Kind::kFeedback || datagram.stream == stream_ || !has_place() ||
+  if (datagram.kind != wire::Kind::kFeedback || datagram.stream == stream_ || !has_place() ||
       !settings_.shared)
     return;
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(datagram.body);
@@ -87,6 +92,10 @@ std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
          to_seconds(period_);
 }
 
+bool SharedChannel::may_narrow_further(Instant now) const {
+  return share_used_ > kShareUsedMin || !is_crowded(now);
+}
+
 SenderTrouble SharedChannel::trouble() const {
   if (place_.standing() == wire::Standing::kWaiting) return SenderTrouble::kChannelFull;
   return place_.standing() == wire::Standing::kYielding ? SenderTrouble::kYielding : SenderTrouble::kNone;
@@ -101,14 +110,25 @@ Instant SharedChannel::start_for(const SourceFrame& frame, Instant ready, Instan
                         : choose_start(waiting, neighbours_.all(), now);
 }
 
+// Others expect a turn one period after the last. So if the camera or the encoder is uneven, a frame that is
+// early counts as ready only when a late one would be.
+Instant SharedChannel::steadied(Instant ready) const {
+  const Instant usual = turn_.ready + period_ - kSteadyingLeak;
+  return usual - ready < kSteadyingMax && is_crowded(ready) ? std::max(ready, usual) : ready;
+}
+
 bool SharedChannel::hold(const SourceFrame& piece, uint8_t index, Instant now) {
+  Instant ready = now;
   if (pieces_.empty()) {
     if (index > 0 || !settings_.turns || !has_place() || neighbours_.all().empty()) return false;
-    const Instant start = start_for(piece, now, now);
-    if (start <= now) return false;
-    turn_at_ = start;
+    ready = steadied(now);
+    turn_at_ = ready > now ? ready : start_for(piece, now, now);
+    if (turn_at_ <= now) {
+      turn_at_ = kNever;
+      return false;
+    }
   }
-  pieces_.push_back({piece, index, now});
+  pieces_.push_back({piece, index, ready});
   return true;
 }
 
@@ -158,21 +178,28 @@ void SharedChannel::mark_video(std::span<Bytes> datagrams, Instant now) {
     if (!header.is_last()) continue;
     usual_length_ += (turn_.length - usual_length_) / 2;
     frame_bytes_ += (static_cast<double>(turn_bytes_) - frame_bytes_) / 32;
+    if (!narrows_) continue;
+    const double fair_bytes = fair_bytes_per_s(now).value_or(full_bytes_per_s_) * to_seconds(period_);
+    share_used_ +=
+        (std::min(static_cast<double>(turn_bytes_) / fair_bytes, 1.0) - share_used_) / kShareMemory;
   }
+}
+
+Duration SharedChannel::draw(Duration most) {
+  return Duration(jitter_.next() % static_cast<uint64_t>(most.count() + 1));
 }
 
 Instant SharedChannel::gap_within(Instant now, Instant latest) {
   const Gap gap = find_gap(neighbours_.all(), turn_, period_, now, latest);
   if (gap.from == now) return now;
   const Duration spread = std::min({gap.until - gap.from, kGapSpread, latest - gap.from});
-  return gap.from + Duration(jitter_.next() % static_cast<uint64_t>(spread.count() + 1));
+  return gap.from + draw(spread);
 }
 
 Instant SharedChannel::next_gap(Instant now) {
-  return settings_.turns && is_crowded(now)
-             ? gap_within(now + Duration(jitter_.next() % static_cast<uint64_t>(kFeedbackSpread.count())),
-                          now + kRoutineWaitMax)
-             : now;
+  if (!settings_.turns) return now;
+  const Duration spread = is_crowded(now) ? kFeedbackSpread : 0us;
+  return gap_within(now + draw(spread), now + kRoutineWaitMax);
 }
 
 void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant now) {
@@ -211,9 +238,12 @@ bool SharedChannel::hears_offers(Instant now) const {
 ChannelStatus SharedChannel::status(Instant now) const {
   const auto waiting =
       std::ranges::count_if(neighbours_.all(), [&](const Neighbour& each) { return each.waits(now); });
-  return {place_.standing(), streams_on_air(now),
+  return {place_.standing(),
+          streams_on_air(now),
           static_cast<size_t>(waiting) + (place_.standing() == wire::Standing::kWaiting ? 1 : 0),
-          has_place() ? fair_bytes_per_s(now) : std::nullopt, has_place() ? turn_.start - turn_.ready : 0us};
+          has_place() ? fair_bytes_per_s(now) : std::nullopt,
+          has_place() ? turn_.start - turn_.ready : 0us,
+          queue_.dropped()};
 }
 
 }  // namespace sidelink::car

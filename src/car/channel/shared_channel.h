@@ -45,6 +45,9 @@ class SharedChannel {
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
+  // Whether a frame may be narrowed further, for a receiver's loss. On a crowded channel that loss can go on
+  // for good, and the stream must not give its share away.
+  bool may_narrow_further(Instant now) const;
   Duration period() const { return period_; }
   wire::Claim claim(Instant now) const {
     return {place_.standing(), now - place_.since(), need(), neighbours_.bits_on_air(now)};
@@ -76,8 +79,10 @@ class SharedChannel {
   wire::Need need() const;
   double load_of(double frame_bytes) const;
   size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
+  Instant steadied(Instant ready) const;
   Instant start_for(const SourceFrame& frame, Instant ready, Instant now) const;
   void mark_video(std::span<Bytes> datagrams, Instant now);
+  Duration draw(Duration most);
   Instant gap_within(Instant now, Instant latest);
 
   ChannelSettings settings_;
@@ -92,6 +97,8 @@ class SharedChannel {
   double periods_seen_ = 0;
   Instant last_capture_ = kLongAgo;
   double frame_bytes_ = kSmallestFrameBytes;  // smoothed
+
+  double share_used_ = 1;  // of its fair share, smoothed
 
   StreamId stream_{};
   Turn turn_;  // the newest of our own

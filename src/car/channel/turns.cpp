@@ -20,12 +20,10 @@ constexpr Duration kGuardMax = 1200us;
 constexpr double kGuardsShare = 0.25;  // of the channel's time
 
 constexpr Duration kShortDatagram = 300us;
-constexpr Duration kArrivalSlack = 2500us;  // a turn ahead that is just beginning has been heard by then
-constexpr Duration kForeseenFor = 1000ms;
-constexpr Duration kLateMax = 0ms;
-constexpr double kPush = 1;
-constexpr double kNoBackfill = 0;
-constexpr double kHiddenFirst = 0;
+constexpr Duration kForeseenFor = 1s;
+
+// A turn ahead that is only just beginning has been heard within this time.
+constexpr Duration kArrivalSlack = 2500us;
 
 using Spans = absl::InlinedVector<Gap, 48>;
 
@@ -47,34 +45,18 @@ bool is_ahead(const Turn& turn, StreamId stream, const WaitingFrame& frame) {
   return stream < frame.stream;
 }
 
-// The turns that have begun, and those expected ahead of the frame's, each with its guard. A turn that runs
-// late holds up those behind it.
+// The turns that have begun, and those expected ahead of the frame's, each with its guard.
 Spans spans_ahead(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Duration guard,
                   Instant now) {
   Spans taken;
-  absl::InlinedVector<Turn, 32> expected;
-  Instant free = kLongAgo;
   for (const Neighbour& each : neighbours) {
     if (!each.has_place()) continue;
-    const bool near = now - each.overheard_at < 3 * each.need.period / 2;
-    for_each_turn(each.turn, each.need.period,
-                  {now - guard - (near ? kLateMax : 0us), frame.latest + frame.length},
+    for_each_turn(each.turn, each.need.period, {now - guard, frame.latest + frame.length},
                   [&](const Turn& turn, bool begun) {
-                    if (begun && near) free = std::max(free, turn.end + guard);
-                    if (!begun && !(kHiddenFirst > 0 && !near) && !is_ahead(turn, each.stream, frame)) return;
-                    if (begun || !near) return taken.push_back({turn.start, turn.end + guard});
-                    expected.push_back(turn);
+                    if (begun || is_ahead(turn, each.stream, frame))
+                      taken.push_back({turn.start, turn.end + guard});
                   });
   }
-  std::ranges::sort(expected, {}, &Turn::start);
-  for (const Turn& turn : expected) {
-    const bool late = kPush > 0 && turn.start < free;
-    const Instant until = (late ? free : turn.start) + turn.length + guard;
-    if (late) free = until;
-    taken.push_back({kNoBackfill > 0 ? turn.ready : turn.start, until});
-  }
-  taken.erase(std::remove_if(taken.begin(), taken.end(), [&](const Gap& span) { return span.until <= now; }),
-              taken.end());
   return taken;
 }
 

@@ -48,7 +48,8 @@ size_t Granter::size_wanted(Instant capture) {
       sizer_.choose(capture, {.burst_losses = losses,
                               .radio_queue_bytes = context_.radio_queue_bytes,
                               .room = budget_.available_for_shrinking(upkeep, capture),
-                              .worthwhile = (!capped || context_.policy().direct_resend) &&
+                              .worthwhile = context_.channel.may_narrow_further(capture) &&
+                                            (!capped || context_.policy().direct_resend) &&
                                             buyer_.worth_shrinking(interval, upkeep, capture)});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;

@@ -76,12 +76,14 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.frames_rescued += video.rescued;
     findings.ledger.stream_bytes += video.stream_bytes;
   }
-  // No frame is sent until a receiver joins, and none can join while the sender's offers are lost.
+  // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
+  // while it waits for a place on the channel.
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings)
       findings.ledger.frames_due_before_stream +=
           std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
-            return frame.capture() < stream.first_capture() && !link_good(convoy, frame, viewing.receiver);
+            const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
+            return before && !link_good(convoy, frame, viewing.receiver);
           });
   }
 }

@@ -46,6 +46,14 @@ Result<> assign(const std::map<std::string, Setting>& settings, const std::strin
   return {};
 }
 
+// A radio of its own need leave no room for others, and its car has to find out for itself if it is slow. In
+// a chain each car has such a radio, so the streams that it overhears take nothing from it.
+car::ChannelSettings channel_settings(const Group& group) {
+  const DirectSpec& direct = group.direct;
+  if (group.channel > 0) return {direct.rate_mbps, direct.channel_share, direct.turns};
+  return {std::max(direct.rate_mbps, car::ChannelSettings{}.rate_mbps), 1, direct.turns, !group.chain};
+}
+
 }  // namespace
 
 std::vector<wire::Site> sites_of(const CitySpec& city) {
@@ -91,8 +99,8 @@ car::Config Product::car_config(CarId car) const {
   const Group& group = scenario_->groups[place_of(*scenario_, car).group];
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
-  config.policy.channel = {group.direct.rate_mbps, group.direct.channel_share, group.direct.turns,
-                           group.channel > 0, car_policy_.channel.ring};
+  config.policy.channel = channel_settings(group);
+  config.policy.channel.ring = car_policy_.channel.ring;
   return config;
 }
 

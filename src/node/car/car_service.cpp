@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/car/camera.h"
+#include "node/car/channel_status.h"
 #include "node/car/local_api.h"
 #include "node/car/picture_stream.h"
 #include "node/car/raw_output.h"
@@ -324,6 +325,7 @@ CarStatus CarService::status() {
                      .modem_up = cellular_->is_up(),
                      .modem_trouble = cellular_->trouble(),
                      .radio_trouble = direct_->trouble(),
+                     .channel = core.channel(process_->now()),
                      .stream = core.own_stream(),
                      .receivers = core.receiver_count(),
                      .below_floor = core.below_floor(),
@@ -387,6 +389,7 @@ Metrics CarService::metrics() {
   out.gauge("below_floor", "Whether the source is under its floor rate", core.below_floor());
   out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
             !direct_->trouble().empty());
+  add_channel_metrics(out, core.channel(process_->now()));
   out.gauge("modem_up", "Whether the cellular link is up", process_->modem_up());
   PathMonitor::add_metrics(out, core);
   out.gauge("attached", "Whether a relay is in use", core.relay().has_value());

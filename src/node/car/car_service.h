@@ -29,6 +29,7 @@ struct CarStatus {
   bool modem_up = false;
   std::string modem_trouble;
   std::string radio_trouble;
+  car::ChannelStatus channel;
   bool streaming = false;  // it was asked to
   std::optional<StreamId> stream;
   std::string source_trouble;

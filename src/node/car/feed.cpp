@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/car/channel_status.h"
 #include "node/io/ask.h"
 
 namespace sidelink::node {
@@ -136,6 +137,8 @@ Instant StreamHandle::review() {
     if (const ViewTrouble view = heard.current(now);
         diagnosis.trouble == SenderTrouble::kNone && view != ViewTrouble::kNone)
       diagnosis.text = fmt::format("car {} has shown nothing for 2 s: {}", raw(receiver), describe(view));
+  if (std::string text = explain_channel(car_.core().channel(car_.now())); !text.empty())
+    diagnosis.text = std::move(text);
   feed_.tell(diagnosis.text, now);
   return now + kReviewEvery;
 }

@@ -33,6 +33,14 @@ Json json_of(const std::optional<Coverage>& coverage) {
   return covers;
 }
 
+Json json_of(const car::ChannelStatus& channel) {
+  return {{"standing", wire::kStandingNames.at(raw(channel.standing))},
+          {"streams", channel.streams},
+          {"streams_waiting", channel.streams_waiting},
+          {"fair_mbps", channel.fair_bytes_per_s ? Json(*channel.fair_bytes_per_s * 8 / 1e6) : Json()},
+          {"turn_wait_ms", to_ms(channel.turn_wait)}};
+}
+
 const char* state_of(const WatchStatus& watch) {
   if (!watch.refusal.empty()) return "refused";
   if (watch.state == car::WatchState::kWatching) return "watching";
@@ -96,6 +104,7 @@ HttpReply status(CarService& service) {
                 {"modem_trouble", text_or_null(now.modem_trouble)},
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
+                {"channel", json_of(now.channel)},
                 {"streaming", streaming},
                 {"ahead", ahead},
                 {"watching", watching}});
