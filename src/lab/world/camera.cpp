@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kBuffered = 100ms;
 
 // The share of the time between two pictures after which the first is appraised.
-constexpr double kAppraisedAfter = 0.7;
+constexpr double kAppraisedAfter = 0.9;
 
 }  // namespace
 

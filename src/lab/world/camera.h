@@ -50,7 +50,7 @@ class Camera {
   bool streaming_ = false;
   std::deque<Charged> charged_;
 
-  // In real time, a clip's frame is appraised once it is past repair, so that no request waits for that.
+  // In real time, a clip's frame is recorded just before the next, so that nothing waits for its appraisal.
   record::Captured unrecorded_;
   RunTime record_at_ = kEndOfTime;
 };

@@ -1,6 +1,8 @@
-// A real clip through the built-in encoder.
+// A real clip through the built-in encoder. Reading its pictures and judging what became of them is the lab's
+// work and no car's, so that is done in the background.
 #include <future>
 
+#include "base/background.h"
 #include "lab/world/footage.h"
 #include "lab/world/picture_scorer.h"
 #include "media/codec/tile_decoder.h"
@@ -8,6 +10,14 @@
 
 namespace sidelink::lab {
 namespace {
+
+template <typename Work>
+auto in_background(Work work) {
+  return std::async(std::launch::async, [work] {
+    run_in_background("lab-clip", 0);
+    return work();
+  });
+}
 
 class ClipFootage final : public Footage {
  public:
@@ -20,9 +30,8 @@ class ClipFootage final : public Footage {
   SourceInfo info() const override { return encoder_->info(); }
 
   Result<> encode(const Order& order, const Sink& sink) override {
-    Result<media::Picture> picture = picture_next_.get();
-    if (!picture) return fail(picture.error());
-    original_ = std::move(*picture);
+    if (Result<> read = reading_.get(); !read) return read;
+    std::swap(original_, picture_next_);
     time_ = order.time;
     frame_ = {};
     const media::EncodeRequest request{order.capture, order.receivers, std::nullopt, order.area_max};
@@ -36,25 +45,37 @@ class ClipFootage final : public Footage {
     });
     read_ahead();
     if (!encoded) return fail(encoded.error());
+    if (!encoded->empty) appraising_ = in_background([this] { return decode_and_score(); });
     return {};
   }
 
   Result<uint64_t> appraise() override {
-    const Result<media::DecodedFrame> decoded =
-        decoder_.decode(frame_.number, frame_.reference, frame_.bytes);
-    if (!decoded) return fail(decoded.error());
-    const CarId car = context_.plan.id;
-    const uint64_t hash = media::pixel_hash(*decoded->picture);
-    context_.recorder.add(scorer_.score({recorded(time_), car, frame_.number}, original_, *decoded));
-    context_.publish(car, frame_.number, *decoded->picture, frame_.coverage, false);
-    return hash;
+    return appraising_.get().map([&](const Appraisal& appraisal) {
+      context_.recorder.add(appraisal.scores);
+      context_.publish(context_.plan.id, frame_.number, *appraisal.picture, frame_.coverage, false);
+      return appraisal.hash;
+    });
   }
 
  private:
-  // A camera's picture is ready when the scenario says. Drawing or reading ours must not be added to that.
+  struct Appraisal {
+    media::Picture* picture = nullptr;  // as a loss-free decoder gives it
+    uint64_t hash = 0;
+    record::Scored scores;
+  };
+
+  Result<Appraisal> decode_and_score() {
+    return decoder_.decode(frame_.number, frame_.reference, frame_.bytes)
+        .map([&](const media::DecodedFrame& decoded) {
+          return Appraisal{
+              decoded.picture, media::pixel_hash(*decoded.picture),
+              scorer_.score({recorded(time_), context_.plan.id, frame_.number}, original_, decoded)};
+        });
+  }
+
   void read_ahead() {
-    picture_next_ = std::async(std::launch::async, [this] {
-      return pictures_->read().map([](const media::Picture* picture) { return *picture; });
+    reading_ = in_background([this] {
+      return pictures_->read().map([this](const media::Picture* picture) { picture_next_ = *picture; });
     });
   }
 
@@ -69,7 +90,11 @@ class ClipFootage final : public Footage {
   media::Picture original_;
   SourceFrame frame_;
 
-  std::future<Result<media::Picture>> picture_next_;  // last, so that it is waited for first
+  media::Picture picture_next_;
+
+  // Last, so that they are waited for first.
+  std::future<Result<>> reading_;
+  std::future<Result<Appraisal>> appraising_;
 };
 
 }  // namespace
@@ -82,7 +107,8 @@ Result<std::unique_ptr<Footage>> open_clip(const CarContext& context, FrameNumbe
   if (context.charges_codec()) settings.threads = 1;
   auto encoder = media::TileEncoder::create(settings, first);
   if (!encoder) return fail(encoder.error());
-  auto pictures = media::open_pictures(video.file, format);
+  // The program that decodes the clip inherits the place in the background.
+  auto pictures = in_background([&] { return media::open_pictures(video.file, format); }).get();
   if (!pictures) return fail(pictures.error());
   return std::make_unique<ClipFootage>(context, std::move(*pictures), std::move(*encoder));
 }

@@ -26,8 +26,9 @@ class Footage {
   // It gives no piece if the picture is withheld.
   virtual Result<> encode(const Order& order, const Sink& sink) = 0;
 
-  // The hash of what a loss-free display shows of the frame last encoded. For a clip this is slow, and it
-  // records the picture's scores too. Call it once for each frame.
+  // The hash of what a loss-free display shows of the frame last encoded. For a clip it waits until that has
+  // been worked out, and records the picture's scores too. Call it once for each frame, before the next is
+  // encoded.
   virtual Result<uint64_t> appraise() = 0;
 };
 

@@ -14,8 +14,11 @@ record::Scored PictureScorer::score(const record::Captured& frame, const media::
     recent_.clear();
   }
   // A frame that was shown at its deadline is still up at this one's if they were captured less far apart.
-  while (!recent_.empty() && frame.at - recent_.back().capture > media::kViewLostAfter) recent_.pop_back();
-  recent_.push_front({frame.at, *decoded.picture, decoded.window});
+  media::Picture copy;  // fresh memory is slow to touch, so an outdated picture's is used again
+  for (; !recent_.empty() && frame.at - recent_.back().capture > media::kViewLostAfter; recent_.pop_back())
+    copy = std::move(recent_.back().picture);
+  copy = *decoded.picture;
+  recent_.push_front({frame.at, std::move(copy), decoded.window});
 
   const auto hundredths = [](double db) { return static_cast<uint32_t>(std::lround(100 * db)); };
   record::Scored scored{frame.at, frame.car, frame.number, hundredths(media::psnr_db(original, view_lost_))};
