@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kLoadUnits = 10'000;
 constexpr Duration kPeriodUnit = 4us;
-constexpr Duration kPeriodMin = 1ms;
+constexpr Duration kPeriodMin = 8ms;  // no camera is quicker, and a forged period must not make endless turns
 constexpr Duration kAgeUnit = 100ms;
 constexpr Duration kMarkUnit = 150us;
 constexpr Duration kAgoUnit = 50us;

@@ -7,11 +7,12 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kNeighboursMax = 256;
+constexpr int kRumoursMax = 24;
 
 // A stream has ended once it has been silent for so many times longer than usual, within these limits.
 constexpr int kSilences = 10;
 constexpr Duration kSilenceMin = 600ms;
-constexpr Duration kSilenceMax = 3000ms;
+constexpr Duration kSilenceMax = 3s;
 
 constexpr Duration kReportedFor = 1s;
 constexpr Duration kWaitsFor = 2s;
@@ -39,7 +40,7 @@ Turn turn_of(const wire::TurnMark& mark, const wire::Need& need, Instant marked)
 }  // namespace
 
 bool Neighbour::on_air(Instant now) const {
-  return vouched && has_place() &&
+  return has_place() && now - vouched_at < kRememberedFor &&
          now - last_news(*this) < std::clamp(kSilences * overheard_every, kSilenceMin, kSilenceMax);
 }
 
@@ -72,7 +73,7 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
                           std::min(claim.standing, wire::Standing::kSending);
   neighbour.since = std::min(same_spell ? neighbour.since : kNever, signed_at - claim.age);
   neighbour.car = car;
-  neighbour.vouched = true;
+  neighbour.vouched_at = arrived;
   neighbour.standing = claim.standing;
   neighbour.need = claim.need;
   neighbour.neighbours = claim.neighbours;
@@ -81,7 +82,7 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
 
 bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
   Neighbour* neighbour = find(stream);
-  if (neighbour == nullptr || !neighbour->has_place()) return false;
+  if (neighbour == nullptr || !neighbour->has_place() || neighbour->vouched_at == kLongAgo) return false;
   Turn turn = turn_of(mark, neighbour->need, arrived - kSocketToSocket);
   // Whatever holds a datagram up makes the turn seem to have begun later.
   if (const Turn& known = neighbour->turn;
@@ -100,23 +101,30 @@ bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant
 void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched) {
   if (sighting.ago > kReportedFor) return;
   Neighbour* known = find(sighting.stream);
+  const auto is_live_rumour = [&](const Neighbour& each) {
+    return each.vouched_at == kLongAgo && sent - each.turn.end < kReportedFor;
+  };
+  if (known == nullptr && !vouched && std::ranges::count_if(all_, is_live_rumour) >= kRumoursMax) return;
   Neighbour& neighbour = known != nullptr ? *known : add(sighting.stream, sent);
-  const Turn turn = turn_of(sighting.mark, vouched || !neighbour.vouched ? sighting.need : neighbour.need,
-                            sent - kSocketToSocket - sighting.ago);
-  if (vouched ? turn.start - neighbour.offered_at > kReportedFor : !neighbour.vouched) {
-    neighbour.vouched = vouched;
+  // A stream's own offer is the best word on it, while that is fresh.
+  const Instant marked = sent - kSocketToSocket - sighting.ago;
+  if (vouched ? marked - neighbour.offered_at > kReportedFor : neighbour.vouched_at == kLongAgo) {
     neighbour.need = sighting.need;
     neighbour.standing = std::max(neighbour.standing, wire::Standing::kSending);
   }
-  if (turn.ready - neighbour.turn.ready > sighting.need.period / 2) neighbour.turn = turn;
-  if (vouched) neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
+  const Turn turn = turn_of(sighting.mark, neighbour.need, marked);
+  if (turn.ready - neighbour.turn.ready > neighbour.need.period / 2) neighbour.turn = turn;
+  if (!vouched) return;
+  neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
+  neighbour.vouched_at = std::max(neighbour.vouched_at, marked);
 }
 
 std::vector<wire::Sighting> Neighbours::sightings(StreamId except, Instant now) {
   std::vector<wire::Sighting> seen;
   for (size_t tried = 0; tried < all_.size() && seen.size() < wire::kSightingsMax; ++tried) {
     const Neighbour& each = all_[next_reported_++ % all_.size()];
-    if (each.stream == except || !each.car || !each.has_place() || now - each.overheard_at > kReportedFor)
+    if (each.stream == except || now - each.offered_at > kRememberedFor || !each.has_place() ||
+        now - each.overheard_at > kReportedFor)
       continue;
     const Turn& turn = each.turn;
     const Instant marked = std::min(turn.start + turn.length, now);

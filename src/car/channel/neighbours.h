@@ -2,6 +2,8 @@
 //
 // Anyone can forge a video header, so a stream counts only if a signed offer says that it has a place. The
 // offer also gives its period and its greatest load, which bound what its headers can claim.
+// What the receivers of other streams report is only rumour:
+// those turns are avoided, but the streams are not counted.
 #pragma once
 
 #include <optional>
@@ -25,12 +27,12 @@ struct Turn {
 struct Neighbour {
   StreamId stream{};
   std::optional<CarId> car;  // none if we have not heard its offer
-  bool vouched = false;      // we have, or our receivers have
   wire::Standing standing = wire::Standing::kSending;
   wire::Need need;
   uint64_t neighbours = 0;
-  Instant since = kNever;  // when it began to wait, or got its place
-  Turn turn;               // the newest known
+  Instant since = kNever;         // when it began to wait, or got its place
+  Turn turn;                      // the newest known
+  Instant vouched_at = kLongAgo;  // when we or our receivers last knew of a signed offer; never, for a rumour
   Instant offered_at = kLongAgo;
   Instant overheard_at = kLongAgo;
   Instant reported_at = kLongAgo;
@@ -47,7 +49,8 @@ class Neighbours {
   void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
   // Whether the stream counts.
   bool note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
-  // `sent` is when the report would have arrived, had nothing held it up.
+  // `sent` is when the report would have arrived, had nothing held it up. It is `vouched` if our own receiver
+  // made it.
   void note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched);
 
   // A few of the streams that this car overhears, other than that one. Each call moves on to the next few.

@@ -12,7 +12,6 @@ struct ChannelSettings {
   double share = 0.7;  // of the channel's time, for all streams together
   bool turns = true;   // false for a radio that schedules for itself
   bool shared = true;  // false if each car has a channel to itself, as in some of the lab's scenarios
-  bool ring = false;   // turns are taken in a ring, and not foreseen
 };
 
 struct ChannelStatus {

@@ -5,26 +5,26 @@
 namespace sidelink::car {
 namespace {
 
-// What a stream's feedback, notices and offers take of the channel, with its part of what waiting streams
-// send.
-constexpr double kUpkeepLoad = 0.012;
-
 // From a frame's last datagram until it is on a display.
 constexpr Duration kShowingTime = 6ms;
 
 // Cars that wait for the same gap spread out over this much of it.
 constexpr Duration kGapSpread = 1500us;
 
+// A stream's receivers finish a frame together, so each puts its feedback off by up to this long.
 constexpr Duration kFeedbackSpread = 12ms;
+
+// How long an early frame may wait to keep its turn regular, and how much sooner each turn may come than the
+// last.
 constexpr Duration kSteadyingMax = 5ms;
 constexpr Duration kSteadyingLeak = 100us;
+
+// Narrowing for loss must leave a stream this part of its fair share, over about so many frames.
 constexpr double kShareUsedMin = 0.75;
-constexpr int kShareMemory = 256;  // frames
+constexpr double kShareMemory = 256;
 
-constexpr double kPeriodMemory = 256;  // frames
+constexpr Duration kFeedbackAirtime = 200us;
 constexpr Duration kOffersHeardFor = 2s;
-
-bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
 }  // namespace
 
@@ -41,55 +41,34 @@ void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Inst
 
 void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arrived) {
   if (datagram.kind == wire::Kind::kVideo) return note_video(datagram.stream, datagram.mark, arrived);
-  if (datagram.kind != wire::Kind::kFeedback || datagram.stream == stream_ || !has_place() ||
+  if (datagram.kind != wire::Kind::kFeedback || datagram.stream == own_.stream() || !has_place() ||
       !settings_.shared)
     return;
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(datagram.body);
   if (!feedback) return;
   for (const wire::Sighting& sighting : feedback->sightings) {
-    if (sighting.stream != stream_) neighbours_.note_sighting(sighting, arrived - 200us, false);
+    if (sighting.stream != own_.stream())
+      neighbours_.note_sighting(sighting, arrived - kFeedbackAirtime, false);
   }
 }
 
 void SharedChannel::note_sightings(std::span<const wire::Sighting> sightings, Instant sent) {
   for (const wire::Sighting& sighting : sightings) {
-    if (settings_.shared && sighting.stream != stream_) neighbours_.note_sighting(sighting, sent, true);
+    if (settings_.shared && sighting.stream != own_.stream()) neighbours_.note_sighting(sighting, sent, true);
   }
-}
-
-void SharedChannel::set_source(double full_bytes_per_s, bool narrows) {
-  full_bytes_per_s_ = full_bytes_per_s;
-  narrows_ = narrows && full_bytes_per_s > 0 && settings_.shared;
 }
 
 void SharedChannel::note_picture(Instant capture, Instant now) {
-  const Duration interval = capture - std::exchange(last_capture_, capture);
-  if (interval > 0us && interval <= kCaptureGapMax) {
-    // One dropped picture must not pass for a new rate, but a few in a row do.
-    const bool odd = std::chrono::abs(interval - period_) > period_ / 4;
-    periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
-    if (!odd || periods_seen_ == 0)
-      period_ += std::chrono::round<Duration>((interval - period_) / std::max(periods_seen_, 1.0));
-  }
-  place_.review(need(), now);
+  own_.note_capture(capture);
+  place_.review(own_.need(), now);
 }
 
-double SharedChannel::load_of(double frame_bytes) const {
-  return to_seconds(airtime_.of_frame(frame_bytes)) / to_seconds(period_) + kUpkeepLoad;
-}
-
-wire::Need SharedChannel::need() const {
-  const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * to_seconds(period_) : frame_bytes_);
-  return {narrows_ ? std::min(load_of(kSmallestFrameBytes), most) : most, most, period_};
+wire::Claim SharedChannel::claim(Instant now) const {
+  return {place_.standing(), now - place_.since(), own_.need(), neighbours_.bits_on_air(now)};
 }
 
 std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
-  if (!narrows_) return {};
-  const wire::Need own = need();
-  const double load = place_.fair_load(own, now);
-  if (load >= own.load_most) return {};
-  return airtime_.frame_bytes_in(std::chrono::round<Duration>((load - kUpkeepLoad) * period_)) /
-         to_seconds(period_);
+  return own_.bytes_per_s_at(place_.fair_load(own_.need(), now));
 }
 
 bool SharedChannel::may_narrow_further(Instant now) const {
@@ -102,27 +81,26 @@ SenderTrouble SharedChannel::trouble() const {
 }
 
 Instant SharedChannel::start_for(const SourceFrame& frame, Instant ready, Instant now) const {
-  const Duration length =
-      frame.more ? usual_length_ : airtime_.of_frame(static_cast<double>(frame.bytes.size()));
-  const WaitingFrame waiting{stream_, ready,   frame.capture + kFrameDeadline - kShowingTime - length,
-                             length,  period_, turn_};
-  return settings_.ring ? choose_start_in_ring(waiting, neighbours_.all(), now)
-                        : choose_start(waiting, neighbours_.all(), now);
+  const Duration length = own_.expected_length(frame);
+  const Instant latest = frame.capture + kFrameDeadline - kShowingTime - length;
+  return choose_start({own_.stream(), ready, latest, length, own_.period(), own_.turn()}, neighbours_.all(),
+                      std::max(ready, now));
 }
 
 // Others expect a turn one period after the last. So if the camera or the encoder is uneven, a frame that is
 // early counts as ready only when a late one would be.
 Instant SharedChannel::steadied(Instant ready) const {
-  const Instant usual = turn_.ready + period_ - kSteadyingLeak;
+  const Instant usual = own_.turn().ready + own_.period() - kSteadyingLeak;
   return usual - ready < kSteadyingMax && is_crowded(ready) ? std::max(ready, usual) : ready;
 }
 
 bool SharedChannel::hold(const SourceFrame& piece, uint8_t index, Instant now) {
   Instant ready = now;
   if (pieces_.empty()) {
+    if (index == 0) ready_ = kNever;
     if (index > 0 || !settings_.turns || !has_place() || neighbours_.all().empty()) return false;
     ready = steadied(now);
-    turn_at_ = ready > now ? ready : start_for(piece, now, now);
+    turn_at_ = start_for(piece, ready, now);
     if (turn_at_ <= now) {
       turn_at_ = kNever;
       return false;
@@ -137,7 +115,7 @@ std::optional<SharedChannel::Piece> SharedChannel::take_piece(Instant now, bool 
   if (const Piece& first = pieces_.front(); first.index == 0) {
     turn_at_ = at_once ? now : start_for(first.frame, first.ready, now);
     if (turn_at_ > now) return {};
-    ready_ = first.ready;
+    ready_ = std::min(first.ready, now);
   }
   Piece piece = std::move(pieces_.front());
   pieces_.pop_front();
@@ -150,39 +128,19 @@ void SharedChannel::drop_pieces() {
   turn_at_ = kNever;
 }
 
-bool SharedChannel::in_late_turn(Instant capture) const { return waited_ && turn_.end > capture; }
+bool SharedChannel::in_late_turn(Instant capture) const { return waited_ && own_.turn().end > capture; }
 
 void SharedChannel::mark_video(std::span<Bytes> datagrams, Instant now) {
-  Duration left{};
-  for (const Bytes& datagram : datagrams)
-    left += is_video(datagram) ? airtime_.of_datagram(datagram.size()) : 0us;
-  for (Bytes& datagram : datagrams) {
-    if (!is_video(datagram)) continue;
-    const wire::DirectDatagram video = *wire::parse_direct(datagram);
-    const wire::PacketHeader header = *wire::parse_packet(video.body);
-    if (header.index == 0) {
-      const Instant start = std::clamp(turn_.end, now, now + period_);
-      waited_ = ready_ != kNever;
-      turn_ = {std::min(std::exchange(ready_, kNever), now), start, start};
-      turn_bytes_ = 0;
-      stream_ = video.stream;
-      place_.note_used(stream_, now);
-    }
-    const Duration airtime = airtime_.of_datagram(datagram.size());
-    left -= airtime;
-    turn_bytes_ += video.body.size();
-    turn_.end = std::max(turn_.end, now) + airtime;
-    turn_.length = turn_.end - turn_.start;
-    const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;
-    wire::set_turn_mark(datagram, {turn_.start - turn_.ready, turn_.length, expected});
-    if (!header.is_last()) continue;
-    usual_length_ += (turn_.length - usual_length_) / 2;
-    frame_bytes_ += (static_cast<double>(turn_bytes_) - frame_bytes_) / 32;
-    if (!narrows_) continue;
-    const double fair_bytes = fair_bytes_per_s(now).value_or(full_bytes_per_s_) * to_seconds(period_);
-    share_used_ +=
-        (std::min(static_cast<double>(turn_bytes_) / fair_bytes, 1.0) - share_used_) / kShareMemory;
+  const Instant start_before = own_.turn().start;
+  const bool frame_ended = own_.mark(datagrams, std::min(ready_, now), now);
+  if (own_.turn().start != start_before) {
+    waited_ = std::exchange(ready_, kNever) != kNever;
+    place_.note_used(own_.stream(), now);
   }
+  if (!frame_ended || !own_.need().narrows()) return;
+  const double fair_bytes =
+      fair_bytes_per_s(now).value_or(own_.full_bytes_per_s()) * to_seconds(own_.period());
+  share_used_ += (std::min(own_.frame_bytes() / fair_bytes, 1.0) - share_used_) / kShareMemory;
 }
 
 Duration SharedChannel::draw(Duration most) {
@@ -190,7 +148,7 @@ Duration SharedChannel::draw(Duration most) {
 }
 
 Instant SharedChannel::gap_within(Instant now, Instant latest) {
-  const Gap gap = find_gap(neighbours_.all(), turn_, period_, now, latest);
+  const Gap gap = find_gap(neighbours_.all(), own_.turn(), own_.period(), now, latest);
   if (gap.from == now) return now;
   const Duration spread = std::min({gap.until - gap.from, kGapSpread, latest - gap.from});
   return gap.from + draw(spread);
@@ -213,7 +171,7 @@ void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant no
   }
   if (queue_.empty()) return;
   // What follows our own frame into the radio's queue is part of its turn.
-  gap_at_ = !settings_.turns || now < turn_.end ? now : gap_within(now, std::max(now, queue_.latest()));
+  gap_at_ = !settings_.turns || now < own_.turn().end ? now : gap_within(now, std::max(now, queue_.latest()));
   if (gap_at_ > now) return;
   queue_.release(datagrams);
   gap_at_ = kNever;
@@ -242,7 +200,7 @@ ChannelStatus SharedChannel::status(Instant now) const {
           streams_on_air(now),
           static_cast<size_t>(waiting) + (place_.standing() == wire::Standing::kWaiting ? 1 : 0),
           has_place() ? fair_bytes_per_s(now) : std::nullopt,
-          has_place() ? turn_.start - turn_.ready : 0us,
+          has_place() ? own_.turn().start - own_.turn().ready : 0us,
           queue_.dropped()};
 }
 

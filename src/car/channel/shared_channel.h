@@ -2,15 +2,15 @@
 // protocol and its radio, and works from what it overhears: no driver, leader or relay is involved.
 //
 // It holds a frame until its turn and any other datagram until a gap between turns, says how large frames may
-// be, and whether the stream may be sent at all. While it hears no other stream it holds nothing back.
+// be, and whether the stream may be sent at all. While it hears no other stream, no frame waits.
 #pragma once
 
 #include <deque>
 
 #include "base/random.h"
 #include "base/trouble.h"
-#include "car/channel/airtime.h"
 #include "car/channel/gap_queue.h"
+#include "car/channel/own_stream.h"
 #include "car/channel/place.h"
 #include "car/channel/settings.h"
 #include "car/channel/turns.h"
@@ -39,26 +39,27 @@ class SharedChannel {
   }
 
   // The car's own stream. `full_bytes_per_s` is 0 if the source does not declare it.
-  void set_source(double full_bytes_per_s, bool narrows);
+  void set_source(double full_bytes_per_s, bool narrows) {
+    own_.set_source(full_bytes_per_s, narrows && settings_.shared);
+  }
   void note_picture(Instant capture, Instant now);  // each one, sent or not
-  void note_wanted(Instant now) { place_.note_wanted(need(), now); }
+  void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
   // Whether a frame may be narrowed further, for a receiver's loss. On a crowded channel that loss can go on
   // for good, and the stream must not give its share away.
   bool may_narrow_further(Instant now) const;
-  Duration period() const { return period_; }
-  wire::Claim claim(Instant now) const {
-    return {place_.standing(), now - place_.since(), need(), neighbours_.bits_on_air(now)};
-  }
+  Duration period() const { return own_.period(); }
+  wire::Claim claim(Instant now) const;
   SenderTrouble trouble() const;
 
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
   bool hold(const SourceFrame& piece, uint8_t index, Instant now);
   std::optional<Piece> take_piece(Instant now, bool at_once = false);
   void drop_pieces();
-  bool in_late_turn(Instant capture) const;  // the radio may still have the frame before, through no fault
+  // The frame before that one had a late turn, so a queue at the radio does not show that the radio is slow.
+  bool in_late_turn(Instant capture) const;
 
   // Takes the datagrams from `first` on that the protocol has just made. It marks video, keeps what must wait
   // for a gap, and adds what has waited enough.
@@ -76,8 +77,6 @@ class SharedChannel {
 
  private:
   void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
-  wire::Need need() const;
-  double load_of(double frame_bytes) const;
   size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
   Instant steadied(Instant ready) const;
   Instant start_for(const SourceFrame& frame, Instant ready, Instant now) const;
@@ -86,25 +85,14 @@ class SharedChannel {
   Instant gap_within(Instant now, Instant latest);
 
   ChannelSettings settings_;
-  Airtime airtime_{settings_.rate_mbps};
+  OwnStream own_{settings_.rate_mbps};
   SeededEntropy jitter_;
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};
 
-  double full_bytes_per_s_ = 0;
-  bool narrows_ = false;
-  Duration period_ = 33'333us;
-  double periods_seen_ = 0;
-  Instant last_capture_ = kLongAgo;
-  double frame_bytes_ = kSmallestFrameBytes;  // smoothed
-
   double share_used_ = 1;  // of its fair share, smoothed
 
-  StreamId stream_{};
-  Turn turn_;  // the newest of our own
-  bool waited_ = false;
-  size_t turn_bytes_ = 0;
-  Duration usual_length_{};
+  bool waited_ = false;     // the newest frame had to
   Instant ready_ = kNever;  // of a frame that has waited, and is about to be passed
   std::deque<Piece> pieces_;
   Instant turn_at_ = kNever;

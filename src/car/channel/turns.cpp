@@ -88,19 +88,6 @@ Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neigh
   return best;
 }
 
-Instant choose_start_in_ring(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now) {
-  constexpr Duration kGap = 1500us;
-  Instant free = std::max(frame.ready, frame.last.end);
-  int rank = 0;
-  for (const Neighbour& each : neighbours) {
-    if (!each.has_place() || now - each.overheard_at > 3 * frame.period) continue;
-    free = std::max(free, each.turn.end);
-    const bool tied = std::chrono::abs(each.turn.start - frame.last.start) < kGap / 2;
-    rank += (tied ? each.stream < frame.stream : each.turn.start < frame.last.start) ? 1 : 0;
-  }
-  return std::min(free + rank * kGap, frame.latest);
-}
-
 Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, Instant now) {
   const auto own = std::ranges::find(neighbours, stream, &Neighbour::stream);
   if (own == neighbours.end()) return kLongAgo;

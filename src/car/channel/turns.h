@@ -23,9 +23,6 @@ struct WaitingFrame {
 // latest, the moment at which it meets the least.
 Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now);
 
-// The other design: a ring, in which a stream waits one gap for each that has not had a turn since its own.
-Instant choose_start_in_ring(const WaitingFrame& frame, std::span<const Neighbour> neighbours, Instant now);
-
 // When that stream's next frame would have arrived whole, if it waited for the turns that were ahead of it.
 Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, Instant now);
 

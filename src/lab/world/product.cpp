@@ -20,7 +20,6 @@ std::map<std::string, Setting> settings_of(car::Policy& car, relay::Config& rela
   return {
       {"request_copy", &car.request_copy},
       {"resend_airtime_share", &car.resend_airtime_share},
-      {"ring", &car.channel.ring},
       {"overload_control", &relay.overload_control},
   };
 }
@@ -100,7 +99,6 @@ car::Config Product::car_config(CarId car) const {
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
   config.policy.channel = channel_settings(group);
-  config.policy.channel.ring = car_policy_.channel.ring;
   return config;
 }
 

@@ -1,0 +1,86 @@
+#include "car/channel/own_stream.h"
+
+#include <utility>
+
+#include "wire/direct.h"
+
+namespace sidelink::car {
+namespace {
+
+// What a stream's feedback, notices and offers take of the channel, with its part of what waiting streams
+// send.
+constexpr double kUpkeepLoad = 0.012;
+
+// In frames.
+constexpr double kPeriodMemory = 256;
+constexpr double kSizeMemory = 32;
+
+bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
+
+}  // namespace
+
+void OwnStream::set_source(double full_bytes_per_s, bool narrows) {
+  full_bytes_per_s_ = full_bytes_per_s;
+  narrows_ = narrows && full_bytes_per_s > 0;
+}
+
+void OwnStream::note_capture(Instant capture) {
+  const Duration interval = capture - std::exchange(last_capture_, capture);
+  if (interval < 1ms || interval > kCaptureGapMax) return;
+  // One dropped picture must not pass for a new rate, but three odd intervals in a row do.
+  const double error_s = to_seconds(interval) - period_s_;
+  const bool odd = std::abs(error_s) > period_s_ / 4;
+  periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
+  if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
+}
+
+double OwnStream::load_of(double frame_bytes) const {
+  return to_seconds(airtime_.of_frame(frame_bytes)) / period_s_ + kUpkeepLoad;
+}
+
+wire::Need OwnStream::need() const {
+  const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * period_s_ : usual_bytes_);
+  return {narrows_ ? std::min(load_of(kSmallestFrameBytes), most) : most, most, period()};
+}
+
+std::optional<double> OwnStream::bytes_per_s_at(double load) const {
+  if (!narrows_ || load >= need().load_most) return {};
+  return airtime_.frame_bytes_in(from_seconds((load - kUpkeepLoad) * period_s_)) / period_s_;
+}
+
+Duration OwnStream::expected_length(const SourceFrame& first_piece) const {
+  const Duration piece = airtime_.of_frame(static_cast<double>(first_piece.bytes.size()));
+  return first_piece.more ? std::max(piece, usual_length_) : piece;
+}
+
+bool OwnStream::mark(std::span<Bytes> datagrams, Instant ready, Instant now) {
+  Duration left{};
+  for (const Bytes& datagram : datagrams)
+    left += is_video(datagram) ? airtime_.of_datagram(datagram.size()) : 0us;
+  bool ended = false;
+  for (Bytes& datagram : datagrams) {
+    if (!is_video(datagram)) continue;
+    const wire::DirectDatagram video = wire::parse_direct(datagram).value();
+    const wire::PacketHeader header = wire::parse_packet(video.body).value();
+    if (header.index == 0) {
+      const Instant start = std::clamp(turn_.end, now, now + period());
+      turn_ = {ready, start, start};
+      frame_bytes_ = 0;
+      stream_ = video.stream;
+    }
+    const Duration airtime = airtime_.of_datagram(datagram.size());
+    left -= airtime;
+    frame_bytes_ += static_cast<double>(video.body.size());
+    turn_.end = std::max(turn_.end, now) + airtime;
+    turn_.length = turn_.end - turn_.start;
+    const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;
+    wire::set_turn_mark(datagram, {turn_.start - turn_.ready, turn_.length, expected});
+    if (!header.is_last()) continue;
+    ended = true;
+    usual_length_ += (turn_.length - usual_length_) / 2;
+    usual_bytes_ += (frame_bytes_ - usual_bytes_) / kSizeMemory;
+  }
+  return ended;
+}
+
+}  // namespace sidelink::car

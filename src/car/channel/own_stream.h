@@ -1,0 +1,50 @@
+// This car's stream as the channel sees it: how often its frames come, what they need, and the turn that the
+// newest has taken. The driver does not say when a datagram is on the air, so that is reckoned from its size.
+#pragma once
+
+#include "car/channel/airtime.h"
+#include "car/channel/neighbours.h"
+
+namespace sidelink::car {
+
+class OwnStream {
+ public:
+  explicit OwnStream(double rate_mbps) : airtime_(rate_mbps) {}
+
+  // `full_bytes_per_s` is 0 if the source does not declare it.
+  void set_source(double full_bytes_per_s, bool narrows);
+  void note_capture(Instant capture);
+
+  Duration period() const { return from_seconds(period_s_); }
+  wire::Need need() const;
+  // The rate at which it takes that load, or none if its full rate takes no more.
+  std::optional<double> bytes_per_s_at(double load) const;
+  double full_bytes_per_s() const { return full_bytes_per_s_; }
+  Duration expected_length(const SourceFrame& first_piece) const;
+
+  // Writes the turn marks of the video among datagrams that go to the radio now. A frame that begins here was
+  // ready at `ready`. True if one ends here.
+  bool mark(std::span<Bytes> datagrams, Instant ready, Instant now);
+
+  // Of the newest frame.
+  StreamId stream() const { return stream_; }
+  const Turn& turn() const { return turn_; }
+  double frame_bytes() const { return frame_bytes_; }
+
+ private:
+  double load_of(double frame_bytes) const;
+
+  Airtime airtime_;
+  double full_bytes_per_s_ = 0;
+  bool narrows_ = false;
+  double period_s_ = 1.0 / 30;
+  double periods_seen_ = 0;
+  Instant last_capture_ = kLongAgo;
+  StreamId stream_{};
+  Turn turn_;
+  double frame_bytes_ = 0;
+  double usual_bytes_ = kSmallestFrameBytes;
+  Duration usual_length_{};
+};
+
+}  // namespace sidelink::car
