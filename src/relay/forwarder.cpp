@@ -1,6 +1,11 @@
 #include "relay/forwarder.h"
 
 namespace sidelink::relay {
+namespace {
+
+constexpr Duration kCrossingMax = 40ms;  // the usual round trip to a car is shorter
+
+}  // namespace
 
 bool Forwarder::on_upload(const Session& from, ByteView body, Moment moment) {
   const std::optional<wire::Upload> upload = wire::parse_upload(body);
@@ -46,6 +51,8 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
 
 void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
   if (probe.trying) seat.routed = true;  // its car may have left the stream, and come back
+  // An answer will do for a try that was made while it was on its way.
+  if (probe.trying && moment.arrived - seat.answered_at < kCrossingMax) return;
   if (probe.paid) return pass_on(seat, probe, moment);
   if (!probe.answer_wanted || !probe.feedback.empty() || probe.counter != seat.channel->newest()) return;
   hold(seat, probe, moment.arrived);
@@ -84,8 +91,10 @@ void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Momen
   if (answer.greeted) reply.greeting = {seat->name, context_.wall};
   sessions_.send(*seat, {.reply = reply, .answer = answer},
                  {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
-  // This answer will do for a try that was made while it was on its way.
-  if (answer.echo && answer.greeted) seat->held.reset();
+  if (answer.echo) {
+    seat->held.reset();
+    seat->answered_at = moment.now;
+  }
   if (answer.prepaid) note_prepaid(*seat, moment);
 }
 

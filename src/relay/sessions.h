@@ -49,8 +49,9 @@ struct Session {
   bool renewal_waits = false;
 
   // Of a seat.
-  uint32_t counter_min = 0;         // older probes are replays
-  Instant paid_until = kLongAgo;    // the sender has paid for passing on one probe before then
+  uint32_t counter_min = 0;       // older probes are replays
+  Instant paid_until = kLongAgo;  // the sender has paid for passing on one probe before then
+  Instant answered_at = kLongAgo;
   std::optional<wire::Probe> held;  // the newest probe, while it waits for that
 
   bool proved = false;

@@ -67,10 +67,11 @@ TEST_F(JourneyHistoryTest, OnAThinLinkALargeRepairIsLate) {
 
 TEST_F(JourneyHistoryTest, ASpacingThatRefusesEveryRepairFades) {
   notices(20, 20ms);
-  repair(8, 20ms, 25ms);
-  ASSERT_LT(chance(2), 0.1);
+  repair(8, 20ms, 10ms);
+  repair(8, 20ms, 10ms);
+  ASSERT_LT(chance(3), 0.1);
   notices(6, 20ms);
-  EXPECT_GT(chance(2), 0.5);
+  EXPECT_GT(chance(3), 0.5);
 }
 
 TEST_F(JourneyHistoryTest, OneSlowNoticeIsOnlyASpike) {

@@ -44,6 +44,7 @@ void ReceiverPath::note_reply(Instant now) {
 
 void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
   last_notice_ = now;
+  if (told_to_wait_ && !notice.called) quiet_until_ = now + trip_wait();  // its answer may be on the way
   const bool found = std::exchange(told_to_wait_, notice.site == kNoSite) && notice.called;
   if (notice.site != kNoSite && (notice.site != named_ || found)) follow(notice.site, now);
   if (awaits_answer()) wakeup_ = now;
@@ -122,7 +123,7 @@ Instant ReceiverPath::due(SiteId site) const {
   if (tried(site) < since)
     return since > named_since_ && alone_from < since ? std::max(since, try_at_) + 1us : since;
   if (called_since_ != kNever) return std::min(repeat_at(tried(site), since), tried(site) + kMoveWait);
-  return repeat_at(tried(site), since, alone_from < since ? kProbeGap : kRepeatGap);
+  return std::max(repeat_at(tried(site), since, alone_from < since ? kProbeGap : kRepeatGap), quiet_until_);
 }
 
 // Gives when it is next due.

@@ -62,6 +62,7 @@ class ReceiverPath {
   bool relay_replied_ = false;      // to the last probe there
   Instant named_since_ = kLongAgo;  // the search at the named relay begins anew from here
   Instant called_since_ = kNever;   // the sender has been saying that it misses us there
+  Instant quiet_until_ = kLongAgo;
   Instant last_notice_ = kLongAgo;
   Instant unanswered_since_ = kNever;
   Instant probe_at_ = kNever;

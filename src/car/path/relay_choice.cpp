@@ -122,7 +122,7 @@ SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) con
       const Instant due = std::max(rival.last.sent, ours.asked) + to_beat;
       if (now >= due) return site;
       verdict_due = std::min(verdict_due, due);
-    } else if (slow(in_use) && ours.last.sent >= rival.last.sent && ours.last.took > to_beat) {
+    } else if (slow(in_use) && ours.last.took > to_beat) {
       return site;
     }
   }

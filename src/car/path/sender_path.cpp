@@ -115,6 +115,7 @@ double SenderPath::upkeep_bytes_per_s() const {
 
 // Receivers are kept out of step, so that the sender soon notices when its relay falls silent.
 Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
+  if (!covers_a_failover(now)) return probe_gap();
   if (peer.missed(now)) return kRepeatGap;
   const Duration spacing = probe_gap() / (std::ssize(peers_) + 1);
   Instant overdue_at = now + probe_gap() + round_trip().trip_max();
@@ -139,7 +140,7 @@ bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, Byte
                             .notice = notice};
   peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
   if (peer->owed) return false;
-  if (via != named_ || peer->missed(now)) return true;
+  if (via != named_ || (peer->missed(now) && answer.probe_gap == kRepeatGap)) return true;
   peer->overdue_at = now + answer.probe_gap + round_trip().trip_max();
   wakeup_ = std::min(wakeup_, peer->overdue_at);
   return true;
@@ -288,6 +289,7 @@ void SenderPath::tick(Instant now) {
     if (!link_.in_reach(link_.home(), relay_)) check_at_ = now;
     link_.post({place(relay_), budget_}, {}, now);
   }
+  unpaid_ = false;
   if (answering_) call_relay(now);
   if (named_ == relay_) try_others(now);
   if (answering_) link_.fetch_revocations({place(relay_), budget_, failover_bytes()}, now);
@@ -338,6 +340,7 @@ void SenderPath::try_others(Instant now) {
   const bool paid = reach(site, trouble.kind, kept, now);
   try_at_ = now + (paid ? kTryGap : kTryGap / 2);
   is_due(try_at_, now);
+  unpaid_ = unpaid_ || (needed && !paid);
   if (!paid) return;
   choice_.note_tried(site, now);
   // The relay in use is asked at the same moment, so that the two can be compared.

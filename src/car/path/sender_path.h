@@ -55,6 +55,9 @@ class SenderPath {
   bool misses(CarId car, Instant now) const;       // its probe through the named relay is overdue
   bool reaches(CarId car, Instant now) const;      // a repair would get to it
   bool covers_a_failover(Instant now) const { return budget_.available(now) >= failover_bytes(); }
+  bool in_debt() const {
+    return unpaid_ || std::ranges::any_of(peers_, &Peer::owed);
+  }  // something waits for earnings
   int64_t failover_bytes() const;
   double upkeep_bytes_per_s() const;
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
@@ -106,7 +109,7 @@ class SenderPath {
   RelayChoice choice_{link_, stream_};
   std::vector<Peer> peers_;
   bool begun_ = false;
-  bool unpaid_ = false;     // a call is due
+  bool unpaid_ = false;     // a call or a try that is needed
   bool answering_ = false;  // the relay in use, as of the last tick
   SiteId relay_ = kNoSite;  // in use. During a move it serves until the receivers have come to the named one
   SiteId named_ = kNoSite;

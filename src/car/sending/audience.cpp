@@ -20,6 +20,8 @@ constexpr Duration kLeavingLease = 3s;
 // is at most the stream's income of this long, since it counts against every window of the cap.
 constexpr Duration kCreditIncome = 1500ms;
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
+constexpr int64_t kTriesFirst = 6;
+constexpr size_t kTryBodyBytes = 10;
 constexpr double kRequestShare = 0.16;  // of the stream's income, for each receiver's requests
 
 }  // namespace
@@ -213,8 +215,10 @@ int64_t Audience::search_credit(int64_t seats) const {
   return std::min(search_credit_max(seats), budget_.earned() / (3 * seats));
 }
 
-bool Audience::is_short_of_credit(const Watcher& watcher) const {
-  return watcher.held() < search_credit(seats_taken()) * 3 / 4;
+bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
+  const bool few_tries =
+      watcher.held() < kTriesFirst * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)) / 2;
+  return watcher.held() < search_credit(seats_taken()) * 3 / 4 && (few_tries || path_.covers_a_failover(now));
 }
 
 int64_t Audience::left_for_unproved() const {
@@ -233,9 +237,13 @@ void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
     return bytes;
   };
   const int64_t seats = seats_taken();
-  // Credit that its receiver never hears of would be lost to the sender's own search for a relay.
-  const int64_t spare = budget_.available(now) - (likely_heard ? 0 : path_.failover_bytes());
-  lend(std::min(search_credit(seats) - watcher.held(), spare));
+  // A few tries come before the sender's own reserve, since a receiver may lose the direct link at any
+  // moment. But credit that it never hears of would only be lost to the sender's search for a relay.
+  const int64_t tries = !likely_heard ? 0 : path_.in_debt() && !watcher.blind(now) ? 2 : kTriesFirst;
+  const int64_t first =
+      std::min(search_credit(seats), tries * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)));
+  lend(std::min(first - watcher.held(), budget_.available(now)));
+  lend(std::min(search_credit(seats) - watcher.held(), budget_.available(now) - path_.failover_bytes()));
   watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 
   // Requests are of no use without the means to repair, and a young stream's repairs need their part too.

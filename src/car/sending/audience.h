@@ -60,7 +60,7 @@ class Audience {
 
   void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
 
-  bool is_short_of_credit(const Watcher& watcher) const;
+  bool is_short_of_credit(const Watcher& watcher, Instant now) const;
   void renew_credit(Watcher& watcher, bool likely_heard, Instant now);
   void leave(CarId car, Instant now);
   void remove_all(Instant now);

@@ -152,7 +152,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   answer_probes(now);
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (audience_.is_short_of_credit(*watcher) || watcher->blind(now) || path_.misses(watcher->car, now))
+    if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car, now))
       notify(*watcher, {}, now);
   }
 }
