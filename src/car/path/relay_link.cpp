@@ -6,6 +6,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kReportGap = 9 * kProbeGap / 8;  // so a receiver's rides on every second probe
+constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;
 constexpr Duration kLastReportGap = 600ms;
 constexpr size_t kSmallBodyBytes = 32;  // a report of two or three entries
@@ -45,7 +46,10 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const bool is_try = message.probe && message.probe->trying;
   const bool reports = session != nullptr && !is_try && (outrunning || now - reported_at_ >= kReportGap);
   message.heartbeat.receipt_wanted = outrunning;
-  if (reports && send(route, message, wire::kReportEntriesMax, now)) return true;
+  // A long report must not take what a search for a relay needs.
+  const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
+  if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
+    return true;
   message.heartbeat.receipt_wanted = false;
   return send(route, message, 0, now);
 }

@@ -48,8 +48,9 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
     if (old.credential == nullptr || old.offline != news.offline || old.blind != news.blind ||
         (news.home != kNoSite && news.home != old.home))
       wakeup_ = now;
-    if (news.searching && !old.searching && now - peer->heard(named_) > kAnswerWait)
-      peer->overdue_at = wakeup_ = std::min(peer->overdue_at, now);
+    // A receiver that is still searching when our answer should have come has not had it.
+    if (!peer->owed && news.searching_at > peer->answered + round_trip().trip_max() && now < peer->overdue_at)
+      peer->overdue_at = wakeup_ = now;
     peer->news = news;
     peer->credential = *news.credential;
     if (news.home == kNoSite) peer->news.home = old.home;
@@ -140,6 +141,7 @@ bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, Byte
                             .notice = notice};
   peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
   if (peer->owed) return false;
+  peer->answered = now;
   if (via != named_ || (peer->missed(now) && answer.probe_gap == kRepeatGap)) return true;
   peer->overdue_at = now + answer.probe_gap + round_trip().trip_max();
   wakeup_ = std::min(wakeup_, peer->overdue_at);

@@ -19,8 +19,8 @@ class SenderPath {
     const wire::Credential* credential = nullptr;
     SiteId home = kNoSite;
     bool offline = false;
-    bool blind = false;  // the direct link does not reach it
-    bool searching = false;
+    bool blind = false;               // the direct link does not reach it
+    Instant searching_at = kLongAgo;  // when it last said on the direct link that it has no path
   };
 
   SenderPath(Context& context, RelayLink& link, StreamId stream, Allowance& budget)
@@ -75,7 +75,8 @@ class SenderPath {
   struct Peer {
     ReceiverNews news;
     wire::Credential credential;
-    Instant overdue_at;   // its next probe through the named relay
+    Instant overdue_at;  // its next probe through the named relay
+    Instant answered = kLongAgo;
     bool trying = false;  // the last one was a try
     bool owed = false;    // an answer, which could not be paid for
     std::map<SiteId, Seat> seats;

@@ -9,9 +9,9 @@ namespace {
 // payment.
 constexpr int64_t kInFlightBytes = 1200;
 
-// A failover costs as much as the upkeep of this long.
+// A failover costs as much as the upkeep of some seconds.
 int64_t failover_bytes(double upkeep_bytes_per_s) {
-  return std::max<int64_t>(3000, static_cast<int64_t>(1.25 * upkeep_bytes_per_s));
+  return std::clamp<int64_t>(static_cast<int64_t>(3.5 * upkeep_bytes_per_s), 3000, 6000);
 }
 
 // The least rate in the range that passes the test, near enough. Higher rates pass if it does.

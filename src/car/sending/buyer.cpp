@@ -64,7 +64,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
     const double gain =
         std::max(deal.value * frame_price - static_cast<double>(deal.bytes), guaranteed ? deal.value : 0);
     if (gain <= gain_best) continue;
-    const int64_t limit = guaranteed ? budget_.available_for_guarantee(upkeep_bytes_per_s, now) : available;
+    const bool starved = std::ranges::all_of(deal.asks, &Ask::starved);
+    const int64_t limit = starved ? budget_.available_for_guarantee(upkeep_bytes_per_s, now) : available;
     if (const std::optional<Counter> against = objection(frame, deal, limit)) {
       reason = *against;
     } else {

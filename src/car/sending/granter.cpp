@@ -10,8 +10,9 @@ constexpr Duration kFirstPacketSeen = 6ms;
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
 // Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
-// price, even from the reserve for a failover. Only repairs show that a path carries them, and in a thin
-// stream upkeep and that reserve can leave nothing else, for good.
+// price. After so many frames it gets one even from the reserve for a failover. Only repairs show that a path
+// carries them, and in a thin stream upkeep and that reserve can leave nothing else, for good.
+constexpr int kFramesRefusedMax = 8;
 constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
 constexpr size_t kCheapPacketsMax = 2;
 
@@ -63,7 +64,7 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   };
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
-  std::erase_if(waiting_since_, gone);
+  std::erase_if(waiting_, gone);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
   const size_t in_burst = std::ranges::count_if(
@@ -139,8 +140,10 @@ void Granter::decide(Instant now) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
-        const Instant waiting_since = waiting_since_.try_emplace(ask.car, now).first->second;
-        ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting_since > kWaitMax;
+        Waiting& waiting = waiting_.try_emplace(ask.car, Waiting{now}).first->second;
+        waiting.frames += std::exchange(waiting.last, frame.number) != frame.number ? 1 : 0;
+        ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting.since > kWaitMax;
+        ask.starved = ask.guaranteed && waiting.frames > kFramesRefusedMax;
         asks.push_back(&ask);
       }
     }
@@ -228,7 +231,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, frame.number, now);
     quota_.note_granted(ask->car, ask->wanted.size(), now);
-    waiting_since_.erase(ask->car);
+    waiting_.erase(ask->car);
     ask->wanted.clear();
   }
 }

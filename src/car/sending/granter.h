@@ -57,6 +57,13 @@ class Granter {
   bool large_refused(Instant now) const;
 
  private:
+  // A receiver's requests since its last repair.
+  struct Waiting {
+    Instant since;
+    int frames = 0;
+    std::optional<FrameNumber> last;
+  };
+
   Buyer::Links links(Instant now);
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
@@ -71,7 +78,7 @@ class Granter {
   RepairQuota quota_;
   std::map<CarId, JourneyHistory> journeys_;
   std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
-  std::map<CarId, Instant> waiting_since_;  // each receiver's first request since its last repair
+  std::map<CarId, Waiting> waiting_;
   Buyer buyer_;
   Resender resender_;
   RecentRefusals refusals_;

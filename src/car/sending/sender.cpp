@@ -321,7 +321,8 @@ void Sender::update_path(Instant now) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
     receivers.push_back({watcher->car, watcher->writer, &watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind, said.searching && !blind});
+                         said.unreachable && !said.searching, blind,
+                         said.searching ? watcher->last_direct : kLongAgo});
   }
   path_.set_receivers(receivers, now);
   path_.set_income(budget_.income_per_s());
