@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/billing/bill_spool.h"
+#include "ledger/closer.h"
 #include "ledger/model_city.h"
 
 namespace sidelink::ledger {
@@ -11,9 +12,18 @@ namespace {
 
 class SlicedBill : public testing::TestWithParam<uint64_t> {
  protected:
-  // Cars of two shards, of which a few have most of the entries.
+  // Two days are closed, and then more entries come for them.
   void SetUp() override {
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 1s));
+    save_entries();
+    const std::array days{Day{std::chrono::days{20'000}}, Day{std::chrono::days{20'001}}};
+    for (const Shard shard : {0, 1})
+      ASSERT_TRUE(close_days(layout_, shard, days, city_.entropy, city_.ask()).value());
+    save_entries();
+  }
+
+  // For cars of two shards, of which a few have most of the entries.
+  void save_entries() {
     const auto draw = [&](uint64_t count) { return city_.entropy.next() % count; };
     std::vector<LedgerEntry> entries;
     for (uint32_t car = 0; car < 3000; ++car) {
@@ -44,7 +54,7 @@ TEST_P(SlicedBill, EqualsTheWholeBillUnderEveryGrouping) {
     const std::vector<BillLine> whole = read_bill(layout_, {}, by, city_.ask()).value();
     EXPECT_EQ(spool.all().value(), whole);
     EXPECT_EQ(spool.all().value(), whole) << "a table reads it twice";
-    EXPECT_LE(largest, 80) << "no slice is larger than the largest car";
+    EXPECT_LE(largest, 160) << "no slice is larger than the largest car";
   }
 }
 

@@ -1,0 +1,35 @@
+# Recovering without a site, when that may lose entries
+
+**Problem.** In a city of five, one disk was wiped and two sound relays were off. `status` advised `recover --without 1,2`, and a sure
+total of 128,611 became a sure 49,739. Recovery compared only the sites written off with the cover of two, and forgot that the
+empty disk was a third. A script on real relays showed it.
+
+## Counting lost disks
+
+A hello already said whether a disk was new. That was not enough: a relay that began empty and was restarted before it caught up
+had a file that was no longer new. So the disk now remembers that it has never caught up.
+
+We first cleared that mark with the membership check, every 500 ms. Four existing tests then failed, because they kill a new city
+within that time, and every disk looked lost. The mark is now cleared in the tick in which the relay catches up.
+
+A disk that was put back to an older copy cannot be seen, so the advice states that condition. A new city with a relay that has
+never started cannot be told from one that lost all other disks, and needs `--accept-loss` too. We took that over a guess.
+
+## Where an accepted loss is recorded
+
+| option | verdict |
+| --- | --- |
+| the command writes a row once the relays have caught up (not built) | there are sure, low answers with no warning in between, and for ever if the command is killed |
+| a flag in each relay's membership, passed on in answers (not built) | it needs its own gossip, and is missing from backups and archives |
+| **each home writes a row in the shard before it counts as caught up** | chosen: copying, write-back, backup and restore come with being a row |
+
+The command decides for the whole city whether the cover is passed, and then every relay records it. If each relay decided alone,
+the empty one could catch up first, and the others would then see a loss within the cover. A bill reads the losses after its lines,
+because the row is on a disk before that disk answers. The exit code stays 0, since 1 for ever would stop the closing timer.
+
+Once the ledger billed late entries by their tallies, returning disks needed no code of their own. On real relays a day was closed at
+0 bytes, the two disks came back, and the whole difference appeared as adjustments.
+
+**A wrong guess.** The model test for an accepted loss hung, and we blamed 256 syncs in a row. The cause was older: a write-off names
+the site's newest known life, and an empty relay learns those lives only while it pulls. The command has always repeated its
+write-off for that reason, and the test now does so too.
