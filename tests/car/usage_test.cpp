@@ -164,6 +164,31 @@ TEST_F(Usage, AReportReadsBackWholeAndVideoAddsAFewBytes) {
   EXPECT_EQ(round_trip(), std::pair(without + 5, minute));
 }
 
+TEST_F(Usage, NarrowFramesAreCountedAndEachMissGetsTheCauseThatHeldThen) {
+  usage->set_home(kSite);
+  FrameCounter frames(context, *usage);
+  const auto show = [&](FrameNumber number, const Coverage& coverage = {}) {
+    frames.note_handed_over(
+        {.sender = kSender, .stream = kStream, .number = number, .deadline = now, .coverage = coverage}, now);
+  };
+  show(1);
+  frames.note_circumstances(kSender, {.path = PathState::kOffline, .trouble = SenderTrouble::kTooOld}, now);
+  show(3);
+  frames.note_circumstances(kSender, {.path = PathState::kWorking, .channel_full = true}, now);
+  show(6, {1280, 720, {0, 0, 384, 64}, Narrowing::kLoss});
+
+  // The notice from before a burst says nothing of it.
+  frames.note_circumstances(kSender, {.told_at = now, .refusal = MissCause::kSlowCell}, now);
+  show(10);
+  frames.note_circumstances(kSender, {.told_at = now + 50ms, .refusal = MissCause::kCap}, now + 50ms);
+  EXPECT_EQ(usage->held().at(0).video, (Video{.due = 10,
+                                              .shown = 4,
+                                              .narrow = 1,
+                                              .missed_cap = 3,
+                                              .missed_full_channel = 2,
+                                              .missed_camera = 1}));
+}
+
 TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   attach(kToday + 1h);
   usage->set_home(kSite);
