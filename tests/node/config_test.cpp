@@ -28,6 +28,16 @@ TEST(CarConfig, DefaultsToMulticastTheUsualCapAndLoopbackHttp) {
   EXPECT_TRUE(config->member.city.is_absolute());
 }
 
+TEST(CarConfig, OnlyOurOwnEncoderIsCountedOnForTheHigherFloor) {
+  const std::string video = "[direct]\ninterface = 'ocb0'\n[video]\nsource = 'road'\n";
+  const VideoConfig usual = car_with(video).value().video;
+  EXPECT_DOUBLE_EQ(usual.encoder.floor_share, 0.4);
+  EXPECT_DOUBLE_EQ(usual.outside_encoder().floor_share, 0.25);
+  const VideoConfig declared = car_with(video + "floor_percent = 60\n").value().video;
+  EXPECT_DOUBLE_EQ(declared.encoder.floor_share, 0.6);
+  EXPECT_DOUBLE_EQ(declared.outside_encoder().floor_share, 0.6);
+}
+
 TEST(CarConfig, NamesTheLineAndTheCause) {
   const std::string radio = "[direct]\ninterface = 'ocb0'\n";
   const std::vector<std::pair<std::string, std::string>> cases{

@@ -11,8 +11,10 @@ int suitable_threads(int wanted);
 struct EncoderSettings {
   PictureFormat format;
   double bitrate_mbps = 4.0;
-  double floor_share = 0.25;  // of the nominal rate
-  int speed = 14;             // libvpx's, from 4 (slow and sharp) to 16
+  // Of the nominal rate. The budget counts on it, so a higher one pays for more repairs in a burst, but more
+  // dark pictures are too empty to keep it.
+  double floor_share = 0.4;
+  int speed = 14;  // libvpx's, from 4 (slow and sharp) to 16
   // With two, every other tile of a large frame is encoded on another thread, so that the radio need not
   // wait. The bytes are the same.
   int threads = suitable_threads(2);

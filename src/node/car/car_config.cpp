@@ -92,6 +92,7 @@ VideoConfig read_video(const TomlTable& table) {
   encoder.bitrate_mbps = table.number("bitrate_mbps", encoder.bitrate_mbps, 0.1, 50);
   if (video.source == kGeneratedSource) encoder.floor_share = 0.9;
   encoder.floor_share = table.number("floor_percent", encoder.floor_share * 100, 0, 100) / 100;
+  if (table.has("floor_percent")) video.outside_floor_share = encoder.floor_share;
   encoder.speed = static_cast<int>(table.integer("speed", encoder.speed, 4, 16));
   return video;
 }

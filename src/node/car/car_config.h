@@ -19,9 +19,17 @@ struct VideoConfig {
   bool reencode = false;        // H.264 that comes there is decoded, not passed through
   media::CaptureTiming timing;  // of a live source
   media::EncoderSettings encoder;
+  double outside_floor_share =
+      0.25;  // for a camera's or a car's own encoder, which we cannot hold to a floor
   std::optional<media::Horizon> horizon;  // none: it is found from the pictures
   bool autostart = false;
   std::optional<TomlTable> table;  // that it was read from
+
+  media::EncoderSettings outside_encoder() const {
+    media::EncoderSettings settings = encoder;
+    settings.floor_share = outside_floor_share;
+    return settings;
+  }
 };
 
 inline constexpr std::string_view kGeneratedSource = "generated";

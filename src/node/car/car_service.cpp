@@ -253,7 +253,7 @@ Result<> CarService::send_picture(const media::Picture& picture, Instant capture
 Result<> CarService::start_encoded(const OwnEncoder& encoder) {
   const std::scoped_lock changing(feed_change_);
   if (feed_) return fail("another source is streaming; stop that first");
-  return take_feed(EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.encoder));
+  return take_feed(EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.outside_encoder()));
 }
 
 Result<> CarService::use_encoded(const std::function<Result<>(EncodedFeed&)>& use) {

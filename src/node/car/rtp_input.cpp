@@ -189,7 +189,7 @@ struct RtpStep {
     const media::RtpInputSettings settings{
         .timing = config.timing,
         .video = video,
-        .floor_bytes_per_s = config.encoder.floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
+        .floor_bytes_per_s = config.outside_floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
     PassThrough(loop, car, feed, *port, settings).wait(feed.settings().stop);
     return {};
