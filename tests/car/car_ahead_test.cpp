@@ -164,11 +164,9 @@ TEST_P(Road, ANearerCarInTheNextLaneIsNotTaken) {
 }
 
 TEST_P(Road, ParkedCarsAreNotTaken) {
-  const std::vector<Driver> drivers{{steady(0, 8)},
-                                    {shift(110, 150, 0, 8), steady(-3)},
-                                    {shift(210, 250, 0, 8), steady(-3)},
-                                    {shift(310, 350, 0, 8), steady(-3)}};
-  EXPECT_THAT(drive(drivers, 50s), IsEmpty());
+  // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
+  const auto parked_at = [](double far) { return Driver{shift(far - 40, far, 0, 8), steady(-3)}; };
+  EXPECT_THAT(drive({{steady(0, 8)}, parked_at(150), parked_at(250), parked_at(350)}, 50s), IsEmpty());
 }
 
 TEST_P(Road, TheLeaderIsKeptAtARedLight) {
