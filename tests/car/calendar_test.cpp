@@ -28,6 +28,13 @@ TEST(Calendar, NoSingleWrongClockDecidesTheDay) {
   }
 }
 
+TEST(Calendar, AConfirmedClockOutlastsAWrongRelayThoughItsPeersReadingWasWrong) {
+  Calendar calendar = calendar_with(kTruth, kTruth + 960h, kTruth);
+  calendar.note_relay_time(kTruth - 72h, kNow + 2min);
+  calendar.update(kTruth + 2min, kNow + 2min);
+  EXPECT_EQ(calendar.today(), day_of(kTruth));
+}
+
 TEST(Calendar, TwoCarsNeedARelayOnlyIfTheyDifferOnTheDay) {
   EXPECT_EQ(calendar_with(kTruth, kTruth + 1h, {}).today(), day_of(kTruth));
   EXPECT_EQ(calendar_with(kTruth, kTruth + 72h, {}).today(), kNoDay);

@@ -10,6 +10,8 @@ void Calendar::update(WallTime own, Instant now) {
   agreed_.reset();
   if (clocks_agree(witness, relay)) agreed_ = relay;
   if (clocks_agree(own, witness) || clocks_agree(own, relay)) agreed_ = own;
+  if (!agreed_ && last_agreed_ && clocks_agree(own, last_agreed_->read(now))) agreed_ = own;
+  if (agreed_) last_agreed_.emplace(*agreed_, now);
   error_ = agreed_ ? std::optional(own - *agreed_) : std::nullopt;
 
   if (agreed_) {

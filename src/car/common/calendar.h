@@ -1,5 +1,6 @@
 // The date that a car puts on its datagrams. It has three clocks to go by: its own, that of the car that it
-// sends to or watches, and its relay's. So no single wrong one decides.
+// sends to or watches, and its relay's. So no single wrong one decides. The other two readings may be old, so
+// while no two agree, an own clock that was confirmed and has not jumped since still counts as right.
 #pragma once
 
 #include <optional>
@@ -22,6 +23,7 @@ class Calendar {
  private:
   std::optional<RemoteClock> witness_;
   std::optional<RemoteClock> relay_;
+  std::optional<RemoteClock> last_agreed_;
   Day today_ = kNoDay;
   std::optional<WallTime> agreed_;
   std::optional<std::chrono::seconds> error_;

@@ -26,13 +26,17 @@ Event& kill_a_car(Scenario& scenario, Dice dice, double from_s, double until_s, 
   return kill;
 }
 
+void cut_off_all_cars(Scenario& scenario, double from_s, double until_s, double trouble_s) {
+  Event& cut = add(scenario, Fault::kCut, from_s, until_s, trouble_s);
+  cut.from = CutFrom::kCars;
+  for (uint32_t site = 0; site < scenario.city.sites; ++site) cut.sites.push_back(static_cast<SiteId>(site));
+}
+
 // No relay hears the cars for a while, and one of them is then parked with all that it holds.
 void park_with_a_backlog(Scenario& scenario, Dice dice, double trouble_s) {
   const double from_s = dice.of("from").chance(0.3) ? 0 : dice.of("at").within({0.2, trouble_s / 2});
   const double parked_s = from_s + dice.of("cut").within({1, 3});
-  Event& cut = add(scenario, Fault::kCut, from_s, parked_s, trouble_s);
-  cut.from = CutFrom::kCars;
-  for (uint32_t site = 0; site < scenario.city.sites; ++site) cut.sites.push_back(static_cast<SiteId>(site));
+  cut_off_all_cars(scenario, from_s, parked_s, trouble_s);
   kill_a_car(scenario, dice, parked_s, parked_s + dice.of("days").within(kDaysAway) * scenario.city.day_s,
              trouble_s);
 }
@@ -56,6 +60,18 @@ void roll_back_a_car(Scenario& scenario, Dice dice, double trouble_s) {
   kill.ms = std::floor(dice.of("age").within({0, to_ms(kill.at)}));
 }
 
+// A car stores bytes before it knows the date, reports them, and is then rolled back to before that.
+void roll_back_an_undated_car(Scenario& scenario, Dice dice, double trouble_s) {
+  const double heard_s = dice.of("cut").within({1.5, 2.5});
+  cut_off_all_cars(scenario, 0, heard_s, trouble_s);
+  const double at_s = dice.of("at").within({heard_s + 1, trouble_s});
+  Event& kill = kill_a_car(scenario, dice, at_s, at_s + dice.of("for").within({0.01, 2}), trouble_s);
+  kill.disk = DiskFate::kOld;
+  kill.ms = std::floor(to_ms(kill.at) - 1e3 * heard_s);
+  const Event step{.fault = Fault::kClockStep, .ms = -3 * 86'400e3, .convoy = kill.convoy, .car = kill.car};
+  scenario.events.push_back(step);
+}
+
 }  // namespace
 
 void add_weeks_stories(Scenario& scenario, double trouble_s) {
@@ -65,6 +81,8 @@ void add_weeks_stories(Scenario& scenario, double trouble_s) {
   if (weeks && dice.of("backlog").chance(0.4)) park_with_a_backlog(scenario, dice.of("parked"), trouble_s);
   if (weeks && scenario.city.sites > 1 && dice.of("relay away").chance(0.4))
     stop_a_relay_with_its_counts(scenario, dice.of("stopped"), trouble_s);
+  if (dice.of("undated").chance(weeks ? 0.1 : 0.01))
+    roll_back_an_undated_car(scenario, dice.of("no date"), trouble_s);
   for (uint64_t i = 0; i < 2 && dice.of("rollback")[i].chance(weeks ? 0.4 : 0.05); ++i)
     roll_back_a_car(scenario, dice.of("rolled back")[i], trouble_s);
 }

@@ -1,6 +1,8 @@
 // A relay's ledger file, or a backup: its rows, its log and its membership. schema.h has the format.
 #pragma once
 
+#include <map>
+
 #include "ledger/sqlite/row_table.h"
 
 namespace sidelink::ledger {
@@ -46,6 +48,9 @@ class LedgerFile {
   int version_;
   RowTable entries_, closed_;
   Statement append_log_, drop_log_;
+  // A query asks several questions about one shard, so the log's batches are read only once for all of them.
+  KeyRange log_read_for_ = shard_range(0);
+  std::map<uint64_t, std::vector<Row>> log_read_;
 };
 
 }  // namespace sidelink::ledger
