@@ -53,6 +53,7 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived,
                    : std::ranges::count(entry.earlier_runs, offer->writer) != 0 &&
                          arrived - entry.first_heard <= kRepeatMax;
   }
+  if (!replayed) context_.counters.add(Counter::kOffersChecked);
   if (replayed || offer->credential.role != wire::Role::kCar ||
       !context_.trust.accepts(offer->credential, context_.wall) || !wire::is_signed(*offer, datagram)) {
     context_.counters.add(Counter::kUnauthentic);

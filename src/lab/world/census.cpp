@@ -22,6 +22,7 @@ Census::Census(const Group& group, const Propagation& propagation)
 
 record::Crowd Census::around(uint32_t car) const {
   record::Crowd crowd;
+  uint32_t own_streams = 0;
   for (uint32_t other = 0; other < slots_.size(); ++other) {
     const Slots& slots = slots_[other];
     const uint64_t bytes = std::accumulate(slots.begin(), slots.end(), uint64_t{0});
@@ -29,6 +30,7 @@ record::Crowd Census::around(uint32_t car) const {
     crowd.streams_on_channel += slots.front() > 0 ? 1 : 0;
     const double distance = propagation_.distance_m(car, other);
     crowd.streams_in_earshot += other != car && distance < kEarshotM ? 1 : 0;
+    own_streams += other == car ? 1 : 0;
     const bool steady = std::ranges::count(slots, 0) == 0;
     if (steady && other == car) crowd.own_bytes = bytes;
     if (!steady || (group_.road_spacing_m > 0 && distance > kRangeM)) continue;
@@ -37,7 +39,7 @@ record::Crowd Census::around(uint32_t car) const {
   }
   const double packets_per_s =
       group_.direct.channel_share / to_seconds(Contention::mean_time(group_.direct, kPacketBytes));
-  crowd.full = crowd.streams_in_earshot * group_.video.fps >= kNarrowestUse * packets_per_s;
+  crowd.full = (crowd.streams_in_earshot + own_streams) * group_.video.fps >= kNarrowestUse * packets_per_s;
   crowd.equal_bytes_per_s =
       static_cast<uint64_t>(packets_per_s * kPacketBytes / (crowd.streams_in_earshot + 1));
   return crowd;

@@ -1,0 +1,282 @@
+// One car's side of a shared channel, among made-up neighbours.
+#include "car/channel/shared_channel.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "car/car.h"
+#include "car/sending/budget.h"
+#include "wire/fleet.h"
+#include "wire/joining.h"
+
+namespace sidelink::car {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kPeriod = 33'333us;
+constexpr double kFullRate = 500'000;
+constexpr StreamId kOwn{63};
+constexpr wire::Need kUsualNeed{0.0325, 0.32, kPeriod};
+
+class Sharing : public testing::Test {
+ protected:
+  Sharing() { channel.set_source(kFullRate, true); }
+
+  // Cars from 1 on, each with the stream of its own number.
+  void hear_offers(uint32_t first, uint32_t count, Standing standing, Duration age = {},
+                   const wire::Need& need = kUsualNeed) {
+    for (uint32_t car = first; car < first + count; ++car)
+      channel.note_offer(CarId{car}, StreamId{car}, {standing, age, need}, now, now);
+  }
+
+  void hear_video(StreamId stream, const wire::TurnMark& mark) {
+    channel.overhear({.kind = wire::Kind::kVideo, .stream = stream, .mark = mark}, now);
+  }
+
+  void send_frame() {
+    std::vector<Bytes> out{wire::begin_direct(wire::Kind::kVideo, kOwn)};
+    ByteWriter packet(out.front());
+    wire::put_packet_header(packet, {.count = 1});
+    packet.put_bytes(Bytes(500));
+    channel.pass(out, 0, now);
+  }
+
+  // Somebody wants the stream throughout, and it is sent whenever it may be.
+  void run(Duration span, const std::function<void()>& neighbours) {
+    for (const Instant until = now + span; now < until; now += kPeriod) {
+      neighbours();
+      channel.note_picture(now, now);
+      channel.note_wanted(now);
+      if (channel.has_place()) send_frame();
+    }
+  }
+
+  // For how long a whole frame that is ready now waits, while `meanwhile` is called every 100 us.
+  Duration wait_of_frame(const std::function<void()>& meanwhile = [] {}) {
+    const Instant ready = now;
+    if (!channel.hold({.capture = now - 4ms, .bytes = Bytes(5000)}, 0, now)) return {};
+    for (; !channel.take_piece(now); now += 100us) meanwhile();
+    return now - ready;
+  }
+
+  double fair_mbps() const { return channel.fair_bytes_per_s(now).value_or(kFullRate) * 8 / 1e6; }
+
+  Instant now{1h};
+  SharedChannel channel{{}, 1};
+};
+
+TEST_F(Sharing, ALoneStreamNeverWaitsAndIsNotNarrowed) {
+  run(1s, [&] { hear_offers(1, 50, Standing::kIdle); });
+  EXPECT_EQ(wait_of_frame(), 0us);
+  EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
+  EXPECT_EQ(channel.frames_per_feedback(now), 1);
+}
+
+TEST_F(Sharing, AFrameWaitsForATurnThatHasBegunAndForOneThatIsForeseen) {
+  run(1s, [&] { hear_offers(1, 1, Standing::kSending); });
+  hear_video(StreamId{1}, {.elapsed = 1ms, .left = 6ms});
+  const Instant heard = now;
+  EXPECT_NEAR(to_ms(wait_of_frame()), 6.6, 0.2);
+  // Its next frame has been ready for 3 ms, though nothing of it has been heard.
+  now = heard + kPeriod + 1400us;
+  EXPECT_NEAR(to_ms(wait_of_frame()), 5.2, 0.2);
+  // It will be ready only after ours.
+  now = heard + 2 * kPeriod - 5ms;
+  EXPECT_EQ(wait_of_frame(), 0us);
+}
+
+TEST_F(Sharing, WithTurnsOffNothingWaitsButSharesStillApply) {
+  SharedChannel scheduled({.turns = false}, 1);
+  scheduled.set_source(kFullRate, true);
+  scheduled.note_wanted(now);
+  for (const uint32_t car : {1, 2, 3})
+    scheduled.note_offer(CarId{car}, StreamId{car}, {Standing::kSending, {}, kUsualNeed}, now, now);
+  scheduled.overhear({.kind = wire::Kind::kVideo, .stream = StreamId{1}, .mark = {.left = 6ms}}, now);
+  EXPECT_FALSE(scheduled.hold({.capture = now, .bytes = Bytes(5000)}, 0, now));
+  EXPECT_EQ(scheduled.next_gap(now), now);
+  EXPECT_LT(scheduled.fair_bytes_per_s(now).value(), 0.6 * kFullRate);
+}
+
+TEST_F(Sharing, SharesAreEvenAndWhatOneStreamCannotUseGoesToTheOthers) {
+  hear_offers(1, 1, Standing::kSending);
+  EXPECT_EQ(fair_mbps(), 4);
+  hear_offers(1, 5, Standing::kSending);
+  const double among_six = fair_mbps();
+  EXPECT_NEAR(among_six, 1.35, 0.1);
+  hear_offers(1, 2, Standing::kSending, {}, {0.0325, 0.05, kPeriod});
+  EXPECT_GT(fair_mbps(), 1.25 * among_six);
+  hear_offers(1, 2, Standing::kSending, {}, {0.25, 0.25, kPeriod});
+  EXPECT_LT(fair_mbps(), 0.5 * among_six);
+}
+
+TEST_F(Sharing, StreamsThatOnlyOurReceiversOrNeighboursHearAreCounted) {
+  run(1s, [&] { hear_offers(1, 1, Standing::kSending); });
+  channel.note_sightings(std::array{wire::Sighting{StreamId{2}, kUsualNeed, 1ms, {.elapsed = 5ms}}}, now);
+  EXPECT_EQ(channel.status(now).streams, 3);
+  const double among_three = fair_mbps();
+  const uint64_t theirs = wire::bit_of(kOwn) | wire::bit_of(StreamId{2}) | wire::bit_of(StreamId{9});
+  channel.note_offer(CarId{1}, StreamId{1}, {Standing::kSending, {}, kUsualNeed, theirs}, now, now);
+  EXPECT_NEAR(fair_mbps() / among_three, 0.73, 0.05);
+}
+
+TEST_F(Sharing, ForgedVideoCountsForNothingWithoutASignedPlace) {
+  run(1s, [&] { hear_offers(1, 30, Standing::kIdle); });
+  for (uint64_t stream = 1; stream < 60; ++stream) hear_video(StreamId{stream}, {.left = 30ms});
+  EXPECT_EQ(channel.status(now).streams, 1);
+  EXPECT_EQ(wait_of_frame(), 0us);
+}
+
+TEST_F(Sharing, ForgedMarksOfARealStreamNeverHoldAFramePastItsTime) {
+  run(1s, [&] { hear_offers(1, 1, Standing::kSending); });
+  SeededEntropy entropy(7);
+  Duration most{};
+  const auto span = [&] { return Duration(entropy.next() % static_cast<uint64_t>(most.count())); };
+  const auto forge = [&] { hear_video(StreamId{1}, {span(), span(), most}); };
+  Duration longest{};
+  for (int frame = 0; frame < 200; ++frame, now += kPeriod) {
+    hear_offers(1, 1, Standing::kSending);
+    most = 1ms * (1 + frame % 38);
+    forge();
+    longest = std::max(longest, wait_of_frame(forge));
+  }
+  EXPECT_GT(longest, 10ms);
+  EXPECT_LT(longest, 38ms) << "4 ms had gone, and 5,000 bytes take 3 ms";
+  EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
+}
+
+TEST_F(Sharing, ForgedVideoDoesNotKeepAStreamCountedOnceItsOffersStop) {
+  hear_offers(1, 1, Standing::kSending);
+  run(25s, [&] { hear_video(StreamId{1}, {}); });
+  EXPECT_EQ(channel.status(now).streams, 1);
+}
+
+TEST_F(Sharing, AStreamWaitsWhileTheChannelIsFullAndBehindThoseThatWaitedLonger) {
+  run(2s, [&] { hear_offers(1, 21, Standing::kSending, 5s); });
+  EXPECT_EQ(channel.trouble(), SenderTrouble::kChannelFull);
+  hear_offers(21, 1, Standing::kIdle);
+  run(250ms, [&] {
+    hear_offers(1, 20, Standing::kSending, 5s);
+    hear_offers(30, 3, Standing::kWaiting, 20s);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  run(300ms, [&] { hear_offers(1, 20, Standing::kSending, 5s); });
+  EXPECT_EQ(channel.standing(), Standing::kSending) << "the others did not take the place";
+}
+
+TEST_F(Sharing, AStreamThatCannotNarrowNeitherWaitsNorYields) {
+  channel.set_source(kFullRate, false);
+  run(40s, [&] {
+    hear_offers(1, 25, Standing::kSending);
+    hear_offers(30, 30, Standing::kWaiting);
+  });
+  EXPECT_EQ(channel.claim(now).standing, Standing::kSending);
+  EXPECT_GE(channel.claim(now).age, 40s);
+  EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
+}
+
+TEST_F(Sharing, TheOldestStreamYieldsAfterItsTenureAndAWarning) {
+  run(1s, [] {});
+  const auto crowd = [&] {
+    hear_offers(1, 20, Standing::kSending);
+    hear_offers(30, 1, Standing::kWaiting);
+  };
+  run(28800ms, crowd);
+  EXPECT_EQ(channel.trouble(), SenderTrouble::kNone);
+  run(400ms, crowd);
+  EXPECT_EQ(channel.trouble(), SenderTrouble::kYielding);
+  run(4700ms, crowd);
+  EXPECT_TRUE(channel.has_place());
+  run(500ms, crowd);
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(Sharing, NoStreamYieldsInPlaceOfAnOlderOneOrOnceNobodyWaits) {
+  run(1s, [] {});
+  run(40s, [&] {
+    hear_offers(1, 19, Standing::kSending);
+    hear_offers(20, 1, Standing::kYielding, 2min);
+    hear_offers(30, 1, Standing::kWaiting);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+  run(1s, [&] {
+    hear_offers(1, 20, Standing::kSending);
+    hear_offers(30, 2, Standing::kWaiting);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kYielding);
+  run(10s, [&] { hear_offers(1, 20, Standing::kSending); });
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, RequestsWaitForAGapAndAStormOfThemIsRationed) {
+  Bytes request = wire::begin_direct(wire::Kind::kFeedback, StreamId{1}, CarId{99});
+  ByteWriter out(request);
+  wire::put_feedback(out, {.requests = {{.frame = 1, .whole = true}}});
+  out.put_bytes(Bytes(wire::kTagBytes));
+  hear_offers(1, 10, Standing::kSending);
+  hear_video(StreamId{2}, {.left = 3ms});
+  std::vector<Bytes> sent(5, request);
+  channel.pass(sent, 0, now);
+  EXPECT_TRUE(sent.empty());
+  EXPECT_GT(channel.next_wakeup(), now + 2ms);
+  channel.pass(sent, 0, now = channel.next_wakeup());
+  EXPECT_EQ(sent.size(), 1);
+  for (const Instant until = now + 1s; now < until; now += 1ms) {
+    sent.push_back(request);
+    channel.pass(sent, sent.size() - 1, now);
+  }
+  EXPECT_LT(sent.size(), 15);
+  EXPECT_GT(channel.status(now).datagrams_dropped, 900);
+}
+
+TEST(Narrowing, WaitsForTheWindowsThatCountedOnMore) {
+  constexpr double kFloor = 125'000;
+  constexpr double kFair = 35'000;
+  Budget budget(0.08, kFloor);
+  Instant now{1h};
+  for (int frame = 0; frame < 600; ++frame, now += kPeriod) budget.on_frame(now, 16'667, now);
+  const int64_t spent = budget.available(now);
+  budget.spend(spent);
+  double streamed = 0;
+  double rate = 0;
+  for (int frame = 0; frame < 330; ++frame, now += kPeriod) {
+    rate = budget.narrow_to(kFair, 500, now).value_or(kFullRate);
+    EXPECT_GE(rate, frame == 0 ? 0.95 * kFloor : kFair);
+    if (frame < 300) streamed += rate * to_seconds(kPeriod);
+    budget.on_frame(now, static_cast<size_t>(rate * to_seconds(kPeriod)), now, true);
+  }
+  EXPECT_LT(static_cast<double>(spent), 0.08 * streamed);
+  EXPECT_EQ(rate, kFair);
+  EXPECT_LT(static_cast<double>(budget.available(now)), 0.08 * kFair * 10);
+}
+
+TEST(Offers, ThatOnlyBringAPositionAreCheckedAtABoundedRateUnlessTheirCarIsWatched) {
+  SeededEntropy entropy(1);
+  const wire::Fleet fleet(entropy);
+  std::vector<wire::Identity> identities;
+  for (uint32_t id = 0; id <= 100; ++id) identities.push_back(fleet.issue(wire::Role::kCar, id, entropy));
+  Instant now{1h};
+  Car car({.identity = identities[0],
+           .city = std::make_shared<const wire::City>(wire::City{.trust = fleet.trust()})},
+          entropy, WallTime{1'800'000'000s}, now);
+  ASSERT_TRUE(car.watch(CarId{1}, now));
+  for (uint32_t round = 1; round <= 16; ++round) {
+    for (uint32_t id = 1; id <= 100; ++id, now += 1250us) {
+      const wire::Offer offer{.stream = StreamId{id},
+                              .number = round,
+                              .full = id == 2 && round == 16,
+                              .pose = Pose{50, round * 1.0}};
+      car.on_direct(wire::sign_offer(offer, identities[id]), now, now);
+    }
+  }
+  EXPECT_LT(car.counters()[Counter::kOffersChecked], 550) << "of 1,600 in 2 s";
+  const std::vector<HeardOffer> heard = car.offers(now);
+  ASSERT_EQ(heard.size(), 100);
+  EXPECT_NEAR(heard[0].pose.value().longitude, 16, 1e-6);
+  EXPECT_TRUE(heard[1].full);
+  for (const HeardOffer& offer : heard) EXPECT_LT(now - offer.pose.value().at, 800ms);
+}
+
+}  // namespace
+}  // namespace sidelink::car

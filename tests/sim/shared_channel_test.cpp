@@ -1,0 +1,63 @@
+// The whole product with several streams on one channel.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "sim/judged_run.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+Scenario channel_of(int streams, int seconds, const std::string& keys = "", const std::string& events = "") {
+  return scenario_from(fmt::format(R"(
+    duration_s = {1}
+    events = [{3}]
+    video = {{adaptive = true, built_in = true}}
+    direct = {{delay_ms = [0.3, 0.9], reorder_share = 0, fade_loss = 0, burst_loss = 0}}
+    [[convoys]]
+    count = {0}
+    channel = {0}
+    start_s = [0, 1]
+    {2})",
+                                   streams, seconds, keys, events));
+}
+
+TEST(SharedChannel, SixStreamsTakeTurnsAndEvenShares) {
+  const check::Judgement judgement = judged_run(channel_of(6, 8));
+  const auto& group = judgement.summary["groups"][0];
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  EXPECT_LT(group["frames"]["missed_share"], 0.04);
+  EXPECT_GT(group["video"]["mbps_mean"], 1.0);
+  EXPECT_GT(group["channel"]["fairness_min"], 0.9);
+  EXPECT_EQ(group["frames"]["shrunk_without_trouble"], 0);
+  EXPECT_GT(judged_run(channel_of(6, 4, "direct.turns = false")).summary["frames"]["missed_share"], 0.1);
+}
+
+TEST(SharedChannel, ThreeStreamsLeaveRoomForBeacons) {
+  const check::Judgement judgement = judged_run(channel_of(3, 6, "beacons = true"));
+  EXPECT_GT(judgement.summary["direct"]["beacon_loss"], 0.01);
+  EXPECT_LT(judgement.summary["direct"]["beacon_loss"], 0.1);
+}
+
+TEST(SharedChannel, RepeatsExactlyWithAnyNumberOfThreads) {
+  const Scenario scenario = channel_of(4, 2, "road_spacing_m = 300");
+  EXPECT_EQ(judged_run(scenario, 1).summary, judged_run(scenario, 2).summary);
+}
+
+TEST(SharedChannel, RecoversFromABlackoutThatHidEveryStreamFromEveryOther) {
+  const check::Judgement judgement =
+      judged_run(channel_of(10, 8, "", R"({at_s = 2, do = "blackout", for_s = 3, site = [0, 1, 2]})"));
+  EXPECT_LT(judgement.charts["missed"][7].get<double>(), 0.05 * judgement.charts["due"][7].get<double>());
+}
+
+TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) {
+  const check::Judgement judgement = judged_run(
+      channel_of(3, 42, "direct.channel_share = 0.08", R"({at_s = 10, do = "kill", site = 0, for_s = 5})"));
+  const auto& channel = judgement.summary["groups"][0]["channel"];
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  EXPECT_NEAR(channel["waiting_share"], 1.0 / 3, 0.03);
+  EXPECT_LT(channel["served_missed_share"], 0.01);
+  EXPECT_GE(channel["yields"], 1);
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
