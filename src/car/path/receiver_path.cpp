@@ -23,6 +23,10 @@ bool ReceiverPath::usable(Instant now) const {
          link_.sessions().find(place(relay_)) != nullptr;
 }
 
+bool ReceiverPath::searching(Instant now) const {
+  return rest_state_ == kWorking && link_.online() && (!usable(now) || now - search_begins() >= trip_wait());
+}
+
 PathStatus ReceiverPath::status(Instant now) const {
   if (rest_state_ != kWorking) return {rest_state_};
   if (!link_.online()) return {kOffline};
@@ -61,6 +65,7 @@ void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now
   if (relay_ != kNoSite && via != relay_)
     context_.counters.add(awaits_answer() ? Counter::kFailovers : Counter::kHandoffs);
   relay_ = named_ = via;
+  if (answer.prepaid || answer.greeted) pays_next_ = !answer.prepaid;
   unanswered_since_ = called_since_ = kNever;
   // An answer that was long in coming proves only that there was a path when its probe left.
   const Instant sent = sent_at_[*answer.echo % sent_at_.size()];
@@ -148,9 +153,10 @@ bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant no
   const uint32_t counter = link_.sessions().probe_counter();
   // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
   // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
-  const bool asks_relay =
-      probe.trying && site == relay_ && credit_.available(now) > context_.for_headers(kCreditKept) / 2;
-  probe.paid = asks_relay || !probe.feedback.empty();
+  const int64_t credit = credit_.available(now);
+  const bool retries = probe.trying && site == relay_ && credit > context_.for_headers(kCreditKept) / 8;
+  const bool asks_relay = retries && credit > context_.for_headers(kCreditKept) / 2;
+  probe.paid = retries || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))
     return false;

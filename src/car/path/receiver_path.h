@@ -31,10 +31,8 @@ class ReceiverPath {
   bool request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now);
 
   PathStatus status(Instant now) const;
-  bool usable(Instant now) const;  // a repair has a fair chance of reaching us
-  bool searching(Instant now) const {
-    return rest_state_ == PathState::kWorking && link_.online() && !usable(now);
-  }
+  bool usable(Instant now) const;     // a repair has a fair chance of reaching us
+  bool searching(Instant now) const;  // and has been for longer than a trip takes
   bool awaits_answer() const { return unanswered_since_ != kNever; }
   SiteId home() const { return link_.home(); }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
@@ -59,6 +57,7 @@ class ReceiverPath {
   SiteId relay_ = kNoSite;                   // where the last answer came from
   SiteId named_ = kNoSite;
   bool told_to_wait_ = false;       // the sender has no relay, or cannot yet pay for its part
+  bool pays_next_ = false;          // the sender has not paid for passing on the next probe
   bool relay_replied_ = false;      // to the last probe there
   Instant named_since_ = kLongAgo;  // the search at the named relay begins anew from here
   Instant called_since_ = kNever;   // the sender has been saying that it misses us there

@@ -106,7 +106,8 @@ std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble,
 
 SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) const {
   const Contact& ours = contact(in_use);
-  if (ours.asked == kNever && !slow(in_use) && in_use != kNoSite && is_best(in_use, now)) return kNoSite;
+  if (ours.asked == kNever && ours.slow_since == kNever && in_use != kNoSite && is_best(in_use, now))
+    return kNoSite;
   for (const SiteId site : candidates(now)) {
     const Contact& rival = contact(site);
     if (site == in_use || rival.asked != kNever || now - (rival.last.sent + rival.last.took) > kRepeatGap ||
@@ -122,7 +123,8 @@ SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) con
       const Instant due = std::max(rival.last.sent, ours.asked) + to_beat;
       if (now >= due) return site;
       verdict_due = std::min(verdict_due, due);
-    } else if (slow(in_use) && ours.last.took > to_beat) {
+    } else if (ours.last.took > std::max<Duration>(to_beat, kFrameDeadline) &&
+               (slow(in_use) || std::chrono::abs(ours.last.sent - rival.last.sent) < kRepeatGap)) {
       return site;
     }
   }

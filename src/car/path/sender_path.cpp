@@ -116,7 +116,7 @@ double SenderPath::upkeep_bytes_per_s() const {
 
 // Receivers are kept out of step, so that the sender soon notices when its relay falls silent.
 Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
-  if (!covers_a_failover(now)) return probe_gap();
+  if (in_debt() || budget_.available(now) < 3 * trip_bytes()) return probe_gap();
   if (peer.missed(now)) return kRepeatGap;
   const Duration spacing = probe_gap() / (std::ssize(peers_) + 1);
   Instant overdue_at = now + probe_gap() + round_trip().trip_max();
@@ -131,13 +131,14 @@ Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
 
 bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, ByteView notice, Instant now) {
   Peer* peer = find(probe.car);
-  if (peer == nullptr) return true;
+  // The direct link can say for nothing that the stream is elsewhere.
+  if (peer == nullptr || (via != named_ && !peer->news.blind && !covers_a_failover(now))) return true;
   const wire::Answer answer{.car = probe.car,
                             .echo = static_cast<uint16_t>(probe.counter),
                             .probe_gap = plan_probe(*peer, now),
                             .elsewhere = via == named_ ? kNoSite : named_,
                             .greeted = probe.trying.has_value(),
-                            .prepaid = prepaid && via == named_,
+                            .prepaid = prepaid && via == named_ && (!probe.trying || covers_a_failover(now)),
                             .notice = notice};
   peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
   if (peer->owed) return false;
@@ -192,6 +193,8 @@ void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
     choice_.shun(relay_, now + kShunTime);
     if (choice_.contact(via).slow_since == kNever) name(via, now);
   } else if (probe.answer_wanted) {
+    // A probe that is late may have been held up by the relay, which only a round trip of our own can show.
+    if (now > peer->overdue_at && seat.invited < peer->overdue_at) check_at_ = std::min(check_at_, now);
     // One that tries again has not had our answer.
     const bool deaf = std::exchange(peer->trying, probe.trying.has_value()) && probe.trying;
     peer->overdue_at = deaf ? std::min(peer->overdue_at, now) : now + kProbeGapMax;
@@ -298,6 +301,8 @@ void SenderPath::tick(Instant now) {
 }
 
 void SenderPath::call_relay(Instant now) {
+  // More calls would be wasted on a relay that has died, so each waits for the reply to the last.
+  if (named_ == relay_ && choice_.contact(relay_).asked != kNever) return;
   bool inviting = false;
   for (Peer& peer : peers_) {
     if (peer.news.offline && !peer.news.blind) continue;

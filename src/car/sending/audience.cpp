@@ -156,6 +156,8 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   });
   // One that lost a race for the last place hears no notice, asks again, and is refused with the reason.
   if (proved == pending_.end() || !has_room_for(car, now)) return nullptr;
+  // A car that has joined again has given up the credit of its earlier join.
+  if (Watcher* earlier = find(car)) earlier->state.leaving = true;
   remove(car, now);
   if (watchers_.size() == kReceiversMax)
     remove(std::ranges::min_element(watchers_, {}, &Watcher::last_heard)->car, now);
@@ -207,7 +209,11 @@ int64_t Audience::seats_taken() const {
 
 int64_t Audience::search_credit_max(int64_t seats) const {
   const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kCreditIncome));
-  return std::min(context_.for_headers(kCreditKept), std::min(income, budget_.lendable() / 2) / seats);
+  // What is not lent must still pay for both legs of one repair, and for a probe or two.
+  const auto repair = static_cast<int64_t>(5 * (wire::kDatagramBytesMax + context_.header_bytes()) / 2);
+  const int64_t lendable =
+      budget_.lendable() - std::max(std::min(repair, budget_.lendable() * 2 / 3), budget_.lendable() / 2);
+  return std::min(context_.for_headers(kCreditKept), std::min(income, lendable) / seats);
 }
 
 // What each receiver should hold for a search. The receivers own a third of what a young stream has earned.

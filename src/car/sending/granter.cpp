@@ -10,8 +10,9 @@ constexpr Duration kFirstPacketSeen = 6ms;
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
 // Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
-// price. After so many frames it gets one even from the reserve for a failover. Only repairs show that a path
-// carries them, and in a thin stream upkeep and that reserve can leave nothing else, for good.
+// price. After so many frames outside bursts it gets one even from the reserve for a failover. Only repairs
+// show that a path carries them, and in a thin stream upkeep and that reserve can leave nothing else, for
+// good.
 constexpr int kFramesRefusedMax = 8;
 constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
 constexpr size_t kCheapPacketsMax = 2;
@@ -141,7 +142,7 @@ void Granter::decide(Instant now) {
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
         Waiting& waiting = waiting_.try_emplace(ask.car, Waiting{now}).first->second;
-        waiting.frames += std::exchange(waiting.last, frame.number) != frame.number ? 1 : 0;
+        if (!ask.in_burst && std::exchange(waiting.last, frame.number) != frame.number) ++waiting.frames;
         ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting.since > kWaitMax;
         ask.starved = ask.guaranteed && waiting.frames > kFramesRefusedMax;
         asks.push_back(&ask);
