@@ -40,4 +40,4 @@ class SharedChannel(FleetTest):
 
         first.stop()
         viewer.await_more("frames_shown_total", 10)
-        until("neither says so any more", lambda: not said(sender, "streaming") and not said(viewer, "watching"))
+        until("neither says so", lambda: not said(sender, "streaming") and not said(viewer, "watching"))
