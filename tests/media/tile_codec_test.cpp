@@ -6,6 +6,7 @@
 #include "media/codec/reference_store.h"
 #include "media/codec/seams.h"
 #include "media/codec/tile_format.h"
+#include "media/codec/vp8_codec.h"
 #include "media/tiled_stream.h"
 
 namespace sidelink::media {
@@ -72,6 +73,23 @@ TEST(TileCodec, EveryFrameThatIsShownHasThePixelsOfALossFreeDecode) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     expect_exact_pixels(seed);
+  }
+}
+
+TEST(TileCodec, ADecoderWithNoHistoryGetsThePixelsThatTheEncoderBuildsOn) {
+  for (const Window tile : {Window{64, 48, 192, 64}, Window{0, 96, 328, 90}}) {
+    Vp8Compressor compressor(size_of(tile));
+    for (int n = 0; n < 12; ++n) {
+      Picture built(kSmall.format.size), decoded(kSmall.format.size);
+      Vp8Decompressor fresh(size_of(tile));
+      ASSERT_TRUE(compressor.predict_from(road_picture(n), tile) &&
+                  fresh.predict_from(road_picture(n), tile));
+      const Vp8Tuning tuning{.quantiser = 5 * n, .speed = 4 + n, .key = n % 5 == 4};
+      ASSERT_TRUE(
+          fresh.decompress(compressor.compress(road_picture(n + 2), tile, tuning).value(), decoded, tile));
+      compressor.reconstruct(built, tile);
+      EXPECT_EQ(pixel_hash(decoded), pixel_hash(built)) << n;
+    }
   }
 }
 
