@@ -18,8 +18,7 @@ half-decoded frame had overwritten, and several headers in a frame of one packet
 
 libvpx lets its caller replace the last frame. So both ends keep whole reference pictures themselves, and a tile is a VP8
 frame that is predicted from the same rectangle of one. A tile can then be any rectangle in any frame, a frame has one
-reference as before, and a frame that is never finished has touched only a draft. The price is two copies of each tile,
-about 7% of the encoder's time. The planner's learning of lags went, because eight frames can be kept and not three.
+reference as before, and a frame that is never finished has touched only a draft. The price is two copies of each tile. The planner's learning of lags went, because eight frames can be kept and not three.
 
 A decoder that has never seen a tile's size needs a key frame to learn it. It makes one itself: zeros are a valid one.
 
@@ -95,7 +94,7 @@ difference from the reference. Fitted to nine clips, it was within a third of ea
 | 122 | 99.97% | 7.3%, 2.2% |
 | 158 | 99.96% | 9.9%, 3.3% |
 
-We took 114, which leaves a margin and keeps about 99% of cars of 20 grey levels. Away from the horizon a frame of the
+We took 114, which leaves a margin and keeps 98% or more of cars of 20 grey levels. Away from the horizon a frame of the
 usual size may go to 177, so that a hard clip keeps its whole view. Looking harder for motion (speed 8) made the day
 clip's window twice as large, so narrow frames do that.
 
@@ -128,4 +127,5 @@ under 0.1 points of missed frames under `sim`, and would withhold darker scenes,
 A player needs one bitstream, and the receiver encodes one. Stitching the tiles is not possible in VP8: prediction and the
 loop filter treat a picture's edge differently from its inside, so the pixels would drift. Encoding took 6 to 9 ms on one
 thread and 3.7 to 5.5 on four, which gives back most of what the tiles gain. We found nothing cheaper. libvpx's threads are
-dropped for a minute when a frame stalls.
+dropped for a minute when a frame stalls. On the overloaded machine that always happened, and a player's picture was then 4 to 5 ms
+older than with 0.2.0, whereas a raw output's was 4 ms younger.
