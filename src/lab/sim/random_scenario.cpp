@@ -100,7 +100,7 @@ class RandomScenario {
   }
 
   void draw_video(VideoSpec& video) {
-    video.bitrate_mbps = pick({4.0, 4.0, 4.0, 4.0, 1.0, 2.0, 2.0, 6.0});
+    video.bitrate_mbps = pick({4.0, 4.0, 4.0, 4.0, 0.25, 0.5, 1.0, 2.0, 2.0, 6.0});
     video.adaptive = chance(0.5);
     video.fps = pick({30.0, 30.0, 30.0, 25.0, 29.97});
     video.encode_ms = pick({4.0, 4.0, 0.0, 8.0});
