@@ -10,6 +10,8 @@
 namespace sidelink::lab::sim {
 namespace {
 
+constexpr double kTenureAndWarningS = 35;
+
 // Draws in sequence: one seed only ever has to give one scenario.
 class RandomScenario {
  public:
@@ -29,6 +31,7 @@ class RandomScenario {
       draw_cellular(group.cellular);
       group.cellular.overhead_bytes = overhead_bytes;
     }
+    draw_channel();
     for (uint32_t stories = pick({0U, 1U, 2U, 3U, 4U, 6U}); stories > 0; --stories) draw_story();
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
@@ -70,6 +73,24 @@ class RandomScenario {
     video.capture_ms = round_ms(dice[1].within({0, 10}));
     video.encode_ms = round_ms(dice[2].within({2, dice[3].chance(0.2) ? 30.0 : 9.0}));
     video.decode_ms = round_ms(dice[4].within({1, 4}));
+  }
+
+  // Several convoys on one channel. A small share fills it with few streams, and a long run has some yield.
+  void draw_channel() {
+    const Dice dice = dice_.of("channel");
+    if (!dice[0].chance(0.15)) return;
+    Group& group = scenario_.groups.front();
+    group.count = group.channel = 2 + static_cast<uint32_t>(dice[1].below(group.chain ? 2 : 6));
+    group.video.adaptive = dice[2].chance(0.85);
+    group.road_spacing_m = dice[3].chance(0.25) ? std::round(dice[4].within({150, 500})) : 0;
+    group.beacons = dice[5].chance(0.3);
+    if (dice[6].chance(0.7)) group.direct.delay_ms = {0.3, 0.9};
+    group.direct.turns = dice[7].chance(0.9);
+    if (!dice[8].chance(0.35)) return;
+    group.direct.channel_share = 0.12;
+    if (!dice[9].chance(0.4)) return;
+    trouble_s_ += kTenureAndWarningS;
+    scenario_.duration_s += kTenureAndWarningS;
   }
 
   void draw_city() {
