@@ -156,13 +156,28 @@ TEST_F(Sharing, AStreamWaitsWhileTheChannelIsFullAndBehindThoseThatWaitedLonger)
   run(2s, [&] { hear_offers(1, 21, Standing::kSending, 5s); });
   EXPECT_EQ(channel.trouble(), SenderTrouble::kChannelFull);
   hear_offers(21, 1, Standing::kIdle);
-  run(250ms, [&] {
+  run(1s, [&] {
     hear_offers(1, 20, Standing::kSending, 5s);
     hear_offers(30, 3, Standing::kWaiting, 20s);
   });
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
   run(300ms, [&] { hear_offers(1, 20, Standing::kSending, 5s); });
   EXPECT_EQ(channel.standing(), Standing::kSending) << "the others did not take the place";
+}
+
+TEST_F(Sharing, APlaceIsFreeAtOnceWhenItsStreamYieldsThoughOthersStillNameThatStream) {
+  const auto others = [&] {
+    const wire::Claim claim{Standing::kSending, 5s, kUsualNeed, wire::bit_of(StreamId{21})};
+    for (uint32_t car = 1; car <= 20; ++car) channel.note_offer(CarId{car}, StreamId{car}, claim, now, now);
+  };
+  run(2s, [&] {
+    others();
+    hear_offers(21, 1, Standing::kYielding, 30s);
+  });
+  ASSERT_EQ(channel.standing(), Standing::kWaiting);
+  channel.note_offer(CarId{21}, StreamId{40}, {Standing::kWaiting, {}, kUsualNeed}, now, now);
+  run(kPeriod, others);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
 TEST_F(Sharing, AStreamThatCannotNarrowNeitherWaitsNorYields) {

@@ -14,6 +14,7 @@ constexpr int kSilences = 10;
 constexpr Duration kSilenceMin = 600ms;
 constexpr Duration kSilenceMax = 3s;
 
+constexpr Duration kNamedFor = 4s;  // in our neighbours' offers, after it has ended
 constexpr Duration kReportedFor = 1s;
 constexpr Duration kWaitsFor = 2s;
 constexpr Duration kRememberedFor = 20s;
@@ -63,8 +64,11 @@ Neighbour& Neighbours::add(StreamId stream, Instant now) {
 
 void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
                             Instant arrived) {
-  // A car has one stream, so it cannot claim several shares.
-  std::erase_if(all_, [&](const Neighbour& each) { return each.car == car && each.stream != stream; });
+  // A car has one stream, so it cannot claim several shares. Its last one is remembered as having ended.
+  const auto replaced = [&](const Neighbour& each) { return each.car == car && each.stream != stream; };
+  std::erase_if(
+      all_, [&](const Neighbour& each) { return replaced(each) && arrived - last_news(each) > kNamedFor; });
+  for (Neighbour& each : all_) each.standing = replaced(each) ? wire::Standing::kIdle : each.standing;
   Neighbour* known = find(stream);
   Neighbour& neighbour = known != nullptr ? *known : add(stream, arrived);
   if (neighbour.car.value_or(car) != car) return;
@@ -147,8 +151,8 @@ int Neighbours::count_beyond(StreamId own, Instant now) const {
   uint64_t known = wire::bit_of(own);
   for (const Neighbour& each : all_) {
     if (each.on_air(now) || each.waits(now)) theirs |= each.neighbours;
-    // One that was near a moment ago has ended, which our neighbours' offers may not say yet.
-    if (each.on_air(now) || (each.car && !each.has_place())) known |= wire::bit_of(each.stream);
+    // One that we heard a moment ago is either counted already, or has ended.
+    if (now - last_news(each) < kNamedFor) known |= wire::bit_of(each.stream);
   }
   return std::popcount(theirs & ~known);
 }

@@ -12,9 +12,10 @@ constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
 constexpr Duration kUnusedMax = 1s;
 constexpr Duration kWarningFlight = 300ms;  // for the warning to reach every viewer
 
-// A free place is left for this long to each stream that has waited longer. That one may not take it, because
-// the channel is full where it stands.
-constexpr Duration kFirstRefusal = 150ms;
+// A free place is left for this long to the streams that have waited longer, and a little longer for each of
+// them. They may not take it, because the channel is full where they stand.
+constexpr Duration kFirstRefusal = 1s;
+constexpr Duration kFirstRefusalEach = 100ms;
 
 // On a channel that is nearly full, streams begin one at a time. Otherwise their first frames would drown
 // each other's offers, and all would find room.
@@ -64,8 +65,8 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   const auto ahead = std::ranges::count_if(
       neighbours_.all(), [&](const Neighbour& each) { return each.waits(now) && each.since < since_; });
-  if (places > 0 && now - room_since_ >= (ahead + 1 - places) * kFirstRefusal)
-    become(Standing::kSending, now);
+  const Duration patience = ahead < places ? 0us : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
+  if (places > 0 && now - room_since_ >= patience) become(Standing::kSending, now);
 }
 
 bool Place::must_make_way(const wire::Need& need, Instant now) const {
