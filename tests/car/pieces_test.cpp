@@ -1,4 +1,5 @@
 // Frames that are sent while they are still being encoded.
+#include "car/sending/packetizer.h"
 #include "car/sending/piece_order.h"
 #include "support/trip_test.h"
 
@@ -86,6 +87,19 @@ TEST_F(Pieces, ACarThatJoinsInTheMiddleOfAFrameMissesNoneAfterIt) {
     EXPECT_EQ(trip->run_counting_missed(300ms, {late}), 0) << to_ms(into);
     EXPECT_EQ(trip->car(late).counters()[car::Counter::kUnauthentic], 0) << to_ms(into);
   }
+}
+
+TEST(Packetizer, AFramesFirstPacketDoesNotLeaveAloneUnlessItIsTheLast) {
+  SeededEntropy entropy(1);
+  car::Packetizer packetizer(entropy);
+  SourceFrame piece{.bytes = Bytes(1900), .more = true};
+  packetizer.begin(piece, {});
+  EXPECT_EQ(packetizer.add(piece).packets.size(), 0);
+  EXPECT_EQ(packetizer.add(piece).packets.size(), 3);
+  EXPECT_EQ(packetizer.add(piece).packets.size(), 1);
+  piece = {.number = 1, .bytes = Bytes(kSmallestFrameBytes)};
+  packetizer.begin(piece, {});
+  EXPECT_EQ(packetizer.add(piece).packets.size(), 1);
 }
 
 TEST(PieceOrder, RefusesTheRestOfAFrameOnceItHasRefusedAPiece) {

@@ -1,6 +1,13 @@
 #include "car/sending/packetizer.h"
 
 namespace sidelink::car {
+namespace {
+
+// The longer a frame is on the air, the likelier it is to meet a fade. Sending its first packet or two and
+// then pausing for the encoder costs more in that way than their head start gains.
+constexpr uint16_t kFirstPacketsMin = 3;
+
+}  // namespace
 
 Packetizer::Packetizer(Entropy& entropy) : entropy_(entropy) {
   entropy_.fill(tag_secret_);
@@ -52,6 +59,7 @@ SealedPackets Packetizer::add(const SourceFrame& piece) {
   append(piece);
   const size_t rounding = piece.more ? 0 : wire::kPayloadBytesMax - 1;
   const auto count = static_cast<uint16_t>((frame_.pieces.size() + rounding) / wire::kPayloadBytesMax);
+  if (piece.more && count < kFirstPacketsMin) return {};
   const wire::FrameLabel& label = frame_.label;
   wire::PacketHeader header{
       label.number, std::exchange(packet_count_, count), count, label.capture, label.reference_distance,

@@ -19,7 +19,8 @@ class Packetizer {
   // Frame numbers must rise: they are the nonces. `receivers` has at most kReceiversMax cars.
   void begin(const SourceFrame& frame, std::span<const CarId> receivers);
 
-  // Takes the frame's next piece, and gives the packets that are now full. The last piece gives all the rest.
+  // Takes the frame's next piece, and gives the packets that are now full, once there are a few. The last
+  // piece gives all the rest.
   SealedPackets add(const SourceFrame& piece);
 
   // Fills in that receiver's keys, and its tags for the frames that were finished just before it came.
