@@ -22,12 +22,17 @@ def street(arguments: argparse.Namespace, video: str) -> Variant:
 
 
 def describe(name: str, summary: Any) -> str:
-    stages = summary["frames"]["stages_ms"]["whole"]
-    return (f"{name}: {100 * pick(summary, 'frames.missed_share'):.2f}% missed, "
-            f"{100 * pick(summary, 'cellular.share'):.2f}% cellular, "
-            f"{pick(summary, 'video.mbps_mean'):.2f} Mbps, "
-            f"harness lag {pick(summary, 'harness_lag_ms_p99'):.2f} ms; a whole frame took "
-            + ", ".join(f"{stage} {ms:.2f}" for stage, ms in stages.items()))
+    frames = summary["frames"]
+    lines = [f"{name}: {100 * frames['missed_share']:.2f}% missed, "
+             f"{100 * frames['ceiling']['direct_only_missed_share']:.2f}% damaged, "
+             f"{100 * pick(summary, 'cellular.share'):.2f}% cellular, "
+             f"harness lag {pick(summary, 'harness_lag_ms_p99'):.2f} ms"]
+    for kind, stages in frames["stages_ms"].items():
+        lines.append(f"  {kind}, in ms: " + ", ".join(f"{stage} {ms:.2f}" for stage, ms in stages.items()))
+    causes = list(frames["causes_outside_bursts"].items())[:6]
+    lines.append("  missed outside bursts: "
+                 + ", ".join(f"{cause} {100 * count / frames['due']:.2f}%" for cause, count in causes))
+    return "\n".join(lines)
 
 
 def main() -> int:
