@@ -39,10 +39,12 @@ void put_claim(ByteWriter& out, const Claim& claim) {
   put_nearest<uint16_t>(out, claim.age, kAgeUnit);
   put_need(out, claim.need);
   out.put(claim.neighbours);
+  put_nearest<uint8_t>(out, claim.latency, kAgoUnit);
 }
 
 Claim get_claim(ByteReader& in) {
-  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>()};
+  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>(),
+                    in.get<uint8_t>() * kAgoUnit};
   if (claim.standing > Standing::kYielding) in.reject();
   return claim;
 }

@@ -36,6 +36,7 @@ struct Claim {
   Duration age{};  // for which it has been waiting, or has had its place; in units of 0.1 s
   Need need;
   uint64_t neighbours = 0;  // the bits of the streams that its car knows to be on the air in its range
+  Duration latency{};  // from socket to socket on an idle channel, in units of 0.05 ms; 0 if not measured
 };
 constexpr uint64_t bit_of(StreamId stream) { return uint64_t{1} << raw(stream) % 64; }
 void put_claim(ByteWriter& out, const Claim& claim);
@@ -52,11 +53,13 @@ void put_turn_mark(ByteWriter& out, const TurnMark& mark);
 TurnMark get_turn_mark(ByteReader& in);
 inline constexpr size_t kTurnMarkBytes = 3;
 
-// Another stream's newest turn, as a receiver overheard it and reports it to a sender that may not hear it.
+// A stream's newest turn, as a receiver heard it. Its sender may not hear that stream, and learns the radios'
+// latency from the sighting of its own.
 struct Sighting {
   StreamId stream{};
   Need need;
-  Duration ago{};  // from the moment that the mark is of until the report was sent, in units of 0.05 ms
+  Duration ago{};  // from when a datagram with that mark arrived, or would have, until the report was sent,
+                   // in units of 0.05 ms
   TurnMark mark;
 };
 inline constexpr size_t kSightingsMax = 6;

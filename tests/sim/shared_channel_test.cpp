@@ -32,6 +32,11 @@ TEST(SharedChannel, SixStreamsTakeTurnsAndEvenShares) {
   EXPECT_GT(judged_run(channel_of(6, 4, "direct.turns = false")).summary["frames"]["missed_share"], 0.1);
 }
 
+TEST(SharedChannel, TurnsHoldOnRadiosWithALongDelay) {
+  const check::Judgement judgement = judged_run(channel_of(8, 8, "direct.delay_ms = [1.5, 3]"));
+  EXPECT_LT(judgement.summary["frames"]["missed_share"], 0.05);
+}
+
 TEST(SharedChannel, ThreeStreamsLeaveRoomForBeacons) {
   const check::Judgement judgement = judged_run(channel_of(3, 6, "beacons = true"));
   EXPECT_GT(judgement.summary["direct"]["beacon_loss"], 0.01);

@@ -19,9 +19,6 @@ constexpr Duration kReportedFor = 1s;
 constexpr Duration kWaitsFor = 2s;
 constexpr Duration kRememberedFor = 20s;
 
-// From a car's socket to its radio, and from another's radio to its socket.
-constexpr Duration kSocketToSocket = 600us;
-
 // A key frame may take this many times its stream's usual turn.
 constexpr double kTurnStretchMax = 3;
 
@@ -87,7 +84,7 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
 bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
   Neighbour* neighbour = find(stream);
   if (neighbour == nullptr || !neighbour->has_place() || neighbour->vouched_at == kLongAgo) return false;
-  Turn turn = turn_of(mark, neighbour->need, arrived - kSocketToSocket);
+  Turn turn = turn_of(mark, neighbour->need, arrived - latency_);
   // Whatever holds a datagram up makes the turn seem to have begun later.
   if (const Turn& known = neighbour->turn;
       std::chrono::abs(turn.ready - known.ready) < neighbour->need.period / 2) {
@@ -111,7 +108,7 @@ void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, boo
   if (known == nullptr && !vouched && std::ranges::count_if(all_, is_live_rumour) >= kRumoursMax) return;
   Neighbour& neighbour = known != nullptr ? *known : add(sighting.stream, sent);
   // A stream's own offer is the best word on it, while that is fresh.
-  const Instant marked = sent - kSocketToSocket - sighting.ago;
+  const Instant marked = sent - 2 * latency_ - sighting.ago;
   if (vouched ? marked - neighbour.offered_at > kReportedFor : neighbour.vouched_at == kLongAgo) {
     neighbour.need = sighting.need;
     neighbour.standing = std::max(neighbour.standing, wire::Standing::kSending);
@@ -123,20 +120,23 @@ void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, boo
   neighbour.vouched_at = std::max(neighbour.vouched_at, marked);
 }
 
-std::vector<wire::Sighting> Neighbours::sightings(StreamId except, Instant now) {
+std::vector<wire::Sighting> Neighbours::sightings(StreamId watched, Instant now) {
   std::vector<wire::Sighting> seen;
-  for (size_t tried = 0; tried < all_.size() && seen.size() < wire::kSightingsMax; ++tried) {
-    const Neighbour& each = all_[next_reported_++ % all_.size()];
-    if (each.stream == except || now - each.offered_at > kRememberedFor || !each.has_place() ||
-        now - each.overheard_at > kReportedFor)
-      continue;
+  const auto report = [&](const Neighbour& each) {
+    if (now - each.offered_at > kRememberedFor || !each.has_place() || now - each.overheard_at > kReportedFor)
+      return;
     const Turn& turn = each.turn;
-    const Instant marked = std::min(turn.start + turn.length, now);
+    const Instant end = turn.start + turn.length;
+    const Instant marked = std::min(end, now - latency_);
     seen.push_back({each.stream,
                     each.need,
-                    now - marked,
-                    {turn.start - turn.ready, marked - turn.start, turn.start + turn.length - marked}});
+                    now - latency_ - marked,
+                    {turn.start - turn.ready, marked - turn.start, end - marked}});
+  };
+  for (size_t tried = 0; tried < all_.size() && seen.size() + 1 < wire::kSightingsMax; ++tried) {
+    if (const Neighbour& each = all_[next_reported_++ % all_.size()]; each.stream != watched) report(each);
   }
+  if (const Neighbour* own = find(watched); own != nullptr && !seen.empty()) report(*own);
   return seen;
 }
 

@@ -53,8 +53,13 @@ class Neighbours {
   // made it.
   void note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched);
 
-  // A few of the streams that this car overhears, other than that one. Each call moves on to the next few.
-  std::vector<wire::Sighting> sightings(StreamId except, Instant now);
+  // The watched stream and a few others, if the car overhears any. Each call moves on to the next few.
+  std::vector<wire::Sighting> sightings(StreamId watched, Instant now);
+
+  // From one car's socket to its radio, and from another's radio to its socket. A turn is heard that much
+  // later.
+  Duration latency() const { return latency_; }
+  void set_latency(Duration latency) { latency_ = latency; }
 
   std::span<const Neighbour> all() const { return all_; }
   size_t count_on_air(Instant now) const;
@@ -68,6 +73,7 @@ class Neighbours {
   Neighbour& add(StreamId stream, Instant now);
 
   std::vector<Neighbour> all_;
+  Duration latency_ = 600us;
   size_t next_reported_ = 0;
 };
 

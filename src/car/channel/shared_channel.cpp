@@ -23,6 +23,10 @@ constexpr Duration kSteadyingLeak = 100us;
 constexpr double kShareUsedMin = 0.75;
 constexpr double kShareMemory = 256;
 
+// Both ways are measured by their quickest datagrams, and the usual one takes a little longer.
+constexpr Duration kLatencyOverLeast = 150us;
+constexpr Duration kLatencyMax = 5ms;
+
 constexpr Duration kFeedbackAirtime = 200us;
 constexpr Duration kOffersHeardFor = 2s;
 
@@ -30,7 +34,11 @@ constexpr Duration kOffersHeardFor = 2s;
 
 void SharedChannel::note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
                                Instant arrived) {
-  if (settings_.shared) neighbours_.note_offer(car, stream, claim, signed_at, arrived);
+  if (!settings_.shared) return;
+  neighbours_.note_offer(car, stream, claim, signed_at, arrived);
+  // Only a sender can measure it, and a fleet's radios are much alike.
+  if (!latency_measured_ && claim.latency > 0us)
+    neighbours_.set_latency((neighbours_.latency() + std::min(claim.latency, kLatencyMax)) / 2);
 }
 
 void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
@@ -54,8 +62,21 @@ void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arriv
 
 void SharedChannel::note_sightings(std::span<const wire::Sighting> sightings, Instant sent) {
   for (const wire::Sighting& sighting : sightings) {
-    if (settings_.shared && sighting.stream != own_.stream()) neighbours_.note_sighting(sighting, sent, true);
+    if (sighting.stream == own_.stream()) {
+      measure_latency(sighting, sent);
+    } else if (settings_.shared) {
+      neighbours_.note_sighting(sighting, sent, true);
+    }
   }
+}
+
+// Our turn's start, as a receiver heard it and reports it back, is late by the way there and the way back.
+void SharedChannel::measure_latency(const wire::Sighting& own, Instant sent) {
+  const Duration round_trip = sent - own.ago - own.mark.elapsed - own_.turn().start;
+  if (round_trip < 0us || round_trip > 2 * kLatencyMax) return;
+  const Duration error = round_trip / 2 + kLatencyOverLeast - neighbours_.latency();
+  neighbours_.set_latency(neighbours_.latency() + std::clamp<Duration>(error, -1ms, 1ms) / 4);
+  latency_measured_ = true;
 }
 
 void SharedChannel::note_picture(Instant capture, Instant now) {
@@ -64,7 +85,8 @@ void SharedChannel::note_picture(Instant capture, Instant now) {
 }
 
 wire::Claim SharedChannel::claim(Instant now) const {
-  return {place_.standing(), now - place_.since(), own_.need(), neighbours_.bits_on_air(now)};
+  return {place_.standing(), now - place_.since(), own_.need(), neighbours_.bits_on_air(now),
+          latency_measured_ ? neighbours_.latency() : 0us};
 }
 
 std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {

@@ -34,8 +34,8 @@ class SharedChannel {
   void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
   void overhear(const wire::DirectDatagram& datagram, Instant arrived);
   void note_sightings(std::span<const wire::Sighting> sightings, Instant sent);
-  std::vector<wire::Sighting> sightings(StreamId except, Instant now) {
-    return neighbours_.sightings(except, now);
+  std::vector<wire::Sighting> sightings(StreamId watched, Instant now) {
+    return neighbours_.sightings(watched, now);
   }
 
   // The car's own stream. `full_bytes_per_s` is 0 if the source does not declare it.
@@ -77,6 +77,7 @@ class SharedChannel {
 
  private:
   void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
+  void measure_latency(const wire::Sighting& own, Instant sent);
   size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
   Instant steadied(Instant ready) const;
   Instant start_for(const SourceFrame& frame, Instant ready, Instant now) const;
@@ -90,6 +91,7 @@ class SharedChannel {
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};
 
+  bool latency_measured_ = false;
   double share_used_ = 1;  // of its fair share, smoothed
 
   bool waited_ = false;     // the newest frame had to

@@ -7,6 +7,7 @@ constexpr Duration kOfferGapQuick = 125ms;
 
 // A signature costs every car in range a check, so the same bytes are repeated while they are true.
 constexpr Duration kOfferGap = 480ms;
+constexpr Duration kLatencyNews = 500us;
 
 }  // namespace
 
@@ -22,8 +23,8 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
 
   const bool full = vacancy != Vacancy::kForAnyone;
   const bool changed =
-      full != offer_.full || claim.neighbours != offer_.claim.neighbours ||
-      context_.own_trouble() != offer_.trouble ||
+      full != offer_.full || std::chrono::abs(claim.latency - offer_.claim.latency) > kLatencyNews ||
+      claim.neighbours != offer_.claim.neighbours || context_.own_trouble() != offer_.trouble ||
       std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose || new_standing ||

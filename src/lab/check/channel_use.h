@@ -19,7 +19,7 @@ class ChannelUse {
   // The count around the car whose slot holds that instant, or else the last; null on a radio of its own.
   const record::Crowd* crowd_at(CarId car, Instant at) const;
 
-  bool was_full(CarId car, Instant at) const;  // then, or a few seconds before
+  bool was_full(CarId car, Instant at) const;  // about then, or a few seconds before
   // The frame captured then was not sent because the channel was full, and the car said so.
   bool waits(CarId car, Instant capture) const;
   bool has_company(CarId car, Instant at) const;

@@ -39,7 +39,8 @@ record::Crowd Census::around(uint32_t car) const {
   }
   const double packets_per_s =
       group_.direct.channel_share / to_seconds(Contention::mean_time(group_.direct, kPacketBytes));
-  crowd.full = (crowd.streams_in_earshot + own_streams) * group_.video.fps >= kNarrowestUse * packets_per_s;
+  crowd.full = crowd.streams_in_earshot + own_streams >=
+               std::max(1.0, std::floor(kNarrowestUse * packets_per_s / group_.video.fps));
   crowd.equal_bytes_per_s =
       static_cast<uint64_t>(packets_per_s * kPacketBytes / (crowd.streams_in_earshot + 1));
   return crowd;
