@@ -69,6 +69,11 @@ the picture but took a quarter of the time, so it was cut in two, and its far en
 sky last would leave much decoding after the last packet. In a model of all 120 orders the best was only 0.06 to 0.26 ms
 quicker than ours, and that was to go outward from the band, up and down in turn.
 
+Real processes still took 2 ms to decode after the last packet, where `sim` charges 0.55. Most often two tiles were left, and in a
+third of frames three or more. Ending the frame with a third, small part of the band gained 0.3 to 0.6 ms in the model, but only for
+frames that lose nothing, and those are never late. So instead two threads decode whatever is left: on the overloaded machine
+2.1 ms in place of 2.6 for three tiles, and 2.7 in place of 3.8 for four.
+
 A seam showed as a faint line across a clear sky. After smoothing, the error's step at a seam is 5.0 grey levels on the hard
 clip, against 3.8 at the next rows of blocks, and was 6.1. We could no longer find one in the pictures.
 

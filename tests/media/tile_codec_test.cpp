@@ -39,7 +39,7 @@ void give_some_pieces(TileDecoder& decoder, const SentFrame& frame, SeededEntrop
 void expect_exact_pixels(uint64_t seed) {
   SeededEntropy entropy(seed);
   TiledStream stream(kSmall, kReceiversMax, seed % 4, -50);
-  std::array<TileDecoder, kReceiversMax> decoders;
+  std::array<TileDecoder, kReceiversMax> decoders{TileDecoder(1), TileDecoder(2), TileDecoder(2)};
   std::array<uint64_t, kReceiversMax> loss_percent{};
   int shown = 0;
   size_t small_bytes = 0;
@@ -173,7 +173,7 @@ TEST(TileCodec, TilesThatOverlapOrLeaveAHoleAreRefused) {
 TEST(TileCodec, DamagedFramesCrashNothingAndAKeyFrameMendsAll) {
   SeededEntropy entropy(1);
   TiledStream stream(kSmall);
-  TileDecoder decoder;
+  TileDecoder decoder(2);
   int refused = 0;
   for (size_t n = 0; n < 60; ++n) {
     const SentFrame frame = stream.encode(road_picture(n));

@@ -64,7 +64,7 @@ class TiledStream {
 
  private:
   std::unique_ptr<TileEncoder> encoder_;
-  TileDecoder decoder_;
+  TileDecoder decoder_{1};
   FrameNumber next_;
   Instant capture_{};
 };

@@ -1,5 +1,5 @@
 // A thread that does one piece of work at a time for another. Starting a thread for each tile would cost a
-// tenth of the encoder's time.
+// tenth of the codec's time.
 #pragma once
 
 #include <condition_variable>

@@ -1,10 +1,15 @@
 #include "media/codec/tile_decoder.h"
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <future>
 
 #include "media/codec/layout.h"
 #include "media/codec/reference_store.h"
 #include "media/codec/seams.h"
+#include "media/codec/settings.h"
+#include "media/codec/side_thread.h"
 #include "media/codec/size_cache.h"
 #include "media/codec/tile_format.h"
 #include "media/codec/vp8_codec.h"
@@ -31,8 +36,10 @@ struct TileDecoder::State {
     }
   };
 
+  int threads = 1;
+  std::optional<SideThread> side_thread;  // started when it is first needed
   ReferenceStore references;
-  SizeCache<Vp8Decompressor> decompressors;
+  std::array<SizeCache<Vp8Decompressor>, 2> decompressors;  // for each thread
   Picture shown;
   FrameNumber number = 0;  // of the frame in the draft
   std::optional<FrameNumber> reference;
@@ -44,37 +51,58 @@ struct TileDecoder::State {
     reference = new_reference;
   }
 
-  Result<> decompress(const TilePiece& piece, const Picture* basis) {
-    Vp8Decompressor& decompressor = decompressors.get(size_of(piece.tile));
+  Result<> decompress(Vp8Decompressor& decompressor, const TilePiece& piece, const Picture* basis,
+                      Picture& draft) {
     if (!key_frame_size(piece.vp8)) {
       if (basis == nullptr) return fail("frame {} has no reference, but a tile of it needs one", number);
       if (Result<> set = decompressor.predict_from(*basis, piece.tile); !set) return set;
     }
-    Picture& draft = references.draft(piece.picture);
     return decompressor.decompress(piece.vp8, draft, piece.tile).map([&] {
-      if (shown.size() != piece.picture) shown = Picture(piece.picture);
       copy_image(image_of(draft, piece.tile), shown, piece.tile);
     });
   }
 
-  Result<> decode(const std::vector<TilePiece>& pieces) {
+  // A repair often frees several tiles at once, just before the deadline. Then two threads take them in turn.
+  Result<> decompress_all(const std::vector<TilePiece>& pieces, const Picture* basis, Picture& draft) {
+    std::atomic<size_t> next = 0;
+    const auto take_tiles = [&](size_t thread) -> Result<> {
+      for (size_t i = next++; i < pieces.size(); i = next++)
+        if (Result<> done =
+                decompress(decompressors[thread].get(size_of(pieces[i].tile)), pieces[i], basis, draft);
+            !done)
+          return done;
+      return {};
+    };
+    if (threads < 2 || pieces.size() < 2) return take_tiles(0);
+    if (!side_thread) side_thread.emplace();
+    const std::shared_future<Result<>> aside = std::async(std::launch::deferred, take_tiles, 1);
+    side_thread->offer([aside] { aside.wait(); });
+    const Result<> here = take_tiles(0);
+    const Result<>& there = aside.get();
+    return here ? there : here;
+  }
+
+  Result<> decode(std::vector<TilePiece> pieces) {
     const PictureSize size = pieces.front().picture;
     const Picture* basis = reference ? references.find(*reference) : nullptr;
     if (reference && (basis == nullptr || basis->size() != size))
       return fail("frame {} needs frame {}, which was not decoded", number, *reference);
-    for (const TilePiece& piece : pieces) {
-      if (std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); })) continue;
-      if (Result<> done = decompress(piece, basis); !done) {
-        decoded.clear();
-        return done;
-      }
-      decoded.push_back({size, piece.tile, {piece.vp8.begin(), piece.vp8.end()}});
+    std::erase_if(pieces, [&](const TilePiece& piece) {
+      return std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); });
+    });
+    if (shown.size() != size) shown = Picture(size);
+    if (Result<> done = decompress_all(pieces, basis, references.draft(size)); !done) {
+      decoded.clear();
+      return done;
     }
+    for (const TilePiece& piece : pieces)
+      decoded.push_back({size, piece.tile, {piece.vp8.begin(), piece.vp8.end()}});
     return {};
   }
 };
 
-TileDecoder::TileDecoder() : state_(std::make_unique<State>()) {}
+TileDecoder::TileDecoder() : TileDecoder(suitable_threads(2)) {}
+TileDecoder::TileDecoder(int threads) : state_(new State{threads}) {}
 TileDecoder::~TileDecoder() = default;
 TileDecoder::TileDecoder(TileDecoder&&) noexcept = default;
 TileDecoder& TileDecoder::operator=(TileDecoder&&) noexcept = default;

@@ -22,7 +22,8 @@ double area_of_piece(ByteView piece);
 
 class TileDecoder {
  public:
-  TileDecoder();
+  TileDecoder();  // with two threads, if there are cores for them
+  explicit TileDecoder(int threads);
   ~TileDecoder();
   TileDecoder(TileDecoder&&) noexcept;
   TileDecoder& operator=(TileDecoder&&) noexcept;
