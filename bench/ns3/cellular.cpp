@@ -30,12 +30,7 @@ Cellular::Cellular(int relays, const std::vector<int>& modems, uint64_t seed)
     : devices_(modems), random_(seed) {
   devices_.push_back(relays);
   for (const int modem : modems) legs_.push_back({modem, {}, {}, Clock::now(), Clock::now()});
-  thread_ = std::jthread([this](const std::stop_token& stop) {
-    const Reader reader(devices_);
-    while (!stop.stop_requested())
-      reader.read(std::chrono::milliseconds(100),
-                  [this](size_t from, IpPacket packet) { carry(from, std::move(packet)); });
-  });
+  reader_.emplace(devices_, [this](size_t from, IpPacket packet) { carry(from, std::move(packet)); });
 }
 
 double Cellular::delay_ms(Leg& leg, Draw& draw, Clock::time_point now) {

@@ -5,6 +5,7 @@
 // both directions take 120 ms, in spikes of 50 to 350 ms. A leg loses one packet in a thousand.
 #pragma once
 
+#include <optional>
 #include <random>
 
 #include "courier.h"
@@ -39,7 +40,7 @@ class Cellular {
   std::map<uint32_t, size_t> leg_of_address_;
   std::mt19937_64 random_;
   Courier courier_;
-  std::jthread thread_;
+  std::optional<Reader> reader_;
 };
 
 }  // namespace air

@@ -2,43 +2,40 @@
 #include "courier.h"
 
 #include <netinet/in.h>
-#include <sys/epoll.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
-#include <system_error>
 
 namespace air {
 namespace {
 
 constexpr ssize_t kUdpPacketMin = 28;
+constexpr int kStopLookMs = 100;
 
 bool is_udp(const uint8_t* header) { return header[header[0] >> 4 == 6 ? 6 : 9] == IPPROTO_UDP; }
 
+void read_until_stopped(const std::stop_token& stop, const std::vector<int>& devices,
+                        const Reader::Take& take) {
+  std::vector<pollfd> polled;
+  polled.reserve(devices.size());
+  for (const int device : devices) polled.push_back({device, POLLIN, 0});
+  std::array<uint8_t, 2048> buffer{};
+  while (!stop.stop_requested()) {
+    poll(polled.data(), polled.size(), kStopLookMs);
+    for (size_t i = 0; i < polled.size(); ++i) {
+      if (polled[i].revents == 0) continue;
+      for (ssize_t size = 0; (size = read(devices[i], buffer.data(), buffer.size())) > 0;)
+        if (size >= kUdpPacketMin && is_udp(buffer.data())) take(i, {buffer.begin(), buffer.begin() + size});
+    }
+  }
+}
+
 }  // namespace
 
-Reader::Reader(std::vector<int> devices) : devices_(std::move(devices)), epoll_(epoll_create1(0)) {
-  for (size_t i = 0; i < devices_.size(); ++i) {
-    epoll_event wanted{EPOLLIN, {.u64 = i}};
-    if (epoll_ctl(epoll_, EPOLL_CTL_ADD, devices_[i], &wanted) != 0)
-      throw std::system_error(errno, std::generic_category(), "a TUN device cannot be read");
-  }
-}
-
-Reader::~Reader() { close(epoll_); }
-
-void Reader::read(std::chrono::milliseconds wait, const std::function<void(size_t, IpPacket)>& take) const {
-  std::array<epoll_event, 64> ready{};
-  std::array<uint8_t, 2048> buffer{};
-  const int count = epoll_wait(epoll_, ready.data(), ready.size(), static_cast<int>(wait.count()));
-  for (int i = 0; i < count; ++i) {
-    const size_t index = ready[i].data.u64;
-    for (ssize_t size = 0; (size = ::read(devices_[index], buffer.data(), buffer.size())) > 0;)
-      if (size >= kUdpPacketMin && is_udp(buffer.data()))
-        take(index, {buffer.begin(), buffer.begin() + size});
-  }
-}
+Reader::Reader(const std::vector<int>& devices, Take take)
+    : thread_(read_until_stopped, devices, std::move(take)) {}
 
 Courier::Courier() : thread_([this](const std::stop_token& stop) { run(stop); }) {}
 

@@ -21,20 +21,15 @@ inline Clock::time_point after(Clock::time_point time, double ms) {
   return time + std::chrono::round<Clock::duration>(Milliseconds(ms));
 }
 
-// The devices must not block.
+// Hands over each UDP packet as it comes, with its device's index, on a thread of its own. The devices must
+// not block.
 class Reader {
  public:
-  explicit Reader(std::vector<int> devices);
-  ~Reader();
-  Reader(const Reader&) = delete;
-  Reader& operator=(const Reader&) = delete;
-
-  // Waits for that long at most, and then hands over every UDP packet that there is, with its device's index.
-  void read(std::chrono::milliseconds wait, const std::function<void(size_t, IpPacket)>& take) const;
+  using Take = std::function<void(size_t, IpPacket)>;
+  Reader(const std::vector<int>& devices, Take take);
 
  private:
-  std::vector<int> devices_;
-  int epoll_;
+  std::jthread thread_;
 };
 
 // A write runs the kernel's whole receive path, so it has a thread of its own.

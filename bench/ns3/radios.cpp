@@ -23,8 +23,9 @@ using ns3::DoubleValue;
 using ns3::Ptr;
 
 constexpr uint16_t kIpv6 = 0x86dd;
+constexpr int kLlcBytes = 8;
 constexpr uint8_t kBestEffortSlots = 6;
-constexpr double kLateMsMax = 3;
+constexpr double kLateMsMax = 50;
 constexpr double kDriverMsMin = 0.1;
 constexpr double kDriverMsMax = 0.3;
 
@@ -90,7 +91,12 @@ Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places
       random_(seed),
       sending_until_ms_(devices.size()),
       hearing_until_ms_(devices.size()),
-      carried_(devices.size(), std::vector<uint64_t>(devices.size())) {
+      carried_(devices.size(), std::vector<uint64_t>(devices.size())),
+      reader_(devices, [this](size_t car, IpPacket bytes) {
+        const std::scoped_lock lock(mutex_);
+        sent_.push_back({car, Clock::now(), std::move(bytes)});
+      }) {
+  ns3::Simulator::SetScheduler(ns3::ObjectFactory("ns3::PriorityQueueScheduler"));
   ns3::RngSeedManager::SetRun(seed);
   ns3::NodeContainer cars;
   for (const Place& place : places) {
@@ -106,45 +112,52 @@ Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places
     car_of_address_[radio->GetAddress()] = car;
     // One queue with best effort's wait behaves as four of which three are idle, and is quicker to simulate.
     radio->GetMac()->GetTxop()->SetAifsn(kBestEffortSlots);
-    radio->SetReceiveCallback(ns3::MakeCallback(&Radios::hear, this));
+    // A MAC only passes a broadcast on, so frames are taken from below it, which saves the simulator's time.
+    radio->GetPhy()->SetReceiveOkCallback(ns3::RxOkCallback(
+        [this, car](const Ptr<const ns3::WifiPsdu>& frame, const auto&...) { hear(car, *frame); }));
     radio->GetPhy()->TraceConnectWithoutContext(
         "PhyRxDrop", ns3::MakeBoundCallback(finish_abandoned_reception, ns3::PeekPointer(radio->GetPhy())));
   }
   zero_ = Clock::now();
 }
 
-// The simulated time at which a packet that enters a driver now comes out of it.
-double Radios::through_driver(double& busy_until_ms) {
+// The simulated time at which a packet comes out of a driver.
+double Radios::through_driver(double enters_ms, double& busy_until_ms) {
   const double takes = std::uniform_real_distribution(kDriverMsMin, kDriverMsMax)(random_);
-  return busy_until_ms = std::max(busy_until_ms + 1e-3, simulated_ms() + takes);
+  return busy_until_ms = std::max(busy_until_ms + 1e-3, enters_ms + takes);
 }
 
 Milliseconds Radios::keep_pace() {
   const Clock::time_point due = after(zero_, simulated_ms());
   std::this_thread::sleep_until(due);
   const Milliseconds late = Clock::now() - due;
-  // While it catches up the channel is faster than a real one, so a long delay is written off instead.
+  // A simulator that cannot keep up at all would otherwise hold every packet for longer and longer.
   if (late.count() > kLateMsMax) zero_ = after(zero_, late.count() - kLateMsMax);
-  reader_.read({}, [this](size_t car, const IpPacket& bytes) {
+  std::unique_lock lock(mutex_);
+  const std::vector<Sent> sent = std::exchange(sent_, {});
+  lock.unlock();
+  // Each packet goes on the air at the time when it was really sent, so lateness delays what cars hear, but
+  // does not make their packets collide.
+  for (const auto& [car, at, bytes] : sent) {
     ++carried_[car][car];
     const Ptr<ns3::NetDevice> radio = radios_.Get(car);
     const auto packet = ns3::Create<ns3::Packet>(bytes.data(), bytes.size());
-    const double wait_ms = through_driver(sending_until_ms_[car]) - simulated_ms();
+    const double on_air_ms = through_driver(Milliseconds(at - zero_).count(), sending_until_ms_[car]);
     ns3::Simulator::ScheduleWithContext(
-        radio->GetNode()->GetId(), ns3::Seconds(wait_ms / 1000),
+        radio->GetNode()->GetId(), ns3::Seconds(std::max(0.0, on_air_ms - simulated_ms()) / 1000),
         [radio, packet] { radio->Send(packet, radio->GetBroadcast(), kIpv6); });
-  });
+  }
   return late;
 }
 
-bool Radios::hear(Ptr<ns3::NetDevice> radio, Ptr<const ns3::Packet> packet, uint16_t,
-                  const ns3::Address& from) {
-  const size_t car = car_of_address_.at(radio->GetAddress());
-  ++carried_[car_of_address_.at(from)][car];
-  IpPacket bytes(packet->GetSize());
-  packet->CopyData(bytes.data(), bytes.size());
-  courier_.deliver(devices_[car], std::move(bytes), after(zero_, through_driver(hearing_until_ms_[car])));
-  return true;
+void Radios::hear(size_t car, const ns3::WifiPsdu& frame) {
+  ++carried_[car_of_address_.at(frame.GetAddr2())][car];
+  const Ptr<const ns3::Packet> payload = frame.GetPayload(0);
+  IpPacket bytes(payload->GetSize());
+  payload->CopyData(bytes.data(), bytes.size());
+  bytes.erase(bytes.begin(), bytes.begin() + kLlcBytes);
+  courier_.deliver(devices_[car], std::move(bytes),
+                   after(zero_, through_driver(simulated_ms(), hearing_until_ms_[car])));
 }
 
 }  // namespace air

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <ns3/net-device-container.h>
+#include <ns3/wifi-psdu.h>
 
 #include <random>
 
@@ -33,12 +34,16 @@ class Radios {
   const std::vector<std::vector<uint64_t>>& carried() const { return carried_; }
 
  private:
-  bool hear(ns3::Ptr<ns3::NetDevice> radio, ns3::Ptr<const ns3::Packet> packet, uint16_t protocol,
-            const ns3::Address& from);
-  double through_driver(double& busy_until_ms);
+  struct Sent {
+    size_t car = 0;
+    Clock::time_point at;
+    IpPacket bytes;
+  };
+
+  void hear(size_t car, const ns3::WifiPsdu& frame);
+  double through_driver(double enters_ms, double& busy_until_ms);
 
   std::vector<int> devices_;
-  Reader reader_{devices_};
   std::mt19937_64 random_;
   ns3::NetDeviceContainer radios_;
   std::map<ns3::Address, size_t> car_of_address_;
@@ -46,7 +51,10 @@ class Radios {
   std::vector<double> hearing_until_ms_;
   std::vector<std::vector<uint64_t>> carried_;
   Clock::time_point zero_;
+  std::mutex mutex_;
+  std::vector<Sent> sent_;  // under that lock
   Courier courier_;
+  Reader reader_;
 };
 
 }  // namespace air

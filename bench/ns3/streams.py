@@ -148,7 +148,7 @@ def measure(convoys: list[Convoy], air: Bridge, seconds: float) -> float:
     print(f"  ns-3 ran late by {air_after['late_ms_p99']:.2f} ms at the 99th percentile,"
           f" and {air_after['late_ms_max']:.1f} ms at most", flush=True)
     if air_after["late_ms_p99"] > 1:
-        print("  That is over 1 ms, so the radios were slower to react than they should be.")
+        print("  That is over 1 ms, so cars heard packets later than they should have.")
     return mean(missed)
 
 
