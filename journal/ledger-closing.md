@@ -27,6 +27,8 @@ unsure until someone runs the command again. Letting any query finish the close 
 
 ## What a late report needs
 
+[Tallies](ledger-tallies.md) have since replaced this rule, which lost acknowledged bytes.
+
 A late report can be judged only against its own writer's closed total and both ends' sums, which is every entry. The first plan kept them all for ever, packed. We reckoned 12 to 18 bytes a leg:
 16 to 24 GB with two-hour streams, and ten times that with ten-minute ones. It would have met the target only on the kindest workload.
 

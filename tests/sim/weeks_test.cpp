@@ -30,14 +30,22 @@ INSTANTIATE_TEST_SUITE_P(, Weeks,
                              // A relay is back after a month, with counts that only it holds.
                              R"({at_s = 1, do = "cut", site = [0], from = "relays", for_s = 4},
            {at_s = 5, do = "kill", site = [0], for_s = 6})",
-                             // A car that had no date is rolled back after it has reported.
-                             R"({at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
-           {at_s = 0, do = "clock_step", convoy = 0, car = 1, ms = -2.592e8},
-           {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 6100})",
-                             // Both cars go back to a day that is rolled up.
+                                                  // Both cars go back to a day that is rolled up.
                              R"({at_s = 8, do = "clock_step", convoy = 0, car = 0, ms = -2.592e9},
            {at_s = 8, do = "clock_step", convoy = 0, car = 1, ms = -2.592e9},
            {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 0.1})"));
+
+TEST(ACarThatHadNoDate, IsNotBilledTwiceIfItIsRolledBackAfterItHasReported) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 14
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+              {at_s = 0, do = "clock_step", convoy = 0, car = 1, ms = -2.592e8},
+              {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 6100}])"));
+  EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+  EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0);
+}
 
 TEST(ARelayThatStaysDown, IsWaitedForBecauseOnlyItsDiskHasTheLostDownlinks) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
