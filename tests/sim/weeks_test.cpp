@@ -30,7 +30,7 @@ INSTANTIATE_TEST_SUITE_P(, Weeks,
                              // A relay is back after a month, with counts that only it holds.
                              R"({at_s = 1, do = "cut", site = [0], from = "relays", for_s = 4},
            {at_s = 5, do = "kill", site = [0], for_s = 6})",
-                                                  // Both cars go back to a day that is rolled up.
+                             // Both cars go back to a day that is rolled up.
                              R"({at_s = 8, do = "clock_step", convoy = 0, car = 0, ms = -2.592e9},
            {at_s = 8, do = "clock_step", convoy = 0, car = 1, ms = -2.592e9},
            {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 0.1})"));

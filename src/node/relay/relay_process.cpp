@@ -10,8 +10,8 @@ namespace {
 // current.
 constexpr Duration kBacklogAge = 20ms;
 constexpr int kBatchesMax = 256;
-constexpr Duration kWallEvery = 1s;
 constexpr Duration kHandOverPoll = 10ms;
+constexpr Duration kSleepMax = 1s;  // so that the core keeps up with the wall clock
 
 }  // namespace
 
@@ -50,16 +50,13 @@ void RelayProcess::hand_over(std::function<void(bool)> done) {
 
 Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
+  core_->relay().set_wall_time(clock_.wall());
   const bool drained = take_in();
-  if (now_ >= wall_next_) {
-    core_->relay().set_wall_time(clock_.wall());
-    wall_next_ = now_ + kWallEvery;
-  }
   core_->tick_relay(now_);
   transmit();
   core_->tick_ledger(now_);
   transmit();
-  const Instant next = std::min({core_->next_wakeup(), wall_next_, follow_hand_over()});
+  const Instant next = std::min({core_->next_wakeup(), now_ + kSleepMax, follow_hand_over()});
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 

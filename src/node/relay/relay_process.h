@@ -57,7 +57,6 @@ class RelayProcess {
   SystemEntropy entropy_;
   std::unique_ptr<ledger::RelayWithLedger> core_;
   Instant now_;
-  Instant wall_next_ = kLongAgo;
   Pacer pacer_;
   Instant began_ = kNever;  // the first cycle since the port was last empty, on the system clock
   size_t reads_ = 0;        // datagrams, since then
