@@ -61,6 +61,7 @@ void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment)
 
 void Forwarder::hold(Session& seat, const wire::Probe& probe, Instant arrived) const {
   seat.held = probe;
+  seat.held_until = kLongAgo;
   seat.echo = static_cast<uint16_t>(probe.counter);
   seat.echo_arrived = arrived;
   if (probe.trying) seat.revocation_version = probe.trying->revocation_version;
@@ -71,10 +72,14 @@ void Forwarder::note_prepaid(Session& seat, Moment moment) {
   pass_on_held(seat, moment);
 }
 
+// A probe is kept until it is answered, so that one that is lost on its way down can be paid for again.
 void Forwarder::pass_on_held(Session& seat, Moment moment) {
-  if (!seat.held || moment.now > seat.paid_until || moment.now - seat.echo_arrived > kProbeLife) return;
+  if (!seat.held || moment.now < seat.held_until || moment.now > seat.paid_until ||
+      moment.now - seat.echo_arrived > kProbeLife)
+    return;
   seat.paid_until = kLongAgo;
-  pass_on(seat, *std::exchange(seat.held, std::nullopt), moment);
+  seat.held_until = moment.now + 3 * kCrossingMax;
+  pass_on(seat, *seat.held, moment);
 }
 
 void Forwarder::pass_on(const Session& seat, const wire::Probe& probe, Moment moment) {

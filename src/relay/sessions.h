@@ -52,7 +52,8 @@ struct Session {
   uint32_t counter_min = 0;       // older probes are replays
   Instant paid_until = kLongAgo;  // the sender has paid for passing on one probe before then
   Instant answered_at = kLongAgo;
-  std::optional<wire::Probe> held;  // the newest probe, while it waits for that
+  std::optional<wire::Probe> held;  // the newest probe, until it is answered
+  Instant held_until = kLongAgo;    // it has been passed on, and is not again before then
 
   bool proved = false;
   WriterId writer{};

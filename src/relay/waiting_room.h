@@ -34,7 +34,7 @@ class WaitingRoom {
   std::vector<Try> take(StreamId stream, CarId car, Instant now);  // the newest first
 
  private:
-  using Shelf = std::array<Try, 4>;
+  using Shelf = std::array<Try, 8>;
 
   Shelf& shelf_for(StreamId stream, CarId car);
 

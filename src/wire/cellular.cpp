@@ -93,7 +93,7 @@ Probe get_probe(ByteReader& in, const CellularDatagram& datagram) {
               .counter = up ? datagram.counter : get_small_varint(in)};
   bool is_try = false;
   bool has_feedback = false;
-  get_flags(in, probe.answer_wanted, is_try, has_feedback, probe.paid);
+  get_flags(in, probe.answer_wanted, is_try, has_feedback, probe.paid, probe.credit_wanted);
   if (is_try) probe.trying = {get_small_varint(in), in.get<SiteId>(), up ? get_small_varint(in) : 0};
   if (has_feedback) probe.feedback = get_sealed(in);
   return probe;
@@ -104,7 +104,8 @@ void put_probe(ByteWriter& out, const Probe& probe, bool up) {
     out.put(probe.car);
     out.put_varint(probe.counter);
   }
-  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty(), probe.paid);
+  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty(), probe.paid,
+            probe.credit_wanted);
   if (probe.trying) {
     out.put_varint(probe.trying->spent);
     out.put(probe.trying->home);

@@ -76,7 +76,8 @@ struct Probe {
   // Going up, these two are in the header.
   CarId car{};
   uint32_t counter = 0;
-  bool paid = false;  // the receiver has paid for its way down too, as it must for one with feedback
+  bool paid = false;           // the receiver has paid for its way down too, as it must for one with feedback
+  bool credit_wanted = false;  // it has only a few tries left
 };
 
 // A sender's message to one receiver. Without `echo` it answers no probe, and calls for one.

@@ -184,7 +184,7 @@ TEST_F(Failover, TheStateSaysWhatIsWrongAndNamesNoRelayThatIsGone) {
   car::Car& car = trip->car(kNear);
   EXPECT_EQ(car.path_state(), kWorking);
   trip->car(kSender).set_modem_up(false, trip->now());
-  trip->run(1s);
+  trip->run(1200ms);  // a probe's gap, and the wait for its answer
   EXPECT_EQ(trip->car(kSender).path_state(), kOffline);
   EXPECT_EQ(car.path_state(), kWaiting);
   trip->car(kSender).set_modem_up(true, trip->now());

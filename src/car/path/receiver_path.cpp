@@ -8,7 +8,7 @@ void ReceiverPath::begin(bool sender_repairs, Instant now) {
   if (!context_.policy().repair) return;
   rest_state_ = sender_repairs ? kWorking : kOff;
   if (!sender_repairs) return;
-  link_.enter(stream_);
+  link_.enter(stream_, now);
   address_changes_ = link_.address_changes();
   unanswered_since_ = now - trip_wait();
   last_notice_ = wakeup_ = now;
@@ -30,7 +30,7 @@ bool ReceiverPath::searching(Instant now) const {
 PathStatus ReceiverPath::status(Instant now) const {
   if (rest_state_ != kWorking) return {rest_state_};
   if (!link_.online()) return {kOffline};
-  if (!usable(now)) return {relay_replied_ ? kWaiting : kSearching};
+  if (!usable(now)) return {now < relay_silent_from_ ? kWaiting : kSearching};
   if (round_trip().too_slow()) return {kSlow, relay_};
   return {now - unanswered_since_ < trip_wait() ? kWorking : kChecking, relay_};
 }
@@ -42,7 +42,7 @@ void ReceiverPath::follow(SiteId site, Instant now) {
 }
 
 void ReceiverPath::note_reply(Instant now) {
-  relay_replied_ = true;
+  relay_silent_from_ = kNever;
   wakeup_ = now;
 }
 
@@ -66,7 +66,7 @@ void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now
     context_.counters.add(awaits_answer() ? Counter::kFailovers : Counter::kHandoffs);
   relay_ = named_ = via;
   if (answer.prepaid || answer.greeted) pays_next_ = !answer.prepaid;
-  unanswered_since_ = called_since_ = kNever;
+  unanswered_since_ = called_since_ = relay_silent_from_ = kNever;
   // An answer that was long in coming proves only that there was a path when its probe left.
   const Instant sent = sent_at_[*answer.echo % sent_at_.size()];
   probe_at_ = std::min(now + answer.probe_gap, sent + kProbeGapMax + kAnswerWait);
@@ -80,8 +80,9 @@ Instant ReceiverPath::tried(SiteId site) const {
 
 // A receiver that has just lost the direct link does not wait out a long gap, since it must now search alone.
 Instant ReceiverPath::probe_due() const {
-  return last_notice_ > tried(relay_) && !awaits_answer() ? std::min(probe_at_, last_notice_ + kProbeGap)
-                                                          : probe_at_;
+  const Instant last = tried(relay_);
+  if (awaits_answer() || last_notice_ + kProbeGap < last) return probe_at_;
+  return std::min(probe_at_, std::max(last, last_notice_) + kProbeGap);
 }
 
 Instant ReceiverPath::search_begins() const {
@@ -118,17 +119,24 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 }
 
 // A receiver that hears its sender leaves the search to it, unless it cannot get through to the named relay.
-Instant ReceiverPath::due(SiteId site) const {
+Instant ReceiverPath::due(SiteId site, Instant now) const {
+  const Instant last = tried(site);
   const Instant alone_from = std::min(last_notice_ + kMoveWait, called_since_ + kProbeGap);
-  if (site != named_)
-    return std::max({repeat_at(tried(site), search_begins(), kProbeGap), alone_from, try_at_});
+  if (site != named_) return std::max({repeat_at(last, search_begins(), kProbeGap), alone_from, try_at_});
+  if (last < named_since_) return named_since_;
   const Instant since = std::max(search_begins(), named_since_);
-  if (told_to_wait_ && tried(site) >= named_since_ && alone_from > since) return tried(site) + kProbeGap;
+  const bool called = called_since_ != kNever && last_notice_ > last;
+  if (called) return std::min(repeat_at(last, since), last + kMoveWait);
+  // A sender that is heard will call when a try can help. Until then, only spare credit goes on one.
+  if (now < alone_from && (told_to_wait_ || !has_spare_credit(now)))
+    return std::min(last + kProbeGap, alone_from);
+  if (now < alone_from) return std::max(repeat_at(last, since), quiet_until_);
   // A relay that has just ignored a probe is the least likely to answer, so it takes the last turn.
-  if (tried(site) < since)
-    return since > named_since_ && alone_from < since ? std::max(since, try_at_) + 1us : since;
-  if (called_since_ != kNever) return std::min(repeat_at(tried(site), since), tried(site) + kMoveWait);
-  return std::max(repeat_at(tried(site), since, alone_from < since ? kProbeGap : kRepeatGap), quiet_until_);
+  return std::max({repeat_at(last, since, kProbeGap), alone_from, try_at_}) + 1us;
+}
+
+bool ReceiverPath::has_spare_credit(Instant now) const {
+  return credit_.available(now) > context_.for_headers(kCreditKept) / 2;
 }
 
 // Gives when it is next due.
@@ -138,30 +146,29 @@ Instant ReceiverPath::search(Instant now) {
   if (link_.sessions().trusts(named_)) sites.insert(sites.begin(), named_);
   if (sites.empty()) return now + kProbeGap;
   const auto first_due = [&] {
-    return *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
+    return *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each, now); });
   };
   const SiteId site = first_due();
-  if (now < due(site)) return due(site);
+  if (now < due(site, now)) return due(site, now);
   const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
                                 link_.home(), context_.trust.revocation_version()};
   if (!post(site, {.answer_wanted = true, .trying = trying}, 0, now)) return now + kTryGap / 2;
   try_at_ = now + kTryGap;
-  return due(first_due());
+  return due(first_due(), now);
 }
 
 bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant now) {
   const uint32_t counter = link_.sessions().probe_counter();
   // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
   // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
-  const int64_t credit = credit_.available(now);
-  const bool retries = probe.trying && site == relay_ && credit > context_.for_headers(kCreditKept) / 8;
-  const bool asks_relay = retries && credit > context_.for_headers(kCreditKept) / 2;
-  probe.paid = retries || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
+  const bool asks_relay = probe.trying && site == relay_ && has_spare_credit(now);
+  probe.credit_wanted = !probe.trying && credit_.available(now) < context_.for_headers(kCreditKept) / 6;
+  probe.paid = asks_relay || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))
     return false;
   if (!probe.answer_wanted) return true;
-  if (site == relay_) relay_replied_ = false;
+  if (site == relay_ && probe.trying) relay_silent_from_ = std::min(relay_silent_from_, now + trip_wait());
   tried_[site] = sent_at_[counter % sent_at_.size()] = now;
   if (site == relay_) unanswered_since_ = std::min(unanswered_since_, now);
   return true;

@@ -45,7 +45,8 @@ class ReceiverPath {
   void follow(SiteId site, Instant now);
   Instant search(Instant now);
   Instant tried(SiteId site) const;
-  Instant due(SiteId site) const;
+  Instant due(SiteId site, Instant now) const;
+  bool has_spare_credit(Instant now) const;
   bool post(SiteId site, wire::Probe probe, int64_t kept, Instant now);
 
   Context& context_;
@@ -56,11 +57,11 @@ class ReceiverPath {
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end()
   SiteId relay_ = kNoSite;                   // where the last answer came from
   SiteId named_ = kNoSite;
-  bool told_to_wait_ = false;       // the sender has no relay, or cannot yet pay for its part
-  bool pays_next_ = false;          // the sender has not paid for passing on the next probe
-  bool relay_replied_ = false;      // to the last probe there
-  Instant named_since_ = kLongAgo;  // the search at the named relay begins anew from here
-  Instant called_since_ = kNever;   // the sender has been saying that it misses us there
+  bool told_to_wait_ = false;             // the sender has no relay, or cannot yet pay for its part
+  bool pays_next_ = false;                // the sender has not paid for passing on the next probe
+  Instant relay_silent_from_ = kLongAgo;  // until then, its own replies show that the relay in use is there
+  Instant named_since_ = kLongAgo;        // the search at the named relay begins anew from here
+  Instant called_since_ = kNever;         // the sender has been saying that it misses us there
   Instant quiet_until_ = kLongAgo;
   Instant last_notice_ = kLongAgo;
   Instant unanswered_since_ = kNever;

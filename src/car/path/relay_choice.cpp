@@ -104,7 +104,7 @@ std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble,
   return first;
 }
 
-SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) const {
+SiteId RelayChoice::winner(SiteId in_use, bool seated, Instant now, Instant& verdict_due) const {
   const Contact& ours = contact(in_use);
   if (ours.asked == kNever && ours.slow_since == kNever && in_use != kNoSite && is_best(in_use, now))
     return kNoSite;
@@ -119,12 +119,11 @@ SiteId RelayChoice::winner(SiteId in_use, Instant now, Instant& verdict_due) con
                        (must_leave(in_use, now) && rival.last.took < ours.last.took + kClearlySooner);
     if (quick && prefers(site, in_use, now)) return site;
     // Only round trips that began together can be compared.
-    if (ours.asked <= rival.last.sent + kTryGap) {
-      const Instant due = std::max(rival.last.sent, ours.asked) + to_beat;
+    if (ours.asked <= rival.last.sent) {
+      const Instant due = rival.last.sent + to_beat;
       if (now >= due) return site;
       verdict_due = std::min(verdict_due, due);
-    } else if (ours.last.took > std::max<Duration>(to_beat, kFrameDeadline) &&
-               (slow(in_use) || std::chrono::abs(ours.last.sent - rival.last.sent) < kRepeatGap)) {
+    } else if (ours.last.took > std::max<Duration>(to_beat, kFrameDeadline) && (slow(in_use) || !seated)) {
       return site;
     }
   }

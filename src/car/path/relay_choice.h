@@ -56,8 +56,8 @@ class RelayChoice {
   std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, Instant now) const;
 
   // The relay to change to, of those that have just answered, or kNoSite. It must be asked again by
-  // `verdict_due`, which it lowers.
-  SiteId winner(SiteId in_use, Instant now, Instant& verdict_due) const;
+  // `verdict_due`, which it lowers. Until receivers are `seated`, a change costs little and needs less proof.
+  SiteId winner(SiteId in_use, bool seated, Instant now, Instant& verdict_due) const;
 
  private:
   int rank(SiteId site) const;

@@ -6,6 +6,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kReportGap = 9 * kProbeGap / 8;  // so a receiver's rides on every second probe
+constexpr Duration kReceiptGapMax = 3 * kProbeGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;
 constexpr Duration kLastReportGap = 600ms;
@@ -42,13 +43,17 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
   // An acknowledgement rides on a later downlink of the same session, which a car that keeps moving on may
   // never stay for. Such a car pays for one of its own.
-  const bool outrunning = reports_unanswered_ > 1 && session != nullptr && session->name != reported_in_;
+  const bool outrunning =
+      session != nullptr && session->name != saved_in_ && now - saved_at_ > kReceiptGapMax;
   const bool is_try = message.probe && message.probe->trying;
-  const bool reports = session != nullptr && !is_try && (outrunning || now - reported_at_ >= kReportGap);
+  const bool reports =
+      session != nullptr && !is_try && now - reported_at_ >= (outrunning ? kRepeatGap : kReportGap);
   message.heartbeat.receipt_wanted = outrunning;
   // A long report must not take what a search for a relay needs.
   const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
-  if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
+  const Route reporting{route.place, route.allowance,
+                        std::max(route.kept, context_.for_headers(kCreditKept) / 8)};
+  if (reports && send(reporting, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
   message.heartbeat.receipt_wanted = false;
   return send(route, message, 0, now);
@@ -101,8 +106,6 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
     reported_at_ = now;
-    reported_in_ = session->name;
-    ++reports_unanswered_;
   }
   sessions_.send(place, std::move(*datagram), now);
   return true;
@@ -118,7 +121,8 @@ void RelayLink::fetch_revocations(const Route& route, Instant now) {
     fetched_ = {version, now};
 }
 
-void RelayLink::enter(StreamId stream) {
+void RelayLink::enter(StreamId stream, Instant now) {
+  if (streams_.empty()) saved_at_ = now;
   std::erase_if(last_reports_, [&](const LastReport& report) { return report.place.stream == stream; });
   streams_.push_back(stream);
 }
@@ -148,7 +152,8 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   }
   if (!reply.saved_report) return delivery;
   usage_.note_saved(*reply.saved_report);
-  reports_unanswered_ = 0;
+  saved_in_ = sessions_.find(delivery->place)->name;
+  saved_at_ = arrived;
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;
   });

@@ -42,7 +42,7 @@ class RelayLink {
   void fetch_revocations(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
-  void enter(StreamId stream);
+  void enter(StreamId stream, Instant now);
   void leave(const Route& route, Instant now);
   bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
@@ -72,8 +72,8 @@ class RelayLink {
   uint32_t address_changes_ = 0;
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
-  WriterId reported_in_{};  // the session of the last report
-  uint32_t reports_unanswered_ = 0;
+  WriterId saved_in_{};  // the session of the last acknowledgement
+  Instant saved_at_;
   Instant reported_at_ = kLongAgo;
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };

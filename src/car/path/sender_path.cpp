@@ -7,6 +7,7 @@ using enum PathState;
 
 // The gap between probes stretches, as far as it may, to keep them within this share of the stream's income.
 constexpr double kProbeShare = 0.04;
+constexpr double kBlindProbeShare = 0.3;  // since only its own probes can tell a blind receiver of a failure
 
 // The four legs of a probe and its answer, without their IP and UDP headers.
 constexpr int64_t kTripBytes = 170;
@@ -18,7 +19,7 @@ constexpr Duration kRepairWait = kFailoverMax / 2;
 
 void SenderPath::begin(Instant now) {
   if (!context_.policy().repair || std::exchange(begun_, true)) return;
-  link_.enter(stream_);
+  link_.enter(stream_, now);
   address_changes_ = link_.address_changes();
   named_since_ = wakeup_ = now;
 }
@@ -101,25 +102,27 @@ int64_t SenderPath::failover_bytes() const {
   return (1 + std::ssize(peers_)) * (trip_bytes() + static_cast<int64_t>(wire::kCredentialBytes));
 }
 
-Duration SenderPath::probe_gap() const {
-  if (peers_.size() < 2) return kProbeGap;
+Duration SenderPath::probe_gap(bool blind) const {
+  const Duration least = blind ? 3 * kProbeGap / 4 : kProbeGap;
   const auto bytes = static_cast<double>(std::ssize(peers_) * trip_bytes());
-  return std::clamp(from_seconds(bytes / std::max(kProbeShare * income_per_s_, 1.0)), kProbeGap,
-                    kProbeGapMax);
+  return std::clamp(
+      from_seconds(bytes / std::max((blind ? kBlindProbeShare : kProbeShare) * income_per_s_, 1.0)), least,
+      peers_.size() < 2 ? kProbeGap : kProbeGapMax);
 }
 
 // A receiver that is missed costs calls, which come to about three times as much as its probes did.
 double SenderPath::upkeep_bytes_per_s() const {
   return static_cast<double>((std::ssize(peers_) + 2 * astray_count_) * trip_bytes()) /
-         to_seconds(probe_gap());
+         to_seconds(probe_gap(false));
 }
 
 // Receivers are kept out of step, so that the sender soon notices when its relay falls silent.
 Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
-  if (in_debt() || budget_.available(now) < 3 * trip_bytes()) return probe_gap();
+  const Duration gap = probe_gap(peer.news.blind);
+  if (in_debt() || budget_.available(now) < 3 * trip_bytes()) return gap;
   if (peer.missed(now)) return kRepeatGap;
-  const Duration spacing = probe_gap() / (std::ssize(peers_) + 1);
-  Instant overdue_at = now + probe_gap() + round_trip().trip_max();
+  const Duration spacing = gap / (std::ssize(peers_) + 1);
+  Instant overdue_at = now + gap + round_trip().trip_max();
   for (size_t pass = 1; pass < peers_.size(); ++pass) {
     for (const Peer& other : peers_) {
       if (&other != &peer && std::chrono::abs(overdue_at - other.overdue_at) < spacing)
@@ -190,7 +193,7 @@ void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
   if (via != named_) {
     // A receiver that is heard only elsewhere cannot reach our relay, whatever the city file says.
     if (!peer->missed(now - kMoveWait) || named_ != relay_ || choice_.must_leave(via, now)) return;
-    choice_.shun(relay_, now + kShunTime);
+    choice_.shun(relay_, now + kShunTimeMax);
     if (choice_.contact(via).slow_since == kNever) name(via, now);
   } else if (probe.answer_wanted) {
     // A probe that is late may have been held up by the relay, which only a round trip of our own can show.
@@ -205,6 +208,8 @@ void SenderPath::name(SiteId site, Instant now) {
   named_ = site;
   named_since_ = now;
   for (Peer& peer : peers_) {
+    // A blind receiver will not know of the change before its next probe has failed.
+    peer.astray_from = peer.news.blind ? std::min(peer.overdue_at, now + kProbeGapMax) + kMoveWait : now;
     peer.overdue_at = now;
     peer.trying = peer.owed = false;
   }
@@ -255,7 +260,7 @@ void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant now) {
 void SenderPath::judge_repairs(Instant now) {
   for (Peer& peer : peers_) {
     if (peer.unconfirmed.empty() || !is_due(peer.unconfirmed.front().second + kRepairWait, now)) continue;
-    choice_.shun(relay_, now + kShunTime * std::min<int64_t>(std::ssize(peer.unconfirmed), 4));
+    choice_.shun(relay_, now + std::min(kShunTime * std::ssize(peer.unconfirmed), kShunTimeMax));
     peer.unconfirmed.clear();
   }
 }
@@ -284,7 +289,9 @@ void SenderPath::tick(Instant now) {
                !is_due(choice_.silent_from(relay_), now);
   judge_repairs(now);
   if (named_ == relay_) {
-    const SiteId winner = choice_.winner(session == nullptr ? kNoSite : relay_, now, wakeup_);
+    const bool seated =
+        std::ranges::any_of(peers_, [&](Peer& peer) { return peer.seats[relay_].invited >= named_since_; });
+    const SiteId winner = choice_.winner(session == nullptr ? kNoSite : relay_, seated, now, wakeup_);
     if (winner != kNoSite && link_.sessions().find(place(winner)) != nullptr) name(winner, now);
   }
   if (named_ != relay_) settle_move(now);
@@ -303,10 +310,11 @@ void SenderPath::tick(Instant now) {
 void SenderPath::call_relay(Instant now) {
   // More calls would be wasted on a relay that has died, so each waits for the reply to the last.
   if (named_ == relay_ && choice_.contact(relay_).asked != kNever) return;
+  const Duration gap_min = covers_a_failover(now) ? kRepeatGap : kProbeGap;
   bool inviting = false;
   for (Peer& peer : peers_) {
     if (peer.news.offline && !peer.news.blind) continue;
-    inviting = is_due(repeat_at(peer.seats[named_].invited, peer.overdue_at), now) || inviting;
+    inviting = is_due(repeat_at(peer.seats[named_].invited, peer.overdue_at, gap_min), now) || inviting;
   }
   const bool checking = is_due(check_at_, now) && named_ == relay_;
   unpaid_ = (inviting || checking) && !call(named_, inviting, 0, now);
@@ -323,8 +331,9 @@ RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
   Instant astray_since = kNever;
   astray_count_ = 0;
   for (const Peer& peer : peers_) {
-    if (!peer.missed(now) || !is_due(peer.overdue_at + kMoveWait, now)) continue;
-    astray_since = std::min(astray_since, peer.overdue_at);
+    const Instant since = std::max(peer.overdue_at, peer.astray_from);
+    if (!peer.missed(now) || !is_due(since + kMoveWait, now)) continue;
+    astray_since = std::min(astray_since, since);
     ++astray_count_;
   }
   const RelayChoice::Contact& ours = choice_.contact(relay_);

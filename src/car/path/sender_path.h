@@ -75,7 +75,8 @@ class SenderPath {
   struct Peer {
     ReceiverNews news;
     wire::Credential credential;
-    Instant overdue_at;  // its next probe through the named relay
+    Instant overdue_at;              // its next probe through the named relay
+    Instant astray_from = kLongAgo;  // before then, it is not looked for at other relays
     Instant answered = kLongAgo;
     bool trying = false;  // the last one was a try
     bool owed = false;    // an answer, which could not be paid for
@@ -98,7 +99,7 @@ class SenderPath {
   void try_others(Instant now);
   bool reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant now);
   bool call(SiteId site, bool inviting, int64_t kept, Instant now);
-  Duration probe_gap() const;
+  Duration probe_gap(bool blind) const;
   Duration plan_probe(const Peer& peer, Instant now) const;
   int64_t trip_bytes() const;
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then

@@ -27,6 +27,7 @@ inline constexpr Duration kMoveWait = 2 * kRepeatGap;
 
 // A relay that has failed is passed over for this long, unless the others fail too.
 inline constexpr Duration kShunTime = 3 * kProbeGap;
+inline constexpr Duration kShunTimeMax = 4 * kShunTime;  // for a fault that only using the relay can show
 
 inline constexpr Duration kFailoverMax = 2s;  // as promised
 

@@ -18,9 +18,9 @@ constexpr Duration kLeavingLease = 3s;
 
 // Credit is what the sender lends a receiver for its cellular messages. All that receivers hold for a search
 // is at most the stream's income of this long, since it counts against every window of the cap.
-constexpr Duration kCreditIncome = 1500ms;
+constexpr Duration kCreditIncome = 1100ms;
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
-constexpr int64_t kTriesFirst = 6;
+constexpr int64_t kTriesFirst = 7;
 constexpr size_t kTryBodyBytes = 10;
 constexpr double kRequestShare = 0.16;  // of the stream's income, for each receiver's requests
 
@@ -216,15 +216,22 @@ int64_t Audience::search_credit_max(int64_t seats) const {
   return std::min(context_.for_headers(kCreditKept), std::min(income, lendable) / seats);
 }
 
-// What each receiver should hold for a search. The receivers own a third of what a young stream has earned.
+// What each receiver should hold for a search. The receivers own two fifths of what a young stream has
+// earned.
 int64_t Audience::search_credit(int64_t seats) const {
-  return std::min(search_credit_max(seats), budget_.earned() / (3 * seats));
+  return std::min(search_credit_max(seats), 2 * budget_.earned() / (5 * seats));
+}
+
+// A few tries come before the sender's own reserve, since a receiver may lose the direct link at any moment.
+int64_t Audience::first_credit(const Watcher& watcher, Instant now) const {
+  const int64_t tries = path_.in_debt() && !watcher.blind(now) ? kTriesFirst / 3 : kTriesFirst;
+  return std::min(search_credit(seats_taken()),
+                  tries * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)));
 }
 
 bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
-  const bool few_tries =
-      watcher.held() < kTriesFirst * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)) / 2;
-  return watcher.held() < search_credit(seats_taken()) * 3 / 4 && (few_tries || path_.covers_a_failover(now));
+  return watcher.held() < first_credit(watcher, now) * 5 / 6 ||
+         (watcher.held() < search_credit(seats_taken()) * 3 / 4 && path_.covers_a_failover(now));
 }
 
 int64_t Audience::left_for_unproved() const {
@@ -243,12 +250,8 @@ void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
     return bytes;
   };
   const int64_t seats = seats_taken();
-  // A few tries come before the sender's own reserve, since a receiver may lose the direct link at any
-  // moment. But credit that it never hears of would only be lost to the sender's search for a relay.
-  const int64_t tries = !likely_heard ? 0 : path_.in_debt() && !watcher.blind(now) ? 2 : kTriesFirst;
-  const int64_t first =
-      std::min(search_credit(seats), tries * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)));
-  lend(std::min(first - watcher.held(), budget_.available(now)));
+  // Credit that its receiver never hears of would only be lost to the sender's search for a relay.
+  if (likely_heard) lend(std::min(first_credit(watcher, now) - watcher.held(), budget_.available(now)));
   lend(std::min(search_credit(seats) - watcher.held(), budget_.available(now) - path_.failover_bytes()));
   watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 

@@ -108,6 +108,7 @@ class Audience {
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   int64_t search_credit_max(int64_t seats) const;
   int64_t search_credit(int64_t seats) const;
+  int64_t first_credit(const Watcher& watcher, Instant now) const;
   int64_t seats_taken() const;
   void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;

@@ -13,7 +13,7 @@ constexpr Duration kBurstNewsLife = 2 * kFreeze;
 // price. After so many frames outside bursts it gets one even from the reserve for a failover. Only repairs
 // show that a path carries them, and in a thin stream upkeep and that reserve can leave nothing else, for
 // good.
-constexpr int kFramesRefusedMax = 8;
+constexpr int kFramesRefusedMax = 4;
 constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
 constexpr size_t kCheapPacketsMax = 2;
 
@@ -162,7 +162,8 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
+  if (ask.unreachable || !path_.usable() || path_.in_debt() || !path_.reaches(ask.car, now))
+    return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= path_.round_trip().least()) return Counter::kRefusedLate;
   return {};

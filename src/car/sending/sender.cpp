@@ -261,21 +261,31 @@ bool Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
 
 // An answer that cannot be paid for waits for the next frames' earnings, which is cheaper than another probe.
 void Sender::answer_probes(Instant now) {
-  std::erase_if(probes_, [&](const Unanswered& each) {
+  for (Unanswered& each : std::exchange(probes_, {})) {
     const std::vector<Watcher*> welcomed = audience_.welcomed(now);
     const auto found = std::ranges::find(welcomed, each.probe.car, &Watcher::car);
-    if (found == welcomed.end() || now - each.arrived > kProbeGapMax) return true;
-    Watcher& watcher = **found;
-    audience_.note_probe(watcher, each.probe, each.arrived);
-    // Only a receiver that the direct link does not serve needs its notices this way.
-    const Bytes notice = each.notice_wanted || watcher.blind(now) ? seal(watcher, {}, false, now) : Bytes{};
-    if (!path_.answer(each.via, each.probe, each.bare, notice, now)) {
-      if (each.arrived >= watcher.last_notice) notify(watcher, {}, now);  // which tells it to wait
-      return false;
-    }
-    granter_.note_answer(watcher, each.probe.counter, now);
-    return true;
-  });
+    if (found == welcomed.end() || now - each.arrived > kProbeGapMax) continue;
+    if (!answer(**found, each, now)) probes_.push_back(each);
+  }
+}
+
+// False if there is more to do about that probe.
+bool Sender::answer(Watcher& watcher, Unanswered& waiting, Instant now) {
+  if (waiting.answered && now - waiting.arrived < kAnswerWait) return false;
+  if (waiting.answered && path_.in_debt()) return true;
+  audience_.note_probe(watcher, waiting.probe, waiting.arrived);
+  // Only a receiver that the direct link does not serve needs its notices this way.
+  const bool needed =
+      waiting.notice_wanted || watcher.blind(now) || (waiting.probe.credit_wanted && !path_.in_debt());
+  const Bytes notice = needed ? seal(watcher, {}, false, now) : Bytes{};
+  if (!path_.answer(waiting.via, waiting.probe, waiting.bare, notice, now)) {
+    if (waiting.arrived >= watcher.last_notice) notify(watcher, {}, now);  // which tells it to wait
+    return false;
+  }
+  if (std::exchange(waiting.answered, true)) return true;
+  granter_.note_answer(watcher, waiting.probe.counter, now);
+  // A blind receiver that misses the answer to a try would take a second to come back, so it is sent twice.
+  return !(waiting.probe.trying && watcher.blind(now));
 }
 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {

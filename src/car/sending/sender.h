@@ -50,6 +50,7 @@ class Sender {
     bool bare = false;  // it used up what had been paid for passing one on
     bool notice_wanted = false;
     Instant arrived;
+    bool answered = false;  // once
   };
 
   void advertise(Instant now);
@@ -71,6 +72,7 @@ class Sender {
   void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
+  bool answer(Watcher& watcher, Unanswered& waiting, Instant now);
 
   Context& context_;
   SourceInfo source_;
