@@ -166,9 +166,15 @@ TEST(CaptureClock, ReportsGiveAwayALagThatWasThereFromTheStart) {
   const auto held = [](double ms) {
     return ages(600, nominal, nominal, {}, {{nominal, [=](int n) { return nominal(n) + ms; }}}).back();
   };
-  EXPECT_NEAR(held(1500), 1500, 1);
-  EXPECT_NEAR(held(40), 0, 1) << "servers are not so exact";
+  for (const double ms : {10, 40, 90, 1500}) EXPECT_NEAR(held(ms), ms, 1);
+  EXPECT_NEAR(held(3), 0, 1) << "servers are not so exact";
   EXPECT_NEAR(held(1e7), 0, 1) << "reports of another clock";
+}
+
+TEST(CaptureClock, ReportsGiveAwayALagThatGrowsAsSlowlyAsDrift) {
+  const auto arrival = [](int n) { return nominal(n) * 1.0015; };
+  const auto all = ages(3000, arrival, nominal, {}, {{arrival, arrival}});
+  for (int n = 0; n < 3000; ++n) EXPECT_NEAR(all[n], arrival(n) - nominal(n), 13) << n;
 }
 
 TEST(CaptureClock, TheWarningNamesWhatIsKnown) {

@@ -17,8 +17,8 @@ constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps fo
 constexpr Duration kReplayMax = 2s;
 constexpr Duration kIntervalMin = 8ms;  // between the frames of the quickest camera
 constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
-// A server may take a frame's timestamp a frame or two away from its true capture.
-constexpr Duration kReportError = 100ms;
+// By how much a true report may overstate a frame's age, through rounding and the camera's drift.
+constexpr Duration kReportError = 5ms;
 
 // One short step between two even ones, though that frame came no sooner than usual, is the camera's clock
 // being set back. A lag would have shown in the arrivals instead.

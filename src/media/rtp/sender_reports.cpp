@@ -51,7 +51,7 @@ Duration SenderReports::take_slip(uint32_t timestamp, Duration passed) {
 
 std::optional<Duration> SenderReports::age_of(uint32_t timestamp, Instant at) const {
   if (!last_ || at - last_->arrived > kRecent) return std::nullopt;
-  const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp);
+  const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp) - excused_;
   return std::chrono::abs(age) < kUnrelated ? std::optional(age) : std::nullopt;
 }
 

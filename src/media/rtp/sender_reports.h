@@ -21,7 +21,8 @@ class SenderReports {
 
   // How much of this frame's lag is a proven slip. It came `passed` after the last, by their timestamps.
   Duration take_slip(uint32_t timestamp, Duration passed);
-  // How old a frame with that timestamp is at that instant, if a recent report says.
+  // How old a frame with that timestamp is at that instant, if a recent report says. What the timestamps
+  // are known to have slipped since that report is no age.
   std::optional<Duration> age_of(uint32_t timestamp, Instant at) const;
 
  private:
