@@ -176,8 +176,28 @@ TEST_F(Sharing, APlaceIsFreeAtOnceWhenItsStreamYieldsThoughOthersStillNameThatSt
   });
   ASSERT_EQ(channel.standing(), Standing::kWaiting);
   channel.note_offer(CarId{21}, StreamId{40}, {Standing::kWaiting, {}, kUsualNeed}, now, now);
-  run(kPeriod, others);
+  run(150ms, others);
   EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, RoomThatWasOnlyAStallOrDeafnessAdmitsNoStream) {
+  const auto full = [&] { hear_offers(1, 21, Standing::kSending, 5s); };
+  run(2s, full);
+  now += 4s;
+  channel.note_picture(now, now);
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  now += 200ms;
+  channel.note_picture(now, now);
+  ASSERT_EQ(channel.standing(), Standing::kSending);
+  run(kPeriod, full);
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  EXPECT_GT(channel.claim(now).age, 6s) << "it keeps its place in the queue";
+}
+
+TEST_F(Sharing, OnAnOverfullChannelTheOldestStreamYieldsThoughNobodyWaits) {
+  run(1s, [] {});
+  run(30s, [&] { hear_offers(1, 25, Standing::kSending); });
+  EXPECT_EQ(channel.standing(), Standing::kYielding);
 }
 
 TEST_F(Sharing, AStreamThatCannotNarrowNeitherWaitsNorYields) {

@@ -21,6 +21,10 @@ constexpr Duration kNoticeGapMax = 110ms;
 constexpr Duration kResendGap = 8ms;
 constexpr int kSaved = 6;  // so many may go together after a pause
 
+// A repeated request, or one for more packets than this, is less likely to rescue a frame. It leaves half of
+// what has been saved to the others.
+constexpr size_t kCheapPacketsMax = 2;
+
 constexpr size_t kHeldMax = 64;
 
 bool begins_with(ByteView bytes, ByteView start) {
@@ -41,14 +45,14 @@ GapQueue::Sort GapQueue::sort_of(const wire::DirectDatagram& datagram) {
   return datagram.kind == Kind::kResend ? Sort::kResend : Sort::kOther;
 }
 
-bool GapQueue::is_within_rate(Sort sort, size_t streams, Instant now) {
+bool GapQueue::is_within_rate(Sort sort, int saved, size_t streams, Instant now) {
   if (sort == Sort::kOther) return true;
   const auto count = static_cast<int64_t>(streams);
   const std::array gaps{kRequestGap * count, std::min(kFeedbackGap * count, kFeedbackGapMax),
                         std::min(kNoticeGap * count, kNoticeGapMax), kResendGap * count};
   const Duration gap = gaps.at(raw(sort));
   const Instant paid_until = std::max(paid_until_.at(raw(sort)), now) + gap;
-  if (paid_until - now > kSaved * gap) return false;
+  if (paid_until - now > saved * gap) return false;
   paid_until_.at(raw(sort)) = paid_until;
   return true;
 }
@@ -62,9 +66,14 @@ bool GapQueue::keep(const Bytes& datagram, size_t streams, Instant now) {
   const ByteView same = sort < Sort::kResend ? parsed.header : ByteView(datagram);
   const auto earlier = std::ranges::find_if(
       held_, [&](const Held& each) { return each.sort == sort && begins_with(each.datagram, same); });
+  const std::optional<wire::Request> request =
+      sort == Sort::kRequest ? std::optional(wire::parse_feedback(parsed.body)->requests.back())
+                             : std::nullopt;
+  const bool lesser = request && (request->frame == requested_ || request->packets.size() > kCheapPacketsMax);
   if (earlier != held_.end()) {
     earlier->datagram = datagram;
-  } else if (is_within_rate(sort, streams, now)) {
+  } else if (is_within_rate(sort, lesser ? kSaved / 2 : kSaved, streams, now)) {
+    if (request) requested_ = request->frame;
     const bool urgent = sort == Sort::kRequest || sort == Sort::kResend || parsed.kind == Kind::kWelcome;
     held_.push_back({datagram, sort, now + (urgent ? kUrgentWaitMax : kRoutineWaitMax)});
   } else {

@@ -33,10 +33,11 @@ class GapQueue {
   };
 
   static Sort sort_of(const wire::DirectDatagram& datagram);
-  bool is_within_rate(Sort sort, size_t streams, Instant now);
+  bool is_within_rate(Sort sort, int saved, size_t streams, Instant now);
 
   std::vector<Held> held_;
   std::array<Instant, raw(Sort::kOther)> paid_until_{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+  FrameNumber requested_ = 0;  // the newest frame of the last request that was kept
   uint64_t dropped_ = 0;
 };
 

@@ -12,6 +12,10 @@ constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
 constexpr Duration kUnusedMax = 1s;
 constexpr Duration kWarningFlight = 300ms;  // for the warning to reach every viewer
 
+// For a stream that has been waiting. After a stall, its car first has to read what the others sent
+// meanwhile.
+constexpr Duration kRoomLasts = 100ms;
+
 // A free place is left for this long to the streams that have waited longer, and a little longer for each of
 // them. They may not take it, because the channel is full where they stand.
 constexpr Duration kFirstRefusal = 1s;
@@ -19,15 +23,16 @@ constexpr Duration kFirstRefusalEach = 100ms;
 
 // On a channel that is nearly full, streams begin one at a time. Otherwise their first frames would drown
 // each other's offers, and all would find room.
-constexpr double kCautiousBelow = 0.4;  // of the share left free
+constexpr double kCautiousBelow = 0.3;  // of the share left free
 constexpr Duration kSettling = 200ms;
 
 // Streams that begin at the same moment can overfill the channel a little, which is no reason to end one.
-constexpr int kExcessBorne = 2;
+constexpr double kExcessBorne = 0.1;  // of the places
 
 }  // namespace
 
 void Place::become(Standing standing, Instant now) {
+  if (standing == Standing::kSending) waited_since_ = since_;
   standing_ = standing;
   since_ = used_at_ = now;
   room_since_ = kNever;
@@ -51,6 +56,7 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
 void Place::note_used(StreamId stream, Instant now) {
   stream_ = stream;
   used_at_ = now;
+  waited_since_.reset();
 }
 
 void Place::review_wait(const wire::Need& need, Instant now) {
@@ -65,14 +71,16 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   const auto ahead = std::ranges::count_if(
       neighbours_.all(), [&](const Neighbour& each) { return each.waits(now) && each.since < since_; });
-  const Duration patience = ahead < places ? 0us : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
+  const Duration least = now == since_ ? 0us : kRoomLasts;
+  const Duration patience = ahead < places ? least : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
   if (places > 0 && now - room_since_ >= patience) become(Standing::kSending, now);
 }
 
 bool Place::must_make_way(const wire::Need& need, Instant now) const {
   if (!need.narrows() || now - since_ < kTenure) return false;
   const int places = places_free(need, now);
-  int lacking = places < 0 ? std::max(0, -places - kExcessBorne) : -places;
+  const auto borne = static_cast<int>(kExcessBorne * share_ / need.load_least);
+  int lacking = places < 0 ? std::max(0, -places - borne) : -places;
   for (const Neighbour& each : neighbours_.all()) {
     if (each.waits(now)) ++lacking;
     if (each.on_air(now) && each.need.narrows() && each.since < since_) --lacking;
@@ -85,7 +93,11 @@ void Place::review(const wire::Need& need, Instant now) {
     return now - wanted_at_ > kWantedFor ? become(Standing::kIdle, now) : review_wait(need, now);
   if (!held()) return;
   if (now - used_at_ > kUnusedMax) return become(Standing::kIdle, now);
-  if (!must_make_way(need, now)) {
+  // The room may have been only a spell of deafness, or another stream may have taken it at the same moment.
+  if (waited_since_ && need.narrows() && places_free(need, now) < 0) {
+    become(Standing::kWaiting, now);
+    since_ = *waited_since_;
+  } else if (!must_make_way(need, now)) {
     standing_ = Standing::kSending;
   } else if (standing_ == Standing::kSending) {
     standing_ = Standing::kYielding;

@@ -49,6 +49,7 @@ class Place {
   Instant used_at_ = kLongAgo;
   Instant room_since_ = kNever;
   Instant warned_at_;
+  std::optional<Instant> waited_since_;  // while it has a place and has yet to use it
 };
 
 }  // namespace sidelink::car

@@ -9,6 +9,8 @@ namespace {
 using namespace record;
 
 constexpr Duration kWakeWithin = 2ms;
+// On a shared channel the few messages that bound the clocks may all have had to wait for a few packets.
+constexpr Duration kContentionDoubt = 3ms;
 constexpr Duration kDecodeWithin = 5ms;
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
@@ -62,6 +64,7 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
 Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
   Duration doubt = kFrameDeadline;
   for (const DirectTotals& totals : convoy.all<DirectTotals>()) doubt = std::min(doubt, totals.delay_min);
+  if (!convoy.all<Crowd>().empty()) doubt += kContentionDoubt;
   const bool encoded =
       !viewing.stream->chained &&
       std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
