@@ -3,5 +3,10 @@ sidelink_python_test(outside.promises 8 ${PROJECT_SOURCE_DIR}/tests
   outside.test_promises outside.test_ledger outside.test_far_relays)
 set_tests_properties(outside.promises PROPERTIES TIMEOUT 600)
 
+# Its scenes, each with its own doctoring.
+foreach(scene weeks pictures channel)
+  sidelink_python_test(outside.${scene} 4 ${PROJECT_SOURCE_DIR}/tests outside.test_${scene})
+endforeach()
+
 # The check compiles this itself, so that it needs no build tree. The target holds it to our warnings and linter.
 add_library(outside_wrong_date OBJECT wrong_date.cpp)

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from . import cars, judge, record, relays, roles
 from .machine import BrokenRecord, Clock, pick_cpu
+from .scenes.catalogue import SCENES
+from .verdict import Verdict
 
 
 def _numbers(text: str) -> list[int]:
@@ -19,28 +21,35 @@ def _arguments() -> argparse.Namespace:
     commands = {name: subparsers.add_parser(name, help=text) for name, text in {
         "run": "run every role on this machine, and judge", "prepare": "make the fleet and the plan",
         "relays": "run some of the relays", "cars": "run some of the convoys",
-        "judge": "judge the records below a folder"}.items()}
+        "judge": "judge the records below a folder",
+        **{name: scene.about for name, scene in SCENES.items()}}.items()}
     for name, command in commands.items():
         command.add_argument("folder", type=lambda text: Path(text).resolve())
         if name != "judge":
             command.add_argument("--sidelink", default="sidelink", help="the program; by default, from PATH")
-        if name in ("run", "prepare"):
+        if name in ("run", "prepare", *SCENES):
             command.add_argument("--seed", type=int, default=1)
-            command.add_argument("--long", action="store_true", help="the long form, with ten convoys")
+            command.add_argument("--long", action="store_true", help="the long form")
+        if name in ("run", "prepare"):
             command.add_argument("--rounds", type=int, help="this many rounds of 88 s instead")
         if name in ("relays", "cars"):
             command.add_argument("--only", type=_numbers, required=True, help="sites or convoys, such as 0,1")
             command.add_argument("--start", type=float, required=True, help="Unix time, the same for all")
             command.add_argument("--out", type=lambda text: Path(text).resolve(), required=True)
     commands["prepare"].add_argument("--addresses", required=True, help="six or more IPv4:PORT, with commas")
+    commands["pictures"].add_argument("--clip", type=Path, help="paint the cars into this video")
     return parser.parse_args()
 
 
-def _act(options: argparse.Namespace) -> None:
+def _program(options: argparse.Namespace) -> str:
     program = shutil.which(options.sidelink)
     if program is None:
         raise RuntimeError(f"{options.sidelink} is not a program; name it with --sidelink")
-    program = str(Path(program).resolve())
+    return str(Path(program).resolve())
+
+
+def _act(options: argparse.Namespace) -> None:
+    program = _program(options)
     if options.command != "prepare" and (obstacle := roles.obstacle()):
         raise RuntimeError(obstacle)
     if options.command in ("relays", "cars"):
@@ -60,17 +69,23 @@ def _act(options: argparse.Namespace) -> None:
         roles.prepare(program, options.folder, options.seed, size, options.addresses.split(","))
 
 
+def _verdict(options: argparse.Namespace) -> Verdict | None:
+    if scene := SCENES.get(options.command):
+        clip = {"clip": options.clip} if options.command == "pictures" else {}
+        return scene.judge(scene.run(_program(options), options.folder, options.seed, options.long, **clip))
+    if options.command != "judge":
+        _act(options)
+    return judge.judge(record.load(options.folder)) if options.command in ("run", "judge") else None
+
+
 def main() -> int:
-    options = _arguments()
     try:
-        if options.command != "judge":
-            _act(options)
-        if options.command not in ("run", "judge"):
-            return 0
-        verdict = judge.judge(record.load(options.folder))
+        verdict = _verdict(_arguments())
     except (OSError, RuntimeError, BrokenRecord) as error:
         print(f"No verdict: {error}", file=sys.stderr)
         return 2
+    if verdict is None:
+        return 0
     print(judge.describe(verdict))
     return 1 if verdict.violations else 0
 

@@ -17,6 +17,7 @@ class Broadcast:
     stream: int
     name: int
     began: float
+    capture_stamp: int
     reference_distance: int
     indexes: set[int] = field(default_factory=set)
     count: int = 0
@@ -48,7 +49,8 @@ def broadcasts(aired: Iterable[tuple[float, wire.Message]]) -> list[Broadcast]:
             continue
         name, index = message.packets[0]
         if (message.stream, name) not in found:
-            found[message.stream, name] = Broadcast(message.stream, name, at, message.reference_distance)
+            found[message.stream, name] = Broadcast(message.stream, name, at, message.capture_stamp,
+                                                    message.reference_distance)
         frame = found[message.stream, name]
         frame.indexes.add(index)
         frame.count = max(frame.count, message.count)

@@ -7,7 +7,7 @@ from math import inf
 
 from . import wire
 from .plan import ENCODED, FPS, VIDEO_BYTES_PER_S
-from .record import Datagram, Drive, Frame, Record
+from .record import Datagram, Drive, Record
 from .verdict import Verdict, sessions
 
 CAP, WINDOW = 0.08, 10.0
@@ -54,36 +54,37 @@ def _bills(drive: Drive, verdict: Verdict) -> dict[int, list[Datagram]]:
     return bills
 
 
-def _shortfall(drive: Drive, video: Tally, start: float) -> float:
-    """The most video that a sender could count on for that window, at its floor, and did not get.
+def _excusing_floor(drive: Drive) -> float:
+    """Our pictures let an encoder keep its rate, so its small frames are by choice and excuse nothing."""
+    return 0 if drive.convoy.kind == ENCODED else VIDEO_BYTES_PER_S * drive.convoy.floor_percent / 100
 
-    Our pictures always let an encoder keep its rate, so its small frames are by choice and excuse nothing.
-    """
-    if drive.convoy.kind == ENCODED:
-        return 0
-    stop, floor = start + WINDOW, VIDEO_BYTES_PER_S * drive.convoy.floor_percent / 100
+
+def _shortfall(floor: float, video: Tally, start: float) -> float:
+    """The most video that a sender could count on for that window, at its floor, and did not get."""
+    stop = start + WINDOW
     moments = [start, *video.times[bisect_right(video.times, start):bisect_right(video.times, stop)]]
     return max(0, *(floor * (stop - at - _FLOOR_SLACK) - video.between(at, stop) for at in moments))
 
 
-def _window_share(drive: Drive, bill: Bill, video: Tally, start: float, verdict: Verdict) -> float:
+def _window_share(floor: float, bill: Bill, video: Tally, start: float, verdict: Verdict) -> float:
     spent, sent = bill.between(start, start + WINDOW), video.between(start, start + WINDOW)
     if spent < CAP * sent:
         return spent / sent
-    share = spent / max(sent + _shortfall(drive, video, start), 1)
+    share = spent / max(sent + _shortfall(floor, video, start), 1)
     if share < CAP:
         verdict.keep_worst("budget.excess_bytes_of_a_fallen_source_max", spent - CAP * sent)
     return share
 
 
-def _check_stream(drive: Drive, frames: list[Frame], bill: Bill, verdict: Verdict) -> None:
-    car, video = drive.convoy.cars[0], Tally([(frame.captured, frame.size) for frame in frames])
-    first, last = frames[0].captured, frames[-1].captured
+def check_stream(car: int, floor: float, frames: list[tuple[float, int]], bill: Bill,
+                 verdict: Verdict) -> None:
+    """`frames` are capture times and sizes. A source that falls below `floor` bytes a second is excused."""
+    video, first, last = Tally(frames), frames[0][0], frames[-1][0]
     # A window's sums change only as one of its ends passes an event, so these are all the windows there are.
     edges = {at - back + side for at in (*bill.times, *video.times) for back in (0, WINDOW)
              for side in (-_INSTANT, _INSTANT)}
     shares = {
-        "window": [(_window_share(drive, bill, video, s, verdict), s)
+        "window": [(_window_share(floor, bill, video, s, verdict), s)
                    for s in edges if first - 2 * _INSTANT <= s <= last - WINDOW + 2 * _INSTANT],
         "from_start": [(bill.between(-inf, at) / max(video.between(-inf, at), 1), at)
                        for at in bill.times if at <= first + WINDOW],
@@ -117,7 +118,9 @@ def check(record: Record, verdict: Verdict) -> None:
         bills = _bills(drive, verdict)
         for frames in sessions(drive):
             if aired := [frame for frame in frames if frame.count]:
-                _check_stream(drive, aired, Bill(bills[frames[0].session]), verdict)
+                check_stream(drive.convoy.cars[0], _excusing_floor(drive),
+                             [(frame.captured, frame.size) for frame in aired],
+                             Bill(bills[frames[0].session]), verdict)
                 for start, stop in drive.convoy.below_floor():
                     _check_below_floor(drive, max(start, aired[0].captured + 1),
                                        min(stop, aired[-1].deadline), verdict)

@@ -1,9 +1,10 @@
-"""One run of the short form, which all the tests share, and the means to doctor a copy of its record.
+"""One run of each short form, which its tests share, and the means to doctor a copy of its record.
 
 SIDELINK names the program. OUTSIDE_RECORD names a finished run to use in place of a new one.
 """
 
 import os
+import shutil
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -11,11 +12,17 @@ from copy import copy
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
+from typing import Any, Generic, TypeVar
 
-from . import record, relay_side, roles
+from . import judge, machine, record, relay_side, roles
 from .plan import PARKED, Fault
 from .record import Drive, Frame, Output, Record
+from .scenes.catalogue import SCENES
 from .verdict import Verdict, shown
+
+_TIMED_CORES = 4
+
+Recorded = TypeVar("Recorded")
 
 
 @cache
@@ -77,3 +84,44 @@ class Doctored(unittest.TestCase):
     def change(self, old: Output, *new: Output) -> None:
         position = self.outputs.index(old)
         self.outputs[position:position + 1] = new
+
+
+@cache
+def scene_folder(name: str) -> Path:
+    return Path(tempfile.mkdtemp(prefix=f"sidelink-outside-{name}-"))
+
+
+class SceneTest(unittest.TestCase, Generic[Recorded]):
+    """Each test changes a copy of the scene's record. The folder is kept if a promise was broken.
+
+    A `timed` scene needs processors of its own and a real-time priority, or its deadlines would mean nothing.
+    """
+
+    name: str
+    timed = False
+    _recorded: Any
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        if cls.timed and (len(os.sched_getaffinity(0)) < _TIMED_CORES or not machine.may_prioritise()):
+            raise unittest.SkipTest(f"it needs {_TIMED_CORES} processors and a real-time priority")
+        cls._recorded = SCENES[cls.name].run(os.environ["SIDELINK"], scene_folder(cls.name), 1, False)
+
+    @classmethod
+    def tearDownClass(cls) -> None:
+        if not SCENES[cls.name].judge(cls._recorded).violations:
+            shutil.rmtree(scene_folder(cls.name))
+
+    def setUp(self) -> None:
+        self.scene: Recorded = replace(self._recorded, traffic=copy(self._recorded.traffic))
+
+    def judged(self) -> Verdict:
+        return SCENES[self.name].judge(self.scene)
+
+    def assert_held(self) -> None:
+        verdict = SCENES[self.name].judge(self._recorded)
+        print(judge.describe(verdict))
+        self.assertEqual(list(verdict.violations), [], f"the logs are kept in {scene_folder(self.name)}")
+
+    def assert_broken(self, *clauses: str) -> None:
+        self.assertLessEqual(set(clauses), set(self.judged().violations))

@@ -5,7 +5,6 @@ from .plan import ENCODED
 from .record import Record
 from .verdict import Verdict
 
-# A run in which one of these is 0 has not tested the promise, and so does not pass.
 _EVIDENCE = ("frames.shown", "frames.blankings", "once.packets_granted", "once.packets_sent",
              "budget.worst_window_share", "budget.streams_below_floor", "ledger.entries_acknowledged",
              "ledger.totals_compared", "ledger.closed_day_readings", "ledger.undelivered_bytes",
@@ -24,9 +23,7 @@ def judge(record: Record) -> Verdict:
         evidence.append("budget.frames_shrunk")
     if record.plan.two_wrong_dates:
         evidence += ["ledger.bytes_between_two_wrong_clocks", "frames.far_behind_withheld"]
-    for figure in evidence:
-        if not verdict.figures[figure]:
-            verdict.fail("run.nothing_to_judge", 0, f"{figure} is 0")
+    verdict.demand(*evidence)
     stalls = [stop - start for drive in record.drives for start, stop in drive.stalls]
     verdict.figures["machine.stalls"] = len(stalls)
     verdict.figures["machine.stall_ms_max"] = max(stalls, default=0) * 1000

@@ -108,8 +108,10 @@ def open_tunnel(name: str, address: str) -> int:
 
 def stamped_socket(address: tuple[str, int]) -> socket.socket:
     made = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-    for option, value in ((_SO_TIMESTAMPNS, 1), (_SO_RXQ_OVFL, 1), (_SO_RCVBUFFORCE, 16 << 20)):
+    for option, value in ((_SO_TIMESTAMPNS, 1), (_SO_RXQ_OVFL, 1), (socket.SO_RCVBUF, 16 << 20)):
         made.setsockopt(socket.SOL_SOCKET, option, value)
+    with suppress(PermissionError):
+        made.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 16 << 20)
     made.bind(address)
     return made
 
@@ -131,6 +133,16 @@ def prioritise(priority: int, thread: int = 0) -> bool:
     except PermissionError:
         return False
     return True
+
+
+def stop_prioritising() -> None:
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+
+def may_prioritise() -> bool:
+    allowed = prioritise(PROBE_PRIORITY)
+    stop_prioritising()
+    return allowed
 
 
 def promote(process: int) -> None:

@@ -161,7 +161,7 @@ class Record:
     exits: list[tuple[str, object]] = field(default_factory=list)
 
 
-def _rows(path: Path) -> dict[str, list[Any]]:
+def read_log(path: Path) -> dict[str, list[Any]]:
     rows: dict[str, list[Any]] = defaultdict(list)
     for line in path.read_text().splitlines() if path.exists() else []:
         kind, *values = json.loads(line)
@@ -263,7 +263,7 @@ def _load_drive(record: Record, number: int, folder: Path) -> None:
         _load_answers(record, folder.parent)
     drive = Drive(record.plan.convoys[number], machine,
                   [answer for answer in record.answers[machine] if answer.question == IN_FULL])
-    road, driver = _rows(folder / "road.jsonl"), _rows(folder / "driver.jsonl")
+    road, driver = read_log(folder / "road.jsonl"), read_log(folder / "driver.jsonl")
     drive.frames = _frames(road["captured"])
     drive.outputs = {car: [Output(*row[1:]) for row in road["output"] if row[0] == car]
                      for car in drive.convoy.cars[1:]}
@@ -280,7 +280,7 @@ def _load_drive(record: Record, number: int, folder: Path) -> None:
     drive.moves = [(car, at, site) for car, at, site in driver["moved"]]
     drive.flags = [(at, flagged) for at, flagged in driver["below floor"]]
     drive.absences = [Absence(*row) for row in driver["absent"]]
-    drive.stalls = [(start, stop) for start, stop in _rows(folder / "stalls.jsonl")["stall"]]
+    drive.stalls = [(start, stop) for start, stop in read_log(folder / "stalls.jsonl")["stall"]]
     record.exits += [(f"car {car}", code) for car, code in driver["exited"]]
     record.drives.append(drive)
 
@@ -292,7 +292,7 @@ def _row(cells: dict[str, str]) -> Row:
 
 
 def _load_answers(record: Record, folder: Path) -> None:
-    rows = _rows(folder / "ledger.jsonl")
+    rows = read_log(folder / "ledger.jsonl")
     record.start = rows["start"][0][0]
     record.answers[str(folder)] = sorted(
         (Answer(question, asked, answered, code, [_row(cells) for cells in csv.DictReader(text.splitlines())],
@@ -308,10 +308,10 @@ def _only(folder: Path, name: str) -> Path:
 
 
 def _load_site(record: Record, number: int, folder: Path) -> None:
-    rows = _rows(folder / "faults.jsonl")
+    rows = read_log(folder / "faults.jsonl")
     address = record.plan.addresses[number]
     packets = list(capture.read(folder / "port.pcap", rows["start"][0][0]))
-    stalls = rows["stall"] + _rows(folder / "stalls.jsonl")["stall"]
+    stalls = rows["stall"] + read_log(folder / "stalls.jsonl")["stall"]
     record.sites.append(Site(str(folder.parent), [one for one in packets if one.source == address],
                              [one for one in packets if one.destination == address],
                              [(start, stop) for start, stop in stalls],

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .capture import mark
-from .machine import Clock, Log, read_stamped, stamped_socket
+from .machine import Clock, Log, read_stamped, stamped_socket, stop_prioritising
 from .plan import DIRECT_DELAY, ENCODED, LEG_DELAY, RELAY_LAG, Address, Plan
 from .video import Camera, H264Display, Vp8Display
 
@@ -125,7 +125,7 @@ class Road:
             while self._timers and self._timers[0][0] <= self._clock.now():
                 heapq.heappop(self._timers)[2]()
         self._sockets.close()
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        stop_prioritising()
         for display in self._displays.values():
             display.close()
 

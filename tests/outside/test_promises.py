@@ -121,6 +121,16 @@ class Repairs(Doctored):
         self.drive.aired = [sent for sent in self.drive.aired if sent.car != self.car]
         self.assert_broken("once.unasked")
 
+    def test_a_request_for_the_rest_covers_no_earlier_packet(self) -> None:
+        repair, frame = self.sent(wire.REPAIR)
+        name, index = repair.message.packets[0]
+        video = [sent for sent in self.drive.aired if sent.message.kind == wire.VIDEO]
+        self.drive.up, self.drive.down = [], [repair]
+        for first, broken in ((index, []), (index + 1, ["once.unasked"])):
+            request = wire.Message(wire.DIRECT_FEEDBACK, repair.message.stream, rests=[(name, first)])
+            self.drive.aired = [*video, Datagram(frame.captured, repair.car, -1, 60, request)]
+            self.assertEqual(list(self.judged().violations), broken)
+
     def test_unknown_packet(self) -> None:
         repair, _ = self.sent(wire.REPAIR)
         self.drive.down = [replace(repair, message=replace(repair.message, packets=[(10**9, 0)]))]

@@ -20,6 +20,12 @@ class Verdict:
     def fail(self, clause: str, at: float, detail: str) -> None:
         self.violations[clause].append(f"{at:.4f} s: {detail}")
 
+    def demand(self, *figures: str) -> None:
+        """A run in which one of these is 0 has not tested the promise, and so does not pass."""
+        for figure in figures:
+            if not self.figures[figure]:
+                self.fail("run.nothing_to_judge", 0, f"{figure} is 0")
+
     def keep_worst(self, figure: str, value: float) -> None:
         self.figures[figure] = max(self.figures[figure], value)
 

@@ -61,8 +61,10 @@ def _label_block(bits: int) -> bytes:
 
 def _read_label(patch: bytes) -> int | None:
     """`patch` is the 32 by 16 grey pixels of two such blocks."""
-    levels = [patch[(4 + bit % 4 // 2 * 8) * 32 + 4 + bit // 4 * 16 + bit % 2 * 8] for bit in range(8)]
-    if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 20 for level in levels):
+    corners = [(2 + bit % 4 // 2 * 8) * 32 + 2 + bit // 4 * 16 + bit % 2 * 8 for bit in range(8)]
+    levels = [sum(sum(patch[at:at + 4]) for at in range(corner, corner + 4 * 32, 32)) / 16
+              for corner in corners]
+    if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 40 for level in levels):
         return None
     return sum((level > 128) << bit for bit, level in enumerate(levels))
 
@@ -78,7 +80,7 @@ def _picture(number: int, samples: bytes) -> list[bytes]:
             _PARAMETER_SETS[1], _bytes(_key_slice_header(number) + uncompressed) + blocks + b"\x80"]
 
 
-def _payloads(unit: bytes) -> list[bytes]:
+def rtp_payloads(unit: bytes) -> list[bytes]:
     if len(unit) <= _FRAGMENT_BYTES:
         return [unit]
     return [bytes([unit[0] & 0xE0 | _FRAGMENT,
@@ -89,6 +91,18 @@ def _payloads(unit: bytes) -> list[bytes]:
 def _sei(user_data: bytes) -> bytes:
     size = b"\xff" * (len(user_data) // 255) + bytes([len(user_data) % 255])
     return b"\x06\x05" + size + user_data + b"\x80"
+
+
+def labelled(number: int, noise: bytes, since_key: int = 0) -> list[bytes]:
+    """The units of a frame to be passed through."""
+    key = since_key == 0
+    return [*(_PARAMETER_SETS if key else []), _sei(b"<frame %d>" % number + noise),
+            _slice(key, number, since_key)]
+
+
+def is_shown(frame: bytes) -> bool:
+    """A VP8 frame without `show_frame` is only for the player to decode, and gives no picture."""
+    return bool(frame[0] & 0x10)
 
 
 def ivf(frames: list[bytes]) -> bytes:
@@ -138,14 +152,13 @@ class Camera:
         weight = (2 if key else 0.97) if self._convoy.kind == CHAINED else 1
         weight *= self._convoy.rate_share(self._clock.now())
         size = int(VIDEO_BYTES_PER_S / FPS * weight * self._size_factor())
-        label = _sei(b"<frame %d>" % self._number + self._noise[offset:offset + size])
-        return (_PARAMETER_SETS if key else []) + [label, _slice(key, self._number, self._since_key)]
+        return labelled(self._number, self._noise[offset:offset + size], self._since_key)
 
     def film(self, lag: float) -> None:
         key = self.key_wanted or self._convoy.kind != CHAINED or self._since_key == FPS - 1
         self.key_wanted, self._since_key = False, 0 if key else self._since_key + 1
         units = self._units(key)
-        payloads = [payload for unit in units for payload in _payloads(unit)]
+        payloads = [payload for unit in units for payload in rtp_payloads(unit)]
         captured = self._clock.now() - lag - CAPTURE_DELAY + _SEND_ALLOWANCE
         handed = []
         for index, payload in enumerate(payloads):
@@ -160,7 +173,7 @@ class Camera:
         self._number += 1
 
 
-class _Display(ABC):
+class Display(ABC):
     """Logs each picture, with the times at which its first and last packets left the car."""
 
     def __init__(self, car: int, source: socket.socket, clock: Clock, log: Log) -> None:
@@ -193,7 +206,7 @@ class _Display(ABC):
         """Logs the picture, and empties it."""
 
 
-class H264Display(_Display):
+class H264Display(Display):
     def _unpack(self, payload: bytes) -> None:
         kind = payload[0] & 0x1F
         if kind == _FRAGMENT:
@@ -217,19 +230,20 @@ class H264Display(_Display):
         self._log.add("output", self._car, self._began, at, number, _digest(units))
 
 
-class Vp8Display(_Display):
+class Vp8Display(Display):
     """Keeps the frames, and has ffmpeg decode them after the run to read their labels."""
 
     def __init__(self, car: int, source: socket.socket, clock: Clock, log: Log) -> None:
         super().__init__(car, source, clock, log)
-        self._frames: list[tuple[float, float, bytes]] = []
+        self.frames: list[tuple[float, float, bytes]] = []
+        self.blanks: list[float] = []
 
     def close(self) -> None:
         crop = f"crop=32:16:{_LABEL_COLUMN * 16}:{_LABEL_ROW * 16},extractplanes=y"
         patches = subprocess.run(["ffmpeg", "-v", "error", "-i", "-", "-vf", crop, "-fps_mode", "passthrough",
-                                  "-f", "rawvideo", "-"], input=ivf([frame for *_, frame in self._frames]),
+                                  "-f", "rawvideo", "-"], input=ivf([frame for *_, frame in self.frames]),
                                  stdout=subprocess.PIPE).stdout
-        for number, (began, finished, _) in enumerate(self._frames):
+        for number, (began, finished, _) in enumerate(one for one in self.frames if is_shown(one[2])):
             patch = patches[512 * number:512 * (number + 1)]
             self._log.add("labelled", self._car, began, finished, _read_label(patch) if patch else None)
 
@@ -244,6 +258,7 @@ class Vp8Display(_Display):
     def _finish(self, at: float) -> None:
         frame, self._units = b"".join(self._units), []
         if not frame[0] & 1 and frame[6:10] == struct.pack("<HH", 256, 144):
+            self.blanks.append(self._began)
             self._log.add("output", self._car, self._began, at, VIEW_LOST, "")
         else:
-            self._frames.append((self._began, at, frame))
+            self.frames.append((self._began, at, frame))

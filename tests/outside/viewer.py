@@ -1,7 +1,7 @@
 """One receiver's view of a run: what the direct link gave it, what it showed, and its round trips."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
 from math import inf
 from typing import NamedTuple
@@ -23,6 +23,22 @@ class Wait(NamedTuple):
     back: float
 
 
+def round_trips(datagrams: Iterable[Datagram], sender: int, car: int,
+                restarts: Callable[[float], int]) -> list[Span]:
+    """A probe of that car's and its answer must be seen on all four legs, in order."""
+    legs = [(wire.PROBE_UP, car, car), (wire.PROBE_DOWN, sender, car), (wire.ANSWER_UP, sender, car),
+            (wire.ANSWER_DOWN, car, -1)]
+    progress: dict[tuple[int, int, int], list[float]] = {}
+    for seen in sorted(datagrams, key=lambda seen: seen.at):
+        message = seen.message
+        leg = (message.kind, seen.car, message.cars[0] if message.cars else -1)
+        if leg in legs and message.number is not None:
+            times = progress.setdefault((message.stream, restarts(seen.at), message.number), [])
+            if legs.index(leg) == len(times):
+                times.append(seen.at)
+    return [(times[0], times[3]) for times in progress.values() if len(times) == 4]
+
+
 class Viewer:
     def __init__(self, drive: Drive, car: int, heard: dict[tuple[int, int], dict[int, float]]) -> None:
         self.drive, self.car, self._heard = drive, car, heard
@@ -35,7 +51,8 @@ class Viewer:
         for sent in drive.aired:
             if sent.car == car and sent.message.kind == wire.DIRECT_FEEDBACK:
                 self._feedback[sent.message.stream].append(sent.at)
-        self._trips = self._round_trips()
+        self._trips = round_trips(filter(self._through_working_relay, drive.up + drive.delivered), *self.pair,
+                                  lambda at: drive.restarts(car, at))
         self._onsets = {fault: list(self._find_onsets(fault)) for fault in drive.faults}
 
     def stretches(self) -> Iterator[list[Frame]]:
@@ -100,22 +117,6 @@ class Viewer:
     def _through_working_relay(self, seen: Datagram) -> bool:
         return not any(fault.kind in _USELESS and fault.site == seen.site and began <= seen.at < fault.until
                        for fault, (began, _) in self.drive.faults.items())
-
-    def _round_trips(self) -> list[Span]:
-        """A probe and its answer must be seen on all four legs, in order."""
-        sender = self.pair[0]
-        legs = [(wire.PROBE_UP, self.car, self.car), (wire.PROBE_DOWN, sender, self.car),
-                (wire.ANSWER_UP, sender, self.car), (wire.ANSWER_DOWN, self.car, -1)]
-        progress: dict[tuple[int, int, int], list[float]] = {}
-        for seen in sorted(self.drive.up + self.drive.delivered, key=lambda seen: seen.at):
-            message = seen.message
-            leg = (message.kind, seen.car, message.cars[0] if message.cars else -1)
-            if leg in legs and message.number is not None and self._through_working_relay(seen):
-                times = progress.setdefault(
-                    (message.stream, self.drive.restarts(self.car, seen.at), message.number), [])
-                if legs.index(leg) == len(times):
-                    times.append(seen.at)
-        return [(times[0], times[3]) for times in progress.values() if len(times) == 4]
 
 
 def streams(record: Record) -> Iterator[tuple[Viewer, list[Frame]]]:

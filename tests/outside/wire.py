@@ -10,6 +10,7 @@ TAG_BYTES = 12
 _VERSION = 3
 _NO_PIECE = 2047
 _TURN_BYTES = 3
+_CREDENTIAL_BYTES = 142
 
 
 @dataclass(frozen=True)
@@ -31,7 +32,8 @@ class Message:
 
     A request in `rests` is for that packet and all after it. A packet's `count` is 0 while its frame is
     unfinished. `stream` is without its `day`, under which the datagram is billed. `report` numbers a car's
-    `entries`, or names those that a relay has saved.
+    `entries`, or names those that a relay has saved. `writers` names the present run of each car that
+    attaches or is invited.
     """
 
     kind: int
@@ -40,6 +42,7 @@ class Message:
     packets: list[tuple[int, int]] = field(default_factory=list)
     rests: list[tuple[int, int]] = field(default_factory=list)
     count: int = 0
+    capture_stamp: int = 0
     reference_distance: int = 0
     payload_bytes: int = 0
     begins_piece: bool = False
@@ -47,6 +50,7 @@ class Message:
     number: int | None = None
     report: int | None = None
     entries: list[Entry] = field(default_factory=list)
+    writers: dict[int, int] = field(default_factory=dict)
 
 
 def split_day(stream: int) -> tuple[int, int]:
@@ -86,7 +90,7 @@ def _packet(reader: _Reader, message: Message) -> None:
     message.packets = [(frame, place >> 22)]
     message.count = 0 if place >> 11 & 1 else place >> 12 & 1023
     message.begins_piece = place & _NO_PIECE != _NO_PIECE
-    message.reference_distance = reader.number(6) % 65536
+    message.capture_stamp, message.reference_distance = reader.number(4), reader.number(2)
 
 
 def _feedback(reader: _Reader, message: Message) -> None:
@@ -166,6 +170,11 @@ def _answer(reader: _Reader, message: Message) -> None:
     message.number = reader.number(2) if reader.number(1) & 1 else None
 
 
+def _name_writer(reader: _Reader, message: Message) -> None:
+    car = reader.number(4)
+    message.writers[car] = reader.number(8)
+
+
 def _from_sender(reader: _Reader, message: Message) -> None:
     reader.var()
     if message.kind in (UPLOAD, RELEASE):
@@ -175,6 +184,11 @@ def _from_sender(reader: _Reader, message: Message) -> None:
     if message.kind == ANSWER_UP:
         message.cars = [reader.number(4)]
         _answer(reader, message)
+        return
+    for _ in range(reader.number(1)):
+        _name_writer(reader, message)
+        reader.var()
+        reader.take(_CREDENTIAL_BYTES if reader.number(1) & 1 else 0)
 
 
 def _from_relay(reader: _Reader, message: Message) -> None:
@@ -206,6 +220,9 @@ def parse(data: bytes, size: int) -> Message:
     elif kind == DIRECT_FEEDBACK:
         message.cars = [reader.number(4)]
         _feedback(reader, message)
+    elif kind == ATTACH:
+        reader.take(2)
+        _name_writer(reader, message)
     elif kind == PROBE_UP:
         _probe_up(reader, message)
     elif CALL <= kind <= ANSWER_UP:

@@ -1,6 +1,8 @@
 // Preloaded into a car or a relay, this gives that one process a wrong wall clock, which Linux cannot.
-// WRONG_DATE is "FROM UNTIL AHEAD": between those true Unix times the clock is AHEAD seconds fast.
+// WRONG_DATE names a file that holds a Spell, and the file may be rewritten while the process runs.
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -13,22 +15,25 @@
 
 namespace {
 
+// Between those true Unix times the clock is `ahead` seconds fast.
 struct Spell {
-  time_t from = 0;
-  time_t until = 0;
-  time_t ahead = 0;
+  time_t from;
+  time_t until;
+  time_t ahead;
 };
 
-Spell read_spell() {
-  Spell spell;
-  if (char* text = std::getenv("WRONG_DATE")) {  // NOLINT(concurrency-mt-unsafe): nothing sets it
-    for (time_t* field : {&spell.from, &spell.until, &spell.ahead}) *field = std::strtol(text, &text, 10);
-  }
-  return spell;
+const volatile Spell& map_spell() {
+  const char* path = std::getenv("WRONG_DATE");  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  if (path == nullptr) std::abort();
+  const int file = open(path, O_RDONLY | O_CLOEXEC);
+  void* spell = mmap(nullptr, sizeof(Spell), PROT_READ, MAP_SHARED, file, 0);
+  if (spell == MAP_FAILED) std::abort();
+  close(file);
+  return *static_cast<Spell*>(spell);
 }
 
 time_t wrong(time_t truth) {
-  static const Spell spell = read_spell();
+  static const volatile Spell& spell = map_spell();
   return truth >= spell.from && truth < spell.until ? truth + spell.ahead : truth;
 }
 

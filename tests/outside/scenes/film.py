@@ -1,0 +1,236 @@
+"""What the camera of the pictures scene films, and how a picture on a screen is held against it.
+
+The film has three reels: a road into which far cars are painted, that road's first picture frozen, and a
+covered lens. Every picture bears its number, in a label beside the horizon.
+"""
+
+import re
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO, NamedTuple
+
+from ..plan import FPS
+
+WIDTH, HEIGHT = 1280, 720
+PICTURE_BYTES = WIDTH * HEIGHT * 3 // 2
+HORIZON_X, HORIZON_Y = 640, 410
+REEL = 128
+ROAD, FROZEN, COVERED = range(3)
+RAW = ["-f", "rawvideo", "-pix_fmt", "yuv420p"]
+
+_LABEL_BITS, _LABEL_X, _LABEL_Y = 6, HORIZON_X - 24, HORIZON_Y - 10
+_DARK, _LIGHT = 40, 210
+_CAR_WIDTH, _CAR_HEIGHT, _SURROUNDINGS = 10, 8, 3
+_CAR_PLACES = ((-58, 0), (32, -4), (-100, -8), (75, 4), (-170, 6), (150, -12), (-290, -20), (270, 16),
+               (-450, 2), (430, -6), (-580, 24), (560, -28))
+_CAR_STAYS, _CAR_RETURNS = 20, 32
+_STRIP_HEIGHT = 64
+_BLOCKS = [(x, y) for y in range(_STRIP_HEIGHT + 12, HEIGHT - 8, 32) for x in range(12, WIDTH - 8, 48)]
+# Foliage that drifts past above a plain road, and a sensor's noise.
+_DRAWN = (f"color=gray:s=96x54:r={FPS},format=yuv420p,noise=c0s=80:c0f=u,scale=512x288,"
+          f"noise=c0s=60:c0f=u,scale={WIDTH}x{HEIGHT},"
+          "scroll=h=0.0023,lutyuv=u=112:v=118,drawbox=y=0:h=200:c=0xa8c0d8:t=fill,"
+          f"drawbox=y={HORIZON_Y + 14}:h=400:c=0x505050@0.85:t=fill,noise=c0s=5:c0f=t")
+
+
+class Box(NamedTuple):
+    x: int
+    y: int
+    width: int
+    height: int
+
+    def grown(self, by: int) -> "Box":
+        return Box(self.x - by, self.y - by, self.width + 2 * by, self.height + 2 * by)
+
+    def holds(self, other: "Box") -> bool:
+        return (self.x <= other.x and other.x + other.width <= self.x + self.width
+                and self.y <= other.y and other.y + other.height <= self.y + self.height)
+
+
+class FarCar(NamedTuple):
+    """`levels` is its contrast, which may be negative. One that is `gone` was there a moment ago."""
+
+    box: Box
+    levels: int
+    gone: bool
+
+
+@dataclass
+class Truth:
+    """One picture as the camera sent it: its units of H.264, its blocks' levels and its cars' contrasts."""
+
+    units: list[bytes]
+    label: int | None
+    blocks: list[float]
+    contrasts: dict[FarCar, float]
+
+
+@dataclass
+class Look:
+    """What one picture on a screen shows. The last four fields say how it differs from the camera's.
+
+    `kept` has each car's levels and the share of them that it kept. `ghosts` has the same share for those
+    that are gone. `unmasked` is the share of the picture outside `window` that is not in the mask's colour.
+    """
+
+    label: int | None
+    window: Box
+    warned: bool
+    unmasked: float
+    blocks_wrong: float = 0
+    kept: list[tuple[int, float]] = field(default_factory=list)
+    ghosts: list[float] = field(default_factory=list)
+
+
+def _sum(picture: bytes | bytearray, box: Box) -> int:
+    return sum(sum(picture[start:start + box.width])
+               for start in range(box.y * WIDTH + box.x, (box.y + box.height) * WIDTH, WIDTH))
+
+
+def level_of(picture: bytes, box: Box) -> float:
+    return _sum(picture, box) / (box.width * box.height)
+
+
+def surroundings(picture: bytes | bytearray, box: Box) -> float:
+    wide = box.grown(_SURROUNDINGS)
+    return (_sum(picture, wide) - _sum(picture, box)) / (wide.width * wide.height - box.width * box.height)
+
+
+def fill(picture: bytearray, box: Box, level: float) -> None:
+    for start in range(box.y * WIDTH + box.x, (box.y + box.height) * WIDTH, WIDTH):
+        picture[start:start + box.width] = bytes([max(0, min(255, round(level)))]) * box.width
+
+
+def _far_cars(number: int) -> Iterator[FarCar]:
+    """Each appears, moves along the horizon, and is gone for a while. Every fourth is fainter."""
+    for car, (x, y) in enumerate(_CAR_PLACES):
+        turn, age = divmod((number + 5 * car) % REEL, _CAR_RETURNS)
+        box = Box(HORIZON_X + x + min(age, _CAR_STAYS - 1) // 2, HORIZON_Y + y, _CAR_WIDTH, _CAR_HEIGHT)
+        if age < _CAR_STAYS + 4:
+            yield FarCar(box, (20 if (turn + car) % 4 == 3 else 40) * (-1) ** car, age >= _CAR_STAYS)
+
+
+def _label_box(bit: int) -> Box:
+    return Box(_LABEL_X + 8 * bit, _LABEL_Y, 8, 8)
+
+
+def _paint_label(picture: bytearray, number: int) -> None:
+    """In Gray's code one block changes from each picture to the next, so the label costs few bytes."""
+    number %= 1 << _LABEL_BITS
+    for bit in range(_LABEL_BITS):
+        fill(picture, _label_box(bit), _LIGHT if (number ^ number >> 1) >> bit & 1 else _DARK)
+
+
+def _read_label(picture: bytes) -> int | None:
+    levels = [level_of(picture, _label_box(bit).grown(-2)) for bit in range(_LABEL_BITS)]
+    if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 30 for level in levels):
+        return None
+    return sum((level > 128) << bit for bit, level in enumerate(levels))
+
+
+def _painted(background: bytes, number: int) -> bytearray:
+    picture = bytearray(background)
+    for car in (car for car in _far_cars(number) if not car.gone):
+        around = surroundings(picture, car.box)
+        fits = 16 <= around + car.levels <= 235
+        fill(picture, car.box, around + (car.levels if fits else -car.levels))
+    _paint_label(picture, number)
+    return picture
+
+
+def pictures(source: IO[bytes]) -> Iterator[bytes]:
+    while len(picture := source.read(PICTURE_BYTES)) == PICTURE_BYTES:
+        yield picture
+
+
+def _reels(clip: Path | None) -> Iterator[bytes | bytearray]:
+    source = (["-stream_loop", "-1", "-i", str(clip), "-vf", f"scale={WIDTH}x{HEIGHT}"] if clip
+              else ["-f", "lavfi", "-i", _DRAWN])
+    road = subprocess.run(["ffmpeg", "-v", "error", *source, "-frames:v", str(REEL), *RAW, "-"],
+                          stdout=subprocess.PIPE, check=True).stdout
+    for number in range(REEL):
+        yield _painted(road[number * PICTURE_BYTES:(number + 1) * PICTURE_BYTES], number)
+    yield from [_painted(road[:PICTURE_BYTES], 0)] * REEL
+    for number in range(REEL):
+        picture = bytearray(b"\x10" * (WIDTH * HEIGHT) + b"\x80" * (WIDTH * HEIGHT // 2))
+        _paint_label(picture, number)
+        yield picture
+
+
+def truth_of(picture: bytes, number: int, units: list[bytes]) -> Truth:
+    cars = _far_cars(number) if number < REEL else ()
+    return Truth(units, _read_label(picture), [level_of(picture, Box(x, y, 8, 8)) for x, y in _BLOCKS],
+                 {car: level_of(picture, car.box) - surroundings(picture, car.box) for car in cars})
+
+
+def decoded(path: Path, *options: str) -> Iterator[bytes]:
+    command = ["ffmpeg", "-v", "error", "-i", str(path), "-fps_mode", "passthrough", *options, *RAW, "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as decoder:
+        assert decoder.stdout
+        yield from pictures(decoder.stdout)
+
+
+def shoot(path: Path, clip: Path | None) -> list[Truth]:
+    """The reels, one after another, each beginning with its only key frame."""
+    command = ["ffmpeg", "-v", "error", *RAW, "-s", f"{WIDTH}x{HEIGHT}", "-r", str(FPS), "-i", "-", "-c:v",
+               "libx264", "-preset", "ultrafast", "-qp", "20", "-x264-params",
+               f"keyint={REEL}:scenecut=0:aud=1:repeat-headers=1", "-f", "h264", str(path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as encoder:
+        assert encoder.stdin
+        encoder.stdin.writelines(_reels(clip))
+    frames = [re.split(b"\0?\0\0\1", frame)[1:] for frame in path.read_bytes().split(b"\0\0\0\1\x09")[1:]]
+    return [truth_of(picture, number, frames[number]) for number, picture in enumerate(decoded(path))]
+
+
+def _chroma(picture: bytes, x: int, y: int) -> tuple[int, int]:
+    at = WIDTH * HEIGHT + y // 2 * (WIDTH // 2) + x // 2
+    return picture[at], picture[at + WIDTH * HEIGHT // 4]
+
+
+def _is_mask(picture: bytes, x: int, y: int) -> bool:
+    """A strong violet, which no road, sky or light has over a whole stretch."""
+    blue, red = _chroma(picture, x, y)
+    return blue > 160 and red > 130
+
+
+def _reach(picture: bytes, step_x: int, step_y: int, limit: int) -> int:
+    """How far the picture goes from the horizon's point in one direction, before the mask begins."""
+    def masked(far: int) -> bool:
+        far = min(far, limit - 1)
+        return _is_mask(picture, HORIZON_X + step_x * far, HORIZON_Y + step_y * far)
+
+    return next((far for far in range(0, limit, 2) if masked(far) and masked(far + 6)), limit)
+
+
+def is_blank(picture: bytes) -> bool:
+    """It is all of one dark red, but for some words."""
+    red = sum(picture[y * WIDTH + x] < 60 and _chroma(picture, x, y)[1] > 140 and not _is_mask(picture, x, y)
+              for x, y in _BLOCKS)
+    return red > 0.85 * len(_BLOCKS)
+
+
+def look_at(picture: bytes) -> Look:
+    left, right = _reach(picture, -1, 0, HORIZON_X), _reach(picture, 1, 0, WIDTH - HORIZON_X)
+    up, down = _reach(picture, 0, -1, HORIZON_Y), _reach(picture, 0, 1, HEIGHT - HORIZON_Y)
+    window = Box(HORIZON_X - left, HORIZON_Y - up, left + right, up + down)
+    outside = [(x, y) for x, y in _BLOCKS if not window.grown(6).holds(Box(x, y, 1, 1))]
+    strip = [_chroma(picture, x, 4) for x in range(12, WIDTH, 48)]
+    return Look(_read_label(picture), window, all(blue < 100 and red > 140 for blue, red in strip),
+                sum(not _is_mask(picture, x, y) for x, y in outside) / len(_BLOCKS))
+
+
+def compare(look: Look, picture: bytes, truth: Truth) -> None:
+    """Fills in how the part that is shown differs from the camera's picture."""
+    shown = look.window.grown(-4)
+    errors = [abs(level_of(picture, Box(x, y, 8, 8)) - level) for (x, y), level in zip(_BLOCKS, truth.blocks)
+              if shown.holds(Box(x, y, 8, 8))]
+    look.blocks_wrong = sum(error > 20 for error in errors) / max(len(errors), 1)
+    for car, contrast in truth.contrasts.items():
+        if shown.holds(car.box.grown(_SURROUNDINGS)):
+            seen = level_of(picture, car.box) - surroundings(picture, car.box)
+            if car.gone:
+                look.ghosts.append(abs(seen - contrast) / 40)
+            else:
+                look.kept.append((abs(car.levels), seen / contrast))

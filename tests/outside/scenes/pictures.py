@@ -1,0 +1,163 @@
+"""Streams a film through the built-in encoder and collision bursts, and looks at what two screens get."""
+
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from fcntl import F_SETPIPE_SZ, fcntl
+from multiprocessing import get_context
+from pathlib import Path
+
+from .. import machine, video
+from ..machine import Clock
+from ..plan import FPS
+from . import film
+from .film import COVERED, FROZEN, REEL, ROAD, Look, Truth
+from .links import HOST, Traffic
+from .town import Status, founded
+
+SENDER, RAW_VIEWER, RTP_VIEWER = CONVOY = [1, 2, 3]
+_CAPTURE_DELAY_MS = 2
+_BURST_LOSSES = (0.1, 0.3, 0.5, 0.7, 0.9)
+_QUIET_LOSS = 0.002
+
+
+@dataclass
+class Shown:
+    """A picture that left its car between `since` and `at`. A blank one has no `look`."""
+
+    since: float
+    at: float
+    number: int | None
+    look: Look | None
+
+
+@dataclass
+class Pictures:
+    """Picture n was captured n / FPS after `start`, from the reel `reels[n // REEL]`."""
+
+    start: float
+    reels: list[int]
+    traffic: Traffic
+    screens: dict[int, list[Shown]]
+    statuses: list[Status]
+    bad_exits: list[str]
+
+
+class _Showing:
+    """The camera, and the reading of screens against it. It is handed to other processes."""
+
+    def __init__(self, truths: list[Truth], reels: list[int], clock: Clock, start: float,
+                 folder: Path) -> None:
+        self._truths = [truths[reel * REEL + n] for reel in reels for n in range(REEL)]
+        self._clock, self._start, self._folder = clock, start, folder
+        self.stop = start + len(self._truths) / FPS
+
+    def run_camera(self) -> None:
+        machine.prioritise(machine.PROBE_PRIORITY)
+        sequence = 0
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            for number, truth in enumerate(self._truths):
+                payloads = [payload for unit in truth.units for payload in video.rtp_payloads(unit)]
+                self._clock.sleep_until(self._start + number / FPS)
+                for index, payload in enumerate(payloads):
+                    sequence = (sequence + 1) % 65536
+                    header = struct.pack(">BBHII", 0x80, (index == len(payloads) - 1) << 7 | 96, sequence,
+                                         number * 90_000 // FPS, 7)
+                    out.sendto(header + payload, (HOST, video.CAMERA_PORT))
+
+    def watch_pipe(self, path: Path) -> list[Shown]:
+        """A picture entered the pipe after we last found that empty, whatever stalls we met."""
+        machine.prioritise(machine.PRODUCT_PRIORITY)
+        shown, samples, since = [], dict[str, bytes](), self._clock.now()
+        with path.open("rb", buffering=0) as pipe:
+            fcntl(pipe, F_SETPIPE_SZ, 1 << 20)
+            pipe.readline()
+            while (now := self._clock.now()) < self.stop + 0.5:
+                if not select.select([pipe], [], [], 0.001)[0]:
+                    since = now
+                    continue
+                at, picture = self._clock.now(), bytearray(len(b"FRAME\n") + film.PICTURE_BYTES)
+                rest = memoryview(picture)
+                while rest and (size := pipe.readinto(rest)):
+                    rest = rest[size:]
+                shown.append(self._see(bytes(picture[-film.PICTURE_BYTES:]), since, at, samples))
+        self._save(samples, "raw")
+        return shown
+
+    def watch_rtp(self) -> list[Shown]:
+        machine.prioritise(machine.HARNESS_PRIORITY)
+        with machine.stamped_socket((HOST, video.DISPLAY_PORT)) as source:
+            display = video.Vp8Display(RTP_VIEWER, source, self._clock, machine.Log(Path(os.devnull)))
+            while self._clock.now() < self.stop + 0.5:
+                time.sleep(0.02)
+                display.read()
+        machine.stop_prioritising()
+        path, samples = self._folder / "rtp.ivf", dict[str, bytes]()
+        path.write_bytes(video.ivf([frame for *_, frame in display.frames]))
+        times = [at for at, _, frame in display.frames if video.is_shown(frame)]
+        shown = [self._see(picture, at, at, samples)
+                 for at, picture in zip(times, film.decoded(path), strict=True)]
+        self._save(samples, "rtp")
+        return sorted(shown + [Shown(at, at, None, None) for at in display.blanks], key=lambda one: one.at)
+
+    def _see(self, picture: bytes, since: float, at: float, samples: dict[str, bytes]) -> Shown:
+        """A picture is the camera's newest with its label. One of each sort is kept for a person to see."""
+        if film.is_blank(picture):
+            samples["blank-%02d" % (at // 10)] = picture
+            return Shown(since, at, None, None)
+        look = film.look_at(picture)
+        newest = min(int((at - self._start) * FPS), len(self._truths) - 1)
+        number = next((n for n in range(newest, -1, -1) if self._truths[n].label == look.label), None)
+        if number is not None:
+            film.compare(look, picture, self._truths[number])
+        sort = ("unknown" if number is None else "warned" if look.warned
+                else "car-lost" if any(levels == 40 and kept < 0.5 for levels, kept in look.kept)
+                else "area-%02d" % (look.window.width * look.window.height).bit_length())
+        samples[sort] = picture
+        return Shown(since, at, number, look)
+
+    def _save(self, samples: dict[str, bytes], screen: str) -> None:
+        machine.stop_prioritising()
+        for sort, picture in samples.items():
+            subprocess.run(["ffmpeg", "-v", "error", *film.RAW, "-s", f"{film.WIDTH}x{film.HEIGHT}", "-i",
+                            "-", str(self._folder / f"{screen}-{sort}.png")], input=picture, check=True)
+
+
+def _burst_loss(reels: list[int], at: float, listener: int) -> float:
+    """Each road before the frozen reel has a burst in its last 2.5 s. The heaviest spare the raw viewer."""
+    reel, within = divmod(at * FPS, REEL)
+    if not 0 <= reel < reels.index(FROZEN) or within < REEL - 2.5 * FPS:
+        return _QUIET_LOSS
+    loss = _BURST_LOSSES[int(reel) % len(_BURST_LOSSES)]
+    return _QUIET_LOSS if loss > 0.6 and listener == RAW_VIEWER and reel % 2 else loss
+
+
+def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = None) -> Pictures:
+    reels, draw = [ROAD] * (20 if long else 5) + [FROZEN, ROAD, COVERED, ROAD], random.Random(seed)
+    folder.mkdir(parents=True, exist_ok=True)
+    truths, pipe = film.shoot(folder / "camera.h264", clip), folder / "screen.y4m"
+    with founded(program, folder, 3, [CONVOY]) as town:
+        town.set_up_car(SENDER, 0, f'[video]\nrtp = "{HOST}:{video.CAMERA_PORT}"\nreencode = true\n'
+                        f"capture_delay_ms = {_CAPTURE_DELAY_MS}\nautostart = true\n"
+                        f"horizon = [{film.HORIZON_X / film.WIDTH}, {film.HORIZON_Y / film.HEIGHT}]\n")
+        output = f'[[outputs]]\nname = "ahead"\nwatch = {SENDER}\n'
+        town.set_up_car(RAW_VIEWER, 0, output + f'raw = "{pipe}"\n')
+        town.set_up_car(RTP_VIEWER, 0, output + f'rtp = "{HOST}:{video.DISPLAY_PORT}"\ncodec = "vp8"\n')
+        town.start_cars(CONVOY)
+        start = town.clock.now() + 2
+        showing = _Showing(truths, reels, town.clock, start, folder)
+        town.links.radio_loses = lambda _, listener: draw.random() < _burst_loss(
+            reels, town.clock.now() - start, listener)
+        with ProcessPoolExecutor(3, get_context("fork")) as pool:
+            camera = pool.submit(showing.run_camera)
+            raw, rtp = pool.submit(showing.watch_pipe, pipe), pool.submit(showing.watch_rtp)
+            statuses = town.poll_until(showing.stop)
+            camera.result()
+            screens = {RAW_VIEWER: raw.result(), RTP_VIEWER: rtp.result()}
+    return Pictures(start, reels, town.links.traffic, screens, statuses, town.bad_exits())

@@ -1,0 +1,105 @@
+"""Promise 1's second half: a picture never misleads."""
+
+from ..plan import FPS
+from ..record import LIFE
+from ..verdict import TIMER_TOLERANCE, Verdict
+from . import spending
+from .film import COVERED, FROZEN, HEIGHT, REEL, ROAD, WIDTH
+from .pictures import CONVOY, SENDER, Pictures, Shown
+
+_BLANK_AFTER = 0.200
+_SIGHTINGS_KEPT = 0.995
+# The words on a mask are not in its colour.
+_UNMASKED_SHARE_MAX = 0.03
+_WRONG_BLOCKS_SHARE_MAX = 0.02
+# A camera's failure must show after this long, and its recovery too.
+_NOTICED_AFTER = 1.0
+
+
+def _check_times(scene: Pictures, car: int, verdict: Verdict) -> None:
+    """All pictures of a frozen camera bear one label, so their order cannot be seen."""
+    newest, screen = -1, scene.screens[car]
+    for shown, following in zip(screen, screen[1:]):
+        if shown.look and following.since - shown.at > _BLANK_AFTER + TIMER_TOLERANCE:
+            verdict.fail("frames.not_blanked", shown.at, f"car {car}, for {following.since - shown.at:.3f} s")
+        if shown.number is None:
+            continue
+        age = shown.since - scene.start - shown.number / FPS
+        verdict.keep_worst("frames.age_ms_max", age * 1000)
+        if age > LIFE:
+            verdict.fail("frames.stale", shown.at, f"car {car}, frame {shown.number}, {age:.4f} s old")
+        if shown.number <= newest and scene.reels[(shown.number - 1) // REEL] != FROZEN:
+            verdict.fail("frames.out_of_order_or_twice", shown.at, f"car {car}, frame {shown.number}")
+        newest = max(newest, shown.number)
+
+
+def _check_picture(scene: Pictures, car: int, shown: Shown, verdict: Verdict) -> None:
+    if shown.look is None:
+        return
+    if shown.number is None:
+        verdict.fail("frames.never_captured", shown.at, f"car {car} showed no label, in {shown.look.window}")
+        return
+    look, case = shown.look, f"car {car}, frame {shown.number}"
+    reel, settled = scene.reels[shown.number // REEL], shown.number % REEL > _NOTICED_AFTER * FPS
+    verdict.figures[f"pictures.shown_by_car_{car}"] += 1
+    verdict.figures["pictures.narrow"] += look.window.width * look.window.height < WIDTH * HEIGHT / 2
+    verdict.figures["pictures.warned"] += look.warned
+    verdict.keep_least("pictures.window_pixels_min", look.window.width * look.window.height)
+    if look.unmasked > _UNMASKED_SHARE_MAX:
+        verdict.fail("pictures.not_masked", shown.at, f"{case}: {look.unmasked:.0%}, outside {look.window}")
+    if look.blocks_wrong > _WRONG_BLOCKS_SHARE_MAX:
+        verdict.fail("pictures.not_the_cameras", shown.at, f"{case}: {look.blocks_wrong:.0%} of its blocks")
+    if reel == COVERED and shown.number % REEL > _BLANK_AFTER * FPS:
+        verdict.fail("pictures.empty_picture_shown", shown.at, case)
+    if settled and look.warned != (reel == FROZEN):
+        verdict.fail("pictures.false_warning" if look.warned else "pictures.frozen_without_warning", shown.at,
+                     case)
+
+
+def _check_far_cars(scene: Pictures, car: int, verdict: Verdict) -> None:
+    """Narrow frames are judged alone too, so that the many whole ones cannot hide them."""
+    looks = [shown.look for shown in scene.screens[car] if shown.look]
+    narrow = [look for look in looks if look.window.width * look.window.height < WIDTH * HEIGHT / 2]
+    for sort, some in (("all", looks), ("narrow", narrow)):
+        for levels in (40, 20):
+            kept = [share >= 0.5 for look in some for own, share in look.kept if own == levels]
+            share = sum(kept) / max(len(kept), 1)
+            verdict.keep_least(f"pictures.cars_of_{levels}_kept_in_{sort}", share)
+            verdict.keep_least(f"pictures.cars_of_{levels}_sighted_in_{sort}", len(kept))
+            if levels == 40 and kept and share < _SIGHTINGS_KEPT:
+                verdict.fail("pictures.far_car_erased", 0, f"car {car} kept {share:.2%} in {sort} frames")
+    ghosts = [share > 0.5 for look in looks for share in look.ghosts]
+    verdict.figures["pictures.ghosts"] += sum(ghosts)
+    if sum(ghosts) > (1 - _SIGHTINGS_KEPT) * len(ghosts):
+        verdict.fail("pictures.far_car_lingers", 0, f"car {car}, in {sum(ghosts)} of {len(ghosts)} sightings")
+
+
+def _check_failed_camera(scene: Pictures, verdict: Verdict) -> None:
+    """Both ends must say what is wrong, and video must resume by itself."""
+    for number, reel in enumerate(scene.reels):
+        start, stop = (scene.start + n * REEL / FPS for n in (number, number + 1))
+        for status in (one for one in scene.statuses if start + _NOTICED_AFTER < one.at < stop - 0.1):
+            words = status.trouble if status.car == SENDER else status.reason
+            if reel != ROAD and not any(word in words for word in (("frozen", "froze") if reel == FROZEN
+                                                                   else ("empty", "no road"))):
+                verdict.fail("pictures.cause_not_named", status.at, f"car {status.car} said {words!r}")
+        for car, screen in scene.screens.items():
+            if reel == ROAD and scene.reels[number - 1] != ROAD and not any(
+                    shown.number and start < shown.at < start + 2 * _NOTICED_AFTER for shown in screen):
+                verdict.fail("pictures.did_not_resume", start, f"car {car}")
+
+
+def judge(scene: Pictures) -> Verdict:
+    verdict = Verdict()
+    for car, screen in scene.screens.items():
+        _check_times(scene, car, verdict)
+        _check_far_cars(scene, car, verdict)
+        for shown in screen:
+            _check_picture(scene, car, shown, verdict)
+    _check_failed_camera(scene, verdict)
+    spending.check_cap(scene.traffic, CONVOY, verdict)
+    verdict.figures["pictures.filmed"] = len(scene.reels) * REEL
+    verdict.demand("pictures.cars_of_40_sighted_in_narrow", "pictures.warned", "budget.worst_window_share")
+    for case in scene.bad_exits:
+        verdict.fail("process.bad_exit", 0, case)
+    return verdict

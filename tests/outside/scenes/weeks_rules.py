@@ -1,0 +1,170 @@
+"""Promise 4 over weeks: whatever was acknowledged is billed exactly once, whatever the dates."""
+
+from collections import Counter
+from math import inf
+
+from .. import wire
+from ..ledger import COUNTED_AHEAD
+from ..queries import day_of
+from ..record import Datagram
+from ..verdict import Verdict
+from .weeks import DAY, Bill, Run, Weeks, true_day
+
+_DIRECTIONS = ("up", "down")
+_GAP_WITH_FAULTS = 0.005
+
+Leg = tuple[int, int, int, str]
+Total = tuple[int, str]
+Acknowledged = tuple[float, int, int, wire.Entry]
+
+
+def _run_of(weeks: Weeks, sent: Datagram) -> Run:
+    return [run for run in weeks.runs if run.car == sent.car and run.began <= sent.at][-1]
+
+
+def acknowledgements(weeks: Weeks) -> list[Acknowledged]:
+    """When each entry was acknowledged, with its car and its writer."""
+    writers = {(car, _run_of(weeks, sent).began): writer
+               for sent in weeks.traffic.up for car, writer in sent.message.writers.items()}
+    reports: dict[tuple[int, int | None], tuple[float, list[wire.Entry]]] = {}
+    found = []
+    for sent in sorted(weeks.traffic.up + weeks.traffic.down, key=lambda sent: sent.at):
+        message = sent.message
+        if message.kind < wire.ATTACHED and message.report is not None:
+            reports[sent.car, message.report] = _run_of(weeks, sent).began, message.entries
+        elif message.report is not None:
+            run, entries = reports[sent.car, message.report]
+            found += [(sent.at, sent.car, entry.writer or writers[sent.car, run], entry) for entry in entries]
+    return found
+
+
+def _owed(acknowledged: list[Acknowledged], bills: list[Bill], by: float) -> Counter[Leg]:
+    """A leg is billed at the larger of its ends' counts. Earlier bills show what the relays had counted."""
+    newest: Counter[tuple[bool, Leg, int, int]] = Counter()
+    for at, car, writer, entry in acknowledged:
+        for direction, size in zip(_DIRECTIONS, (entry.up, entry.down)) if at < by else ():
+            key = (entry.by_relay, (car, entry.stream, entry.site, direction), entry.day, writer)
+            newest[key] = max(newest[key], size)
+    ends: dict[bool, Counter[Leg]] = {False: Counter(), True: Counter()}
+    for (by_relay, leg, _, _), size in newest.items():
+        ends[by_relay][leg] += size
+    owed = ends[False] | ends[True]
+    for bill in (bill for bill in bills if not bill.whole and bill.answered < by):
+        shown: Counter[Leg] = Counter()
+        for line in bill.lines:
+            if name := wire.split_day(int(line["stream"].removeprefix("s"), 16))[1]:
+                car, site = int(line["car"]), int(line["site"])
+                for direction in _DIRECTIONS:
+                    shown[car, name, site, direction] += int(line[f"{direction}_bytes"])
+        owed |= shown
+    return owed
+
+
+def _billed(bill: Bill) -> Counter[Total]:
+    totals: Counter[Total] = Counter()
+    for line in bill.lines:
+        for direction in _DIRECTIONS:
+            totals[int(line["car"]), direction] += int(line[f"{direction}_bytes"])
+    return totals
+
+
+def _metered(weeks: Weeks, by: float) -> Counter[Total]:
+    totals: Counter[Total] = Counter()
+    for direction, datagrams in zip(_DIRECTIONS, (weeks.traffic.up, weeks.traffic.down)):
+        for sent in datagrams:
+            totals[sent.car, direction] += sent.size * (sent.at <= by)
+    return totals
+
+
+def _check_totals(weeks: Weeks, sure: list[Bill], verdict: Verdict) -> None:
+    acknowledged = acknowledgements(weeks)
+    verdict.figures["ledger.entries_acknowledged"] = len(acknowledged)
+    highest: Counter[Total] = Counter()
+    for bill in (bill for bill in sure if bill.whole):
+        billed, metered, owed = _billed(bill), _metered(weeks, bill.answered), Counter[Total]()
+        for (car, _, _, direction), size in _owed(acknowledged, sure, bill.asked).items():
+            owed[car, direction] += size
+        for total in billed | owed | highest:
+            case = f"on {day_of(bill.day * DAY)}, car {total[0]} is billed {billed[total]} {total[1]}"
+            runs = sum(run.car == total[0] and run.began < bill.answered for run in weeks.runs)
+            if billed[total] < owed[total]:
+                verdict.fail("ledger.acknowledged_entry_lost", bill.asked, f"{case}, of {owed[total]}")
+            if billed[total] > metered[total] + COUNTED_AHEAD[total[1]] * runs:
+                verdict.fail("ledger.double_counted", bill.asked, f"{case}, and {metered[total]} were sent")
+            if billed[total] < highest[total]:
+                verdict.fail("ledger.total_fell", bill.asked, f"{case}, after {highest[total]}")
+        highest |= billed
+
+
+def _check_closed_days(whole: list[Bill], verdict: Verdict) -> None:
+    """A day is closed once a bill shows it with no open bytes."""
+    closed: dict[str, set[tuple[str, ...]]] = {}
+    for bill in whole:
+        for day in {line["day"] for line in bill.lines} | set(closed):
+            lines = [line for line in bill.lines if line["day"] == day]
+            statement = {tuple(line[column] for column in ("car", "site", "up_bytes", "down_bytes"))
+                         for line in lines}
+            if day not in closed and any(int(line["open_bytes"]) for line in lines):
+                continue
+            if day >= day_of(bill.day * DAY):
+                verdict.fail("ledger.closed_too_soon", bill.asked, f"{day}, on {day_of(bill.day * DAY)}")
+            verdict.figures["ledger.closed_day_readings"] += 1
+            if closed.setdefault(day, statement) != statement:
+                verdict.fail("ledger.closed_day_changed", bill.asked, f"{day}: {closed[day] ^ statement}")
+        verdict.keep_worst("ledger.adjustment_bytes", sum(int(one["adjustment_bytes"]) for one in bill.lines))
+        verdict.keep_worst("ledger.bytes_from_tallies", sum(
+            int(line["adjustment_bytes"]) for line in bill.lines if not line["site"].isdigit()))
+
+
+def _check_days_named(weeks: Weeks, verdict: Verdict) -> None:
+    for sent in weeks.traffic.up:
+        visit = _run_of(weeks, sent).visit
+        if sent.message.day in (wire.NO_DAY, true_day(visit)):
+            continue
+        verdict.figures["ledger.misdated_bytes"] += sent.size
+        if len(visit.wrong) < 2:
+            verdict.fail("ledger.wrong_day", sent.at, f"car {sent.car} named day {sent.message.day} on day "
+                         f"{true_day(visit)}, with {visit.wrong or 'no clock'} wrong")
+
+
+def _known_to_no_one(weeks: Weeks) -> int:
+    """Lost datagrams that their sender forgot: it was killed within a second, or its disk was put back."""
+    size = 0
+    for sent in (sent for sent in weeks.traffic.up + weeks.traffic.down):
+        run = _run_of(weeks, sent)
+        later = [one for one in weeks.runs if one.began >= run.began]
+        if sent.message.kind >= wire.ATTACHED:
+            forgot = sent.site in run.visit.failing
+        else:
+            following = [one for one in later if one.car == sent.car][1:2]
+            forgot = (run.trip.killed and sent.at > run.ended - 1.2
+                      or any(one.trip.rolled_back for one in following) and not run.trip.copied)
+        size += sent.size * (forgot and sent.mark in weeks.traffic.lost)
+    return size
+
+
+def _check_complete(weeks: Weeks, last: Bill, verdict: Verdict) -> None:
+    metered = _metered(weeks, inf)
+    short, set_aside = (metered - _billed(last)).total(), _known_to_no_one(weeks)
+    verdict.figures["ledger.bytes"] = metered.total()
+    verdict.figures["ledger.short_bytes"] = short
+    verdict.figures["ledger.set_aside_bytes"] = set_aside
+    if short - set_aside > _GAP_WITH_FAULTS * metered.total():
+        verdict.fail("ledger.incomplete", last.asked, f"{short} bytes short of {metered.total()}")
+
+
+def judge(weeks: Weeks) -> Verdict:
+    """No more relays are ever down than the ledger covers, so every bill must be sure."""
+    verdict = Verdict()
+    sure = [bill for bill in weeks.bills if bill.code == 0]
+    for bill in (bill for bill in weeks.bills if bill.code != 0):
+        verdict.fail("ledger.no_settled_answer", bill.asked, bill.complaint)
+    _check_totals(weeks, sure, verdict)
+    _check_closed_days([bill for bill in sure if bill.whole], verdict)
+    _check_days_named(weeks, verdict)
+    _check_complete(weeks, weeks.bills[-1], verdict)
+    verdict.demand("ledger.entries_acknowledged", "ledger.closed_day_readings", "ledger.bytes_from_tallies",
+                   "ledger.misdated_bytes")
+    for case in weeks.bad_exits:
+        verdict.fail("process.bad_exit", 0, case)
+    return verdict

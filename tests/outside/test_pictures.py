@@ -1,0 +1,96 @@
+"""Streams a film and demands a clean verdict. Then doctors what the screens got, to see each check fail."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from .doctoring import SceneTest, scene_folder
+from .plan import FPS
+from .scenes import film
+from .scenes.film import COVERED, FROZEN, REEL, Box
+from .scenes.pictures import RAW_VIEWER, Pictures, Shown
+
+
+class FarCars(SceneTest[Pictures]):
+    name = "pictures"
+    timed = True
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.screen = list(self.scene.screens[RAW_VIEWER])
+        self.scene.screens = {RAW_VIEWER: self.screen}
+        self.place = next(place for place, shown in enumerate(self.screen) if (shown.number or 0) > FPS)
+
+    def change_looks(self, **changes: Any) -> None:
+        self.screen[:] = [replace(shown, look=shown.look and replace(shown.look, **changes))
+                          for shown in self.screen]
+
+    def show_spoilt(self, spoil: Callable[[bytearray, list[bytes]], None]) -> None:
+        """The screen gets only the camera's own picture 22, which `spoil` alters with those before it."""
+        pictures = list(film.decoded(scene_folder(self.name) / "camera.h264", "-frames:v", "23"))
+        picture, at = bytearray(pictures[22]), self.scene.start + 22 / FPS
+        spoil(picture, pictures)
+        look = film.look_at(bytes(picture))
+        film.compare(look, bytes(picture), film.truth_of(pictures[22], 22, []))
+        self.screen[:] = [Shown(at, at, 22, look)]
+
+    def test_every_promise_held(self) -> None:
+        self.assert_held()
+
+    def test_the_cameras_own_picture_is_faultless(self) -> None:
+        self.show_spoilt(lambda picture, _: None)
+        self.assertEqual({"pictures.did_not_resume", "run.nothing_to_judge"}, set(self.judged().violations))
+
+    def test_a_picture_at_a_sixteenth_of_the_resolution(self) -> None:
+        def blur(picture: bytearray, _: list[bytes]) -> None:
+            for box in (Box(x, y, 16, 16) for x in range(0, film.WIDTH, 16) for y in range(368, 464, 16)):
+                film.fill(picture, box, film.level_of(bytes(picture), box))
+
+        self.show_spoilt(blur)
+        self.assert_broken("pictures.far_car_erased")
+
+    def test_a_picture_that_is_filled_from_an_older_one(self) -> None:
+        def fill(picture: bytearray, before: list[bytes]) -> None:
+            picture[:] = before[17]
+
+        self.show_spoilt(fill)
+        self.assert_broken("pictures.far_car_lingers", "pictures.not_the_cameras")
+
+    def test_a_window_with_road_where_the_mask_should_be(self) -> None:
+        def mask_one_band(picture: bytearray, _: list[bytes]) -> None:
+            row = film.WIDTH // 2
+            for plane in (film.WIDTH * film.HEIGHT, film.WIDTH * film.HEIGHT * 5 // 4):
+                picture[plane + 230 * row:plane + 240 * row] = b"\xb0" * 10 * row
+
+        self.show_spoilt(mask_one_band)
+        self.assert_broken("pictures.not_masked")
+
+    def test_stale_twice_and_unknown(self) -> None:
+        shown = self.screen[self.place]
+        self.screen.insert(self.place, replace(shown, since=shown.since + 0.05))
+        self.screen.insert(self.place, replace(shown, number=None))
+        self.assert_broken("frames.stale", "frames.out_of_order_or_twice", "frames.never_captured")
+
+    def test_not_blanked(self) -> None:
+        del self.screen[self.place + 1:self.place + 9]
+        self.assert_broken("frames.not_blanked")
+
+    def test_a_frozen_camera_without_a_warning_and_a_live_one_with(self) -> None:
+        self.change_looks(warned=False)
+        self.assert_broken("pictures.frozen_without_warning")
+        self.change_looks(warned=True)
+        self.assert_broken("pictures.false_warning")
+
+    def test_a_covered_lens_is_shown(self) -> None:
+        number = self.scene.reels.index(COVERED) * REEL + FPS
+        self.screen.append(replace(self.screen[self.place], number=number))
+        self.assert_broken("pictures.empty_picture_shown")
+
+    def test_nobody_says_why(self) -> None:
+        self.scene.statuses = [status._replace(trouble="") for status in self.scene.statuses]
+        self.assert_broken("pictures.cause_not_named")
+
+    def test_video_never_resumes(self) -> None:
+        frozen = self.scene.reels.index(FROZEN) * REEL
+        self.screen[:] = [shown for shown in self.screen if (shown.number or 0) < frozen]
+        self.assert_broken("pictures.did_not_resume")
