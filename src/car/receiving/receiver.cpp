@@ -188,17 +188,17 @@ void Receiver::keep_sender_told(Instant now) {
   const bool news = std::exchange(searching_told_, searching) != searching || acknowledges ||
                     (assembler_.key_wanted() && !key_wanted_told_);
   key_wanted_told_ = assembler_.key_wanted();
-  if (gap_at_ == kNever ? news || now >= feedback_at_ : now >= gap_at_) {
-    gap_at_ = gap_at_ == kNever ? context_.channel.next_gap(now) : now;
-    if (gap_at_ <= now) {
-      gap_at_ = kNever;
-      acknowledged_ = decoded;
-      // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
-      if (every > 1) feedback_at_ = now;
-      wire::Feedback feedback = compose(now);
-      feedback.sightings = context_.channel.sightings(stream_, now);
-      send_direct(std::move(feedback), now);
-    }
+  // A stream that is alone has its news at once, and only the routine keeps out of its frames.
+  if (news && every == 1) gap_at_ = now;
+  if (gap_at_ == kNever && (news || now >= feedback_at_)) gap_at_ = context_.channel.next_gap(now);
+  if (now >= gap_at_) {
+    gap_at_ = kNever;
+    acknowledged_ = decoded;
+    // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
+    if (every > 1) feedback_at_ = now;
+    wire::Feedback feedback = compose(now);
+    feedback.sightings = context_.channel.sightings(stream_, now);
+    send_direct(std::move(feedback), now);
   }
   for (int left = router_.take_burst_news(); left > 0; --left) send_direct(compose(now), now);
 }
