@@ -82,7 +82,7 @@ class ClipFootage final : public Footage {
   const CarContext& context_;
   std::unique_ptr<media::PictureSource> pictures_;
   std::unique_ptr<media::TileEncoder> encoder_;
-  media::TileDecoder decoder_;  // it sees every frame
+  media::TileDecoder decoder_{1};  // it sees every frame
   PictureScorer scorer_;
 
   // Of the frame last encoded.

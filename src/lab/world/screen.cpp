@@ -8,7 +8,8 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
                                std::vector<Span> spans)
     : context_(context), car_(car), sender_(sender), spans_(std::move(spans)) {
   if (context.video.file.empty() && context.video.stock_player) chain_.emplace();
-  if (!context.video.file.empty()) decoder_.emplace();
+  if (!context.video.file.empty())
+    decoder_ = context.charges_codec() ? media::TileDecoder(1) : media::TileDecoder();
 }
 
 void EmulatedScreen::take(const ReceivedFrame& frame) {
