@@ -65,7 +65,7 @@ void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now
   if (relay_ != kNoSite && via != relay_)
     context_.counters.add(awaits_answer() ? Counter::kFailovers : Counter::kHandoffs);
   relay_ = named_ = via;
-  if (answer.prepaid || answer.greeted) pays_next_ = !answer.prepaid;
+  pays_next_ = !answer.prepaid;
   unanswered_since_ = called_since_ = relay_silent_from_ = kNever;
   // An answer that was long in coming proves only that there was a path when its probe left.
   const Instant sent = sent_at_[*answer.echo % sent_at_.size()];
@@ -162,7 +162,7 @@ bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant no
   // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
   // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
   const bool asks_relay = probe.trying && site == relay_ && has_spare_credit(now);
-  probe.credit_wanted = !probe.trying && credit_.available(now) < context_.for_headers(kCreditKept) / 6;
+  probe.credit_wanted = credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 12 : 6);
   probe.paid = asks_relay || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))

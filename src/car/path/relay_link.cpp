@@ -51,9 +51,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   message.heartbeat.receipt_wanted = outrunning;
   // A long report must not take what a search for a relay needs.
   const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
-  const Route reporting{route.place, route.allowance,
-                        std::max(route.kept, context_.for_headers(kCreditKept) / 8)};
-  if (reports && send(reporting, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
+  if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
   message.heartbeat.receipt_wanted = false;
   return send(route, message, 0, now);

@@ -10,9 +10,9 @@ constexpr Duration kFirstPacketSeen = 6ms;
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
 // Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
-// price. After so many frames outside bursts it gets one even from the reserve for a failover. Only repairs
-// show that a path carries them, and in a thin stream upkeep and that reserve can leave nothing else, for
-// good.
+// price. After so many frames outside bursts the receiver that has been refused most gets one even from the
+// reserve for a failover. Only repairs show that a path carries them, and in a thin stream upkeep and that
+// reserve can leave nothing else, for good.
 constexpr int kFramesRefusedMax = 4;
 constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
 constexpr size_t kCheapPacketsMax = 2;
@@ -144,7 +144,9 @@ void Granter::decide(Instant now) {
         Waiting& waiting = waiting_.try_emplace(ask.car, Waiting{now}).first->second;
         if (!ask.in_burst && std::exchange(waiting.last, frame.number) != frame.number) ++waiting.frames;
         ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting.since > kWaitMax;
-        ask.starved = ask.guaranteed && waiting.frames > kFramesRefusedMax;
+        const auto hungrier = [&](const auto& other) { return other.second.frames > waiting.frames; };
+        ask.starved = ask.guaranteed && !ask.in_burst && waiting.frames > kFramesRefusedMax &&
+                      std::ranges::none_of(waiting_, hungrier);
         asks.push_back(&ask);
       }
     }

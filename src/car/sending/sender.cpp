@@ -223,10 +223,9 @@ void Sender::on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant no
   const ByteView feedback = std::exchange(probe.feedback, {});
   const bool notice_wanted = !feedback.empty() && on_feedback(probe.car, feedback, false, arrived, now);
   if (!probe.answer_wanted) return;
-  // The relay holds a bare probe until the last was paid for, so one that is replaced here still has to be.
-  const size_t replaced = std::erase_if(
-      probes_, [&](const Unanswered& each) { return each.probe.car == probe.car && each.via == via; });
-  probes_.push_back({via, probe, !probe.paid || replaced > 0, notice_wanted, arrived});
+  std::erase_if(probes_,
+                [&](const Unanswered& each) { return each.probe.car == probe.car && each.via == via; });
+  probes_.push_back({via, probe, feedback.empty(), notice_wanted, arrived});
   answer_probes(now);
 }
 
@@ -275,8 +274,7 @@ bool Sender::answer(Watcher& watcher, Unanswered& waiting, Instant now) {
   if (waiting.answered && path_.in_debt()) return true;
   audience_.note_probe(watcher, waiting.probe, waiting.arrived);
   // Only a receiver that the direct link does not serve needs its notices this way.
-  const bool needed =
-      waiting.notice_wanted || watcher.blind(now) || (waiting.probe.credit_wanted && !path_.in_debt());
+  const bool needed = waiting.notice_wanted || watcher.blind(now) || waiting.probe.credit_wanted;
   const Bytes notice = needed ? seal(watcher, {}, false, now) : Bytes{};
   if (!path_.answer(waiting.via, waiting.probe, waiting.bare, notice, now)) {
     if (waiting.arrived >= watcher.last_notice) notify(watcher, {}, now);  // which tells it to wait

@@ -47,7 +47,7 @@ class Sender {
   struct Unanswered {
     SiteId via{};
     wire::Probe probe;  // without its feedback
-    bool bare = false;  // it used up what had been paid for passing one on
+    bool bare = false;  // it had no feedback, and the next is likely to have none
     bool notice_wanted = false;
     Instant arrived;
     bool answered = false;  // once
