@@ -8,5 +8,5 @@ foreach(scene weeks pictures channel)
   sidelink_python_test(outside.${scene} 4 ${PROJECT_SOURCE_DIR}/tests outside.test_${scene})
 endforeach()
 
-# The check compiles this itself, so that it needs no build tree. The target holds it to our warnings and linter.
-add_library(outside_wrong_date OBJECT wrong_date.cpp)
+# The check compiles these itself, so that it needs no build tree. The target holds them to our warnings and linter.
+add_library(outside_preloads OBJECT wrong_date.cpp scenes/freezing_camera.cpp)

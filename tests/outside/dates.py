@@ -1,10 +1,9 @@
 """Wrong wall clocks, by way of a library that is preloaded into the one process."""
 
 import struct
-import subprocess
 from pathlib import Path
 
-from .machine import Clock
+from .machine import Clock, compile_preload
 from .plan import Trouble
 
 _LIBRARY = "wrong_date.so"
@@ -12,8 +11,7 @@ _FOR_EVER = 2**62
 
 
 def compile_into(fleet: Path) -> None:
-    subprocess.run(["c++", "-std=c++20", "-O2", "-shared", "-fPIC", "-o", fleet / _LIBRARY,
-                    Path(__file__).with_name("wrong_date.cpp")], check=True)
+    compile_preload(Path(__file__).with_name("wrong_date.cpp"), fleet)
 
 
 class WallClock:

@@ -113,7 +113,7 @@ class SceneTest(unittest.TestCase, Generic[Recorded]):
             shutil.rmtree(scene_folder(cls.name))
 
     def setUp(self) -> None:
-        self.scene: Recorded = replace(self._recorded, traffic=copy(self._recorded.traffic))
+        self.scene: Recorded = copy(self._recorded)
 
     def judged(self) -> Verdict:
         return SCENES[self.name].judge(self.scene)

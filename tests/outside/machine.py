@@ -173,6 +173,12 @@ def spawn(command: list[str], output: Path, cpu: int | None = None,
         return subprocess.Popen(command, stdout=file, stderr=file, preexec_fn=prepare)
 
 
+def compile_preload(source: Path, folder: Path) -> Path:
+    library = folder / source.with_suffix(".so").name
+    subprocess.run(["c++", "-std=c++20", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
+    return library
+
+
 def fork(work: Callable[[], None]) -> BaseProcess:
     def run() -> None:
         _die_with_parent()

@@ -12,6 +12,10 @@ class SharedChannel(SceneTest[Channel]):
     name = "channel"
     timed = True
 
+    def setUp(self) -> None:
+        super().setUp()
+        self.scene.traffic = replace(self.scene.traffic)
+
     def first_spell(self) -> tuple[int, float, float]:
         """The car, start and end of the first stream that gave up its place."""
         spells = [(convoy[0], spell[0][0], spell[-1][0]) for convoy in FULL

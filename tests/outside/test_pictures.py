@@ -8,6 +8,7 @@ from .doctoring import SceneTest, scene_folder
 from .plan import FPS
 from .scenes import film
 from .scenes.film import COVERED, FROZEN, REEL, Box
+from .scenes.frozen import Frozen
 from .scenes.pictures import RAW_VIEWER, Pictures, Shown
 
 
@@ -93,4 +94,21 @@ class FarCars(SceneTest[Pictures]):
     def test_video_never_resumes(self) -> None:
         frozen = self.scene.reels.index(FROZEN) * REEL
         self.screen[:] = [shown for shown in self.screen if (shown.number or 0) < frozen]
+        self.assert_broken("pictures.did_not_resume")
+
+
+class FrozenCamera(SceneTest[Frozen]):
+    name = "frozen"
+    timed = True
+
+    def test_every_promise_held(self) -> None:
+        self.assert_held()
+
+    def test_it_passes_for_a_live_one(self) -> None:
+        self.scene.shown = [*self.scene.shown, self.scene.start + 0.3]
+        self.scene.statuses = [status._replace(reason="") for status in self.scene.statuses]
+        self.assert_broken("pictures.frozen_camera_shown", "pictures.cause_not_named")
+
+    def test_video_never_resumes(self) -> None:
+        self.scene.shown = [at for at in self.scene.shown if at < self.scene.start]
         self.assert_broken("pictures.did_not_resume")

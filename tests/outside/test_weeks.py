@@ -11,6 +11,10 @@ from .scenes.weeks import Weeks
 class WeeksPass(SceneTest[Weeks]):
     name = "weeks"
 
+    def setUp(self) -> None:
+        super().setUp()
+        self.scene.traffic = replace(self.scene.traffic)
+
     def bill_again(self, day: str, up: int, open_bytes: int) -> None:
         """One more bill, in which car 1 has a further line."""
         last = self.scene.bills[-1]

@@ -36,10 +36,11 @@ class Member:
         self.name, self.number = f"{role}-{number}", number
         self.data = fleet / "data" / self.name
         self.wall_clock = dates.WallClock(fleet, self.name)
+        self.prefix = self.wall_clock.prefix
         self.exits: list[int] = []
         self._port = (_CAR_HTTP_PORTS if role == "car" else _RELAY_HTTP_PORTS) + number
         self._config = fleet / f"{self.name}.toml"
-        self._command = [*self.wall_clock.prefix, program, role, str(self._config)]
+        self._command = [program, role, str(self._config)]
         self._process: "subprocess.Popen[bytes] | None" = None
 
     def configure(self, settings: str) -> None:
@@ -47,7 +48,7 @@ class Member:
                                 f'http = "{HOST}:{self._port}"\n{settings}')
 
     def start(self) -> None:
-        self._process = machine.spawn(self._command, self._config.with_suffix(".log"))
+        self._process = machine.spawn(self.prefix + self._command, self._config.with_suffix(".log"))
 
     def await_answer(self, path: str) -> None:
         """Its threads then get a real-time priority, if that can be had."""
