@@ -25,7 +25,7 @@ def obstacle() -> str | None:
         return "there is no /dev/net/tun"
     if subprocess.run(["unshare", "--net", "--time", "true"], capture_output=True).returncode != 0:
         return "network and time namespaces cannot be made here"
-    absent = [tool for tool in ("ip", "nft", "tcpdump") if not shutil.which(tool)]
+    absent = [tool for tool in ("ip", "nft", "tcpdump", "ffmpeg") if not shutil.which(tool)]
     return f"not installed: {', '.join(absent)}" if absent else None
 
 
