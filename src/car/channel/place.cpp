@@ -26,6 +26,9 @@ constexpr Duration kFirstRefusalEach = 100ms;
 constexpr double kCautiousBelow = 0.3;  // of the share left free
 constexpr Duration kSettling = 200ms;
 
+// A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
+constexpr double kBeyondWeight = 0.7;
+
 // Streams that begin at the same moment can overfill the channel a little, which is no reason to end one.
 constexpr double kExcessBorne = 0.1;  // of the places
 
@@ -109,12 +112,13 @@ void Place::review(const wire::Need& need, Instant now) {
 }
 
 double Place::fair_load(const wire::Need& need, Instant now) const {
-  std::vector<wire::Need> needs(1 + neighbours_.count_beyond(stream_, now), need);
+  std::vector<wire::Need> needs{need};
   for (const Neighbour& each : neighbours_.all()) {
     if (each.on_air(now)) needs.push_back(each.need);
   }
+  const double beyond = kBeyondWeight * neighbours_.count_beyond(stream_, now);
   const auto fits = [&](double level) {
-    double total = 0;
+    double total = beyond * level;
     for (const wire::Need& each : needs) total += std::clamp(level, each.load_least, each.load_most);
     return total <= share_;
   };

@@ -20,7 +20,7 @@ constexpr Duration kSteadyingMax = 5ms;
 constexpr Duration kSteadyingLeak = 100us;
 
 // Narrowing for loss must leave a stream this part of its fair share, over about so many frames.
-constexpr double kShareUsedMin = 0.75;
+constexpr double kShareUsedMin = 0.8;
 constexpr double kShareMemory = 256;
 
 // Both ways are measured by their quickest datagrams, and the usual one takes a little longer.
