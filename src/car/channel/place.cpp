@@ -19,7 +19,7 @@ constexpr Duration kRoomLasts = 100ms;
 // A free place is left for this long to the streams that have waited longer, and a little longer for each of
 // them. They may not take it, because the channel is full where they stand.
 constexpr Duration kFirstRefusal = 1s;
-constexpr Duration kFirstRefusalEach = 100ms;
+constexpr Duration kFirstRefusalEach = 50ms;
 
 // On a channel that is nearly full, streams begin one at a time. Otherwise their first frames would drown
 // each other's offers, and all would find room.
