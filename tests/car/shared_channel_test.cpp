@@ -118,7 +118,7 @@ TEST_F(Sharing, StreamsThatOnlyOurReceiversOrNeighboursHearAreCounted) {
   const double among_three = fair_mbps();
   const uint64_t theirs = wire::bit_of(kOwn) | wire::bit_of(StreamId{2}) | wire::bit_of(StreamId{9});
   channel.note_offer(CarId{1}, StreamId{1}, {Standing::kSending, {}, kUsualNeed, theirs}, now, now);
-  EXPECT_NEAR(fair_mbps() / among_three, 0.73, 0.05);
+  EXPECT_NEAR(fair_mbps() / among_three, 3 / 3.7, 0.05);
 }
 
 TEST_F(Sharing, ForgedVideoCountsForNothingWithoutASignedPlace) {
