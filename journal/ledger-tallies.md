@@ -31,10 +31,15 @@ A car's tally is for a drive and day, over all sites. A relay's is for a car and
 
 ## What is given up
 
-A rolled-up day is paired as a whole: it is billed the larger of the car's and the relays' sums, less what statements have billed. That is exact when
-each direction's sender has counted all that it sent. If one end has lost counts for good, the other end's count of them hides that much of the
-late bytes. We tried on paper to keep such legs apart. A tally can arrive before the entry that explains it, though, and each variant then billed
-some bytes twice. Billing too little after two faults seemed better than billing too much after one.
+A rolled-up day is billed the least that its tallies prove, less what statements have billed. That is exact when each direction's sender has counted
+all that it sent. If one end has lost counts for good, the other end's count of them can hide late bytes. We tried on paper to keep such legs
+apart. A tally can arrive before the entry that explains it, though, and each variant then billed some bytes twice.
+
+At first the proof was only the larger of the car's and the relays' sums. The outside check showed that this was too little: a sender's power cut
+left its relay 9.5 kB ahead, which hid all 4,553 bytes of the next drive's backlog. Two more bounds, each of which is safe alone, now leave little.
+A stream has only one run as its sender, so what relays counted of it is a floor for that run. And relays' tallies are compared site by site.
+A receiver may restart within a stream, so its excess, a few probes for each power cut, can still hide as much. Naming the car's run in each of
+a relay's entries would end that, at 8 bytes an entry. It was not built.
 
 Details are still kept for a week of closed days, so that most adjustments have their stream and site, and `--by stream` works after a close.
 The week is now only a convenience: nothing is lost when it ends. Entries of older releases have no tally and keep their details for good, so

@@ -104,7 +104,7 @@ void ClosedEntries::judge_by_details(std::span<const Row> entries, LateEntries& 
   }
   std::ranges::move(grown, std::back_inserter(late.details));
   if (!days_.keeps_tallies(day)) return;
-  std::ranges::copy_if(tally_up(all), std::back_inserter(late.tallies), [&](const Row& sums) {
+  std::ranges::copy_if(tally_up_with_floors(all), std::back_inserter(late.tallies), [&](const Row& sums) {
     Row kept = find_row(tallies_, sums.key);
     return merge(kept, sums);
   });
@@ -126,26 +126,35 @@ void ClosedEntries::judge_by_tallies(std::span<const Row> entries, LateEntries& 
     return key && std::ranges::binary_search(grown, *key, std::less{}, &Row::key);
   });
   const Day day = grown.front().key.day();
-  BillLine whole_day = lines_of(merged(rows_of(day, tallies_), grown)).front();
-  whole_day.site = kNoSite;
-  whole_day.disputed = whole_day.unreported = 0;
-  add_adjustment(billed_with_tallies(day), whole_day, late);
+  add_adjustment({}, due_by_tallies(day, merged(rows_of(day, tallies_), grown)), late);
   std::ranges::move(grown, std::back_inserter(late.tallies));
 }
 
-// All that statements have billed for that day, less the part of the entries that have no tally.
-BillLine ClosedEntries::billed_with_tallies(Day day) const {
+// The tallies prove two lower bounds: one over the whole day, and one site by site from the relays' alone.
+BillLine ClosedEntries::due_by_tallies(Day day, std::span<const Row> tallies) const {
   Bill stated(kAllInOne);
   stated.add(BillLine{});
+  std::map<SiteId, Traffic> by_site;
   for (const Row& row : statements_) {
     for (const BillLine& line : unpack_statement(row)) {
-      if (origin_of(line) == day) stated.add(line);
+      if (origin_of(line) != day) continue;
+      stated.add(line);
+      by_site[line.site].up += line.billed.up;
+      by_site[line.site].down += line.billed.down;
     }
   }
   std::vector<Row> untallied;
   std::ranges::remove_copy_if(rows_of(day, details_), std::back_inserter(untallied), has_tally);
-  return growth(untallied.empty() ? BillLine{} : lines_of(untallied, kAllInOne).front(),
-                stated.take().front());
+  const BillLine of_untallied = untallied.empty() ? BillLine{} : lines_of(untallied, kAllInOne).front();
+  BillLine due = growth(growth(of_untallied, stated.take().front()), line_of_tallies(tallies));
+
+  const std::map<SiteId, Traffic> counts = relays_counts(tallies);
+  for (const auto way : {&Traffic::up, &Traffic::down}) {
+    uint64_t beyond = 0;
+    for (const auto& [site, count] : counts) beyond += count.*way - std::min(count.*way, by_site[site].*way);
+    due.billed.*way = std::max(due.billed.*way, beyond - std::min(beyond, by_site[kNoSite].*way));
+  }
+  return due;
 }
 
 std::vector<Row> ClosedEntries::needless(std::span<const Row> entries) const {

@@ -2,7 +2,7 @@
 //
 // While a day's details last, an entry is compared with its own closed copy, and the adjustment has its
 // stream and site. Once the day is rolled up, the entry's tally is compared with the closed one, and the
-// adjustment brings the day up to the larger of the car's and the relays' counts. Entries without a tally,
+// adjustment brings the day up to the least that the tallies prove. Entries without a tally,
 // and those of days that are never rolled up, keep their details for good.
 #pragma once
 
@@ -36,7 +36,7 @@ class ClosedEntries {
  private:
   void judge_by_details(std::span<const Row> entries, LateEntries& late) const;
   void judge_by_tallies(std::span<const Row> entries, LateEntries& late) const;
-  BillLine billed_with_tallies(Day day) const;
+  BillLine due_by_tallies(Day day, std::span<const Row> tallies) const;
 
   const ClosedDays& days_;
   std::vector<Row> statements_;     // still packed

@@ -93,7 +93,7 @@ class Attempt {
       for (const Row& entry : entries) by_site.add(entry);
       std::ranges::copy(by_site.take(), std::back_inserter(kept.adjustments));
       kept.details.insert(kept.details.end(), entries.begin(), entries.end());
-      std::ranges::move(tally_up(entries), std::back_inserter(kept.tallies));
+      std::ranges::move(tally_up_with_floors(entries), std::back_inserter(kept.tallies));
       std::ranges::move(pack_statement(car, id, kept.adjustments), std::back_inserter(packed));
       std::ranges::move(pack_details(car, id, kept.details, known_), std::back_inserter(packed));
       std::ranges::move(pack_tallies(car, id, kept.tallies), std::back_inserter(packed));

@@ -5,7 +5,9 @@
 // tally whether there was more.
 #pragma once
 
-#include "ledger/row.h"
+#include <map>
+
+#include "ledger/query.h"
 
 namespace sidelink::ledger {
 
@@ -17,6 +19,15 @@ std::optional<RowKey> tally_key(const Row& entry);
 
 // The rows for these entries, in key order. No entry may be given twice.
 std::vector<Row> tally_up(std::span<const Row> entries);
+
+// The same for all the entries of a car's day, with a floor for each run whose relays counted more uplinks of
+// the streams that it sent than it did itself, as after a power cut. No other run can have sent those bytes.
+std::vector<Row> tally_up_with_floors(std::span<const Row> entries);
+
+// What the rows of one car's day show, as one line without a site. The billed bytes are the least that can
+// have been sent.
+BillLine line_of_tallies(std::span<const Row> tallies);
+std::map<SiteId, Traffic> relays_counts(std::span<const Row> tallies);
 
 // Whether such a row has every byte that the tally stands for.
 inline bool reaches(const Row& sums, const Tally& tally) {

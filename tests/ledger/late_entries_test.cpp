@@ -73,6 +73,28 @@ TEST_F(Late, AnEntryThatALaterOneOvertookIsNoRepeat) {
   expect_billed_once({0, 200}, {overtaken}, 31);
 }
 
+TEST_F(Late, APowerCutInOneDriveHidesNothingOfTheNextDrivesBacklog) {
+  LedgerEntry last_reported = writers.add(leg(0, Side::kCar, 1), 1000, 0);
+  last_reported.video.stream_bytes = 50'000;
+  save({last_reported, writers.add(leg(0, Side::kRelay, 1), 10'500, 0)});
+  close(0, 30);
+  const LedgerEntry stored_before_the_cut = writers.add(leg(0, Side::kCar, 1), 4000, 0);
+  expect_billed_once({15'053, 0}, {stored_before_the_cut, writers.add(leg(0, Side::kCar, 2, 0, 2), 4553, 0)},
+                     31);
+}
+
+TEST_F(Late, AReceiverThatRestartedInOneStreamIsNotBilledAgainForWhatItsRelayCounted) {
+  save({writers.add(leg(0, Side::kCar, 1), 100, 0), writers.add(leg(0, Side::kRelay, 1), 400, 0)});
+  close(0, 30);
+  expect_billed_once({400, 0}, {writers.add(leg(0, Side::kCar, 1, 0, 2), 300, 0)}, 31);
+}
+
+TEST_F(Late, ARelayThatLostItsCountsHidesNothingOfAnothersLateOnes) {
+  save({writers.add(leg(0, Side::kCar, 1, 0), 0, 5000), writers.add(leg(0, Side::kCar, 1, 1), 0, 1000)});
+  close(0, 30);
+  expect_billed_once({0, 6700}, {writers.add(leg(0, Side::kRelay, 1, 1), 0, 1700)}, 31);
+}
+
 TEST_F(Late, OldCopiesOfEntriesAddNothing) {
   const std::vector old{writers.add(leg(0, Side::kCar, 1), 10, 1),
                         writers.add(leg(0, Side::kRelay, 1), 9, 2)};
