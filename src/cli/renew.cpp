@@ -1,6 +1,7 @@
 // `sidelink renew`: a later expiry for the same keys, signed by the newest fleet key.
 #include "base/parallel.h"
 #include "cli/fleet_folder.h"
+#include "wire/renewal.h"
 
 namespace sidelink::cli {
 namespace {
@@ -21,12 +22,24 @@ Result<wire::Credential> renew(FleetFolder& folder, const std::filesystem::path&
 
 // Members take a renewal only if it outlasts what they hold, so it must, even if it is only for a new fleet
 // key.
+WallTime outlasting(const wire::Credential& listed) { return listed.expiry + 1s; }
+
 Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {
   const std::string source =
       fmt::format("{}: {} {}", folder.credentials_path().string(), name_of(listed.role), listed.id);
   return folder.check_ours(listed, source).map([&] {
-    return folder.fleet().renew(listed, std::max(expiry_after(days), listed.expiry + 1s));
+    return folder.fleet().renew(listed, std::max(expiry_after(days), outlasting(listed)));
   });
+}
+
+// The list may have a credential for the same keys that lasts longer than a renewed key file's. That one is
+// signed again too, or the list would be left with a signature that a rotation of the fleet's key voids.
+void list_renewed_file(FleetFolder& folder, const wire::Credential& renewed) {
+  const wire::Listed* listed = folder.credentials().find(renewed.role, renewed.id);
+  const bool outlasted = listed != nullptr && wire::same_keys(listed->credential, renewed) &&
+                         listed->credential.expiry >= renewed.expiry;
+  folder.credentials().add(outlasted ? folder.fleet().renew(renewed, outlasting(listed->credential))
+                                     : renewed);
 }
 
 Result<int> renew_list(FleetFolder& folder, int days) {
@@ -76,7 +89,7 @@ Result<int> run(const Options& options) {
   WallTime earliest = WallTime::max();
   for (size_t i = 0; i < all.size(); ++i) {
     if (const Result<wire::Credential>& credential = made[i]) {
-      folder->credentials().add(*credential);
+      list_renewed_file(*folder, *credential);
       earliest = std::min(earliest, credential->expiry);
       if (all.size() <= kListedMax)
         fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(credential->expiry));

@@ -218,6 +218,16 @@ TEST_F(KeyCommands, AStoredRenewalOutlivesTheFleetKeyThatTheCarsCityFileKnows) {
   EXPECT_TRUE(car_in("van"));
 }
 
+TEST_F(KeyCommands, KeyFilesThatAreRenewedForLessTimeStillTakeTheListThroughARotation) {
+  ASSERT_EQ(error_of("renew --days 200"), "");
+  ASSERT_EQ(error_of("rotate fleet"), "");
+  ASSERT_EQ(error_of("renew . --days 30"), "");
+  ASSERT_EQ(error_of("rotate fleet --finish"), "");
+  EXPECT_TRUE(admits(member("car-1"), city(), 29));
+  EXPECT_FALSE(admits(member("car-1"), city(), 32));
+  EXPECT_EQ(error_of("renew"), "");
+}
+
 TEST_F(KeyCommands, ManyCarsEachGetTheirOwnKeysAndRenewal) {
   ASSERT_EQ(error_of("enrol car 100-199 --days 2"), "");
   ASSERT_EQ(error_of("revoke car 150"), "");
