@@ -1,4 +1,4 @@
-"""The city file, keys and configs of release 0.1.0, in the folder version-1, under this release."""
+"""The city file, keys and configs of earlier releases, in the folders version-N, under this release."""
 
 import functools
 import re
@@ -9,11 +9,15 @@ from pathlib import Path
 
 from fleet import FleetTest, Member, free_port, until
 
+ATTACH = 8  # the kind of datagram with which a car came to a relay
 
-class Upgrade(FleetTest):
+
+class FromVersion1(FleetTest):
+    version = 1
+
     def setUp(self) -> None:
         super().setUp()
-        shutil.copytree(Path(__file__).parent / "version-1", self.folder)
+        shutil.copytree(Path(__file__).parent / f"version-{self.version}", self.folder)
         for key in self.folder.glob("*.key"):
             key.chmod(0o600)
         moved = functools.cache(lambda _: f"127.0.0.1:{free_port()}")
@@ -47,13 +51,13 @@ class Upgrade(FleetTest):
         for port in parties.values():
             with socket.socket(type=socket.SOCK_DGRAM) as old:
                 old.bind(("127.0.0.1", port))
-                old.sendto(bytes([0x28]) + bytes(226), ("127.0.0.1", ports[0]))
+                old.sendto(bytes([self.version << 5 | ATTACH]) + bytes(226), ("127.0.0.1", ports[0]))
         for who, port in parties.items():
             named = f"{who} at 127.0.0.1:{port} speaks an older version"
             until(f"{who} is named", lambda: named in relay.log.read_text())
 
     def test_a_car_that_no_relay_has_ever_answered_suspects_the_old_wire(self) -> None:
-        # A relay of 0.1.0 answers nothing of version 2, so to a car it is the same as none.
+        # An older relay answers nothing of this version, so to a car it is the same as none.
         self.sidelink("renew", ".", expect=2)
         sender, _ = (self.start("car", number) for number in (1, 2))
         until("it names the likely cause", lambda: "speak an older version" in sender.log.read_text())
@@ -63,3 +67,15 @@ class Upgrade(FleetTest):
         self.sidelink("rotate", "fleet", "--finish")
         self.sidelink("renew", "car-2.key")
         self.assertIn("now retired", self.sidelink("renew", "car-1.key", expect=2))
+
+    def test_the_first_renewal_lists_every_member_that_has_a_key_file(self) -> None:
+        self.sidelink("renew")
+        for key in self.folder.glob("car-*.key"):
+            key.unlink()
+        self.assertIn("Renewed 7 credentials", self.sidelink("renew"))
+        self.sidelink("rotate", "fleet", "--finish")
+        self.assertIn("Renewed 7 credentials", self.sidelink("renew"))
+
+
+class FromVersion2(FromVersion1):
+    version = 2

@@ -23,7 +23,7 @@ std::string PathMonitor::trouble(const car::Car& core) const {
       // A relay of an earlier release drops what it cannot read, so its silence is the only sign of it.
       if (any_answered_) return "no relay answers";
       return "no relay answers, and none has since this car started. If they are up and in reach, they may "
-             "still speak an earlier version of the wire, and ignore this car until they are upgraded";
+             "still speak an older version of the wire, and ignore this car until they are upgraded";
     default:
       return "";
   }
