@@ -29,7 +29,8 @@ Three smaller rules remain, and each has evidence of its own and no guess:
 - Timestamps that step by 33 ms for 33.3 slip by 1%, which is 50 ms between reports. When two intervals agree on a rate of up to 2.5%, it is applied between reports too.
 - Reports give a frame's whole age, so a lag that was there from the start shows. At first we allowed them 100 ms of error, which was a guess. The check from
   outside then had every frame shown stale behind lags of 60 and 90 ms that truthful reports had stated. So we measured the age that reports give the
-  quickest frame: -0.2 to 1.4 ms from GStreamer, and -7 to -40 ms from ffmpeg, which understates. The allowance is now 5 ms. It also caught a real lag that
+  quickest frame: -0.2 to 1.4 ms from GStreamer, and -7 to -40 ms from ffmpeg, which understates. An allowance of 5 ms still let a creeping lag show frames 52 ms old,
+  so there is none now, and a report that was itself held up is not asked. The measurement also caught a real lag that
   we had not known of: `ffmpeg -re -stream_loop` was 483 ms behind after its first loop.
 
 The drift logic is unchanged, and now stands alone in `ClockDrift`. We looked for a simpler rule and found none that both follows a 29.97 camera for an hour and

@@ -166,15 +166,28 @@ TEST(CaptureClock, ReportsGiveAwayALagThatWasThereFromTheStart) {
   const auto held = [](double ms) {
     return ages(600, nominal, nominal, {}, {{nominal, [=](int n) { return nominal(n) + ms; }}}).back();
   };
-  for (const double ms : {10, 40, 90, 1500}) EXPECT_NEAR(held(ms), ms, 1);
-  EXPECT_NEAR(held(3), 0, 1) << "servers are not so exact";
+  for (const double ms : {3, 40, 90, 1500}) EXPECT_NEAR(held(ms), ms, 1);
   EXPECT_NEAR(held(1e7), 0, 1) << "reports of another clock";
 }
 
 TEST(CaptureClock, ReportsGiveAwayALagThatGrowsAsSlowlyAsDrift) {
   const auto arrival = [](int n) { return nominal(n) * 1.0015; };
   const auto all = ages(3000, arrival, nominal, {}, {{arrival, arrival}});
-  for (int n = 0; n < 3000; ++n) EXPECT_NEAR(all[n], arrival(n) - nominal(n), 13) << n;
+  for (int n = 0; n < 3000; ++n) EXPECT_NEAR(all[n], arrival(n) - nominal(n), 1) << n;
+}
+
+TEST(CaptureClock, AReportThatWasHeldUpMakesNoFrameYounger) {
+  CaptureClock clock;
+  for (int n = 0; n < 150; ++n) {
+    const Instant arrived{from_ms(nominal(n) + 300)};
+    const Duration age = arrived - clock.time_of(ticks(nominal(n)), arrived).capture;
+    if (n >= 10) {  // captures never go back, so the age climbs to the first report's by one frame at a time
+      EXPECT_NEAR(to_ms(age), 300, 1) << n;
+    }
+    const double sent = nominal(n) + 305 - (n == 90 ? 290 : 0);
+    if (n % 30 == 0)
+      clock.on_report({0, static_cast<uint64_t>(std::ldexp(sent / 1e3, 32)), ticks(sent), arrived + 5ms});
+  }
 }
 
 TEST(CaptureClock, TheWarningNamesWhatIsKnown) {

@@ -17,8 +17,6 @@ constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps fo
 constexpr Duration kReplayMax = 2s;
 constexpr Duration kIntervalMin = 8ms;  // between the frames of the quickest camera
 constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
-// By how much a true report may overstate a frame's age, through rounding and the camera's drift.
-constexpr Duration kReportError = 5ms;
 
 // One short step between two even ones, though that frame came no sooner than usual, is the camera's clock
 // being set back. A lag would have shown in the arrivals instead.
@@ -49,8 +47,7 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   read_report();
   const uint32_t skipped = afresh ? UINT32_MAX : follow(step, arrived);
   broken_ = false;
-  if (const std::optional<Duration> age = reports_.age_of(timestamp, due_))
-    delay_reported_ = *age > timing_.delay_min + kReportError ? *age : 0us;
+  delay_reported_ = reports_.age_of(timestamp, due_).value_or(delay_reported_);
   answered_ = std::max(due_ - std::max(timing_.delay_min, delay_reported_), answered_ + 1us);
   return {answered_, skipped};
 }
@@ -120,7 +117,7 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
 Duration CaptureClock::find_slip() {
   if (counted()) return keep_a_pace(gaps_, steps_[0]) ? lag() : 0us;
   const Duration set_back = clock_set_back(steps_, gaps_);
-  reports_.note_excused(set_back + from_ms(to_ms(steps_[0]) * drift_.likely()));
+  reports_.note_excused(set_back, from_ms(to_ms(steps_[0]) * drift_.likely()));
   return set_back + reports_.take_slip(timestamps_[0], steps_[0]);
 }
 
@@ -141,7 +138,7 @@ std::string CaptureClock::explain(Duration age) const {
   constexpr std::string_view kRemedy = "; if its timestamps only count frames, set counted_timestamps = true";
   const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
   if (counted()) return fact + ": the camera or its network held them up";
-  if (delay_reported_ > 0us)
+  if (delay_reported_ > age / 2)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);
   if (reports_.age_of(timestamps_[0], arrived_))

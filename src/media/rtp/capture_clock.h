@@ -77,7 +77,7 @@ class CaptureClock {
   ClockDrift drift_;
   SenderReports reports_{rtp_};
   std::optional<SenderReport> report_new_;  // since the last frame
-  Duration delay_reported_{};  // of even the quickest frame, if the reports put that beyond doubt
+  Duration delay_reported_{};               // of even the quickest frame, by the last report that could tell
 };
 
 inline constexpr std::string_view kFirstBacklog =

@@ -25,11 +25,13 @@ Duration wall_between(uint64_t from, uint64_t to) {
 void SenderReports::add(const SenderReport& report) {
   const std::optional<SenderReport> before = std::exchange(last_, report);
   const Duration excused = std::exchange(excused_, {});
+  slipped_ = {};
   if (!before) return;
   // Our clock would be misled by a report that the network held up, so the camera's own is believed, unless
   // it has been set forward.
   const Duration ours = report.arrived - before->arrived;
   const Duration theirs = wall_between(before->wall, report.wall);
+  held_up_ = ours > theirs + kTransitError;
   const Duration passed = theirs > ours + kTransitError ? ours : theirs;
   const Duration stamped = clock_.between(before->timestamp, report.timestamp);
   const Duration slip = passed - stamped;
@@ -45,13 +47,13 @@ Duration SenderReports::take_slip(uint32_t timestamp, Duration passed) {
   const Duration since_report = clock_.between(last_->timestamp, timestamp);
   if (since_report < 0us || since_report > kRecent) return {};
   const Duration steady = from_ms(to_ms(passed) * rate_steady_);
-  excused_ += steady;
+  note_excused(steady, {});
   return steady + std::exchange(slip_owed_, {});
 }
 
 std::optional<Duration> SenderReports::age_of(uint32_t timestamp, Instant at) const {
-  if (!last_ || at - last_->arrived > kRecent) return std::nullopt;
-  const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp) - excused_;
+  if (!last_ || held_up_ || at - last_->arrived > kRecent) return std::nullopt;
+  const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp) - slipped_;
   return std::chrono::abs(age) < kUnrelated ? std::optional(age) : std::nullopt;
 }
 

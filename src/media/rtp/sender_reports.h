@@ -17,7 +17,10 @@ class SenderReports {
 
   void add(const SenderReport& report);
   void note_jump() { *this = SenderReports(clock_); }  // earlier reports are of another clock
-  void note_excused(Duration slip) { excused_ += slip; }
+  void note_excused(Duration slip, Duration drift) {
+    slipped_ += slip;
+    excused_ += slip + drift;
+  }
 
   // How much of this frame's lag is a proven slip. It came `passed` after the last, by their timestamps.
   Duration take_slip(uint32_t timestamp, Duration passed);
@@ -29,6 +32,8 @@ class SenderReports {
   RtpClock clock_;
   std::optional<SenderReport> last_;
   Duration excused_{};      // since the last report, so that no slip is excused twice
+  Duration slipped_{};      // the part of that which is certain; drift may be a growing lag
+  bool held_up_ = false;    // the last report, on its way, so that it would make frames seem younger
   Duration slip_owed_{};    // to the first frame that was captured after the last report
   double rate_last_ = 0;    // of slip between the last two reports, as a share of the timestamps' advance
   double rate_steady_ = 0;  // the same, if the rate before it agreed
