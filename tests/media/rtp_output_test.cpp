@@ -155,6 +155,18 @@ TEST_F(Vp8OutputTest, LateFramesAreDecodedAndNotDrawn) {
   EXPECT_FALSE(output.needs_key());
 }
 
+TEST_F(Vp8OutputTest, AFrameSentAgainAsAKeyFrameIsNotDrawnButLetsAPlayerStart) {
+  for (FrameNumber n = 0; n < 3; ++n) offer(n, 20ms);
+  output.take_datagrams();
+  const PlainVp8Frame key = encoder.encode(Picture({64, 48}), true).value();
+  loss_free.decode(key.bytes).value();
+  const ReceivedFrame again{
+      .codec = Codec::kVp8, .number = 2, .deadline = Instant{116ms}, .bytes = key.bytes};
+  EXPECT_FALSE(output.on_frame(again, Instant{95ms}).value());
+  const std::vector<uint64_t> fresh{offer(3, 20ms)};
+  EXPECT_EQ(drawn(), fresh);
+}
+
 TEST_F(Vp8OutputTest, ALateKeyFrameBehindALostViewIsNotUndone) {
   offer(0, 20ms);
   output.tick(Instant{204ms});

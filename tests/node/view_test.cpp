@@ -171,6 +171,23 @@ TEST(View, ADecoderBeyondTheScreenGetsPlainVp8AndItsKeyFramesAreMadeHere) {
     EXPECT_GT(media::psnr_db(picture, pictures.shown.at(number)), 36) << number;
 }
 
+TEST(View, ARegularKeyFrameFollowsItsPictureAndIsNotShown) {
+  struct Player : KeepingScreen {
+    Player() : KeepingScreen(Takes::kBitstream) { fails_at = 99; }
+    bool wants_regular_keys() const override { return true; }
+    bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
+      given += frame.reference ? '.' : 'K';
+      if (frame.number == 0) std::this_thread::sleep_for(kRegularKeyGap / 2 + 1ms);
+      return KeepingScreen::show(frame, picture);
+    }
+    void skip(const ReceivedFrame& frame) override { given += frame.reference ? '?' : 'k'; }
+    std::string given;
+  } player;
+  show_tiles(player, false);
+  EXPECT_THAT(player.given, testing::StartsWith("K.k."));
+  EXPECT_EQ(player.shown.size(), 5U);
+}
+
 TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kNone), Notes{});
   EXPECT_EQ(notes_for(CarId{17}, 41.6, SenderTrouble::kNone).caption, "CAR 17, 42 m AHEAD");

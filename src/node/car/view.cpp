@@ -7,7 +7,8 @@ namespace {
 
 constexpr int kBacklogMax = 16;
 constexpr Duration kLookEvery = 40ms;
-// A key frame takes longer to encode, so one that can wait is made of a frame with this much time left.
+// A key frame is slow to encode. So one that can wait follows a frame that came with this much time left,
+// since the next frame is then far off.
 constexpr Duration kTimeForKey = 20ms;
 
 }  // namespace
@@ -103,17 +104,20 @@ void View::present(const ReceivedFrame& frame, Instant offered) {
 void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, Instant offered) {
   const Instant now = system_now();
   if (now > frame.deadline) return note_late();
-  const Duration since_key = now - plain_key_at_;
-  const bool key_due = screen_.wants_regular_keys() &&
-                       since_key > (frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap);
-  const Result<ReceivedFrame> plain =
-      renderer_.encode_again(frame, picture, plain_key_at_ == kLongAgo || key_due || screen_.needs_key());
-  if (!plain || !screen_.decode(*plain)) {
-    plain_key_at_ = kLongAgo;
-    return note_undecoded();
-  }
-  if (!plain->reference) plain_key_at_ = now;
+  const auto encode = [&](bool key_wanted) {
+    Result<ReceivedFrame> plain = renderer_.encode_again(frame, picture, key_wanted);
+    if (plain && !screen_.decode(*plain)) plain = fail("the screen's decoder failed");
+    if (!plain || !plain->reference) plain_key_at_ = plain ? now : kLongAgo;
+    return plain;
+  };
+  const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key());
+  if (!plain) return note_undecoded();
   show_if_in_time(*plain, nullptr, offered);
+
+  // A regular key frame repeats the picture that has just gone, and is not shown, so it delays no picture.
+  const Duration key_gap = frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap;
+  if (!screen_.wants_regular_keys() || now - plain_key_at_ <= key_gap) return;
+  if (const Result<ReceivedFrame> key = encode(true)) screen_.skip(*key);
 }
 
 void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, Instant offered) {
