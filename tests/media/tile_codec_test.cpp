@@ -229,7 +229,7 @@ TEST(ReferencePlanner, FallsBackOnKeyFramesForAReceiverThatStaysSilent) {
 }
 
 TEST(ReferencePlanner, MovesOnWithSlowAcknowledgements) {
-  for (size_t lag = 1; lag < kFramesKept; ++lag) {
+  for (size_t lag = 1; lag <= 8; ++lag) {
     const auto found = distances(lag, 40, [](FrameNumber) { return false; });
     for (size_t n = lag + 1; n < found.size(); ++n) EXPECT_EQ(found[n], lag + 1) << "frame " << n;
   }

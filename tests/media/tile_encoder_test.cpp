@@ -5,6 +5,7 @@
 #include "media/codec/encoding_pace.h"
 #include "media/codec/plain_vp8_encoder.h"
 #include "media/codec/vp8_decoder.h"
+#include "media/display/overlay.h"
 #include "media/far_cars.h"
 #include "media/tiled_stream.h"
 
@@ -89,9 +90,10 @@ TEST(TileEncoder, NarrowsToOnePacketAtOnceAndWidensWithNoKeyFrameAndNoHugeOne) {
     if (!small || n % 12 == 0) stream.acknowledge(frame);
     const DecodedFrame shown = stream.decode(frame);
     EXPECT_EQ(frame.reference.has_value(), n > 0);
-    EXPECT_GT(psnr_db(picture, *shown.picture, shown.window), 30);
+    EXPECT_GT(psnr_db(picture, *shown.picture, shown.window), small ? 31 : 35);
     EXPECT_LE(frame.bytes.size(), small ? kSmallestFrameBytes : 28'000);
-    EXPECT_GT(frame.bytes.size(), small ? kSmallestFrameBytes / 3 : 8'000);
+    // The first small frame's size is guessed from whole ones, and is not worth a second try if it fits.
+    EXPECT_GT(frame.bytes.size(), small ? kSmallestFrameBytes / (n == 5 ? 3 : 2) : 8'000);
     if (small) {
       EXPECT_EQ(frame.encoded.coverage.cause, Narrowing::kLoss);
       EXPECT_EQ(joined(shown.window, {600, 366, 80, 44}), shown.window) << "the far road";
@@ -182,6 +184,66 @@ TEST(TileEncoder, AStillOrFadingPictureKeepsTheFloorUntilItIsEmpty) {
   }
 }
 
+TEST(TileEncoder, ASmallPictureKeepsTheFloorThatItDeclaresAndADarkRoadIsNotWithheld) {
+  SeededEntropy entropy(1);
+  EXPECT_EQ(TiledStream({}).encoder().info().floor_bytes_per_s, EncoderSettings{}.floor_bytes_per_s());
+  for (const double mbps : {1, 4}) {
+    const EncoderSettings settings{.format = {.size = {224, 128}}, .bitrate_mbps = mbps};
+    const Picture still = *road(settings)->read().value();
+    TiledStream stream(settings);
+    const double floor = stream.encoder().info().floor_bytes_per_s / 30;
+    EXPECT_GT(floor, kSmallestFrameBytes) << "a lower one pays for next to no repairs";
+    for (const Picture& picture : {still, spoilt(still, 4, 1, entropy)})
+      for (int n = 0; n < 30; ++n) EXPECT_GE(send(stream, picture).bytes.size(), floor) << n;
+  }
+}
+
+TEST(TileEncoder, APictureSmallerThanItsSettingsSaidKeepsTheirFloorIfItCan) {
+  const Picture still = *road({.format = {.size = {480, 270}}})->read().value();
+  TiledStream stream({});
+  const double floor = stream.encoder().info().floor_bytes_per_s / 30;
+  for (int n = 0; n < 30; ++n) EXPECT_GE(send(stream, still).bytes.size(), floor) << n;
+}
+
+// Trees of many faint colours, as far as an encoder is concerned.
+Picture mottled(Picture picture, SeededEntropy& entropy) {
+  for (int plane = 1; plane < Picture::kPlanes; ++plane)
+    for (int y = 0; y < picture.height(plane); ++y)
+      for (int x = 0; x < picture.width(plane); ++x)
+        picture.row(plane, y)[x] += static_cast<int>(std::lround(8 * std::sin(0.11 * x * plane + 0.07 * y)));
+  return spoilt(std::move(picture), 1, 8, entropy);
+}
+
+// The mean distance between two pictures' colours.
+double colour_error(const Picture& a, const Picture& b) {
+  const size_t first = static_cast<size_t>(a.width()) * a.height();
+  double sum = 0;
+  for (size_t i = first; i < a.bytes().size(); ++i) sum += std::abs(a.bytes()[i] - b.bytes()[i]);
+  return sum / static_cast<double>(a.bytes().size() - first);
+}
+
+TEST(TileEncoder, AStillSceneRegainsItsColourAfterANarrowSpellAndKeepsItsSize) {
+  SeededEntropy entropy(1);
+  const EncoderSettings settings{.format = {.size = {640, 360}}, .bitrate_mbps = 1};
+  const Picture still = mottled(*road(settings)->read().value(), entropy);
+  for (const size_t share : {0, 2'500}) {
+    TiledStream stream(settings);
+    PlainVp8Encoder plain(1);
+    Vp8Decoder player;
+    for (int n = 0; n < 100; ++n) {
+      SCOPED_TRACE(testing::Message() << "frame " << n << " with a share of " << share);
+      const SentFrame frame = send(stream, still, n < 10 ? 300 : share);
+      EXPECT_LE(frame.bytes.size(), share == 0 ? 7'500 : 3'200);
+      Picture& shown = *stream.decode(frame).picture;
+      draw_overlay(shown, {frame.encoded.coverage});
+      const Picture& played = *player.decode(plain.encode(shown, false)->bytes).value();
+      if (n < 60 || share != 0) continue;
+      EXPECT_LT(colour_error(still, shown), 1.5);
+      EXPECT_LT(colour_error(still, played), 2.25) << "half of the plain encoder's step for colour";
+    }
+  }
+}
+
 TEST(TileEncoder, BlacknessAndBarsAreEmptyAtOnceAndInABurstToo) {
   const Picture black(PictureSize{});
   Picture bars = black;
@@ -248,6 +310,37 @@ TEST(Driver, SeesFarCarsByDayByNightAndInRainAndThroughAPlayerToo) {
     EXPECT_GE(sightings.kept_share(), 0.995);
     EXPECT_GT(sightings.gone, 30);
     EXPECT_EQ(sightings.lingering, 0);
+  }
+}
+
+TEST(Driver, SeesALightThatChangesOnlyItsColourAtOnceAndThroughAPlayerToo) {
+  constexpr int kRedder = 40;
+  const Picture still = *road({})->read().value();
+  for (const size_t small_bytes : {size_t{0}, kSmallestFrameBytes}) {
+    // In samples of colour, which are two pixels wide. One packet is sure to keep only a light as large as a
+    // far car.
+    const int side = small_bytes == 0 ? 2 : 4;
+    const auto each_sample = [&](int light, auto use) {
+      for (int i = 0; i < side * side; ++i) use(285 + 19 * light + i % side, 178 + 3 * light + i / side);
+    };
+    TiledStream stream({});
+    stream.horizon = Horizon{};
+    PlainVp8Encoder plain(1);
+    Vp8Decoder player;
+    for (int n = 0; n < 12; ++n) {
+      const bool lit = n / 3 % 2 == 1;
+      Picture picture = still;
+      for (int light = 0; lit && light < 4; ++light)
+        each_sample(light, [&](int x, int y) { picture.row(2, y)[x] += kRedder; });
+      const Picture* shown = stream.decode(send(stream, picture, small_bytes)).picture;
+      for (const Picture* seen : {shown, player.decode(plain.encode(*shown, false)->bytes).value()}) {
+        for (int light = 0; light < 4; ++light) {
+          int redder = 0;
+          each_sample(light, [&](int x, int y) { redder += seen->row(2, y)[x] - still.row(2, y)[x]; });
+          EXPECT_EQ(redder > side * side * kRedder / 2, lit) << "frame " << n << ", light " << light;
+        }
+      }
+    }
   }
 }
 

@@ -36,17 +36,17 @@ constexpr double kDebtMin = -1.5;
 constexpr double kDebtMax = 2.5;
 constexpr double kBorrowingMax = 1.5;
 
-// A small picture of a real road can have a key frame under the floor, at a rate that is meant for a large
-// one.
-constexpr double kFloorBytesPerPixelMax = 1.0 / 64;
+// The sharpest key frame of the darkest real road has a third more bytes than this at 1280 by 720. A smaller
+// picture has more detail in each pixel, so those bytes fall more slowly than its area.
+constexpr double kModelArea = 1280 * 720;
+constexpr double kRoadBytesMin = 12'000;
+constexpr double kRoadBytesPower = 0.65;
 
 }  // namespace
 
-double floor_bytes(const EncoderSettings& settings, PictureSize size, Duration interval) {
-  const double seconds = to_seconds(interval);
-  return std::min(settings.floor_share * settings.bitrate_mbps * 1e6 / 8,
-                  kFloorBytesPerPixelMax * size.width * size.height * settings.format.fps) *
-         seconds;
+double floor_bytes_per_s(const EncoderSettings& settings, PictureSize size) {
+  const double road_bytes = kRoadBytesMin * std::pow(size.width * size.height / kModelArea, kRoadBytesPower);
+  return std::min(settings.floor_bytes_per_s(), road_bytes * settings.format.fps);
 }
 
 Budgeter::Budgeter(const EncoderSettings& settings)
@@ -69,7 +69,7 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
           .aim = aim,
           .room = usual_ && debt_ > kBorrowingMax ? aim : leeway.room * wanted,
           .limit = leeway.limit * wanted,
-          .floor = share * floor_bytes(settings_, size, interval_),
+          .floor = share * floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(interval_),
           .one_tile = strict,
           .horizon_quantiser_max = quantiser_for_step(scale * kHorizonStepMax),
           .quantiser_max = quantiser_for_step(scale * std::lerp(kHorizonStepMax, kStepMax, share))};

@@ -18,8 +18,9 @@ struct FrameBudget {
   int quantiser_max = 0;  // for the other tiles
 };
 
-// The least that a frame at the full rate has, and under which a picture's sharpest key frame shows no road.
-double floor_bytes(const EncoderSettings& settings, PictureSize size, Duration interval);
+// The floor that the settings ask for, or a lower one if a real road in a picture of that size might be too
+// empty to keep theirs.
+double floor_bytes_per_s(const EncoderSettings& settings, PictureSize size);
 
 class Budgeter {
  public:

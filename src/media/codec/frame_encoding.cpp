@@ -22,6 +22,34 @@ constexpr int kTwoThreadsAreaMin = 600'000;
 constexpr double kExpectedShareTrusted = 0.6;
 constexpr double kKeyShareTrusted = 0.4;
 
+// The quantisers that may yet give a tile a size that is neither too small nor too large.
+class QuantiserSearch {
+ public:
+  explicit QuantiserSearch(int quantiser_max) : coarsest_(quantiser_max) {}
+
+  void rule_out(int quantiser, bool too_small) {
+    fell_short_ = fell_short_ || too_small;
+    if (too_small)
+      coarsest_ = quantiser - 1;
+    else
+      sharpest_ = quantiser + 1;
+  }
+
+  bool fell_short() const { return fell_short_; }
+  bool overshot() const { return sharpest_ > 0; }
+  bool exhausted() const { return sharpest_ > coarsest_; }
+
+  // Guesses that have missed on both sides are no longer trusted.
+  int next(int guess) const {
+    return fell_short() && overshot() ? (sharpest_ + coarsest_) / 2 : std::clamp(guess, sharpest_, coarsest_);
+  }
+
+ private:
+  int sharpest_ = 0;
+  int coarsest_;
+  bool fell_short_ = false;
+};
+
 }  // namespace
 
 FrameEncoding::FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
@@ -95,13 +123,9 @@ double FrameEncoding::bytes_needed(size_t place, double spent) const {
   return needed;
 }
 
-// It also makes the tile a key frame if nothing else could keep the floor.
-int FrameEncoding::first_quantiser(size_t place, double spent) {
-  TilePlan& tile = tiles_[place];
-  const bool keyed = !tile.key && tile.bytes(0) < bytes_needed(place, spent);
-  tile.key = tile.key || keyed;
+int FrameEncoding::first_quantiser(size_t place, double spent) const {
+  const TilePlan& tile = tiles_[place];
   const int aimed = quantiser_for(std::span(tiles_).subspan(place), limits_.budget.aim - spent);
-  if (keyed) return tile.own_quantiser(aimed);
   const int step = kSteps[planned_];
   return tile.own_quantiser(
       std::clamp(aimed, quantiser_for_step(step / kStrayMax), quantiser_for_step(step * kStrayMax)));
@@ -145,17 +169,29 @@ Result<Bytes> FrameEncoding::fit(size_t place, Try attempt) {
   const auto aimed = [&] { return tile.own_quantiser(quantiser_for(left, budget.aim - spent_)); };
   const double most = budget.limit - spent_ - bytes_of(left.subspan(1), kQuantiserMax);
   const double least = bytes_needed(place, spent_);
-  for (bool fell_short = false;;) {
-    int quantiser = attempt.quantiser;
+  QuantiserSearch search(tile.quantiser_max);
+  for (;;) {
     const auto bytes = static_cast<double>(attempt.piece.size());
-    tools_.planner.learn(tile, quantiser, attempt.piece.size());
-    if (bytes < least && (quantiser > 0 || !tile.key)) {
-      fell_short = true;
-      const bool sharper_will_do = quantiser > 0 && (tile.key || tile.bytes(0) >= least);
-      tile.key = tile.key || !sharper_will_do;
-      quantiser = sharper_will_do ? std::min(aimed(), quantiser * 3 / 4) : aimed();
-    } else if (bytes > most && quantiser < tile.quantiser_max && !fell_short) {
-      quantiser = std::max(aimed(), quantiser + 1);
+    // Bytes that are spent only to keep the floor would make a still picture seem hard, and keep it coarse.
+    if (search.fell_short())
+      tile.expect(attempt.quantiser, attempt.piece.size());
+    else
+      tools_.planner.learn(tile, attempt.quantiser, attempt.piece.size());
+    const bool too_small = bytes < least;
+    if (!too_small && bytes <= most) return std::move(attempt.piece);
+    search.rule_out(attempt.quantiser, too_small);
+
+    int quantiser = 0;
+    // A key frame throws away the detail that a still picture has gathered, so it is the last resort.
+    if (!tile.key && search.fell_short() && search.exhausted()) {
+      tile.key = true;
+      search = QuantiserSearch(tile.quantiser_max);
+      quantiser = aimed();
+    } else if (!search.exhausted()) {
+      quantiser = search.next(too_small ? std::min(aimed(), attempt.quantiser * 3 / 4) : aimed());
+    } else if (too_small && attempt.quantiser > 0) {
+      // No size lies between the two, and the floor matters more than the limit.
+      return compress(tile, attempt.quantiser - 1).map([](Try last) { return std::move(last.piece); });
     } else {
       return std::move(attempt.piece);
     }

@@ -48,7 +48,7 @@ class FrameEncoding {
 
   void adopt(std::vector<TilePlan> tiles);
   double bytes_needed(size_t place, double spent) const;
-  int first_quantiser(size_t place, double spent);
+  int first_quantiser(size_t place, double spent) const;
   Result<Try> compress(const TilePlan& tile, int quantiser) const;
   void begin_aside(size_t place, double spent);
   Result<Try> first_try(size_t place);

@@ -44,6 +44,10 @@ int TilePlan::own_quantiser(int quantiser) const {
                   quantiser_max);
 }
 
+void TilePlan::expect(int quantiser, size_t bytes) {
+  scales[key] = static_cast<double>(bytes) / difficulty.typical_bytes(quantiser, key);
+}
+
 double bytes_of(std::span<const TilePlan> tiles, int quantiser) {
   double sum = 0;
   for (const TilePlan& tile : tiles) sum += tile.bytes(quantiser);
@@ -154,7 +158,7 @@ std::vector<TilePlan> FramePlanner::tiles_of(Window window, const Scene& scene,
 }
 
 void FramePlanner::learn(TilePlan& tile, int quantiser, size_t bytes) {
-  tile.scales[tile.key] = static_cast<double>(bytes) / tile.difficulty.typical_bytes(quantiser, tile.key);
+  tile.expect(quantiser, bytes);
   double& level = levels_[std::min(tile.place, kPlaces - 1)][tile.key];
   level += kLearningGain * std::clamp(std::log(tile.scales[tile.key]) - level, -kSurpriseMax, kSurpriseMax);
 }

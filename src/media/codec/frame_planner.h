@@ -28,6 +28,9 @@ struct TilePlan {
     return scales[key] * difficulty.typical_bytes(own_quantiser(quantiser), key);
   }
 
+  // The tile is then expected to have just that size at that quantiser of its own.
+  void expect(int quantiser, size_t bytes);
+
   double sharpest_key_bytes() const { return difficulty.typical_bytes(0, true); }
 };
 
@@ -64,8 +67,7 @@ class FramePlanner {
   // Why the last plan covers less than the whole picture, if it does.
   Narrowing cause() const { return cause_; }
 
-  // The tile is then expected to have just that size at that quantiser of its own, and later ones to be more
-  // like it.
+  // As TilePlan::expect(), and later tiles are then expected to be more like this one.
   void learn(TilePlan& tile, int quantiser, size_t bytes);
 
  private:

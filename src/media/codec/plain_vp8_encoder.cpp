@@ -49,8 +49,9 @@ Result<PlainVp8Frame> PlainVp8Encoder::encode(const Picture& picture, bool key_w
   threads = threads_wanted;
   if (fresh) compressor.emplace(picture.size(), threads);
   const bool key = fresh || key_wanted;
-  const Result<ByteView> vp8 =
-      compressor->compress(picture, whole_of(picture.size()), {.quantiser = kQuantiser, .key = key});
+  // The sender has removed the noise, so a faint change is a real one, such as a distant brake light.
+  const Result<ByteView> vp8 = compressor->compress(
+      picture, whole_of(picture.size()), {.quantiser = kQuantiser, .key = key, .skips_noise = false});
   if (threads > 1 && !key && clock() - began > kStallMin) one_thread_until = began + kOneThreadTime;
   if (vp8) return PlainVp8Frame{{vp8->begin(), vp8->end()}, key};
   compressor.reset();

@@ -13,7 +13,7 @@
 namespace sidelink::media {
 
 // A frame must be acknowledged before this many have followed it, or it is of no use as a reference.
-inline constexpr FrameNumber kFramesKept = 8;
+inline constexpr FrameNumber kFramesKept = 9;
 
 // Whether both ends still keep a frame once they have a newer one with that reference. They drop those before
 // the reference, because a sender never goes back to one.

@@ -18,6 +18,8 @@ struct EncoderSettings {
   // With two, every other tile of a large frame is encoded on another thread, so that the radio need not
   // wait. The bytes are the same.
   int threads = suitable_threads(2);
+
+  double floor_bytes_per_s() const { return floor_share * bitrate_mbps * 1e6 / 8; }
 };
 
 }  // namespace sidelink::media

@@ -34,7 +34,10 @@ struct TileEncoder::State {
   EncodingTools tools;
 
   Result<bool> is_empty(FrameEncoding& encoding) {
-    const double floor = floor_bytes(settings, size, budgeter.interval());
+    // A picture that is smaller than the settings said is not withheld for that, even if it misses the floor.
+    const double floor =
+        to_seconds(budgeter.interval()) *
+        std::min(floor_bytes_per_s(settings, size), floor_bytes_per_s(settings, settings.format.size));
     const double expected = difficulty.of(whole_of(size)).typical_bytes(0, true);
     if (within(expected, kLikenessMin * vouched_for, vouched_for / kLikenessMin)) return false;
     vouched_for = 0;
@@ -92,7 +95,7 @@ TileEncoder::~TileEncoder() = default;
 SourceInfo TileEncoder::info() const {
   const EncoderSettings& settings = state_->settings;
   return {.codec = Codec::kVp8Tiles,
-          .floor_bytes_per_s = floor_bytes(settings, settings.format.size, 1s),
+          .floor_bytes_per_s = floor_bytes_per_s(settings, settings.format.size),
           .nominal_bytes_per_s = settings.bitrate_mbps * 1e6 / 8};
 }
 

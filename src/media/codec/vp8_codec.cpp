@@ -23,10 +23,11 @@ constexpr double kSkippedErrorShare = 0.5;
 constexpr double kNoiseErrorShare = 2.5;
 constexpr double kNoiseErrorMax = 2500;
 
-unsigned skipped_error(int quantiser) {
-  const int squared_step = kSteps.at(quantiser) * kSteps.at(quantiser);
-  return static_cast<unsigned>(
-      std::max(kSkippedErrorShare * squared_step, std::min(kNoiseErrorShare * squared_step, kNoiseErrorMax)));
+// libvpx holds a block's colour to half of this, apart from its brightness.
+unsigned skipped_error(Vp8Tuning tuning) {
+  const int squared_step = kSteps.at(tuning.quantiser) * kSteps.at(tuning.quantiser);
+  const double noise = tuning.skips_noise ? std::min(kNoiseErrorShare * squared_step, kNoiseErrorMax) : 0;
+  return static_cast<unsigned>(std::max(kSkippedErrorShare * squared_step, noise));
 }
 
 // Probabilities carried from frame to frame would be a hidden reference to the previous one.
@@ -101,8 +102,7 @@ Result<ByteView> Vp8Compressor::compress(const vpx_image_t& image, Vp8Tuning tun
   // A positive speed would be a limit within which libvpx adapts to the wall clock. A negative one is exact.
   if (vpx_codec_enc_config_set(&codec_, &config_) != VPX_CODEC_OK ||
       vpx_codec_control(&codec_, VP8E_SET_CPUUSED, -tuning.speed) != VPX_CODEC_OK ||
-      vpx_codec_control(&codec_, VP8E_SET_STATIC_THRESHOLD, skipped_error(tuning.quantiser)) !=
-          VPX_CODEC_OK ||
+      vpx_codec_control(&codec_, VP8E_SET_STATIC_THRESHOLD, skipped_error(tuning)) != VPX_CODEC_OK ||
       vpx_codec_encode(&codec_, &image, count_++, 1, tuning.key ? kKeyFlags : kInterFlags, VPX_DL_REALTIME) !=
           VPX_CODEC_OK)
     return fail("the VP8 encoder failed: {}", vpx_codec_error(&codec_));

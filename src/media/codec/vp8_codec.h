@@ -16,6 +16,7 @@ struct Vp8Tuning {
   int quantiser = 0;  // see quantiser.h
   int speed = 16;     // libvpx's, from 4 (slow and sharp) to 16
   bool key = false;
+  bool skips_noise = true;  // faint changes are not sent
 };
 
 class Vp8Compressor {

@@ -337,6 +337,7 @@ CarStatus CarService::status() {
   const std::scoped_lock using_feed(feed_use_);
   status.streaming = feed_ != nullptr;
   if (feed_) status.source_trouble = feed_->trouble();
+  if (feed_) status.floor_warning = feed_->floor_warning();
   if (feed_ && status.receivers > 0) status.coverage = feed_->coverage();
   return status;
 }

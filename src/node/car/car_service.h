@@ -36,6 +36,7 @@ struct CarStatus {
   std::optional<Coverage> coverage;  // of the last frame, while anyone watches
   size_t receivers = 0;
   bool below_floor = false;
+  std::string floor_warning;
   size_t entries_held = 0;
   std::string clock_trouble;
   std::vector<WatchStatus> watches;

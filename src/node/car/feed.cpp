@@ -33,6 +33,17 @@ std::optional<Coverage> Feed::coverage() const {
   return coverage_;
 }
 
+std::string Feed::floor_warning() const {
+  const std::scoped_lock lock(mutex_);
+  return floor_warning_;
+}
+
+void Feed::warn_of_floor(std::string text) {
+  spdlog::warn("streaming: {}", text);
+  const std::scoped_lock lock(mutex_);
+  floor_warning_ = std::move(text);
+}
+
 std::optional<media::Horizon> Feed::horizon() const {
   const std::scoped_lock lock(mutex_);
   return horizon_;

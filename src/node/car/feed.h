@@ -24,6 +24,10 @@ class Feed {
 
   std::optional<Coverage> coverage() const;  // of the last frame sent
 
+  // Why the stream has a lower floor than the config asks for; empty if it has not.
+  std::string floor_warning() const;
+  void warn_of_floor(std::string text);
+
   // Where the road vanishes. None: it is found from the pictures.
   std::optional<media::Horizon> horizon() const;
   void set_horizon(std::optional<media::Horizon> horizon);
@@ -40,6 +44,7 @@ class Feed {
   SourceHealth health_;
   RepeatFilter logged_;
   std::string trouble_;
+  std::string floor_warning_;
   PortCounters counters_;
   std::optional<Coverage> coverage_;
   std::optional<media::Horizon> horizon_;

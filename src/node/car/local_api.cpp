@@ -92,6 +92,7 @@ HttpReply status(CarService& service) {
         {"stream", now.stream ? Json(text_of(*now.stream)) : Json()},
         {"receivers", now.receivers},
         {"below_floor", now.below_floor},
+        {"floor_warning", text_or_null(now.floor_warning)},
         {"covers", json_of(now.coverage)},
         {"trouble", text_or_null(now.radio_trouble.empty() ? now.source_trouble : now.radio_trouble)}};
   return reply({{"car", raw(now.car)},
