@@ -19,7 +19,8 @@ bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::K
 
 }  // namespace
 
-void OwnStream::set_source(double full_bytes_per_s, bool narrows) {
+void OwnStream::set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s) {
+  least_bytes_per_s_ = least_bytes_per_s;
   full_bytes_per_s_ = full_bytes_per_s;
   narrows_ = narrows && full_bytes_per_s > 0;
 }
@@ -34,18 +35,23 @@ void OwnStream::note_capture(Instant capture) {
   if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
 }
 
+double OwnStream::least_frame_bytes() const {
+  return std::max<double>(kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+}
+
 double OwnStream::load_of(double frame_bytes) const {
   return to_seconds(airtime_.of_frame(frame_bytes)) / period_s_ + kUpkeepLoad;
 }
 
 wire::Need OwnStream::need() const {
   const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * period_s_ : usual_bytes_);
-  return {narrows_ ? std::min(load_of(kSmallestFrameBytes), most) : most, most, period()};
+  return {narrows_ ? std::min(load_of(least_frame_bytes()), most) : most, most, period()};
 }
 
 std::optional<double> OwnStream::bytes_per_s_at(double load) const {
   if (!narrows_ || load >= need().load_most) return {};
-  return airtime_.frame_bytes_in(from_seconds((load - kUpkeepLoad) * period_s_)) / period_s_;
+  const double bytes = airtime_.frame_bytes_in(from_seconds((load - kUpkeepLoad) * period_s_));
+  return std::max(bytes, least_frame_bytes()) / period_s_;
 }
 
 Duration OwnStream::expected_length(const SourceFrame& first_piece) const {

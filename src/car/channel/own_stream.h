@@ -11,8 +11,9 @@ class OwnStream {
  public:
   explicit OwnStream(double rate_mbps) : airtime_(rate_mbps) {}
 
-  // `full_bytes_per_s` is 0 if the source does not declare it.
-  void set_source(double full_bytes_per_s, bool narrows);
+  // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
+  // `least_bytes_per_s`, nor below one packet a frame.
+  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s);
   void note_capture(Instant capture);
 
   Duration period() const { return from_seconds(period_s_); }
@@ -32,10 +33,12 @@ class OwnStream {
   double frame_bytes() const { return frame_bytes_; }
 
  private:
+  double least_frame_bytes() const;
   double load_of(double frame_bytes) const;
 
   Airtime airtime_;
   double full_bytes_per_s_ = 0;
+  double least_bytes_per_s_ = 0;
   bool narrows_ = false;
   double period_s_ = 1.0 / 30;
   double periods_seen_ = 0;

@@ -104,7 +104,8 @@ SenderTrouble SharedChannel::trouble() const {
 
 Instant SharedChannel::start_for(const SourceFrame& frame, Instant ready, Instant now) const {
   const Duration length = own_.expected_length(frame);
-  const Instant latest = frame.capture + kFrameDeadline - kShowingTime - length;
+  // A frame that has to go while others are on the air takes longer than its length.
+  const Instant latest = frame.capture + kFrameDeadline - kShowingTime - length * 3 / 2;
   return choose_start({own_.stream(), ready, latest, length, own_.period(), own_.turn()}, neighbours_.all(),
                       std::max(ready, now));
 }

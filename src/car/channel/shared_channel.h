@@ -38,9 +38,9 @@ class SharedChannel {
     return neighbours_.sightings(watched, now);
   }
 
-  // The car's own stream. `full_bytes_per_s` is 0 if the source does not declare it.
-  void set_source(double full_bytes_per_s, bool narrows) {
-    own_.set_source(full_bytes_per_s, narrows && settings_.shared);
+  // The car's own stream. The source is described as for OwnStream.
+  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0) {
+    own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s);
   }
   void note_picture(Instant capture, Instant now);  // each one, sent or not
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }

@@ -55,8 +55,7 @@ double ChannelUse::fair_frame_bytes(CarId car, Instant capture, double sent_byte
                                     double fps) const {
   const Crowd* crowd = crowd_at(car, capture);
   if (crowd == nullptr) return nominal_bytes;
-  return std::min(nominal_bytes,
-                  std::max(sent_bytes, static_cast<double>(crowd->equal_bytes_per_s) / fps / 2));
+  return std::min(nominal_bytes, std::max(sent_bytes, static_cast<double>(crowd->equal_bytes_per_s) / fps));
 }
 
 }  // namespace sidelink::lab::check

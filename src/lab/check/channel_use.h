@@ -19,13 +19,14 @@ class ChannelUse {
   // The count around the car whose slot holds that instant, or else the last; null on a radio of its own.
   const record::Crowd* crowd_at(CarId car, Instant at) const;
 
+  bool is_shared() const { return !crowds_.empty(); }
   bool was_full(CarId car, Instant at) const;  // about then, or a few seconds before
   // The frame captured then was not sent because the channel was full, and the car said so.
   bool waits(CarId car, Instant capture) const;
   bool has_company(CarId car, Instant at) const;
 
-  // The size by which a frame's income is reckoned: the nominal one, or the stream's fair share. That is what
-  // it sent, so long as that is at least half of an equal split.
+  // The size by which a frame's income is reckoned: the nominal one, or the stream's fair share. That is an
+  // equal split of the channel, or what it sent if that is more.
   double fair_frame_bytes(CarId car, Instant capture, double sent_bytes, double nominal_bytes,
                           double fps) const;
 

@@ -9,11 +9,15 @@ namespace {
 using namespace record;
 
 constexpr Duration kWakeWithin = 2ms;
-// On a shared channel the few messages that bound the clocks may all have had to wait for a few packets.
-constexpr Duration kContentionDoubt = 3ms;
 constexpr Duration kDecodeWithin = 5ms;
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
+
+Duration least_delay(const Convoy& convoy) {
+  Duration least = kFrameDeadline;
+  for (const DirectTotals& totals : convoy.all<DirectTotals>()) least = std::min(least, totals.delay_min);
+  return least;
+}
 
 bool showable(const Frame& frame, CarId receiver, Duration margin) {
   return frame.delivery(receiver).whole_first_sent + margin <= frame.deadline() &&
@@ -41,6 +45,20 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
   }
 }
 
+// On a shared channel, the messages that bound the two clocks may all have had to wait. This is how much
+// longer than the link's least delay the quickest of the receiver's requests in the second before really
+// took.
+Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, Instant at) {
+  if (!convoy.channel().is_shared()) return {};
+  Duration quickest = kFrameDeadline;
+  for (const DirectMessage& message : convoy.all<DirectMessage>()) {
+    if (message.car != viewing.receiver || message.at < at - 1s || message.at > at) continue;
+    const auto fate = std::ranges::find(message.fates, viewing.stream->sender, &DirectFate::listener);
+    if (fate != message.fates.end()) quickest = std::min(quickest, fate->arrival - message.at);
+  }
+  return quickest == kFrameDeadline ? 0us : quickest - least_delay(convoy);
+}
+
 void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   const Duration margin = time_to_show(convoy, viewing);
   for (const Frame& frame : viewing.frames) {
@@ -48,6 +66,8 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
         frame.deadline() > viewing.closed || !faults.any_relay_failed(frame.capture()) ||
         !showable(frame, viewing.receiver, margin) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
+      continue;
+    if (!showable(frame, viewing.receiver, margin + contention_doubt(convoy, viewing, frame.deadline())))
       continue;
     findings.violate(
         kDirectInterrupted, frame.deadline(),
@@ -62,13 +82,11 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
 // No receiver can know the sender's clock better than to the link's least delay, and it must resolve that
 // doubt against showing.
 Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
-  Duration doubt = kFrameDeadline;
-  for (const DirectTotals& totals : convoy.all<DirectTotals>()) doubt = std::min(doubt, totals.delay_min);
-  if (!convoy.all<Crowd>().empty()) doubt += kContentionDoubt;
   const bool encoded =
       !viewing.stream->chained &&
       std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
-  return doubt + kWakeWithin + std::max(convoy.group().decode_time, encoded ? kDecodeWithin : 0us);
+  return least_delay(convoy) + kWakeWithin +
+         std::max(convoy.group().decode_time, encoded ? kDecodeWithin : 0us);
 }
 
 // With no video on the air, the sender's last offer shows the state of the link.

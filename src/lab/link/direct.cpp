@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kDriverBytes = 16'000;  // what a car has handed to its kernel, and so cannot drop
 
-constexpr double kContentionMemory = 64;  // datagrams
-constexpr double kContentionBurstLoss = 0.1;
+constexpr double kContentionMemory = 64;      // datagrams
+constexpr double kContentionBurstLoss = 0.2;  // as in the mildest of the street's bursts
 
 uint32_t distance(uint32_t a, uint32_t b) { return std::max(a, b) - std::min(a, b); }
 

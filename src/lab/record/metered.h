@@ -104,7 +104,7 @@ struct Crowd {
   uint32_t streams_on_channel = 0;  // in the last slot alone
   uint32_t streams_in_earshot = 0;  // other than its own
   bool full = false;                // with its own, they are so many that a new stream may have to wait
-  uint64_t equal_bytes_per_s = 0;   // an equal split of the channel's share among those and its own
+  uint64_t equal_bytes_per_s = 0;   // the video in an equal split of the share among those and its own
   // Of the streams that were on the air throughout: its own video datagrams, and those of all in its range.
   uint64_t own_bytes = 0;
   uint64_t range_bytes = 0;

@@ -14,6 +14,7 @@ using check::MeteredDatagram;
 
 constexpr Duration kRecoveryTime = 2500ms;  // of the healed time; the rest is judged
 constexpr Duration kComfortablyEarly = 10ms;
+constexpr Duration kAskWithin = 12ms;  // after a frame's other packets arrived
 constexpr size_t kWholeFramesMin = 20;
 constexpr size_t kGrazedFramesMin = 15;  // with this many frames just short of whole, some repair is due
 constexpr double kQuickLegMsMax = 20;
@@ -21,7 +22,8 @@ constexpr double kQuickLegMsMax = 20;
 // One receiver that watched one stream through all of the judged time.
 class HealedViewing {
  public:
-  HealedViewing(const check::Convoy& convoy, const check::Viewing& viewing, Instant from)
+  HealedViewing(const check::Convoy& convoy, const check::Viewing& viewing, Instant from,
+                Duration repair_time)
       : convoy_(convoy), viewing_(viewing), from_(from) {
     const Duration margin = check::time_to_show(convoy, viewing);
     std::set<const check::Frame*> showable;
@@ -39,7 +41,10 @@ class HealedViewing {
         shown_ += delivery.shown == kNever ? 0 : 1;
       } else if (!lacks_reference && delivery.reception != nullptr &&
                  delivery.missing_at(frame.deadline()).size() <= 2 && delivery.whole_direct == kNever) {
-        ++grazed_;
+        // A frame that has waited long for its turn on a shared channel leaves no time for a repair.
+        const bool late =
+            convoy.channel().is_shared() && delivery.reception->prompt_by + repair_time > frame.deadline();
+        grazed_ += late ? 0 : 1;
       }
     }
   }
@@ -105,12 +110,14 @@ Result<std::vector<std::string>> find_stalls(const Scenario& scenario, const std
     auto records = archive->read_convoy(number);
     if (!records) return fail(records.error());
     const check::Convoy convoy(*info, number, std::move(*records));
-    const bool quick = scenario.groups[convoy.info().group].cellular.leg_delay_ms.high <= kQuickLegMsMax;
+    const Range legs_ms = scenario.groups[convoy.info().group].cellular.leg_delay_ms;
+    const bool quick = legs_ms.high <= kQuickLegMsMax;
     for (const check::Stream& stream : convoy.streams()) {
       for (const check::Viewing& viewing : stream.viewings) {
         if (viewing.from > from || std::min(viewing.until, stream.last_capture()) < end - kCaptureGapMax)
           continue;
-        if (const char* stall = HealedViewing(convoy, viewing, from).stall(quick))
+        if (const char* stall =
+                HealedViewing(convoy, viewing, from, kAskWithin + from_ms(2 * legs_ms.mean())).stall(quick))
           stalls.push_back(fmt::format("healed: {} {}", convoy.name_of(viewing.receiver), stall));
       }
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/frame.h"
 #include "lab/link/contention.h"
 
 namespace sidelink::lab {
@@ -13,7 +14,10 @@ constexpr double kEarshotM = 500;  // and beyond this, all are
 
 // Frames of one packet, with all the upkeep of their streams, cannot use more than this part of a share.
 constexpr double kNarrowestUse = 0.35;
+constexpr double kUpkeepLoad = 0.012;  // of the channel's time, for one stream's feedback, notices and offers
 constexpr size_t kPacketBytes = 1200;
+constexpr double kPayingPacketsPerS = 29.5;  // over IPv4
+constexpr double kProbeBytes = 35;
 
 }  // namespace
 
@@ -39,10 +43,15 @@ record::Crowd Census::around(uint32_t car) const {
   }
   const double packets_per_s =
       group_.direct.channel_share / to_seconds(Contention::mean_time(group_.direct, kPacketBytes));
+  // Frames must also be large enough to pay for the repair path, whose datagrams are mostly headers.
+  const double paying =
+      kPayingPacketsPerS * (kProbeBytes + group_.cellular.overhead_bytes) / (kProbeBytes + 28);
+  const double narrowest = group_.video.fps * std::ceil(std::max(1.0, paying / group_.video.fps));
   crowd.full = crowd.streams_in_earshot + own_streams >=
-               std::max(1.0, std::floor(kNarrowestUse * packets_per_s / group_.video.fps));
+               std::max(1.0, std::floor(kNarrowestUse * packets_per_s / narrowest));
+  const double video_part = 1 / (crowd.streams_in_earshot + 1.0) - kUpkeepLoad / group_.direct.channel_share;
   crowd.equal_bytes_per_s =
-      static_cast<uint64_t>(packets_per_s * kPacketBytes / (crowd.streams_in_earshot + 1));
+      static_cast<uint64_t>(std::max(0.0, video_part) * packets_per_s * kSmallestFrameBytes);
   return crowd;
 }
 
