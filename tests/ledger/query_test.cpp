@@ -63,7 +63,7 @@ TEST(Query, AnyMajorityOfDifferingHomesGivesTheBillOfTheirUnion) {
     const auto draw = [&](uint64_t bound) { return entropy.next() % bound; };
     const Layout layout(first_sites(7));
     const Filter filter{.day_first = sys_days{days{21'000 + draw(3)}},
-                        .day_last = sys_days{days{20'040}},
+                        .day_last = sys_days{days{21'040}},
                         .car = seed % 3 == 0 ? std::optional(CarId{3}) : std::nullopt,
                         .site = seed % 2 == 0 ? std::optional(site(1)) : std::nullopt};
     std::array<MemoryDisk, 7> disks;
@@ -85,6 +85,7 @@ TEST(Query, AnyMajorityOfDifferingHomesGivesTheBillOfTheirUnion) {
           filter.site.value_or(entry.key.site) == entry.key.site)
         wanted.push_back(entry);
     }
+    ASSERT_FALSE(wanted.empty());
     const std::array down = {draw(7), draw(7)};
     const AskSite ask = [&](SiteId home, const Question& question) -> Result<Answer> {
       if (std::ranges::count(down, raw(home)) > 0) return fail("down");

@@ -16,7 +16,7 @@ class SlicedBill : public testing::TestWithParam<uint64_t> {
   void SetUp() override {
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 1s));
     save_entries();
-    const std::array days{Day{std::chrono::days{20'000}}, Day{std::chrono::days{20'001}}};
+    const std::array days{Day{std::chrono::days{21'000}}, Day{std::chrono::days{21'001}}};
     for (const Shard shard : {0, 1})
       ASSERT_TRUE(close_days(layout_, shard, days, city_.entropy, city_.ask()).value());
     save_entries();

@@ -50,7 +50,7 @@ class Simulation {
     if (const Result<> built = build(); !built) return fail(built.error());
     if (const Result<> ran = run_until(settled_at(scenario_)); !ran) return fail(ran.error());
     Outcome outcome;
-    Result<> answered = keeps_a_disk_away(scenario_) ? fail("a relay is still down") : ask_until_answered();
+    Result<> answered = keeps_a_disk_away(scenario_) ? ask_without_that_disk() : ask_until_answered();
     if (!answered && !first_error()) {
       // With too many relays gone for good the ledger rightly refuses. It must still hold every entry.
       for (const auto& site : sites_) site->machine().revive(now_);
@@ -93,12 +93,9 @@ class Simulation {
     audit_.emplace(
         scenario_, *recorders_.back(), [this] { return now_; }, std::vector<CarId>{},
         simulated_start(scenario_));
-    const ledger::AskSite ask = [this](SiteId site, const ledger::Question& question) {
-      return sites_[raw(site)]->machine().answer(question);
-    };
     const auto add_closer = [&](std::vector<PlannedClose> plans) {
       if (plans.empty()) return;
-      closers_.emplace_back(scenario_, std::move(plans), audit_->layout(), ask,
+      closers_.emplace_back(scenario_, std::move(plans), audit_->layout(), ask_any_site(),
                             Dice(scenario_.seed).of("closer")[closers_.size()]);
     };
     for (const PlannedClose& plan : planned_closes(scenario_, simulated_start(scenario_))) add_closer({plan});
@@ -144,10 +141,21 @@ class Simulation {
     writes_back ? audit_->sample(kAuditCars, ask) : audit_->rehearse(kAuditCars, ask);
   }
 
-  Result<> ask_until_answered() {
-    const ledger::AskSite ask = [&](SiteId site, const ledger::Question& question) {
+  ledger::AskSite ask_any_site() {
+    return [this](SiteId site, const ledger::Question& question) {
       return sites_[raw(site)]->machine().answer(question);
     };
+  }
+
+  // What was acknowledged must be there without the disk of a relay that is still down. The ledger need not
+  // be complete until that relay is back, so these answers are not the settled ones.
+  Result<> ask_without_that_disk() {
+    audit_->sample(scenario_.car_count(), ask_any_site());
+    return fail("a relay is still down");
+  }
+
+  Result<> ask_until_answered() {
+    const ledger::AskSite ask = ask_any_site();
     for (const RunTime give_up = now_ + kAnswerPatience;;) {
       Result<> answered = audit_->settle(ask, threads_);
       if (answered || now_ >= give_up) return answered;
