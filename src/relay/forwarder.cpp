@@ -61,6 +61,7 @@ void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment)
 
 void Forwarder::hold(Session& seat, const wire::Probe& probe, Instant arrived) const {
   seat.held = probe;
+  seat.held->feedback = {};
   seat.held_until = kLongAgo;
   seat.echo = static_cast<uint16_t>(probe.counter);
   seat.echo_arrived = arrived;

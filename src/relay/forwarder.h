@@ -23,7 +23,9 @@ class Forwarder {
   void on_probe(Session& seat, const wire::Probe& probe, Moment moment);
   void on_answer(const Session& from, const wire::Answer& answer, Moment moment);
 
-  void hold(Session& seat, const wire::Probe& probe, Instant arrived) const;  // it must have no feedback
+  // Keeps the probe until the sender has paid for it. Any feedback is dropped, because that points into a
+  // datagram which does not last, and the sender's payment does not cover it.
+  void hold(Session& seat, const wire::Probe& probe, Instant arrived) const;
   void note_prepaid(Session& seat, Moment moment);
 
   void tick(Instant now) { cache_.expire(now); }

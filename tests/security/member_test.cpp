@@ -165,6 +165,34 @@ TEST_F(Member, OneCarCannotWriteAnothersEntries) {
   EXPECT_TRUE(outcome.ledger.contains({liar, SiteId{0}, Side::kCar}));
 }
 
+TEST_F(Member, ATryThatWaitedForItsInvitationIsPassedOnWithoutItsUnpaidFeedback) {
+  const CarId sender{8};
+  const CarId receiver{9};
+  const WriterId writer{5};
+  const wire::Identity keys = issue(Role::kCar, raw(receiver));
+  ASSERT_TRUE(Caller(street, keys, stream()).attached());  // so that the relay knows it
+  Caller caller(street, issue(Role::kCar, raw(sender)), stream());
+
+  const Bytes feedback(10, 0xee);
+  Bytes probe = wire::begin_cellular({Kind::kProbeUp, stream(), kNoSite, receiver, 1, caller.day});
+  ByteWriter out(probe);
+  wire::UpMessage trying;
+  trying.probe = {.answer_wanted = true, .trying = wire::Probe::Try{}, .feedback = feedback};
+  wire::put_message(out, on_day(stream(), caller.day), trying);
+  const auto secret = wire::PairSecret::agree(keys.exchange_keys(), street.city.sites[0].key).value();
+  wire::Sealer(secret.probe_key({stream(), sender, writer})).seal(probe, 0, probe.size(), 1);
+  ASSERT_TRUE(caller.transmit(probe).empty());
+
+  wire::UpMessage invitation;
+  invitation.invitations.push_back({.car = receiver, .writer = writer});
+  const std::vector<Datagram> answers = caller.send(Kind::kHeartbeat, [&](ByteWriter& body) {
+    wire::put_message(body, on_day(stream(), caller.day), invitation);
+  });
+  ASSERT_EQ(answers.size(), 1);
+  const auto passed_on = wire::parse_down_message(wire::parse_cellular(answers[0].bytes).value()).value();
+  EXPECT_TRUE(passed_on.probe.value().feedback.empty());
+}
+
 TEST_F(Member, OnlyTheSenderCanGrantRepairs) {
   Caller caller(street, issue(Role::kCar, 9), stream());
   ASSERT_TRUE(caller.is_answered({}, {{.car = kNear, .writer = street.car(kNear).writer()}}));
