@@ -214,6 +214,10 @@ TEST_F(KeyCommands, AStoredRenewalOutlivesTheFleetKeyThatTheCarsCityFileKnows) {
       load_credential_list(folder / "credentials.csv")->find(Role::kCar, 17)->credential;
   ASSERT_TRUE(node::store_renewal(folder / "van", renewed, city().trust));
   EXPECT_EQ(car_in("van").value().credential, renewed);
+  std::string of_a_later_format = read_file(folder / "van/renewal").value();
+  ++of_a_later_format[0];
+  ASSERT_TRUE(write_file_atomically(folder / "van/renewal", of_a_later_format));
+  EXPECT_NE(car_in("van").value().credential, renewed);
   ASSERT_TRUE(write_file_atomically(folder / "van/renewal", "damaged"));
   EXPECT_TRUE(car_in("van"));
 }

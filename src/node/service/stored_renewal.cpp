@@ -9,6 +9,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr const char* kName = "renewal";
+constexpr uint8_t kFormat = 1;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ Result<> store_renewal(const std::filesystem::path& data, const wire::Credential
                        const wire::Trust& trust) {
   Bytes bytes;
   ByteWriter out(bytes);
+  out.put(kFormat);
   wire::put_credential(out, renewed);
   for (uint32_t version = 0; const auto record = trust.revocations_after(version); ++version) {
     out.put_varint(record->size());
@@ -29,10 +31,12 @@ std::optional<wire::Credential> load_renewal(const std::filesystem::path& data, 
     return std::nullopt;
   const Result<std::string> content = read_file(data / kName);
   ByteReader in(content ? bytes_of(*content) : ByteView());
-  const wire::Credential credential = wire::get_credential(in);
-  while (in.ok() && in.remaining() > 0) trust.apply_revocations(in.get_bytes(in.get_varint()));
-  if (in.ok()) return credential;
-  spdlog::warn("{} cannot be read, and is passed over", (data / kName).string());
+  if (in.get<uint8_t>() == kFormat) {
+    const wire::Credential credential = wire::get_credential(in);
+    while (in.ok() && in.remaining() > 0) trust.apply_revocations(in.get_bytes(in.get_varint()));
+    if (in.ok()) return credential;
+  }
+  spdlog::warn("{} is damaged or from a newer release, and is passed over", (data / kName).string());
   return std::nullopt;
 }
 
