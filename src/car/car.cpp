@@ -210,7 +210,8 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   if (!index) return fail(index.error());
 
   Parts& parts = *parts_;
-  if (watched() && parts.context.channel.hold(frame, *index, now)) return {};
+  SharedChannel& channel = parts.context.channel;
+  if ((watched() || channel.holds_pieces()) && channel.hold(frame, *index, now)) return {};
   parts.through_channel(now, [&] { parts.send_piece(frame, *index, now); });
   return {};
 }

@@ -21,11 +21,17 @@ constexpr Duration kNoticeGapMax = 110ms;
 constexpr Duration kResendGap = 8ms;
 constexpr int kSaved = 6;  // so many may go together after a pause
 
-// A repeated request, or one for more packets than this, is less likely to rescue a frame. It leaves half of
-// what has been saved to the others.
 constexpr size_t kCheapPacketsMax = 2;
 
 constexpr size_t kHeldMax = 64;
+
+// A request that only repeats the last, only has doubts, or is large, is less likely to rescue a frame. It
+// leaves half of what has been saved to the others.
+bool is_lesser(const wire::Request& request, const wire::Request& last) {
+  const bool repeats =
+      request.frame == last.frame && request.packets == last.packets && request.doubtful == last.doubtful;
+  return repeats || !request.doubtful.empty() || request.packets.size() > kCheapPacketsMax;
+}
 
 bool begins_with(ByteView bytes, ByteView start) {
   return bytes.size() >= start.size() && std::equal(start.begin(), start.end(), bytes.begin());
@@ -69,11 +75,11 @@ bool GapQueue::keep(const Bytes& datagram, size_t streams, Instant now) {
   const std::optional<wire::Request> request =
       sort == Sort::kRequest ? std::optional(wire::parse_feedback(parsed.body)->requests.back())
                              : std::nullopt;
-  const bool lesser = request && (request->frame == requested_ || request->packets.size() > kCheapPacketsMax);
+  const bool lesser = request && is_lesser(*request, requested_);
   if (earlier != held_.end()) {
     earlier->datagram = datagram;
   } else if (is_within_rate(sort, lesser ? kSaved / 2 : kSaved, streams, now)) {
-    if (request) requested_ = request->frame;
+    if (request) requested_ = *request;
     const bool urgent = sort == Sort::kRequest || sort == Sort::kResend || parsed.kind == Kind::kWelcome;
     held_.push_back({datagram, sort, now + (urgent ? kUrgentWaitMax : kRoutineWaitMax)});
   } else {

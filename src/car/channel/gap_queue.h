@@ -37,7 +37,7 @@ class GapQueue {
 
   std::vector<Held> held_;
   std::array<Instant, raw(Sort::kOther)> paid_until_{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
-  FrameNumber requested_ = 0;  // the newest frame of the last request that was kept
+  wire::Request requested_;  // the newest in the last feedback that was kept
   uint64_t dropped_ = 0;
 };
 

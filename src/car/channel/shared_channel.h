@@ -57,6 +57,7 @@ class SharedChannel {
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
   bool hold(const SourceFrame& piece, uint8_t index, Instant now);
   std::optional<Piece> take_piece(Instant now, bool at_once = false);
+  bool holds_pieces() const { return !pieces_.empty(); }  // then no later piece may go before them
   void drop_pieces();
   // The frame before that one had a late turn, so a queue at the radio does not show that the radio is slow.
   bool in_late_turn(Instant capture) const;
