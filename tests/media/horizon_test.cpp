@@ -75,6 +75,15 @@ TEST(HorizonFinder, KeepsItsAnswerInFog) {
   for (int second = 0; second < 5; ++second) EXPECT_NEAR(after_a_second(finder, fog).y, 0.65, 0.02);
 }
 
+TEST(HorizonFinder, IsNotLuredFromItsRowByAGableOverhead) {
+  HorizonFinder finder;
+  after_a_second(finder, {{0.5, 0.55}});
+  Picture gable(kSize);
+  for (int y = 0; y < 24; ++y) std::fill_n(gable.row(0, 50 + y) + 320 - 2 * y, 4 * y, 120);
+  for (int n = 0; n < 150; ++n) finder.learn(gable);
+  EXPECT_NEAR(finder.horizon().y, 0.55, 0.02);
+}
+
 TEST(HorizonFinder, FindsTheDrawnRoadsAmongItsTreesAndTraffic) {
   const auto road = open_pictures("road", {kSize}).value();
   HorizonFinder finder;

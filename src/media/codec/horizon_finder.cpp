@@ -46,6 +46,13 @@ constexpr double kFarRowsEnd = 0.1;
 constexpr double kBendMax = 0.25;
 constexpr double kBendDoubt = 1.5;  // in votes for a straight road
 
+// The camera is fixed to the car, so the horizon keeps near its usual row. A point further from that needs as
+// many votes from both sides as a road with lines gives, which a hoarding in a square does not.
+constexpr double kStrayMax = 0.06;
+constexpr float kSureVotesMin = 2;
+constexpr int kFirstFindsFree = 5;
+constexpr int kFindsRemembered = 100;
+
 constexpr double kSmoothing = 0.6;
 constexpr Horizon kMoveMin{0.02, 0.01};
 
@@ -62,6 +69,8 @@ void HorizonFinder::learn(const Picture& picture) {
   vote();
   const std::optional<Horizon> near = best_point();
   if (!near) return;
+  finds_ = std::min(finds_ + 1, kFindsRemembered);
+  usual_row_ = strays(near->y) ? near->y : std::lerp(usual_row_, near->y, 1.0 / finds_);
   bend_ = std::lerp(bend_, bend_from(*near), kSmoothing);
   const Horizon far{std::clamp(near->x + bend_, 0.0, 1.0), near->y};
   const Horizon last = estimate_.value_or(far);
@@ -94,7 +103,8 @@ void HorizonFinder::find_edges() {
           xy += dx * dy;
         }
       }
-      uprights_[top / kCellHeight] += std::sqrt(static_cast<float>(xx));
+      // Slanting edges do not count, or at night the lane lines would draw the horizon down to themselves.
+      uprights_[top / kCellHeight] += std::sqrt(static_cast<float>(std::max(0, xx - std::abs(xy))));
       const auto energy = static_cast<float>(xx + yy);
       if (energy < kScale * kContrastMin * kContrastMin || xy == 0) continue;
       const auto level = static_cast<float>(yy - xx);
@@ -148,6 +158,7 @@ std::optional<Horizon> HorizonFinder::best_point() const {
       const float left = around(from_left_, at);
       const float right = around(from_right_, at);
       const Horizon point{(x + 0.5) / kBinsAcross, (y + 0.5) / kBinsDown};
+      if (strays(point.y) && std::sqrt(left * right) < kSureVotesMin) continue;
       // A camera that looks forward has the road near its middle, and the road moves little between looks.
       const Horizon expected = estimate_ ? Horizon{estimate_->x - bend_, estimate_->y} : Horizon{};
       const double surprise =
@@ -161,6 +172,10 @@ std::optional<Horizon> HorizonFinder::best_point() const {
     }
   }
   return best;
+}
+
+bool HorizonFinder::strays(double row) const {
+  return finds_ > kFirstFindsFree && std::abs(row - usual_row_) > kStrayMax;
 }
 
 double HorizonFinder::bend_from(Horizon near) const {

@@ -30,6 +30,7 @@ class HorizonFinder {
   void find_edges();
   void vote();
   std::optional<Horizon> best_point() const;
+  bool strays(double row) const;
   double bend_from(Horizon near) const;
 
   unsigned count_ = 0;  // of pictures
@@ -38,6 +39,8 @@ class HorizonFinder {
   std::vector<float> uprights_;   // how strong the upright edges are in each row of cells
   std::vector<float> from_left_;  // the fading votes of edges that rise to the right
   std::vector<float> from_right_;
+  int finds_ = 0;  // looks that found a point
+  double usual_row_ = 0;
   double bend_ = 0;  // how far the distant road lies to the right of where the near road points
   std::optional<Horizon> estimate_;
   Horizon horizon_;
