@@ -51,7 +51,6 @@ struct TurnMark {
 };
 void put_turn_mark(ByteWriter& out, const TurnMark& mark);
 TurnMark get_turn_mark(ByteReader& in);
-inline constexpr size_t kTurnMarkBytes = 3;
 
 // A stream's newest turn, as a receiver heard it. Its sender may not hear that stream, and learns the radios'
 // latency from the sighting of its own.

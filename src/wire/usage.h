@@ -11,7 +11,6 @@
 
 namespace sidelink::wire {
 
-inline constexpr size_t kWallTimeBytes = 4;
 inline constexpr WallTime kWallTimeMax{std::chrono::seconds{UINT32_MAX}};
 WallTime get_wall_time(ByteReader& in);
 void put_wall_time(ByteWriter& out, WallTime time);

@@ -1,1 +1,1 @@
-sidelink_tests(media sidelink_decoding)
+sidelink_tests(media sidelink_decoding sidelink_pictures)

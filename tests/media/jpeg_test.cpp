@@ -1,4 +1,4 @@
-#include "media/picture/jpeg.h"
+#include "lab/pictures/jpeg.h"
 
 #include <gmock/gmock.h>
 
@@ -61,7 +61,7 @@ std::vector<Sent> send_jpeg(ByteView file, uint8_t quality, uint8_t width_blocks
 
 TEST(RtpDecoder, ALostPacketCostsJpegOnlyItsOwnPicture) {
   JpegDecoder reference({});
-  const Bytes file = to_jpeg(*reference.decode(jpeg_of("yuvj420p")).value(), 70).value();
+  const Bytes file = lab::to_jpeg(*reference.decode(jpeg_of("yuvj420p")).value(), 70).value();
   const ByteView pixels = reference.decode(file).value()->bytes();
   const Film film{.pictures = std::vector(40, Bytes(pixels.begin(), pixels.end()))};
   const std::vector<Sent> whole = send_jpeg(file, 70);
@@ -86,8 +86,8 @@ TEST(RtpDecoder, ALostPacketCostsJpegOnlyItsOwnPicture) {
 TEST(RtpDecoder, JpegTooWideForItsHeaderIsRefusedByName) {
   for (const int width : {2048, 2064, 2560, 3840}) {
     Bytes file =
-        to_jpeg(*JpegDecoder({4096, 4096}).decode(jpeg_of("yuvj420p", fmt::format("{}x144", width))).value(),
-                70)
+        lab::to_jpeg(
+            *JpegDecoder({4096, 4096}).decode(jpeg_of("yuvj420p", fmt::format("{}x144", width))).value(), 70)
             .value();
     file.insert(file.end() - 2, 3, 0);  // which alone would be padding
     const Outcome outcome =

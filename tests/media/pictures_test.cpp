@@ -1,15 +1,19 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "media/display/side_by_side.h"
-#include "media/picture/jpeg.h"
+#include "lab/pictures/jpeg.h"
+#include "lab/pictures/movie_writer.h"
+#include "lab/pictures/side_by_side.h"
+#include "media/display/overlay.h"
 #include "media/scratch.h"
-#include "media/sources/movie_writer.h"
 #include "media/sources/picture_source.h"
 
 namespace sidelink::media {
 namespace {
 
+using lab::MovieWriter;
+using lab::side_by_side;
+using lab::to_jpeg;
 using testing::AllOf;
 using testing::HasSubstr;
 
@@ -108,7 +112,7 @@ TEST(SideBySide, KeepsEachViewsShapeAndSaysWhenOneIsLost) {
   const int top = both.height() - 180;
   EXPECT_EQ(both.row(0, top + 90)[160], 200);
   EXPECT_EQ(both.row(0, top + 90)[60], 16) << "a bar beside it";
-  const Picture lost = full_view(nullptr, {320, 180});
+  const Picture lost = lost_view({320, 180});
   EXPECT_GT(std::ranges::count(lost.bytes(), 235), 500) << "letters";
   for (int y = 0; y < 180; ++y)
     ASSERT_TRUE(std::equal(lost.row(0, y), lost.row(0, y) + 320, both.row(0, top + y) + both.width() - 320));

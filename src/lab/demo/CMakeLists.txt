@@ -4,5 +4,5 @@ file(READ page.js script)
 file(READ keeper.js keeper)
 configure_file(assets.inc.in generated/assets.inc @ONLY)
 
-sidelink_library(demo sidelink_run sidelink_report sidelink_service)
+sidelink_library(demo sidelink_run sidelink_pictures sidelink_report sidelink_service)
 target_include_directories(sidelink_demo PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

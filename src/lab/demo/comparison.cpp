@@ -7,13 +7,12 @@ namespace sidelink::lab::demo {
 media::Picture Comparison::add(const FrameFate& frame) {
   ++frames_;
   const media::Picture* shown = frame.shown ? &*frame.shown : nullptr;
-  return media::side_by_side(
-      {{"Camera", fmt::format("{:.1f} s", to_seconds(interval_ * frames_)), &frame.captured},
-       advance(direct_, "Direct link alone", frame.repaired ? nullptr : shown),
-       advance(repaired_, "Repaired", shown)});
+  return side_by_side({{"Camera", fmt::format("{:.1f} s", to_seconds(interval_ * frames_)), &frame.captured},
+                       advance(direct_, "Direct link alone", frame.repaired ? nullptr : shown),
+                       advance(repaired_, "Repaired", shown)});
 }
 
-media::Panel Comparison::advance(ViewId& view, const char* label, const media::Picture* shown) const {
+Panel Comparison::advance(ViewId& view, const char* label, const media::Picture* shown) const {
   if (shown != nullptr) {
     view.picture = *shown;
     view.age = {};

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "media/display/side_by_side.h"
+#include "lab/pictures/side_by_side.h"
 
 namespace sidelink::lab::demo {
 
@@ -33,7 +33,7 @@ class Comparison {
     uint64_t missed = 0;
   };
 
-  media::Panel advance(ViewId& view, const char* label, const media::Picture* shown) const;
+  Panel advance(ViewId& view, const char* label, const media::Picture* shown) const;
 
   Duration interval_;
   uint64_t frames_ = 0;

@@ -3,14 +3,14 @@
 #include <cmath>
 
 #include "media/display/display.h"
-#include "media/display/side_by_side.h"
+#include "media/display/overlay.h"
 
 namespace sidelink::lab {
 
 record::Scored PictureScorer::score(const record::Captured& frame, const media::Picture& original,
                                     const media::DecodedFrame& decoded) {
   if (view_lost_.size() != original.size()) {
-    view_lost_ = media::full_view(nullptr, original.size());
+    view_lost_ = media::lost_view(original.size());
     recent_.clear();
   }
   // A frame that was shown at its deadline is still up at this one's if they were captured less far apart.

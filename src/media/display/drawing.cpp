@@ -39,6 +39,12 @@ void draw_scaled(Picture& canvas, Box box, const Picture& view) {
   }
 }
 
+Picture scaled_with_bars(const Picture& view, PictureSize size) {
+  Picture canvas(size);
+  draw_scaled(canvas, {0, 0, size.width, size.height}, view);
+  return canvas;
+}
+
 Text::Text(std::string_view text, int scale) : letters_(text), scale_(std::max(1, scale)) {
   std::ranges::replace_if(
       letters_, [](char letter) { return letter < ' ' || letter > '~'; }, '?');

@@ -30,6 +30,7 @@ void fill(Picture& canvas, Box box, Colour colour);
 
 // Keeps the view's shape, so that bars may be left at two sides of the box.
 void draw_scaled(Picture& canvas, Box box, const Picture& view);
+Picture scaled_with_bars(const Picture& view, PictureSize size);  // the same, on a canvas of its own
 
 // One line in stb's built-in font, which needs no file, so that "view lost" can always be said.
 class Text {

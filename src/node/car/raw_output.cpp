@@ -11,7 +11,7 @@
 
 #include "base/descriptor.h"
 #include "media/display/display.h"
-#include "media/display/side_by_side.h"
+#include "media/display/overlay.h"
 #include "node/car/renderer.h"
 #include "node/io/clock.h"
 
@@ -32,7 +32,7 @@ class RawOutput final : public Screen {
     if (picture == nullptr)
       blank();
     else
-      put({picture->size() == size_ ? *picture : media::full_view(picture, size_), frame.deadline});
+      put({picture->size() == size_ ? *picture : media::scaled_with_bars(*picture, size_), frame.deadline});
     return picture != nullptr;
   }
 

@@ -8,8 +8,10 @@
 #include "media/picture/picture.h"
 
 namespace sidelink::media {
-
 class Ffmpeg;
+}  // namespace sidelink::media
+
+namespace sidelink::lab {
 
 class MovieWriter {
  public:
@@ -18,7 +20,7 @@ class MovieWriter {
 
   // The first picture sets the size. Blocks while ffmpeg is behind, so keep it off a thread that has
   // deadlines.
-  Result<> write(const Picture& picture);
+  Result<> write(const media::Picture& picture);
 
   // The file is whole once this has succeeded.
   Result<> finish();
@@ -28,8 +30,8 @@ class MovieWriter {
 
   std::filesystem::path path_;
   double fps_;
-  PictureSize size_;
-  std::unique_ptr<Ffmpeg> ffmpeg_;
+  media::PictureSize size_;
+  std::unique_ptr<media::Ffmpeg> ffmpeg_;
 };
 
-}  // namespace sidelink::media
+}  // namespace sidelink::lab

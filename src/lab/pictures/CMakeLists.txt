@@ -1,0 +1,1 @@
+sidelink_library(pictures sidelink_media)
