@@ -18,7 +18,7 @@ half-decoded frame had overwritten, and several headers in a frame of one packet
 
 libvpx lets its caller replace the last frame. So both ends keep whole reference pictures themselves, and a tile is a VP8
 frame that is predicted from the same rectangle of one. A tile can then be any rectangle in any frame, a frame has one
-reference as before, and a frame that is never finished has touched only a draft. The price is two copies of each tile. The planner's learning of lags went, because eight frames can be kept and not three.
+reference as before, and a frame that is never finished has touched only a draft. The price is two copies of each tile. The planner's learning of lags went, because nine frames can be kept and not three.
 
 A decoder that has never seen a tile's size needs a key frame to learn it. It makes one itself: zeros are a valid one.
 
@@ -111,6 +111,12 @@ lines, the dashboard's edges met on bare tarmac. Rows now count by their upright
 ahead, but wanders. On the drawn road the oncoming cars were cut by the window's lower edge, since cars stand below the
 vanishing point, so the window sits 9 pixels lower. It takes 0.17 ms a frame, after the last tile has left.
 
+The independent check then found two faults by looking at screens. At night the window was too low, with the far lights on its edge: the
+lane lines were the only clutter, so the rows that they crossed seemed the likeliest. Slanting edges no longer count as clutter, which raised the
+window by 7 to 14 pixels, to where the lines alone put it. We could not draw a scene with that fault, so it has no test. In the city the window had gone up to a
+hoarding. There the best point had 0.5 to 1.5 votes from both sides, where roads with lines have 2 to 27. A point with under 2 must now lie near
+the usual row, and the window stays on the traffic, at 0.27 to 0.31 of the height in place of 0.11. It still wanders sideways. Both were tuned and judged on the same clips.
+
 ## The floor
 
 A tile that would leave the frame under its floor is encoded sharper, or as a key frame. A picture is tried as a key frame
@@ -124,8 +130,49 @@ beforehand only if the model expects under eight floors. Three was not enough: c
 | that road as it was recorded | 41 |
 | a tunnel | 75 |
 
-The encoder kept a floor of 50% in every frame of those clips, and missed one of 75% in 3 frames of 150. But 50% bought
-under 0.1 points of missed frames under `sim`, and would withhold darker scenes, so it stays at 25%.
+The encoder kept a floor of 50% in every frame of those clips, and missed one of 75% in 3 frames of 150. With frames of fixed size 50% bought
+under 0.1 points of missed frames under `sim`, but with adaptive ones 40% bought 0.25, so that is the default.
+
+### Small pictures
+
+A small picture of a real road can be under a floor that is meant for a large one, so the floor was silently held to a byte for every 64 pixels. The
+independent check found that a stream of 224 by 128 then got next to no repairs. We had assumed that bytes fall with the area. They fall with about its power of 0.65:
+
+| the smallest sharpest key frame, in kB | 224 by 128 | 320 by 180 | 640 by 360 | 720p |
+| --- | --- | --- | --- | --- |
+| the unlit road | 4.4 | 7.0 | 18 | 49 |
+| the same, four times dimmer | 2.5 | 3.5 | 9.3 | 23 |
+| the old limit | 0.45 | 0.9 | 3.6 | 14 |
+| **the limit now** | 1.3 | 2.0 | 4.9 | 12 |
+
+Keeping the configured floor would have withheld that road. Lowering the nominal rate would not have bought a repair, since the budget counts on the floor's bytes.
+With the highway at 224 by 128, two convoys of two receivers and one seed, rescued frames went from 11 to 86 at 1 Mbps and from 15 to 139 at 4 Mbps, and missed ones from 4.4 to 1.9% and from 5.9 to 2.5%.
+The car now says when the limit applies.
+
+### Still scenes
+
+The check also saw colour stay washed out in a still scene. We suspected that skipping looks only at brightness, but libvpx tests colour apart, and a patch of 8 pixels
+that only turns 40 levels redder appears and goes at once. One of 4 pixels was faint in up to a fifth of sightings on the hard clip. We never reproduced the check's own picture, but found these:
+
+- A tile that fell short of the floor was sharpened by a guess, and the result was never checked against the limit. One frame had 52 kB where 5 were wanted. The quantiser is now found by bisection.
+- A guess also turned tiles into key frames for the floor, which threw away the detail that they had gathered, again and again. That is now the last resort.
+  It still happens when pictures are identical and one more step of sharpness would not fit.
+- The bytes that were spent on the floor taught the planner that the picture was hard. They no longer do.
+- The encoder for players skipped noise that the sender had already removed, and with it faint colour. Not doing so costs 0.1 to 0.3 ms and gains 0.9 to 1.4 dB.
+
+A still scene of heavy noise can stay narrow at a fair share, because refining the window takes the bytes that widening would need.
+
+## On the street
+
+`sim` of real-clip.toml, with adaptive frames, 4 ms to encode and 3 to decode for both programs, over seeds 8201 to 8230. The first ten ran before the changes above.
+
+| | missed | frozen, with its standard error |
+| --- | --- | --- |
+| 0.2.0 | 6.56% | 0.29% ± 0.15 |
+| tiles and windows | 5.55% | 0.45% ± 0.13 |
+
+A minute has either no freeze or a long one, so the two cannot be told apart, and frozen time is not shown to be under 0.3%. In the freezes that we looked at, the small frames
+did fit one packet. The budget had run out, so repairs were refused, and full frames had to be sent between the small ones to earn more.
 
 ## Stock players
 
@@ -134,3 +181,6 @@ loop filter treat a picture's edge differently from its inside, so the pixels wo
 thread and 3.7 to 5.5 on four, which gives back most of what the tiles gain. We found nothing cheaper. libvpx's threads are
 dropped for a minute when a frame stalls. On the overloaded machine that always happened, and a player's picture was then 4 to 5 ms
 older than with 0.2.0, whereas a raw output's was 4 ms younger.
+
+A key frame takes 15 ms on one thread where others take 5 to 7, and a player needs one every second or two. It is now made after the ordinary frame has gone, from the
+same picture, and sent hidden. VP8's profiles without a loop filter saved 2 to 14% of the time but cost 1.1 to 1.6 dB, so we kept profile 1.

@@ -83,3 +83,14 @@ class SmallFrames(FleetTest):
 
     def test_gstreamer(self) -> None:
         self.expect_player_to_follow(GSTREAMER)
+
+    def test_a_car_says_when_its_picture_is_too_small_for_its_floor(self) -> None:
+        self.found_city(cars=2)
+        road = '[video]\nsource = "road"\nautostart = true'
+        small = self.loopback_car(1, f"{road}\nwidth = 224\nheight = 128").start()
+        usual = self.loopback_car(2, road).start()
+        warning = until("it streams", lambda: small.api("GET", "status")["streaming"])["floor_warning"]
+        self.assertIn("the floor is 0.3 Mbps in place of 1.6", warning)
+        self.assertIn(warning, small.log.read_text())
+        streaming = until("it streams", lambda: usual.api("GET", "status")["streaming"])
+        self.assertIsNone(streaming["floor_warning"])

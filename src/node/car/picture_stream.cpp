@@ -6,17 +6,17 @@ namespace sidelink::node {
 
 Result<std::unique_ptr<PictureStream>> PictureStream::open(EventLoop& loop, CarProcess& car, Feed& feed,
                                                            const media::EncoderSettings& settings) {
-  return media::TileEncoder::create(settings).map([&](std::unique_ptr<media::TileEncoder> encoder) {
-    if (const double floor = encoder->info().floor_bytes_per_s; floor < settings.floor_bytes_per_s())
-      feed.warn_of_floor(
-          fmt::format("a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is "
-                      "{:.2g} Mbps in place of "
-                      "{:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
-                      settings.format.size.width, settings.format.size.height, floor * 8e-6,
-                      settings.floor_bytes_per_s() * 8e-6));
-    return std::unique_ptr<PictureStream>(
-        new PictureStream(loop, car, feed, std::move(encoder), from_seconds(1 / settings.format.fps)));
-  });
+  Result<std::unique_ptr<media::TileEncoder>> encoder = media::TileEncoder::create(settings);
+  if (!encoder) return fail(encoder.error());
+  if (const double floor = (*encoder)->info().floor_bytes_per_s; floor < settings.floor_bytes_per_s())
+    feed.warn_of_floor(fmt::format(
+        "a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is {:.2g} Mbps in "
+        "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
+        settings.format.size.width, settings.format.size.height, floor * 8e-6,
+        settings.floor_bytes_per_s() * 8e-6));
+  std::unique_ptr<PictureStream> stream(
+      new PictureStream(loop, car, feed, std::move(*encoder), from_seconds(1 / settings.format.fps)));
+  return stream;
 }
 
 PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
