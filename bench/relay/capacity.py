@@ -132,7 +132,8 @@ PARTS: dict[str, Callable[[argparse.Namespace], None]] = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
-    parser.add_argument("--cars", nargs="+", type=int, default=[CARS_USUAL, 5_000, CARS_TARGET, 12_500, 15_000])
+    parser.add_argument("--cars", nargs="+", type=int,
+                        default=[CARS_USUAL, 5_000, CARS_TARGET, 12_500, 15_000])
     parser.add_argument("--times", nargs="+", type=int, default=[2, 4, 8], help="the floods' multiples")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
     parser.add_argument("--repeats", type=int, default=3)

@@ -70,7 +70,7 @@ TEST_F(JourneyHistoryTest, ASpacingThatRefusesEveryRepairFades) {
   repair(8, 20ms, 10ms);
   repair(8, 20ms, 10ms);
   ASSERT_LT(chance(3), 0.1);
-  notices(6, 20ms);
+  notices(8, 20ms);
   EXPECT_GT(chance(3), 0.5);
 }
 

@@ -162,7 +162,7 @@ bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant no
   // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
   // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
   const bool asks_relay = probe.trying && site == relay_ && has_spare_credit(now);
-  probe.credit_wanted = credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 12 : 6);
+  probe.credit_wanted = credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 8 : 6);
   probe.paid = asks_relay || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))

@@ -25,7 +25,7 @@ bool RelaySessions::known_at(SiteId site) const {
 }
 
 const std::optional<wire::PairSecret>& RelaySessions::secret_for(SiteId site) {
-  static constexpr std::optional<wire::PairSecret> kNone;
+  static const std::optional<wire::PairSecret> kNone;
   if (!trusts(site)) return kNone;
   const wire::Identity& identity = context_.config.identity;
   const std::pair keys{identity.credential.exchange_key, context_.config.city->find(site)->key};

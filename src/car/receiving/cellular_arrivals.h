@@ -34,7 +34,7 @@ class CellularArrivals {
   std::optional<wire::Feedback::Delivered> newest() const { return newest_; }
 
  private:
-  static constexpr Duration kSpacingLife = 1s;
+  static constexpr Duration kSpacingLife = 2s;
 
   void note(bool repair, uint32_t number, Instant arrived) {
     // The median, because packets that were granted apart also arrive apart.
