@@ -7,7 +7,7 @@ constexpr Duration kCrossingMax = 40ms;  // the usual round trip to a car is sho
 
 }  // namespace
 
-bool Forwarder::on_upload(const Session& from, ByteView body, Moment moment) {
+bool Forwarder::on_upload(Session& from, ByteView body, Moment moment) {
   const std::optional<wire::Upload> upload = wire::parse_upload(body);
   if (!upload) return false;
   const wire::Grant& grant = upload->grant;
@@ -15,6 +15,7 @@ bool Forwarder::on_upload(const Session& from, ByteView body, Moment moment) {
   context_.cell.observe(from.stream, wire::stamp(moment.now) - grant.sent, body.size(), moment.now);
 
   const Instant send_by = wire::unwrap(grant.send_by, moment.now);
+  if (send_by < moment.now) from.refused_late = true;
   repair(from, {grant.receivers, send_by}, upload->packet, moment);
   if (grant.receivers.size() == kReceiversMax || send_by < moment.now) return true;
   const Cache::Key key{from.stream, from.car, upload->header.frame, upload->header.index};
@@ -23,11 +24,12 @@ bool Forwarder::on_upload(const Session& from, ByteView body, Moment moment) {
   return true;
 }
 
-bool Forwarder::on_release(const Session& from, ByteView body, Moment moment) {
+bool Forwarder::on_release(Session& from, ByteView body, Moment moment) {
   const std::optional<wire::Release> release = wire::parse_release(body);
   if (!release) return false;
   const Cache::Claim claim{release->grant.receivers, wire::unwrap(release->grant.send_by, moment.now)};
   if (claim.send_by < moment.now) {
+    from.refused_late = true;
     context_.counters.add(Counter::kRefusedLate, release->packets.size() * claim.receivers.size());
     return true;
   }

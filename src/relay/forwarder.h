@@ -17,8 +17,8 @@ class Forwarder {
   Forwarder(Context& context, Sessions& sessions) : context_(context), sessions_(sessions), cache_(context) {}
 
   // Each is false if the body is malformed.
-  bool on_upload(const Session& from, ByteView body, Moment moment);
-  bool on_release(const Session& from, ByteView body, Moment moment);
+  bool on_upload(Session& from, ByteView body, Moment moment);
+  bool on_release(Session& from, ByteView body, Moment moment);
 
   void on_probe(Session& seat, const wire::Probe& probe, Moment moment);
   void on_answer(const Session& from, const wire::Answer& answer, Moment moment);

@@ -97,6 +97,7 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
 wire::Reply Sessions::take_reply(Session& session, Instant now) const {
   session.day = accounts_.day_after_midnight(session.day, now);
   wire::Reply reply = status(session, now);
+  reply.refused_late = std::exchange(session.refused_late, false);
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
   reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
   return reply;

@@ -46,6 +46,7 @@ struct Session {
   Instant echo_arrived;
   std::optional<wire::ReportNumber> saved_report;
   uint32_t revocation_version = 0;
+  bool refused_late = false;
   bool renewal_waits = false;
 
   // Of a seat.

@@ -148,7 +148,7 @@ Reply get_reply(ByteReader& in) {
   bool has_saved = false;
   bool has_count = false;
   get_flags(in, reply.unfit, reply.more_revocations, reply.strangers, has_greeting, has_status, has_saved,
-            has_count);
+            has_count, reply.refused_late);
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   if (has_greeting) reply.greeting = {in.get<uint64_t>(), get_wall_time(in)};
@@ -160,7 +160,8 @@ Reply get_reply(ByteReader& in) {
 
 void put_reply(ByteWriter& out, const Reply& reply) {
   put_flags(out, reply.unfit, reply.more_revocations, reply.strangers, reply.greeting.has_value(),
-            reply.status.has_value(), reply.saved_report.has_value(), reply.down_count.has_value());
+            reply.status.has_value(), reply.saved_report.has_value(), reply.down_count.has_value(),
+            reply.refused_late);
   out.put(reply.echo);
   out.put(static_cast<uint16_t>(std::clamp(reply.held, 0us, kHeldMax) / kHeldUnit));
   if (reply.greeting) {

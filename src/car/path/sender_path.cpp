@@ -162,6 +162,11 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const bool was_silent = choice_.silent(site, now);
   choice_.note_reply(delivery, now);
   wakeup_ = now;
+  // Repairs that the relay refused as late were not lost. Whose delay that was is for round trips to show.
+  if (delivery.message.reply.refused_late && site == relay_) {
+    for (Peer& peer : peers_)
+      std::erase_if(peer.unconfirmed, [&](const auto& grant) { return now - grant.second > kFrameDeadline; });
+  }
   // A relay that was silent may have restarted.
   const bool attached = delivery.kind == wire::Kind::kAttached;
   if (delivery.message.reply.strangers || (attached && was_silent)) {
