@@ -102,6 +102,16 @@ TEST_F(LostDownlink, IsNotIfItArrived) {
   EXPECT_TRUE(incomplete());
 }
 
+TEST_F(LostDownlink, IsIfItArrivedOnlyAfterItsCarHadRestarted) {
+  cut_until(at(4s));
+  kill(at(0s));
+  MeteredDatagram& downlink = drive.all<MeteredDatagram>().back();
+  downlink.fate = CellularFate::kDelivered;
+  downlink.arrival = at(1005ms);
+  drive.add(record::CarFault{at(900ms), kSender, record::CarTrouble::kKilled, at(950ms)});
+  EXPECT_FALSE(incomplete());
+}
+
 TEST_F(LostDownlink, IsInTheLastSecondOfARelayThatWasPausedUntilItWasKilled) {
   kill(kNever);
   EXPECT_TRUE(incomplete());

@@ -233,6 +233,10 @@ class ClosingStorm {
     calm_ = true;
     city_.loss_percent = 0;
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 60s));
+    const ClosedDays days = read_closed_days(layout_, kShard, ask()).value();
+    const bool detailed = !tallying_ || std::ranges::none_of(days.begun(), [](const auto& each) {
+      return each.second.rolled_up;
+    });
     if (tallying_) let_senders_count_all();
     std::vector<LedgerEntry> everything;
     Bill expected({false, false, false, false});
@@ -250,7 +254,7 @@ class ClosingStorm {
     EXPECT_EQ(std::tie(found.billed, found.by_cars, found.by_relays),
               std::tie(all.billed, all.by_cars, all.by_relays));
     EXPECT_LE(found.video.due, all.video.due);  // a tally has no frames
-    EXPECT_TRUE(tallying_ || found.video == all.video);
+    EXPECT_TRUE(!detailed || found.video == all.video);
   }
 
  private:

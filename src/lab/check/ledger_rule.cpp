@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "lab/check/left_aside.h"
 #include "lab/check/rules.h"
@@ -173,14 +174,24 @@ class CarLedger {
     });
   }
 
+  // If so, the car has no other entry for that leg.
+  bool used_by_one_run(const Leg& leg) const {
+    std::set<size_t> runs;
+    for (const MeteredDatagram* datagram : datagrams_) {
+      if (datagram->direction == Direction::kUp && datagram->relay == leg.second && datagram->stream &&
+          same_stream(*datagram->stream, leg.first))
+        runs.insert(restarts_by(datagram->at));
+    }
+    return runs.size() <= 1;
+  }
+
   // The most that the line would gain if the car's held entries were saved.
   uint64_t still_held(const Line& line) const {
     Amounts held;
     for (const HeldEntry& entry : convoy_.all<HeldEntry>()) {
       if (entry.car != car_) continue;
       LedgerRow gain = entry.totals;
-      // Only a car that never restarted is known to have no other entry for that row.
-      if (restarts_by(kNever) == 0) {
+      if (used_by_one_run({gain.stream, gain.site})) {
         gain.up -= std::min(gain.up, entered({gain.stream, gain.site}, Direction::kUp));
         gain.down -= std::min(gain.down, entered({gain.stream, gain.site}, Direction::kDown));
       }

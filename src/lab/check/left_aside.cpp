@@ -116,6 +116,21 @@ Instant restart_after(const SiteFaults& faults, SiteId relay, Instant killed) {
   return restart;
 }
 
+// A car that has restarted has no keys for what is still sent to its earlier run, so it cannot count that.
+bool is_for_a_dead_run(const Convoy& convoy, const MeteredDatagram& downlink) {
+  Instant started = kLongAgo;
+  for (const CarFault& fault : convoy.all<CarFault>()) {
+    if (fault.car == downlink.car && fault.trouble == CarTrouble::kKilled && fault.until <= downlink.arrival)
+      started = std::max(started, fault.until);
+  }
+  return started != kLongAgo &&
+         std::ranges::none_of(convoy.all<MeteredDatagram>(), [&](const MeteredDatagram& uplink) {
+           return uplink.car == downlink.car && uplink.direction == Direction::kUp &&
+                  uplink.relay == downlink.relay && uplink.stream == downlink.stream &&
+                  started <= uplink.at && uplink.at <= downlink.at;
+         });
+}
+
 }  // namespace
 
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
@@ -130,7 +145,8 @@ bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const Metere
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   if (datagram.direction != Direction::kDown) return false;
   if (datagram.fate == CellularFate::kDelivered &&
-      life_of(convoy, datagram.car, datagram.arrival).running() > kSecond)
+      life_of(convoy, datagram.car, datagram.arrival).running() > kSecond &&
+      !is_for_a_dead_run(convoy, datagram))
     return false;
   // A count that is on the relay's own disk at a restart gets another chance.
   for (Instant from = datagram.at; from != kNever;) {
