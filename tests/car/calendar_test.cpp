@@ -41,6 +41,13 @@ TEST(Calendar, TwoCarsNeedARelayOnlyIfTheyDifferOnTheDay) {
   EXPECT_EQ(calendar_with(WallTime{}, WallTime{}, {}).today(), kNoDay);
 }
 
+TEST(Calendar, ADayThatTwoCarsSharedIsUnknownOnceOneHasPassedMidnight) {
+  const WallTime midnight = day_of(kTruth);
+  Calendar calendar = calendar_with(midnight - 70s, midnight - 130s, {});
+  calendar.update(midnight + 10s, kNow + 80s);
+  EXPECT_EQ(calendar.today(), kNoDay);
+}
+
 TEST(Calendar, WithNoTwoAgreedItTakesTheRelaysClockIfThatIsSet) {
   EXPECT_EQ(calendar_with(kTruth - 72h, kTruth + 72h, kTruth).today(), day_of(kTruth));
   EXPECT_EQ(calendar_with(WallTime{}, kTruth, WallTime{}).today(), day_of(kTruth));

@@ -20,6 +20,8 @@ void Calendar::update(WallTime own, Instant now) {
     today_ = day_of(own);
   } else if (relay_) {
     today_ = day_of(is_set(relay) ? relay : std::max({own, witness, relay}));
+  } else {
+    today_ = kNoDay;
   }
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "lab/check/rules.h"
 
@@ -50,9 +49,11 @@ void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& 
 
 void check_answers(const Convoy& convoy, Findings& findings) {
   std::map<std::pair<CarId, bool>, std::vector<const LedgerAnswer*>> series;
-  std::set<std::tuple<CarId, Instant, Instant, bool>> queries;
+  // Each query has a record of what is billed, and then perhaps one of what the car counted. Two queries may
+  // share an instant in virtual time.
+  std::map<std::tuple<CarId, Instant, Instant, bool>, size_t> records;
   for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>()) {
-    const bool billed = queries.emplace(answer.car, answer.at, answer.answered, answer.settled).second;
+    const bool billed = records[{answer.car, answer.at, answer.answered, answer.settled}]++ % 2 == 0;
     series[{answer.car, billed}].push_back(&answer);
   }
   for (const auto& [name, answers] : series) check_series(convoy, answers, findings);
