@@ -164,7 +164,7 @@ A still scene of heavy noise can stay narrow at a fair share, because refining t
 
 ## On the street
 
-`sim` of real-clip.toml, with adaptive frames, 4 ms to encode and 3 to decode for both programs, over seeds 8201 to 8230. The first ten ran before the changes above.
+`sim` of real-clip.toml, with adaptive frames, 4 ms to encode and 3 to decode for both programs, over seeds 8201 to 8230. The first ten ran before the changes to the floor, and the rest partway through them.
 
 | | missed | frozen, with its standard error |
 | --- | --- | --- |
@@ -173,6 +173,9 @@ A still scene of heavy noise can stay narrow at a fair share, because refining t
 
 A minute has either no freeze or a long one, so the two cannot be told apart, and frozen time is not shown to be under 0.3%. In the freezes that we looked at, the small frames
 did fit one packet. The budget had run out, so repairs were refused, and full frames had to be sent between the small ones to earn more.
+
+Generated frames are quick enough for 200 convoys of a minute. On one seed they were frozen for 0.24% of the time, for 0.20% with a floor of 25%, and for 0.17% with twice the
+buyer's reserve against freezes, which missed no more frames. That was tried neither on the clip nor with one receiver, so the reserve is unchanged.
 
 ## Stock players
 
