@@ -200,6 +200,19 @@ TEST_F(Sharing, OnAnOverfullChannelTheOldestStreamYieldsThoughNobodyWaits) {
   EXPECT_EQ(channel.standing(), Standing::kYielding);
 }
 
+TEST_F(Sharing, AStreamThatIsHeardToEndStopsCountingUnlessItGoesOn) {
+  Bytes notice = wire::begin_direct(wire::Kind::kNotice, StreamId{1}, CarId{2});
+  ByteWriter out(notice);
+  wire::put_notice(out, {.ended = true});
+  out.put_bytes(Bytes(wire::kTagBytes));
+  hear_offers(1, 1, Standing::kSending);
+  channel.overhear(wire::parse_direct(notice).value(), now += 1ms);
+  EXPECT_EQ(channel.status(now).streams, 0);
+  now += kPeriod;
+  hear_video(StreamId{1}, {});
+  EXPECT_EQ(channel.status(now).streams, 1);
+}
+
 TEST_F(Sharing, AStreamThatCannotNarrowNeitherWaitsNorYields) {
   channel.set_source(kFullRate, false);
   run(40s, [&] {

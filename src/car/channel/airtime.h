@@ -22,12 +22,14 @@ class Airtime {
     return span(std::ceil(video_bytes / kPacketVideoBytes) * packet_fixed_us() + video_bytes * byte_us_);
   }
 
-  // The most video that fits, and never less than one packet's.
+  // The most video that fits, and never less than one packet's. A last packet with little in it is left out,
+  // because it is as easily lost as a full one.
   double frame_bytes_in(Duration time) const {
     const double packet_us = packet_fixed_us() + kPacketVideoBytes * byte_us_;
     const double full = std::floor(static_cast<double>(time.count()) / packet_us);
     const double rest_us = static_cast<double>(time.count()) - full * packet_us - packet_fixed_us();
-    return std::max(kPacketVideoBytes, full * kPacketVideoBytes + std::max(0.0, rest_us / byte_us_));
+    const double rest_bytes = rest_us / byte_us_ < kPacketVideoBytes / 4 ? 0 : rest_us / byte_us_;
+    return std::max(kPacketVideoBytes, full * kPacketVideoBytes + rest_bytes);
   }
 
  private:

@@ -10,13 +10,13 @@ constexpr size_t kNeighboursMax = 256;
 constexpr int kRumoursMax = 24;
 
 // A stream has ended once it has been silent for so many times longer than usual, within these limits.
-constexpr int kSilences = 10;
-constexpr Duration kSilenceMin = 600ms;
+constexpr int kSilences = 6;
+constexpr Duration kSilenceMin = 400ms;
 constexpr Duration kSilenceMax = 3s;
 
 constexpr Duration kNamedFor = 4s;  // in our neighbours' offers, after it has ended
 constexpr Duration kReportedFor = 1s;
-constexpr Duration kWaitsFor = 2s;
+constexpr Duration kWaitsFor = 1200ms;
 constexpr Duration kRememberedFor = 20s;
 
 // A key frame may take this many times its stream's usual turn.
@@ -38,7 +38,7 @@ Turn turn_of(const wire::TurnMark& mark, const wire::Need& need, Instant marked)
 }  // namespace
 
 bool Neighbour::on_air(Instant now) const {
-  return has_place() && now - vouched_at < kRememberedFor &&
+  return has_place() && last_news(*this) > ended_at && now - vouched_at < kRememberedFor &&
          now - last_news(*this) < std::clamp(kSilences * overheard_every, kSilenceMin, kSilenceMax);
 }
 
@@ -97,6 +97,10 @@ bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant
   neighbour->turn = turn;
   neighbour->overheard_at = arrived;
   return true;
+}
+
+void Neighbours::note_ended(StreamId stream, Instant arrived) {
+  if (Neighbour* neighbour = find(stream)) neighbour->ended_at = arrived;
 }
 
 void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched) {

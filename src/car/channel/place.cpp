@@ -67,11 +67,11 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   const auto just_placed = [&](const Neighbour& each) {
     return each.on_air(now) && now - each.since < kSettling;
   };
-  int places = places_free(need, now);
+  const int places = places_free(need, now);
+  room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   if (places * need.load_least < kCautiousBelow * share_ &&
       std::ranges::any_of(neighbours_.all(), just_placed))
-    places = 0;
-  room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
+    return;
   const auto ahead = std::ranges::count_if(
       neighbours_.all(), [&](const Neighbour& each) { return each.waits(now) && each.since < since_; });
   const Duration least = now == since_ ? 0us : kRoomLasts;

@@ -49,6 +49,9 @@ void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Inst
 
 void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arrived) {
   if (datagram.kind == wire::Kind::kVideo) return note_video(datagram.stream, datagram.mark, arrived);
+  if (datagram.kind == wire::Kind::kNotice &&
+      wire::parse_notice(datagram.body).value_or(wire::Notice{}).ended)
+    return neighbours_.note_ended(datagram.stream, arrived);
   if (datagram.kind != wire::Kind::kFeedback || datagram.stream == own_.stream() || !has_place() ||
       !settings_.shared)
     return;
