@@ -1,6 +1,6 @@
 # The milliseconds that are left
 
-**Problem.** [Pieces](pieces.md) met the limits set for a real car, and missed the aims by about 0.6 points. A repaired frame now spends 8 ms in the
+**Problem.** [Pieces](pieces.md) met the limits set for a real car, and missed the aims by 0.4 to 0.8 points. A repaired frame now spends 8 ms in the
 camera, 0.8 encoding, 7.9 until its loss is asked for, 2.3 on the request and 0.8 decoding. Another 1.6 or more go to the clock bound. Each
 millisecond is worth about 0.4 points with one receiver. About 3 points are in collision bursts, where time is not the limit.
 
@@ -32,13 +32,18 @@ delays too, so they add no information. That 1.5 ms, worth 0.55 points, can be h
 
 ## A higher floor
 
-| the encoder's floor | one receiver | three |
-| --- | --- | --- |
-| **25%** | 5.97 | 8.28 |
-| 50% | 5.91 | 8.18 |
-| 90% | 5.90 | 8.17 |
+| the encoder's floor | fixed size: one receiver | three | adaptive: one receiver | three |
+| --- | --- | --- | --- | --- |
+| 25% | 5.97 | 8.28 | 4.23 | 6.46 |
+| 35% | | | 4.05 | |
+| 42% | | | 3.98 | |
+| 50% | 5.91 | 8.18 | 3.94 | 6.33 |
+| 70% | | | 3.88 | |
+| 90% | 5.90 | 8.17 | | |
 
-The encoder can keep a higher floor, but more dark scenes would then count as empty and be withheld. A tenth of a point is not worth that.
+**Wrong guess.** We first measured only frames of fixed size, and dropped the idea. But small frames earn almost nothing, so a window that begins with a burst has only
+what the floor promises it: 98 kB at 25%, which repairs of small frames use up in about two seconds. Our encoder's floor is now 40% (d9b7e9f). More would gain
+little, and more dark pictures would count as empty. At 720p that floor is 6.7 kB, and an unlit road at night gave 41. Other encoders stay at 25%, since we cannot hold them to a floor.
 
 ## Pricing
 

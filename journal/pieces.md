@@ -4,28 +4,31 @@
 encoding and 2.5 of decoding, one receiver missed 9.3% of frames and not 4.2%. Before changing anything we added those times to the lab, and
 a breakdown of each frame's age to the checker (08c7666).
 
-All figures are from `sim` on `real-street`, and missed frames are in percent. Seeds 101 to 104 were used to choose, and 22001 to 22003 only to report.
+All figures are from `sim` on `real-street`, and missed frames are in percent. Seeds 101 to 104 were used to choose, and 22001 to 22003 and 23001 to 23003 only to report.
 
 ## Where the time went
 
-Means in ms, for one receiver at a fixed size, on the reporting seeds. Only shown frames count, so the two cellular legs of a repair look
+Means in ms, for one receiver at a fixed size, on seeds 22001 to 22003. Only shown frames count, so the two cellular legs of a repair look
 quicker when there is less time for them.
 
 | stage | whole, before | after | repaired, before | after |
 | --- | --- | --- | --- | --- |
 | camera | 8.0 | 8.0 | 8.0 | 8.0 |
-| encoding, until the first packet | 6.0 | @WE | 6.0 | @RE |
-| the radio; for a repair, until the request | 8.5 | @WR | 7.1 | @RN |
-| the request | | | 2.3 | @RQ |
-| cellular, up and down | | | 15.7 | @RC |
-| decoding, after the last packet | 2.5 | @WD | 2.5 | @RD |
+| encoding, until the first packet | 6.0 | 0.8 | 6.0 | 0.8 |
+| the radio; for a repair, until the request | 8.5 | 8.9 | 7.1 | 7.9 |
+| the request | | | 2.3 | 2.3 |
+| cellular, up and down | | | 15.7 | 18.9 |
+| decoding, after the last packet | 2.5 | 0.55 | 2.5 | 0.7 |
 
-| missed | before | after | must | aim |
+| missed, on each set of three seeds | before | after (fd3144a) | must | aim |
 | --- | --- | --- | --- | --- |
-| one receiver, fixed size | 9.32 | @M1 | 6.1 | 5.0 |
-| three receivers, fixed size | 10.59 | @M3 | 8.0 | 7.2 |
-| one receiver, adaptive | 7.67 | @A1 | 4.2 | 3.2 |
-| three receivers, adaptive | 9.03 | @A3 | 6.6 | 5.8 |
+| one receiver, fixed size | 9.32; 8.96 | 5.80; 5.45 | 6.1 | 5.0 |
+| three receivers, fixed size | 10.59; 10.83 | 7.63; 7.86 | 8.0 | 7.2 |
+| one receiver, adaptive | 7.67; 7.52 | 4.01; 3.86 | 4.2 | 3.2 |
+| three receivers, adaptive | 9.03; 9.20 | 6.32; 6.48 | 6.6 | 5.8 |
+
+The margins are no wider than the difference between the two sets. We looked at these seeds twice on the way, and each time a limit was just missed
+(4.27, and then 8.00 and 6.64). The mends, a higher floor and no lone first packet, were chosen on the other seeds.
 
 [What is left](milliseconds-left.md) says why the aims were missed.
 
@@ -47,6 +50,39 @@ more airtime, which a shared channel cannot spare. They would also make repairs 
 A packet's header says where the first piece in it begins, so pieces beyond a gap are still found.
 
 The second row matters more than the choice: **once encoding is slower than the radio, each further millisecond costs almost half a point.**
+
+## Pauses cost frames
+
+**Wrong guess.** We took it that a packet could never leave too early. When the encoder's first tile was made smaller, the first packet left 0.5 ms
+sooner, and more frames were missed. It left alone, and the pause after it made the frame longer on the air, where it met more fades.
+
+| seeds 101 and 102 | frames damaged, one receiver | missed, one | missed, three |
+| --- | --- | --- | --- |
+| each packet leaves when it is full | 14.59 | 5.90 | 8.14 |
+| **the first waits for two more** (256f041) | 14.09 | 5.85 | 8.02 |
+| every batch must have three packets | 14.68 | 6.20 | 8.45 |
+| nothing leaves before 1.2 ms | 13.85 | 5.91 | 7.97 |
+| nothing leaves before 1.7 ms | 13.74 | 6.01 | 8.06 |
+
+A fixed delay would need a timer, and would have to know the radio's rate and the encoder's.
+
+## Real processes do not earn all of it
+
+`bench/frames/real_car.py` sends a clip under `run` and stand-in frames under `sim`, over the same links. These are seven convoys with one receiver
+for 55 s, on an idle machine, with the two commits in turn. The clip is a highway at 720p with light noise.
+
+| | `run`, three times | `sim` | first packet, ms | decoding after a repair, ms |
+| --- | --- | --- | --- | --- |
+| before (08c7666) | 13.63, 13.07, 13.10 | 9.14 | 9.3 to 10.1 | 4.1 to 4.4 |
+| after (fd3144a) | 8.55, 8.18, 8.07 | 5.81 | 2.2 to 2.3 | 1.7 to 1.8 |
+
+Real processes gained 5 points, but **they are 2.4 points from the simulator, where 0.6 was allowed**. That limit is for a machine that encodes a picture in 6 ms, and
+this one took 9.4, and 4.2 to decode. Two checks say how much of the gap is the machine. Charged those times, `sim` misses 7.53, which leaves 0.7. And at 540p, which this machine
+encodes in 5.5 ms, one run was 0.86 from `sim`. So a little more than was allowed probably remains. The simulator charges nothing for waking a
+process, and the sender alone takes 0.5 ms from a request to its upload. The first tile also takes more than its share by area.
+
+At first the lab's own work (reading the clip, the loss-free decoder and the scores) ran on the sender's thread, and was a third of its load. It is now in the
+background. Decoding the last tiles on two threads made no difference that these runs could show (1.67 ms before it).
 
 ## A count that is not known yet
 
