@@ -12,6 +12,7 @@
 #include "media/codec/plain_vp8_encoder.h"
 #include "media/codec/vp8_decoder.h"
 #include "media/far_cars.h"
+#include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 #include "quantile.h"
 

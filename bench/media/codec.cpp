@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "media/codec/plain_vp8_encoder.h"
+#include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 #include "quantile.h"
 

@@ -7,8 +7,8 @@
 #include "base/random.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/common/path_state.h"
 #include "car/common/troubles.h"
-#include "car/path/path_state.h"
 
 namespace sidelink::car {
 

@@ -7,6 +7,7 @@
 #include "media/codec/seams.h"
 #include "media/codec/tile_format.h"
 #include "media/codec/vp8_codec.h"
+#include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 
 namespace sidelink::media {

@@ -7,6 +7,7 @@
 #include "media/codec/vp8_decoder.h"
 #include "media/display/overlay.h"
 #include "media/far_cars.h"
+#include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 
 namespace sidelink::media {

@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "car/path/path_state.h"
+#include "car/common/path_state.h"
 #include "car/path/relay_link.h"
 
 namespace sidelink::car {

@@ -5,7 +5,7 @@
 // receiver that it misses, and it tries the other relays in turn. RelayChoice says whether one has won.
 #pragma once
 
-#include "car/path/path_state.h"
+#include "car/common/path_state.h"
 #include "car/path/relay_choice.h"
 
 namespace sidelink::car {

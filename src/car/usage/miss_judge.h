@@ -5,7 +5,7 @@
 #include "base/miss_cause.h"
 #include "base/time.h"
 #include "base/trouble.h"
-#include "car/path/path_state.h"
+#include "car/common/path_state.h"
 
 namespace sidelink::car {
 

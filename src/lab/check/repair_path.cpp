@@ -8,7 +8,6 @@ namespace {
 using namespace record;
 
 constexpr size_t kEasyPacketsMax = 2;
-constexpr Duration kAskWithin = 12ms;  // after a frame's other packets arrived
 
 constexpr double kBytesToReachARelay = 2600;  // for each receiver
 constexpr Duration kSilenceMin = 200ms;       // a shorter one is a fade, or the gap between two frames

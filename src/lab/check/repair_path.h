@@ -10,6 +10,9 @@ namespace sidelink::lab::check {
 
 inline constexpr Duration kFailoverWithin = 2s;
 
+// A receiver should have asked for a lost packet this long after the frame's other packets arrived.
+inline constexpr Duration kAskWithin = 12ms;
+
 struct Interval {
   Instant from;
   Instant until;

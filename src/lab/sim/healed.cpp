@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "lab/check/repair_path.h"
 #include "lab/check/rules.h"
 #include "lab/record/archive.h"
 #include "lab/sim/random_scenario.h"
@@ -14,7 +15,6 @@ using check::MeteredDatagram;
 
 constexpr Duration kRecoveryTime = 2500ms;  // of the healed time; the rest is judged
 constexpr Duration kComfortablyEarly = 10ms;
-constexpr Duration kAskWithin = 12ms;  // after a frame's other packets arrived
 constexpr size_t kWholeFramesMin = 20;
 constexpr size_t kGrazedFramesMin = 15;  // with this many frames just short of whole, some repair is due
 constexpr double kQuickLegMsMax = 20;
@@ -117,7 +117,8 @@ Result<std::vector<std::string>> find_stalls(const Scenario& scenario, const std
         if (viewing.from > from || std::min(viewing.until, stream.last_capture()) < end - kCaptureGapMax)
           continue;
         if (const char* stall =
-                HealedViewing(convoy, viewing, from, kAskWithin + from_ms(2 * legs_ms.mean())).stall(quick))
+                HealedViewing(convoy, viewing, from, check::kAskWithin + from_ms(2 * legs_ms.mean()))
+                    .stall(quick))
           stalls.push_back(fmt::format("healed: {} {}", convoy.name_of(viewing.receiver), stall));
       }
     }

@@ -7,6 +7,7 @@
 #include "lab/world/picture_scorer.h"
 #include "media/codec/tile_decoder.h"
 #include "media/codec/tile_encoder.h"
+#include "media/sources/picture_source.h"
 
 namespace sidelink::lab {
 namespace {

@@ -1,7 +1,7 @@
 // What the built-in encoder is told once, when it is made.
 #pragma once
 
-#include "media/sources/picture_source.h"
+#include "media/picture/picture.h"
 
 namespace sidelink::media {
 

@@ -19,6 +19,11 @@ struct PictureSize {
 // Refuses a size that is odd, tiny or huge.
 Result<> check_size(PictureSize size);
 
+struct PictureFormat {
+  PictureSize size;
+  double fps = 30;
+};
+
 class Picture {
  public:
   static constexpr int kPlanes = 3;

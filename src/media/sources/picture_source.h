@@ -11,11 +11,6 @@
 
 namespace sidelink::media {
 
-struct PictureFormat {
-  PictureSize size;
-  double fps = 30;
-};
-
 class PictureSource {
  public:
   virtual ~PictureSource() = default;

@@ -1,6 +1,7 @@
 #include "node/car/camera.h"
 
 #include "media/sources/frame_generator.h"
+#include "media/sources/picture_source.h"
 #include "node/car/thread_feed.h"
 #include "node/service/watchdog.h"
 
