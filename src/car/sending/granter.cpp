@@ -164,8 +164,8 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (ask.unreachable || !path_.usable() || path_.in_debt() || !path_.reaches(ask.car, now))
-    return Counter::kRefusedNoPath;
+  if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
+  if (path_.in_debt()) return Counter::kRefusedBudget;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= path_.round_trip().least()) return Counter::kRefusedLate;
   return {};

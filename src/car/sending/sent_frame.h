@@ -41,13 +41,15 @@ struct Ask {
   double value = 0;                // in frames, when it was first priced
   bool guaranteed = false;         // it is cheap, and its receiver has long been asking in vain
   bool starved = false;            // and for many frames
-  std::optional<Counter> refusal;  // the latest
+  std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
 
   // Counted once, however often the receiver asks again.
   void refuse(Counter reason, Counters<Counter>& counters) {
-    if (!std::exchange(refusal, reason)) counters.add(reason);
+    if (refusal) return;
+    refusal = reason;
+    counters.add(reason);
   }
 };
 
