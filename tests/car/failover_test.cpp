@@ -116,7 +116,7 @@ TEST_F(Failover, ReportsThatWentUnacknowledgedAreRepeatedWithTheFirstProbeFromAN
     first_has_report.reset();
     trip->stop_relay(SiteId{0});
     trip->start_relay(SiteId{0});
-    trip->run(3s);
+    trip->run(2s);
     EXPECT_EQ(first_has_report, true) << "phase " << to_ms(phase);
   }
 }
@@ -184,8 +184,10 @@ TEST_F(Failover, TheStateSaysWhatIsWrongAndNamesNoRelayThatIsGone) {
   car::Car& car = trip->car(kNear);
   EXPECT_EQ(car.path_state(), kWorking);
   trip->car(kSender).set_modem_up(false, trip->now());
-  trip->run(1200ms);  // a probe's gap, and the wait for its answer
+  trip->run(1s);
   EXPECT_EQ(trip->car(kSender).path_state(), kOffline);
+  EXPECT_NE(car.path_state(), kWorking);
+  trip->run(200ms);  // until the relay's own reply shows whose trouble it is
   EXPECT_EQ(car.path_state(), kWaiting);
   trip->car(kSender).set_modem_up(true, trip->now());
   for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->stop_relay(site);
