@@ -1,0 +1,68 @@
+# Taking turns on a shared channel
+
+**Problem.** On [the lab's shared channel](channel-model.md), two streams that ignored each other missed 30% of frames, three 79%, and six all of
+them. [The manual](../docs/channel.md) says what cars do now. Unless stated otherwise, the figures here are missed frames in percent under `sim`,
+from runs of 10 to 25 s on one seed. On the roads they vary by about two points from seed to seed.
+
+## Two ways of taking turns
+
+In a **ring**, a frame waits for the one on the air, and then one gap for each stream that has not had a turn since its own. With **foreseen
+turns**, each stream is expected to repeat its last turn a period later, and frames go in the order in which they become ready. Both are in
+7175eb9 (`--set ring=on`), with the same shares and the same rules for feedback.
+
+| streams | 2 | 3 | 6 | 10 | road, 400 m | road, 200 m |
+| --- | --- | --- | --- | --- | --- | --- |
+| fair shares, no turns | 22.1 | 29.4 | 28.9 | 19.6 | 29.6 | 17.5 |
+| ring, gap of 1.5 ms | 2.4 | 4.4 | 4.5 | 2.6 | 21.4 | 14.6 |
+| ring, gap of 0.8 ms | 2.6 | 1.4 | 9.8 | 5.3 | 22.2 | 15.6 |
+| **foreseen turns** | 0.5 | 0.6 | 0.6 | 1.1 | 11.3 | 4.0 |
+
+The ring knows only what it hears, so it cannot avoid a hidden sender, and no one gap suits every crowd. We did not build fixed bookings:
+on paper, nine turns placed at will can leave no gap long enough for a tenth.
+
+Frames wait before they are sealed, so to the rest of the sender a wait looks like a slow encoder. That kept the layer out of the budget
+and the grants, and no packet can be repaired before it has been on the air.
+
+## What mattered more than the turns
+
+| what went wrong | how it showed | the mend | after |
+| --- | --- | --- | --- |
+| Requests collided with video, and the loss brought up to 40 copies of each | ten streams missed 80%, with 14,000 requests a second | no copies, and a ration for each sort of datagram | 4.9 |
+| A stream's three receivers acknowledged at the same moment | ten streams missed 4.7% | each waits up to 12 ms more | 3.2 |
+| A new stream's offer queued behind its own first frame | at a crossing, over 50 streams took the 21 places, and missed 70% | the offer goes first, and the last places are taken one at a time | 3 |
+| Senders 300 to 500 m apart collide, but cannot decode each other | the dense road missed 18.5% | signed offers name their car's neighbours, which are counted | 10.1 |
+| | | and the turns that other streams' receivers report are avoided | 6.6 |
+| Turns assumed 0.6 ms from socket to socket | with 2.3 ms, ten streams missed 17.1% | each sender measures it | 2.7 |
+| Frames were ready up to 3 ms late, at random | ten streams missed 7.9% | early frames wait for the usual time | 2.6 |
+| Streams that had ended were counted for up to 3 s | at times only 9 were served at the crossing | their last notices are overheard | 16 or more |
+
+The first and the third are collapses that feed themselves. We had expected the order of turns to be the hard part, and it worked at the first
+try. The delay was found by the fault search, and the uneven frames by [real cars on ns-3](ns3-bridge.md).
+
+With the street's fades, three streams missed 10.4% if a request never waited for a gap, 6.4% if it waited up to 6 ms, and 5.7% up to
+10 ms. A request that is sent into a frame costs more than its wait.
+
+## Shares
+
+A share is worked out from signed claims alone, since sizing by loss shrinks on a link that is merely lossy. A stream two hops away counts for 0.7:
+with 1 the dense road's streams had 0.77 Mbps, and with 0.7 they have 0.88.
+
+Beside a hidden sender the loss never ends, and narrowing for it kept a stream at 0.6 of its neighbours' rate. Forbidding that narrowing took the
+sparse road from 8.0 to 14.7% missed. Allowing it until a fifth of the share has gone keeps most of the gain, and about 0.8 of the rate.
+
+The cap's floor rule is met by counting on a lower rate only as far as the open windows allow, and on a higher one again if frames come out
+smaller than was counted on. One packet a frame does not pay for a failover with IPv6's headers, so the narrowest frame grows with the headers.
+
+## Tried and dropped
+
+- Pushing foreseen turns back behind one that runs late, forbidding a frame to use a gap ahead of an older one, and always yielding to hidden
+  streams each changed nothing beyond the noise.
+- Capping a stream at 1.1 or 1.25 times its neighbours' own shares left fairness as it was.
+- **Holding a lone stream's requests until its frame ends.** On a channel with contention and fades, that took one stream from 9.9 to 4.8% missed,
+  because a request in the middle of a frame collides with it. But on the lab's private radios, which are full duplex, it cost 0.5 to 0.8 points.
+  So it is done only among other streams. Real radios are half duplex, and this is the largest gain that we left.
+
+## Offers
+
+A hundred moving cars signed eight offers a second each, and checking those took a tenth of a core. They now sign two, and a bystander spaces its
+checks of offers that only bring a position. `bench_offers` gives 0.9% of a core, and 1.8% if the cars were to sign eight.
