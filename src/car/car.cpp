@@ -28,9 +28,11 @@ struct Car::Parts {
   std::optional<Sender> sender;
   std::list<Watch> watches;
   uint64_t stream_bytes_counted = 0;
-  int64_t spend_counted = 0;  // of the stream that is being sent
+  // How much of the present stream's cellular spend has been counted for the ledger.
+  int64_t spend_counted = 0;
   Instant ticked_at;
-  std::optional<uint32_t> trust_version_enforced;  // none: the credentials in use are due for another look
+  // This is empty when the credentials in use must be checked again.
+  std::optional<uint32_t> trust_version_enforced;
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {
@@ -106,7 +108,7 @@ struct Car::Parts {
     count_stream_bytes();
   }
 
-  // Those that have waited for their turn.
+  // Sends the pieces that were held back for their turn on the channel, once it has come.
   void send_held_pieces(Instant now, bool at_once = false) {
     while (const std::optional<SharedChannel::Piece> held = context.channel.take_piece(now, at_once))
       through_channel(now, [&] { send_piece(held->frame, held->index, now); });

@@ -86,7 +86,8 @@ std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vect
 
 struct Agreement {
   uint64_t digest = 0;
-  size_t homes = 0;  // that gave that digest
+  // How many homes gave that digest.
+  size_t homes = 0;
 };
 
 absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {

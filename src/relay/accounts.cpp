@@ -6,7 +6,10 @@ namespace {
 constexpr Duration kTicketLife = 8s;
 constexpr size_t kTicketsMax = 400'000;
 constexpr Duration kIdleMax = 30s;
-constexpr size_t kIdleAccountsKept = 32;  // for one session: far more streams than a car is in at once
+
+// A session keeps this many idle accounts, which is far more streams than a car is in at once.
+constexpr size_t kIdleAccountsKept = 32;
+
 constexpr int kAccountsPerTick = 64;
 constexpr Duration kClockCheckLife = 10min;
 constexpr std::chrono::seconds kMidnightSpan = 1min;  // longer than a silent car keeps its session

@@ -3,7 +3,9 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr size_t kWaitingMax = 2048;  // of each kind
+// At most this many attaches may wait, and as many invitations.
+constexpr size_t kWaitingMax = 2048;
+
 constexpr size_t kAnsweredMax = 200'000;
 
 constexpr size_t kCrowd = 64;

@@ -139,7 +139,8 @@ void Backhaul::on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Insta
   peer.dial.reset();
   peer.dial_wanted = false;
   peer.unconfirmed_since = peer.asked_at = kNever;
-  seal(peer, {}, now);  // which proves the link
+  // An empty message proves the new link to the peer.
+  seal(peer, {}, now);
   for (const auto& [since, message] : std::exchange(peer.held, {})) {
     if (now - since <= 2 * kAnswerWait) send(peer.site.id, message, now);
   }

@@ -6,7 +6,8 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr size_t kEntryBytes = 200;  // the most that one takes in a table
+// The most memory that one entry takes in a table.
+constexpr size_t kEntryBytes = 200;
 
 // The block was last touched a generation ago, and all that follows a write to it would wait for main memory.
 void warm_next(const Bytes& block) {

@@ -16,7 +16,9 @@ constexpr Duration kQueueSure = 15ms;
 constexpr double kCapacityKept = 0.98;
 constexpr double kNearlyFull = 0.7;
 
-constexpr Duration kCutGap = 100ms;   // senders take about this long to hear of a cut
+// The cell's room is cut at most this often, because senders take about this long to hear of a cut.
+constexpr Duration kCutGap = 100ms;
+
 constexpr Duration kWaveMax = 600ms;  // a burst that begins or ends for many cars at once passes in this time
 constexpr double kCutPerMs = 6;
 constexpr double kCutGentle = 24;

@@ -52,7 +52,8 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
 }
 
 void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
-  if (probe.trying) seat.routed = true;  // its car may have left the stream, and come back
+  // A try makes the seat usable again, since its car may have left the stream and come back.
+  if (probe.trying) seat.routed = true;
   // An answer will do for a try that was made while it was on its way.
   if (probe.trying && moment.arrived - seat.answered_at < kCrossingMax) return;
   if (probe.paid) return pass_on(seat, probe, moment);
@@ -75,7 +76,8 @@ void Forwarder::note_prepaid(Session& seat, Moment moment) {
   pass_on_held(seat, moment);
 }
 
-// A probe is kept until it is answered, so that one that is lost on its way down can be paid for again.
+// Sends the receiver's held probe on to its sender, if the sender has paid for that leg. The probe is kept
+// until it is answered, so that if it is lost on the way, the sender can pay to have it sent again.
 void Forwarder::pass_on_held(Session& seat, Moment moment) {
   if (!seat.held || moment.now < seat.held_until || moment.now > seat.paid_until ||
       moment.now - seat.echo_arrived > kProbeLife)

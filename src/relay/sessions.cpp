@@ -5,11 +5,14 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr Duration kRoundPeriod = 2s;  // and so the least life of a session that is never proved
+// Each session is looked at this often, so one that is never proved lasts at least this long.
+constexpr Duration kRoundPeriod = 2s;
+
 constexpr Duration kIdleMax = 20s;
 constexpr int kSessionsPerTick = 64;
 
-// Of one sender in one stream: its own sessions, and its receivers' seats. Old ones linger for a while.
+// One sender in one stream may have this many sessions of its own, and this many seats for its receivers.
+// That is more than are in use, because old ones linger for a while.
 constexpr size_t kOfEachKindMax = 2 * kReceiversMax;
 
 }  // namespace

@@ -7,7 +7,10 @@ namespace {
 
 constexpr size_t kProcessesMax = 4;
 constexpr int kReturnsOfTwins = 4;
-constexpr Duration kReturnGapMin = 100ms;  // late datagrams from before a restart come in one burst
+
+// Late datagrams from before a restart come in one burst, so returns this close together count as one.
+constexpr Duration kReturnGapMin = 100ms;
+
 constexpr Duration kReturnGapMax = 10s;
 
 }  // namespace

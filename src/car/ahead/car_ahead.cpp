@@ -7,21 +7,27 @@ namespace {
 
 constexpr double kCarLength = 4.5;  // metres
 constexpr double kRange = 200;
-constexpr double kErrorMin = 0.7;    // Cars wander in their lanes, however exact their fixes are.
-constexpr double kAcceleration = 2;  // m/s2, of one car against another, in ordinary driving
+constexpr double kErrorMin = 0.7;  // Cars wander in their lanes, however exact their fixes are.
+
+// In ordinary driving, one car accelerates against another by at most this many m/s2.
+constexpr double kAcceleration = 2;
+
 constexpr double kStandingSpeed = 2;
 
 // A pose that is older says little of the car's lane: it may have veered by this share of its way since.
 constexpr Duration kPoseAgeUsual = 1700ms;
 constexpr double kVeer = 0.5;
 
-// We are overtaking while each look finds the gap smaller by this share.
+// We are still overtaking for as long as the gap shrinks by kOvertakeGain in each kOvertakeLookGap.
 constexpr Duration kOvertakeLookGap = 8s;
 constexpr double kOvertakeGain = 0.15;
 
 constexpr Duration kSettling = 300ms;
 constexpr Duration kStepMax = 500ms;
-constexpr Duration kUnheardMax = 5s;  // longer than a collision burst
+
+// A car that goes unheard is remembered for longer than a collision burst lasts.
+constexpr Duration kUnheardMax = 5s;
+
 constexpr Duration kWithoutFixMax = 20s;
 
 }  // namespace

@@ -5,12 +5,19 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kReversal = 120;    // degrees between one course and the next
+// A course that differs from the last by more than this many degrees is a reversal.
+constexpr double kReversal = 120;
+
 constexpr double kReversedMax = 20;  // A car that has gone this many metres the other way has turned round.
-constexpr double kSteady = 10;       // degrees
-constexpr double kCreptMin = 4;      // metres
-constexpr double kCreptErrors = 5;   // standard errors, which noise alone does not reach
-constexpr double kJumpMax = 50;  // metres. After a longer one, as through a tunnel, the car may face any way.
+
+// A given heading is steady while it stays within this many degrees.
+constexpr double kSteady = 10;
+
+constexpr double kCreptMin = 4;     // metres
+constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
+
+// After a jump of more than this many metres, as through a tunnel, the car may face any way.
+constexpr double kJumpMax = 50;
 
 }  // namespace
 

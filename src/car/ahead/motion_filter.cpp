@@ -3,8 +3,10 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kFirstSpeedError = 30;         // metres a second
-constexpr double kVarianceGainedPerSecond = 2;  // by the velocity, in ordinary driving
+constexpr double kFirstSpeedError = 30;  // metres a second
+
+// In ordinary driving, the velocity's variance grows by this much each second.
+constexpr double kVarianceGainedPerSecond = 2;
 
 }  // namespace
 

@@ -5,7 +5,9 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kMarkGap = 4;   // metres forward, so that the noise of a standing car leaves no marks
+// Marks are this many metres apart, so that the noise of a standing car leaves none.
+constexpr double kMarkGap = 4;
+
 constexpr double kLength = 250;  // metres
 constexpr double kStrayMax =
     20;  // A car that is this many metres behind or beside its last mark has left its trail.

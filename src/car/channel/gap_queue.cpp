@@ -11,15 +11,18 @@ using wire::Kind;
 // A request, and the resend that answers it, are in a race with the frame's deadline.
 constexpr Duration kUrgentWaitMax = 11ms;
 
-// Between one car's datagrams of a sort, on average, for each stream on the air. However many those are, a
-// receiver and its sender must still hear from each other.
+// A car keeps these mean gaps between its datagrams of each sort, multiplied by the number of streams on the
+// air. Two have a limit, because a receiver and its sender must hear each other however crowded the channel
+// is.
 constexpr Duration kRequestGap = 16ms;
 constexpr Duration kFeedbackGap = 12ms;
 constexpr Duration kFeedbackGapMax = 180ms;
 constexpr Duration kNoticeGap = 7ms;
 constexpr Duration kNoticeGapMax = 110ms;
 constexpr Duration kResendGap = 8ms;
-constexpr int kSaved = 6;  // so many may go together after a pause
+
+// After a pause, this many datagrams of one sort may go together.
+constexpr int kSaved = 6;
 
 constexpr size_t kCheapPacketsMax = 2;
 

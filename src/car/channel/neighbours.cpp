@@ -14,7 +14,9 @@ constexpr int kSilences = 6;
 constexpr Duration kSilenceMin = 400ms;
 constexpr Duration kSilenceMax = 3s;
 
-constexpr Duration kNamedFor = 4s;  // in our neighbours' offers, after it has ended
+// A stream that has ended may still be named in our neighbours' offers for this long.
+constexpr Duration kNamedFor = 4s;
+
 constexpr Duration kReportedFor = 1s;
 constexpr Duration kWaitsFor = 1200ms;
 constexpr Duration kRememberedFor = 20s;

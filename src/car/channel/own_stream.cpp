@@ -7,11 +7,11 @@
 namespace sidelink::car {
 namespace {
 
-// What a stream's feedback, notices and offers take of the channel, with its part of what waiting streams
-// send.
+// The share of the channel that a stream needs beside its video: for its feedback, notices and offers, and
+// for its part of what waiting streams send.
 constexpr double kUpkeepLoad = 0.012;
 
-// In frames.
+// The frame period and the frame size are averaged over about this many frames.
 constexpr double kPeriodMemory = 256;
 constexpr double kSizeMemory = 32;
 

@@ -10,10 +10,12 @@ using wire::Standing;
 
 constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
 constexpr Duration kUnusedMax = 1s;
-constexpr Duration kWarningFlight = 300ms;  // for the warning to reach every viewer
 
-// For a stream that has been waiting. After a stall, its car first has to read what the others sent
-// meanwhile.
+// A warning that the stream will yield is given this long to reach every viewer.
+constexpr Duration kWarningFlight = 300ms;
+
+// A waiting stream starts only once there has been room for this long, because after a stall its car first
+// has to read what the others sent meanwhile.
 constexpr Duration kRoomLasts = 100ms;
 
 // A free place is left for this long to the streams that have waited longer, and a little longer for each of

@@ -11,7 +11,8 @@ constexpr Duration kIntervalMin = 2ms;
 // Cameras change their rate with the light, and the mean alone would take seconds to follow.
 constexpr int kRepeatsOfNewRate = 3;
 
-constexpr double kHaste = 0.9;  // how much of the usual wait for a frame an outage takes away
+// In an outage, the usual wait for a frame is cut by this share.
+constexpr double kHaste = 0.9;
 
 }  // namespace
 

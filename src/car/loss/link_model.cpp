@@ -6,7 +6,8 @@
 namespace sidelink::car {
 namespace {
 
-// The latest packet seen is not the latest possible. Even a link in perfect order may swap neighbours.
+// A packet may come later than any has yet, so the model imagines this many that did. Even a link that has
+// been in perfect order may swap two neighbours.
 constexpr double kUnseenPackets = 0.2;
 constexpr Duration kUnseenFrom = 1ms;
 
@@ -51,7 +52,8 @@ double LinkModel::chance_overtaken(Duration waited) const {
   return std::min(1.0, (overtaken_.later_than(waited) + unseen) / (packets_ + 10));
 }
 
-// The wait for a frame's end begins when the last packet is due, and its first is then later by the rest.
+// The wait for a frame's end begins when the run's last packet is due. By then the run's first packet has
+// been overdue for the length of the run.
 double LinkModel::chance_stalled(Run run, Duration waited) const {
   if (!run.ends_frame) return 0;
   return stalled_.later_than(waited + kEndMargin + (run.length - 1) * spacing()) / (packets_ + 10);

@@ -29,7 +29,8 @@ bool LossDetector::awaits(const wire::PacketHeader& header) const {
 void LossDetector::Track::grow_to(const wire::PacketHeader& header) {
   const int count = header.count_least();
   if (count < size() || (count == size() && header.more)) return;
-  // What stood for the rest is now one packet, and is judged afresh.
+  // While the count was unknown, the last entry stood for the rest of the frame. It is now a single packet,
+  // and is judged afresh.
   if (open) lost.back() = doubted.back() = false;
   open = header.more;
   arrived.resize(count);
@@ -40,7 +41,7 @@ void LossDetector::Track::grow_to(const wire::PacketHeader& header) {
   std::ranges::for_each(plans.begin() + highest + 1, plans.end(), [](Plan& plan) { plan = {}; });
 }
 
-// When the last packet would have been passed, had there been another after it.
+// Gives the time at which the frame's last packet is overdue. No packet follows it to reveal its loss.
 Instant LossDetector::end_due(const Track& frame) const {
   const Instant by_pace = frame.highest_at + (frame.size() - 1 - frame.highest) * model_.spacing();
   if (!frame.open) return by_pace + LinkModel::kEndMargin;

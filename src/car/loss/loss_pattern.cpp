@@ -10,7 +10,7 @@ namespace {
 // On a link that has lost nothing a fade is unlikely, but the first must not pass for a burst.
 constexpr double kUnseenRuns = 0.5;
 
-// From one frame to the next.
+// The chances that a burst begins, and that it ends, between one frame and the next.
 constexpr double kBurstBegins = 0.001;
 constexpr double kBurstEnds = 0.02;
 

@@ -5,7 +5,9 @@
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kReportGap = 9 * kProbeGap / 8;  // so a receiver's rides on every second probe
+// This is a little over the gap between probes, so a receiver's report rides on every second probe.
+constexpr Duration kReportGap = 9 * kProbeGap / 8;
+
 constexpr Duration kReceiptGapMax = 3 * kProbeGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;

@@ -7,7 +7,10 @@ using enum PathState;
 
 // The gap between probes stretches, as far as it may, to keep them within this share of the stream's income.
 constexpr double kProbeShare = 0.04;
-constexpr double kBlindProbeShare = 0.3;  // since only its own probes can tell a blind receiver of a failure
+
+// A receiver that cannot hear the direct link gets a larger share, since only its own probes can tell it that
+// the relay has failed.
+constexpr double kBlindProbeShare = 0.3;
 
 // The four legs of a probe and its answer, without their IP and UDP headers.
 constexpr int64_t kTripBytes = 170;
@@ -177,7 +180,8 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   }
   if (attached && site == named_) {
     name(site, now);
-    check_at_ = now;  // which proves the session
+    // A call proves the new session to the relay, which routes nothing to it until then.
+    check_at_ = now;
   } else if (attached &&
              std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now - kMoveWait); })) {
     call(site, true, failover_bytes(), now);
@@ -203,7 +207,7 @@ void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
   } else if (probe.answer_wanted) {
     // A probe that is late may have been held up by the relay, which only a round trip of our own can show.
     if (now > peer->overdue_at && seat.invited < peer->overdue_at) check_at_ = std::min(check_at_, now);
-    // One that tries again has not had our answer.
+    // A receiver that sends a second try in a row has not had our answer to the first.
     const bool deaf = std::exchange(peer->trying, probe.trying.has_value()) && probe.trying;
     peer->overdue_at = deaf ? std::min(peer->overdue_at, now) : now + kProbeGapMax;
   }
@@ -375,7 +379,8 @@ bool SenderPath::reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant
   const bool ignored = choice_.contact(site).asked != kNever;
   if (site != relay_ && session != nullptr && !ignored && now - session->last_heard < 2 * kProbeGap)
     return call(site, trouble == Trouble::kAstray, kept, now);
-  // Half of an attach is the credential, which is left out only when nothing hangs on the attach.
+  // The credential is half of an attach's bytes. It is left out only if the relay should know it, and there
+  // is no trouble that a failed attach would prolong.
   const bool known = kept > 0 && trouble == Trouble::kNone && link_.sessions().known_at(site);
   if (!link_.attach({place(site), budget_, kept}, !known, now)) return false;
   choice_.note_asked(site, now);

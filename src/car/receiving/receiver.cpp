@@ -5,7 +5,10 @@ namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
 constexpr Duration kFeedbackGapCrowded = 225ms;  // a little longer than between two acknowledgements
-constexpr int kYoungFeedbacks = 5;  // times as many, until the clock bound is tight and credit has come
+
+// A new receiver sends feedback this many times as often, to tighten its clock bound and get its credit.
+constexpr int kYoungFeedbacks = 5;
+
 constexpr Duration kYouth = 300ms;
 constexpr Duration kDirectTrip = 2500us;
 
@@ -142,7 +145,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   large_refused_ = notice->large_refused;
   refusal_ = notice->refusal;
   if (direct) sender_trouble_ = notice->trouble;
-  // Doubts are only worth telling where that is free.
+  // Doubtful packets are reported only on the direct link, where a report costs nothing.
   detector_.set_companions(context_.policy().request_copy ? notice->receivers - 1 : 0);
 }
 
@@ -271,7 +274,7 @@ wire::Feedback Receiver::compose(Instant now) const {
 
 void Receiver::send_direct(wire::Feedback feedback, Instant now) {
   if (now >= feedback_at_) {
-    // Airtime is not free, so on a settled link every second one is answered.
+    // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
     const Duration gap = crowded ? kFeedbackGapCrowded : kFeedbackGap;
@@ -286,7 +289,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
       seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));
 }
 
-// Appends it to the datagram.
+// Seals the feedback, and appends it to the datagram.
 Bytes Receiver::seal(wire::Feedback feedback, Bytes datagram) {
   feedback.counter = channel_.counter();
   if (const Troubles::Watched* watched = context_.troubles.find(sender_)) feedback.trouble = watched->view;

@@ -10,7 +10,8 @@ namespace {
 constexpr double kRequestLossMax = 0.02;
 constexpr int kCopiesMin = 2;
 
-// For one packet. A request for more is less likely to be granted, and gets that many times fewer.
+// The most copies of a request for one packet. A request for N packets is less likely to be granted, so it
+// gets an Nth as many.
 constexpr int kCopiesMax = 40;
 
 // Half the copies go at once, and half the rest after each pause. The first pause outlasts most fades, and

@@ -5,7 +5,8 @@ namespace {
 
 constexpr Duration kOfferGapQuick = 125ms;
 
-// A signature costs every car in range a check, so the same bytes are repeated while they are true.
+// Each new signature costs every car in range a check, so an offer is repeated unchanged for as long as it is
+// true.
 constexpr Duration kOfferGap = 480ms;
 constexpr Duration kLatencyNews = 500us;
 

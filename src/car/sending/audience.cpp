@@ -4,7 +4,10 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kPendingMax = 8;
-constexpr size_t kKeyHoldersMax = 256;  // past this the key is changed, so that they can be forgotten
+
+// Once more cars than this have been given the stream's key, it is changed, so that they can be forgotten.
+constexpr size_t kKeyHoldersMax = 256;
+
 constexpr size_t kJoinsRemembered = 256;
 constexpr Duration kPendingLife = 6s;
 constexpr Duration kSilenceMax = 15s;
@@ -19,10 +22,15 @@ constexpr Duration kLeavingLease = 3s;
 // Credit is what the sender lends a receiver for its cellular messages. All that receivers hold for a search
 // is at most the stream's income of this long, since it counts against every window of the cap.
 constexpr Duration kCreditIncome = 1100ms;
-constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;  // until it is proved, or lapses
+
+// The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
+constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
+
 constexpr int64_t kTriesFirst = 7;
 constexpr size_t kTryBodyBytes = 10;
-constexpr double kRequestShare = 0.16;  // of the stream's income, for each receiver's requests
+
+// Each receiver may be lent this share of the stream's income for its requests.
+constexpr double kRequestShare = 0.16;
 
 }  // namespace
 
@@ -154,7 +162,8 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   const auto proved = std::ranges::find_if(pending_, [&](Pending& each) {
     return each.watcher.car == car && each.watcher.channel.open(sealed, counter);
   });
-  // One that lost a race for the last place hears no notice, asks again, and is refused with the reason.
+  // A car that lost a race for the last place hears no notice. It then asks to join again, and is refused
+  // with the reason.
   if (proved == pending_.end() || !has_room_for(car, now)) return nullptr;
   // A car that has joined again has given up the credit of its earlier join.
   if (Watcher* earlier = find(car)) earlier->state.leaving = true;
@@ -222,7 +231,8 @@ int64_t Audience::search_credit(int64_t seats) const {
   return std::min(search_credit_max(seats), 2 * budget_.earned() / (5 * seats));
 }
 
-// A few tries come before the sender's own reserve, since a receiver may lose the direct link at any moment.
+// A receiver is lent enough for a few tries even before the sender has filled its own reserve, since it may
+// lose the direct link at any moment.
 int64_t Audience::first_credit(const Watcher& watcher, Instant now) const {
   const int64_t tries = path_.in_debt() && !watcher.blind(now) ? kTriesFirst / 3 : kTriesFirst;
   return std::min(search_credit(seats_taken()),

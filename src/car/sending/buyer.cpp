@@ -3,7 +3,8 @@
 namespace sidelink::car {
 namespace {
 
-constexpr double kChanceMin = 0.1;  // of being in time
+// A repair is refused if its chance of arriving in time is below this.
+constexpr double kChanceMin = 0.1;
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
 // them, and only half of what is left of that on any one frame.
@@ -13,8 +14,9 @@ constexpr double kWasteShare = 0.19;
 // income of this long, by small frames that earn nothing or by large repairs.
 constexpr Duration kBurstTakes = 2 * kFreeze;
 
-// A burst's frames of fixed size may each cost only this long's income, to leave some against a freeze. But
-// most outages are short, so in one a frame that is wholly lost may cost more, until little is left.
+// In a burst, a frame of fixed size may cost only what the stream earns in kBurstPriceMax, so that some
+// budget is left to prevent a freeze. Most outages are short, so in an outage a frame that is wholly lost may
+// cost more, until little budget is left.
 constexpr Duration kBurstPriceMax = kFreeze;
 constexpr double kOutageLoss = 0.9;
 constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;

@@ -47,7 +47,8 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
   });
   if (found != under_way_.end()) {
     add(found->at, newest.arrived - found->sent - (found->repair ? spacing_ : 0us));
-    under_way_.erase(under_way_.begin(), found + 1);  // nothing is known of those before it
+    // The receiver reports only the newest arrival, so the earlier journeys are dropped unmeasured.
+    under_way_.erase(under_way_.begin(), found + 1);
   }
   // A relay drops what would be late, so what has not come by now counts as late.
   for (; !under_way_.empty() && told - under_way_.front().sent > kFrameDeadline; under_way_.pop_front())

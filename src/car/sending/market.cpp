@@ -19,7 +19,9 @@ constexpr double kDeviationMin = 5500;
 // The risk is the sum of the chances of running dry at each horizon. A frame of this many bytes is worth a
 // risk of 1, and one that is four times as dear half of that.
 constexpr double kPriceAtFullRisk = 7500;
-constexpr double kRiskDeviations = 1.5;  // over how many of the demand's deviations such a chance rises
+
+// The chance of running dry rises over this many standard deviations of the demand.
+constexpr double kRiskDeviations = 1.5;
 
 double price_at(double bin) { return kPriceLeast * std::pow(kPriceRatio, bin); }
 

@@ -8,7 +8,9 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kTimeLeftMin = 3ms;
-constexpr double kSavedSeconds = 12;  // of airtime, for a burst
+
+// This many seconds of the resends' allowance can be saved up for a burst.
+constexpr double kSavedSeconds = 12;
 
 // A full frame in a burst needs round after round of resends. One that would take more than this share of the
 // saved airtime gets none, which leaves it to milder bursts, and to fades.

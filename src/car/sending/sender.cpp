@@ -3,8 +3,11 @@
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kRejoinWait = 6s;         // longer than a collision burst
-constexpr Duration kLargeJudgedFor = 250ms;  // it takes a pass over the whole window to judge
+constexpr Duration kRejoinWait = 6s;  // longer than a collision burst
+
+// Judging whether large frames can be afforded takes a pass over the whole window, so a verdict is kept.
+constexpr Duration kLargeJudgedFor = 250ms;
+
 constexpr Duration kAcknowledgerSilenceMax = 1s;
 
 // At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
@@ -277,7 +280,8 @@ bool Sender::answer(Watcher& watcher, Unanswered& waiting, Instant now) {
   const bool needed = waiting.notice_wanted || watcher.blind(now) || waiting.probe.credit_wanted;
   const Bytes notice = needed ? seal(watcher, {}, false, now) : Bytes{};
   if (!path_.answer(waiting.via, waiting.probe, waiting.bare, notice, now)) {
-    if (waiting.arrived >= watcher.last_notice) notify(watcher, {}, now);  // which tells it to wait
+    // The answer has not gone out, so a notice tells the receiver to wait for it.
+    if (waiting.arrived >= watcher.last_notice) notify(watcher, {}, now);
     return false;
   }
   if (std::exchange(waiting.answered, true)) return true;

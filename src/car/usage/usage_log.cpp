@@ -7,7 +7,9 @@ namespace {
 
 constexpr size_t kReportsKept = 12;
 constexpr size_t kStreamsKept = 16;
-constexpr wire::ReportNumber kClockCheckEvery = 8;  // reports, and in the first to each site
+
+// The agreed time goes in one of this many reports, and in the first report to each site.
+constexpr wire::ReportNumber kClockCheckEvery = 8;
 
 // Saved totals are kept a while, because a car that rejoins a stream must go on from them, not from zero.
 constexpr size_t kTotalsKept = 128;
@@ -15,7 +17,8 @@ constexpr size_t kTotalsKept = 128;
 // A car that never reaches a relay stops counting frames under new keys here, so that its state stays small.
 constexpr size_t kTotalsWithVideoMax = 4096;
 
-constexpr Duration kStandingGap = 1h;  // it is also reported at once when it changes
+// A car's standing is reported this often, and also at once when it changes.
+constexpr Duration kStandingGap = 1h;
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
@@ -136,7 +139,8 @@ LedgerEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const 
   return entry;
 }
 
-// After the first come those that are unacknowledged: the same stream's, and then the oldest days'.
+// Gives the entries for a report. `first` leads, and is followed by unacknowledged entries: those of the same
+// stream, and then those of the oldest days.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
   const auto to_report = [&](const LedgerEntry& entry) {
@@ -184,7 +188,8 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   const wire::Credential& own = context_.config.identity.credential;
   const CarStanding standing{.serial = own.serial, .expiry = own.expiry, .version = this_version()};
   if (standing != standing_saved_ || now_ - standing_saved_at_ > kStandingGap) report.standing = standing;
-  if (day_of(stream_on_day) == kNoDay) return report;  // its datagram may yet be given a day
+  // A report does not count its own bytes while its datagram may still be given a day.
+  if (day_of(stream_on_day) == kNoDay) return report;
 
   wire::ReportEntry& first = report.entries.front();
   const uint64_t up_before = first.up + billed(carrier_bytes);

@@ -6,17 +6,23 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kRoundInterval = 100ms;
-constexpr size_t kRoundEntriesFull = 128;  // so many go at once
+
+// Once this many entries wait, a round goes out without waiting for its time.
+constexpr size_t kRoundEntriesFull = 128;
+
 constexpr Duration kKeepAfter = 200ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kStallAfter = 2s;
 constexpr Duration kLongStall = 10s;
 constexpr Duration kTicketLife = 10s;
 
-// In each kRoundInterval.
+// The most retries and probes that are sent in each kRoundInterval.
 constexpr size_t kRetriesMax = 200;
 constexpr size_t kProbesMax = 20;
-constexpr size_t kLookedAtMax = 64;  // in one shard, for those to retry
+
+// A search for entries to retry looks at no more than this many in one shard.
+constexpr size_t kLookedAtMax = 64;
+
 constexpr size_t kKeptMax = 5000;
 
 // About two hours of a full site. Further entries go straight to the disk, and wait there for a restart.
@@ -103,7 +109,8 @@ void Outbox::retry_shards(Instant now) {
     const auto shard = static_cast<Shard>(first + step);
     size_t& left = stalled(shard, now) ? probes : retries;
     if (left == 0) continue;
-    // Every relay that a shard's cars pass through comes to wait for it, and each of them probes.
+    // A shard that has long been stalled is probed less often, because every relay that its cars have passed
+    // through is probing it too.
     if (ShardState& state = shards_[shard]; now - state.unanswered_since > kLongStall) {
       if (now - state.probed < kRetryAfter) continue;
       state.probed = now;
@@ -142,7 +149,8 @@ void Outbox::tick(Instant now) {
     if (const auto found = waiting_.find(key); found != waiting_.end()) send(found->second, now);
   }
   for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
-  if (now < last_round_ + kRoundInterval) return;  // it was only full
+  // A round that went out early because it was full does none of the periodic work.
+  if (now < last_round_ + kRoundInterval) return;
   last_round_ = now;
   for (; !in_flight_.empty() && now - in_flight_.front().sent > kTicketLife; ++ticket_first_)
     in_flight_.pop_front();

@@ -11,7 +11,9 @@ constexpr Duration kRoundInterval = 15ms;
 constexpr size_t kRoundEntriesMax = kWriteRowsMax;  // bounds the work of one tick
 constexpr Duration kRepeatAfter = 200ms;
 constexpr Duration kRoundLife = 10s;
-constexpr size_t kEntriesMax = 100'000;  // queued, and again in flight
+
+// At most this many entries may be queued, and as many again may be in flight.
+constexpr size_t kEntriesMax = 100'000;
 
 bool names(const Vote& vote, SiteId site, Incarnation incarnation) {
   return std::ranges::any_of(vote.lives, [&](const SiteIncarnation& known) {

@@ -73,7 +73,8 @@ void Recovery::on_result(const PullResult& result) {
   // of the sources remembering it, one that does survives the other losses that are covered.
   if (result.merged && result.forgetful && progress.forgetful == kNoSite) progress.forgetful = result.source;
   if (!result.merged || (result.forgetful && progress.forgetful != result.source)) {
-    ++progress.turn;  // and the next plan tries again, so that a full disk does not spin
+    // The retry is left to the next plan, so that a full disk does not make the relay spin.
+    ++progress.turn;
     return;
   }
   progress.merged.insert(result.source);

@@ -77,7 +77,7 @@ void Replica::restart_recovery() {
   publish();
 }
 
-// Whatever was acknowledged in the successor's time may be missing here.
+// Another process has run as this site. Whatever was acknowledged in its time may be missing from this disk.
 void Replica::step_down(Incarnation successor) {
   if (context_.caught_up.any()) ++context_.counters.superseded;
   context_.renew(successor);
@@ -109,7 +109,8 @@ void Replica::handle(SiteId from, Message message) {
     for (const SiteIncarnation& life : reply->lives) roster_.learn(life);
     recovery_.on_reply(from, message.incarnation, std::move(*reply));
   } else if (roster_.incarnation_of(from) == message.incarnation) {
-    // Only a known incarnation is helped, so that every later vote from here names it.
+    // Rows are listed only for a peer whose incarnation we know, so that every later vote of ours names that
+    // incarnation.
     on_list_request(from, std::get<ListRequest>(body));
   }
 }

@@ -12,7 +12,8 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr int kNiceness = 10;  // a month's bill must not hold up repairs on a shared core
+// Queries run at a low priority, so that a month's bill does not hold up repairs on a shared core.
+constexpr int kNiceness = 10;
 
 // Memory for an answer this large goes back to the system once the answer is sent.
 constexpr int kLargeBytes = 1 << 20;

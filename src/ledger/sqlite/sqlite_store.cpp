@@ -17,7 +17,10 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kIdleInterval = 100ms;
-constexpr Duration kSaveSpacing = 5ms;           // or a fast disk would sync for every datagram
+
+// Saves are this far apart, because a fast disk would otherwise sync for every datagram.
+constexpr Duration kSaveSpacing = 5ms;
+
 constexpr int kScanStepsBetweenPauses = 10'000;  // about a thousand rows
 constexpr int kNiceness = 10;
 constexpr size_t kIdleReadersMax = 4;
