@@ -108,8 +108,9 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
   }
   if (now < search_begins() && now >= probe_due()) {
     const Bytes carried = feedback();
-    const bool paid = post(relay_, {.answer_wanted = true, .feedback = carried},
-                           context_.for_headers(kCreditKept) / 4, now) ||
+    // Feedback must leave something for a search. A bare probe need not, or it could never afford a report.
+    const int64_t kept = carried.empty() ? 0 : context_.for_headers(kCreditKept) / 4;
+    const bool paid = post(relay_, {.answer_wanted = true, .feedback = carried}, kept, now) ||
                       post(relay_, {.answer_wanted = true}, 0, now);
     if (!paid) unanswered_since_ = std::min(unanswered_since_, now);
     probe_at_ = kNever;
