@@ -23,7 +23,8 @@ Result<int> run(const std::string& path) {
   const std::optional<Address> http = car->http_address();
   spdlog::info("car {} is running, with HTTP {}", raw(car->status().car),
                http ? "on " + to_string(*http) : "off");
-  node::run_under_watchdog(loop, [&] { car->offers(); });  // which the car's own loop must answer
+  // The watchdog asks for the offers because only the car's own loop can answer that.
+  node::run_under_watchdog(loop, [&] { car->offers(); });
   car.reset();
   spdlog::info("stopped");
   return kExitOk;

@@ -21,7 +21,9 @@ namespace beast = boost::beast;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr Duration kFarewell = 1s;  // for a last answer to be read before the connection is reset
+// A client has this long to read a last answer before its connection is reset.
+constexpr Duration kFarewell = 1s;
+
 constexpr Duration kAcceptRetryGap = 100ms;
 
 class Connection;

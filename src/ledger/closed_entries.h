@@ -12,7 +12,7 @@
 namespace sidelink::ledger {
 
 struct LateEntries {
-  std::vector<Row> entries;  // those that add something, in key order
+  std::vector<Row> entries;  // the late entries that add to what has been billed, in key order
   std::vector<BillLine> adjustments;
   // What the statement that bills those adjustments must keep, so that they are never due again.
   std::vector<Row> details;

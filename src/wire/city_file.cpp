@@ -34,7 +34,8 @@ void check_format(const TomlTable& file) {
 }
 
 Result<TomlTable> load_secret_file(const std::filesystem::path& path) {
-  std::error_code missing;  // which loading will report
+  // A missing file is reported when it is loaded below.
+  std::error_code missing;
   const std::filesystem::perms mode = std::filesystem::status(path, missing).permissions();
   Result<TomlTable> file = TomlTable::load(path);
   if (!file) return file;

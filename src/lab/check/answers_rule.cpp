@@ -21,7 +21,7 @@ Totals totals_in(const LedgerAnswer& answer) {
   return totals;
 }
 
-// They are of one car and one column of its bill, in the order in which they were asked for.
+// The answers are all about one car and one column of its bill, in the order in which they were asked for.
 void check_series(const Convoy& convoy, const std::vector<const LedgerAnswer*>& asked, Findings& findings) {
   std::vector<const LedgerAnswer*> come = asked;
   std::ranges::stable_sort(come, {}, &LedgerAnswer::answered);

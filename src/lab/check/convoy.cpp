@@ -141,7 +141,8 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
       const auto watched_across = [&](const Viewing& viewing) {
         if (viewing.closed <= frame.capture()) return false;
         if (viewing.first_shown <= last->deadline()) return !drove_away(viewing, last->capture());
-        // It still waits for its first frame. A sender that took a new name may never have heard of it.
+        // This receiver still waits for its first frame. A sender that gave its stream a new name may never
+        // have heard of it.
         return last->sent->stream == frame.sent->stream && viewing.from <= last->capture() &&
                last->capture() - viewing.from < kDroveAwayAfter;
       };

@@ -118,7 +118,7 @@ Instant RepairPath::first_way_past(const SiteFault& fault, Instant from) const {
     if (trip.from >= (trip.relay == fault.site ? fault.until : from)) first = std::min(first, trip.until);
   }
   for (const MeteredDatagram* datagram : viewing_.stream->cellular) {
-    // One that left the relay within a deadline of the loss may have been granted before it.
+    // A repair that left the relay within a deadline of the loss may have been granted before the loss.
     if (datagram->kind == CellularKind::kRepair && datagram->relay == fault.site &&
         datagram->at > from + kFrameDeadline)
       first = std::min(first, datagram->arrival);

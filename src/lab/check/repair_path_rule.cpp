@@ -12,7 +12,9 @@ namespace {
 
 using namespace record;
 
-constexpr Duration kRescuesWatchedFor = 3s;  // or until the fault ends, if that is later
+// Rescues are watched for this long after a path is restored, or until the fault ends if that is later.
+constexpr Duration kRescuesWatchedFor = 3s;
+
 // With fewer easy chances than these, bad luck could explain that no frame was rescued.
 constexpr uint64_t kChancesOfOne = 20;
 constexpr uint64_t kChancesOfAll = 50;

@@ -9,7 +9,11 @@ namespace {
 
 // A sender learns late that trouble has ended, so it counts for this much longer.
 constexpr Duration kTroubleLasts = 1s;
-constexpr size_t kTroubleLosesOneIn = 4;      // of a frame's packets, which is more than a usual fade takes
+
+// A receiver is in trouble if it loses one in this many of a frame's packets, which is more than a usual fade
+// takes.
+constexpr size_t kTroubleLosesOneIn = 4;
+
 constexpr Duration kRadioQueueTrouble = 1ms;  // a radio that keeps up is idle at the next capture
 constexpr Duration kStretchBreak = 500ms;     // a shorter return to full size does not end a stretch
 constexpr Duration kMinute = 60s;

@@ -19,8 +19,11 @@ constexpr double kJamLevel = 0.05;
 constexpr Duration kBurstLasts = 2s;
 constexpr double kBurstLevel = 0.9;
 constexpr Duration kDeathLasts = 5s;
-constexpr Duration kHandoffLasts = 1500ms;  // until the last car has followed
-constexpr Duration kEndNotice = 900ms;      // cut_short() rounds up to a whole second
+
+// A handoff lasts until the last car has followed, which takes about this long.
+constexpr Duration kHandoffLasts = 1500ms;
+
+constexpr Duration kEndNotice = 900ms;  // cut_short() rounds up to a whole second
 constexpr Duration kPressPatience = 1s;
 constexpr size_t kSpendKept = 1min / run::kReportEvery;
 constexpr size_t kFaultsKept = 50;
@@ -75,7 +78,8 @@ Result<> Director::press(const std::string& button) {
   return fail("there is no button {}", button);
 }
 
-// Of the car that is shown. At every site, because the convoy may be between two.
+// Blacks out the link of the car that is shown. It does so at every site, because the convoy may be between
+// two.
 Result<> Director::black_out(const char* what, Duration span, double level) {
   for (uint32_t site = 0; site < scenario_.city.sites; ++site)
     if (Result<> begun =

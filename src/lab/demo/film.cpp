@@ -62,7 +62,8 @@ void Film::publish(const FrameFate& frame) {
 }
 
 void Film::write(const std::stop_token& stop) {
-  std::ignore = nice(kNiceness);  // of this thread alone, and of its ffmpeg, which so gives way to the cars
+  // This lowers the priority of this thread alone, and of its ffmpeg, so that both give way to the cars.
+  std::ignore = nice(kNiceness);
   std::unique_lock lock(mutex_);
   while (written_ && queued_.wait(lock, stop, [this] { return !queue_.empty(); })) {
     const std::shared_ptr<const media::Picture> picture = std::move(queue_.front());

@@ -7,7 +7,8 @@ namespace {
 
 enum Purpose : uint8_t { kDelay, kLoss, kDuplicate };
 
-constexpr Duration kHeldMax = 1h;  // by a stall that never ends
+// A stall that never ends holds a datagram for this long.
+constexpr Duration kHeldMax = 1h;
 
 EpisodeLaw held_delays(const CellularSpec& spec) {
   return {.time_share = 1,

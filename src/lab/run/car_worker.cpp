@@ -16,7 +16,9 @@ namespace {
 
 // A car's timers are believed only this soon after the socket was last emptied.
 constexpr Duration kDrainedFresh = 100us;
-constexpr int kDrainsMax = 8;  // so that the timers run on a machine too slow for that
+
+// The sockets are drained at most this many times in a row, so that timers still run on a slow machine.
+constexpr int kDrainsMax = 8;
 
 class CarWorker final : public Worker {
  public:

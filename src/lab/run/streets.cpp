@@ -43,7 +43,7 @@ Result<> Streets::launch() {
 
 Result<> Streets::launch(const StreetPlan& plan) {
   Street& street = streets_.emplace_back();
-  // After its first convoy, so that no two machines' records have the same name.
+  // A street is named after its first convoy, so that no two machines' records have the same name.
   const std::string name = fmt::format("street-{}", plan.convoys.front());
   auto child = Child::start(
       loop_, {.name = name,

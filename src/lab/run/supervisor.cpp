@@ -10,8 +10,12 @@ namespace sidelink::lab::run {
 namespace {
 
 constexpr Duration kPatience = 60s;  // with processes that should be starting or finishing
-constexpr Duration kLeadIn = 300ms;  // for every process to hear of the start
-constexpr Duration kNotice = 20ms;   // and of a fault
+
+// Every process is told of the start this far ahead.
+constexpr Duration kLeadIn = 300ms;
+
+// Every process is told of a fault this far ahead.
+constexpr Duration kNotice = 20ms;
 
 // Each car of a street has a socket, and several when its address changes.
 void allow_many_descriptors() {
@@ -122,7 +126,8 @@ Result<> Supervisor::begin() {
                                          run_info(scenario_, "run"));
   if (!recorder) return fail(recorder.error());
   streets_.start(*clock_);
-  // With too many relays gone for good the ledger rightly refuses. It must still hold every entry.
+  // With too many relays gone for good, the ledger rightly refuses to answer. Their disks must still hold
+  // every entry, so the relays are then brought back and the ledger is asked again.
   const auto on_unanswered = [this] {
     for (auto& [site, relay] : relays_) relay.heal();
   };

@@ -90,7 +90,8 @@ class TrunkStreetEnd {
  private:
   uint32_t source_;
   uint32_t life_ = 0;
-  uint32_t number_next_ = 0;  // all before it have been seen
+  // Every datagram from the relay with a lower number than this has been seen.
+  uint32_t number_next_ = 0;
   std::set<uint32_t> seen_beyond_;
 };
 

@@ -70,7 +70,7 @@ void add_clock_stories(Scenario& scenario, double trouble_s) {
     step.car = dice.of("car").below(group.cars);
   }
 
-  // It is wrong from the start or goes wrong, and may be set right later.
+  // The clock is wrong from the start or goes wrong later, and may then be set right again.
   if (dice.of("later").chance(0.5)) step.at = draw_moment(dice.of("from"), {0, trouble_s});
   scenario.events.push_back(step);
   if (!dice.of("mended").chance(0.5)) return;

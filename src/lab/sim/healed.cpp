@@ -13,7 +13,9 @@ namespace {
 
 using check::MeteredDatagram;
 
-constexpr Duration kRecoveryTime = 2500ms;  // of the healed time; the rest is judged
+// The first part of the healed time is allowed for recovery, and only the rest is judged.
+constexpr Duration kRecoveryTime = 2500ms;
+
 constexpr Duration kComfortablyEarly = 10ms;
 constexpr size_t kWholeFramesMin = 20;
 constexpr size_t kGrazedFramesMin = 15;  // with this many frames just short of whole, some repair is due
@@ -56,7 +58,8 @@ class HealedViewing {
     if (viewing_.first_shown > from_) return nullptr;  // a burst may have kept it from joining
     const auto acknowledges = [](const MeteredDatagram& datagram) { return datagram.report.has_value(); };
     if (!heard(viewing_.stream->sender, acknowledges)) return "its sender gets no ledger acknowledgement";
-    if (in_burst_) return nullptr;  // it may rightly have run out of credit
+    // In a burst the receiver may rightly have run out of credit.
+    if (in_burst_) return nullptr;
     if (!heard(viewing_.receiver, acknowledges)) return "gets no ledger acknowledgement";
     if (!heard(viewing_.receiver, [&](const auto& datagram) {
           return ours(datagram) && datagram.kind == check::CellularKind::kNotice;

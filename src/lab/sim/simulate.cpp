@@ -20,7 +20,10 @@ constexpr uint32_t kCarsPerThread = 400;
 constexpr uint32_t kCarsForHugePages = 200;
 
 constexpr Duration kAuditEvery = 200ms;
-constexpr Duration kAuditSpell = 3s;  // for which audits either write back, or leave the ledger as it is
+
+// In each spell of this length, audits either all write back or all leave the ledger as it is.
+constexpr Duration kAuditSpell = 3s;
+
 constexpr size_t kAuditCars = 16;
 
 size_t thread_count(const Scenario& scenario, const Options& options) {

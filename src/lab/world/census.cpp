@@ -14,7 +14,10 @@ constexpr double kEarshotM = 500;  // and beyond this, all are
 
 // Frames of one packet, with all the upkeep of their streams, cannot use more than this part of a share.
 constexpr double kNarrowestUse = 0.35;
-constexpr double kUpkeepLoad = 0.012;  // of the channel's time, for one stream's feedback, notices and offers
+
+// The share of the channel's time that one stream's feedback, notices and offers take.
+constexpr double kUpkeepLoad = 0.012;
+
 constexpr size_t kPacketBytes = 1200;
 constexpr double kPayingPacketsPerS = 29.5;  // over IPv4
 constexpr double kProbeBytes = 35;

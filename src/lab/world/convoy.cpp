@@ -34,7 +34,9 @@ ModemState modem_at(const CellularLeg& leg, RunTime time) {
 }
 
 constexpr Duration kTellingTime = 1ms;
-constexpr Duration kCopyLag = 500us;  // of a copy that the cellular network makes
+
+// When the cellular network duplicates a datagram, the copy comes this much later.
+constexpr Duration kCopyLag = 500us;
 
 }  // namespace
 

@@ -68,7 +68,8 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
     for (const SiteId site : event.sites) record_second_process(event, site, recorder);
     return;
   }
-  if (event.fault == Fault::kRelayClockStep) return;  // it excuses nothing
+  // A step of a relay's clock is not recorded, because it excuses no violation.
+  if (event.fault == Fault::kRelayClockStep) return;
   using record::SiteTrouble;
   constexpr std::array kTroubles = {
       SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,

@@ -13,7 +13,7 @@ namespace {
 // width.
 constexpr double kHorizonStepMax = 114;
 constexpr double kStepMax = 177;
-// That car has more pixels in a larger picture, and so outlasts a larger step.
+// A distant car has more pixels in a picture that is wider than this, and so survives a coarser step.
 constexpr double kModelWidth = 1280;
 constexpr double kScaleMin = 0.7;
 constexpr double kScaleMax = 1.5;

@@ -56,7 +56,7 @@ struct Span {
   int end;
 };
 
-// One that lies against the far edge also takes any part of a macroblock that is left there.
+// A span that lies against the far edge also takes any part of a macroblock that is left there.
 Span centred(double share, int length, int side) {
   const int aligned_side = side / kBlockSide * kBlockSide;
   const int kept = std::min(length, aligned_side);

@@ -11,8 +11,8 @@ namespace {
 // A picture is tried as a key frame, to see whether it is empty, if that is expected to be under so many
 // floors. A test pattern's can be a fifth of what is expected.
 constexpr double kDoubtfulFloorsMax = 8;
-// One that proves to have this many floors vouches for those after it, while they are expected to be much
-// like it.
+// A picture whose sharpest key frame proves to be this many times the floor vouches for the pictures after
+// it, while they are expected to be much like it.
 constexpr double kVouchingFloorsMin = 1.5;
 constexpr double kLikenessMin = 0.8;
 

@@ -75,7 +75,8 @@ Vp8Compressor::Vp8Compressor(PictureSize size, int threads) : size_(size) {
   SIDELINK_ASSERT(vpx_codec_enc_init(&codec_, vpx_codec_vp8_cx(), &config_, 0) == VPX_CODEC_OK);
   // This only stops it from looking for faces, and from favouring blocks that stand still.
   SIDELINK_ASSERT(vpx_codec_control(&codec_, VP8E_SET_SCREEN_CONTENT_MODE, 1) == VPX_CODEC_OK);
-  // From here on the error-resilient mode only makes each frame repeat the loop filter's settings.
+  // A frame must not depend on the loop filter's settings in earlier frames, which may be lost. Switched on
+  // this late, the error-resilient mode makes each frame repeat them, and does nothing else.
   config_.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
 }
 

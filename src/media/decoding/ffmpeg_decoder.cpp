@@ -135,7 +135,8 @@ class FfmpegDecoder final : public SliceDecoder {
   uint64_t sent_ = 0;
   Picture taken_;
 
-  std::mutex mutex_;  // for these, which the reader shares
+  // This guards the members below, which the reader's thread shares.
+  std::mutex mutex_;
   std::condition_variable changed_;
   std::map<uint64_t, Instant> captures_;
   uint64_t answered_ = 0;

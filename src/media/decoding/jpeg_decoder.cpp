@@ -53,7 +53,8 @@ Result<const Picture*> JpegDecoder::decode(ByteView jpeg) {
     if (skipped && only_padded(*skipped, jpeg)) return {};
     const Error error{skipped > kPaddingMax ? std::string(kJpegHasExcess)
                                             : fmt::format("withheld a damaged picture: {}", text)};
-    handle_.reset(tjInitDecompress());  // it may have stopped midway
+    // The decoder may have stopped midway, so it is replaced.
+    handle_.reset(tjInitDecompress());
     return fail(error);
   };
   int width = 0;

@@ -30,7 +30,8 @@ void Mpeg4Decoder::note_loss() {
 }
 
 Result<> Mpeg4Decoder::decode(ByteView frame, const NalDecoder::CaptureOf& capture_of) {
-  const std::vector<ByteView> units = h264::split_units(frame);  // its start codes are the same
+  // MPEG-4 has the same start codes as H.264.
+  const std::vector<ByteView> units = h264::split_units(frame);
   if (units.empty() || units.back().size() < 2 || units.back()[0] != kPicture) return {};
   const int type = units.back()[1] >> 6;
   if (type == kBidirectional) return fail("{}", kNoBFrames);

@@ -10,7 +10,9 @@
 namespace sidelink::media {
 namespace {
 
-constexpr Duration kJumpMin = 100ms;   // of a timestamp, ahead of the time that has passed
+// A timestamp has jumped if it is this far ahead of the time that has passed.
+constexpr Duration kJumpMin = 100ms;
+
 constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend, the stream is a new one
 constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps for longer are no backlog
 // Some servers begin a session with the frames since their last key frame.

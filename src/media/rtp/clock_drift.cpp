@@ -10,8 +10,13 @@ constexpr Duration kSpan = 500ms;
 constexpr Duration kJitter = 6ms;  // of a span's least lag
 // A lag that has stood for this long is not growing faster than a clock can drift.
 constexpr Duration kStood = from_ms(to_ms(kJitter) / ClockDrift::kMax);
-constexpr double kWander = 1e-4;  // of two crystals, over a car's range of temperature
-constexpr Duration kError = 8ms;  // of a measured slip, as an encoder's own delay varies
+
+// Two crystals' rates wander apart by this much over a car's range of temperature.
+constexpr double kWander = 1e-4;
+
+// A measured slip may be wrong by this much, because an encoder's own delay varies.
+constexpr Duration kError = 8ms;
+
 constexpr Duration kTrustedAfter = 3s;
 
 }  // namespace

@@ -94,7 +94,8 @@ void RtpInput::on_unit(ByteView unit) {
   if (type < UnitType::kKeySlice) return on_loss("slices in partitions are not supported");
 
   if (type == UnitType::kSps || type == UnitType::kPps) {
-    prove();  // by the sets that the slice was made with
+    // The waiting slice is checked first, while the parameter sets are still those that it was made with.
+    prove();
     const h264::ParameterSets::Change change = sets_.add(unit);
     if (change == h264::ParameterSets::Change::kInvalid) return damage("an SPS or PPS is malformed");
     if (change == h264::ParameterSets::Change::kChanged) end_finder_.note_sets_changed();

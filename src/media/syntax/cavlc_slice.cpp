@@ -31,7 +31,9 @@ constexpr std::array<uint32_t, 4> kParts{1, 2, 2, 4};
 
 // How many coefficients each block along one side of a macroblock has: four of luma, then two of each chroma.
 using Edge = std::array<uint16_t, 8>;
-constexpr uint16_t kOutside = 64;  // of the slice
+
+// Marks a neighbouring block that lies outside the slice.
+constexpr uint16_t kOutside = 64;
 
 // The standard keeps a macroblock within 3,200 bits, and so with this much in hand the next is all there.
 constexpr size_t kMarginBits = 4096;

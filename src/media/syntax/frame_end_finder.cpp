@@ -74,7 +74,7 @@ FrameEndFinder::State FrameEndFinder::parse(ByteView units) {
   SParserBsInfo picture{};
   const int taken = parser_->DecodeParser(units.data(), static_cast<int>(units.size()), &picture);
   if ((taken & ~dsFramePending) != 0) return State::kLost;
-  // It only queues slices until it is given nothing.
+  // The parser only queues slices. It parses them when it is called with no data.
   const int parsed = parser_->DecodeParser(nullptr, 0, &picture);
   if (parsed == dsFramePending) return State::kInsidePicture;
   return parsed == dsErrorFree && picture.iNalNum > 0 ? State::kBetweenPictures : State::kLost;

@@ -24,7 +24,7 @@ Result<RtspMessage> expect_ok(const Result<RtspMessage>& answer, std::string_vie
   return fail("the camera answers {} with {:.80}", method, answer->first_line);
 }
 
-// Of "6000-6001", such as a Transport header has.
+// Gives the first port of a range such as "6000-6001" in a Transport header.
 uint16_t first_of(const std::string& range) {
   return parse_number<uint16_t>(range.substr(0, range.find('-'))).value_or(0);
 }

@@ -33,7 +33,7 @@ Modem::Modem(const UdpOptions& options, std::unique_ptr<UdpSocket> socket, Route
       routes_(std::move(routes)),
       relays_(std::move(relays)) {}
 
-// One that would go nowhere is reported as unsent, and so is not billed.
+// A datagram that would go nowhere is reported as unsent, and so is not billed.
 void Modem::send(const Address& to, ByteView bytes, Instant send_by) {
   look_at_network();
   socket_->send(to, bytes, is_up() && reaches(to) ? send_by : kLongAgo);

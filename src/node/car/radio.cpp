@@ -59,7 +59,8 @@ Instant Radio::pump() {
 }
 
 void Radio::pump(Lane& lane, Instant now) {
-  lane.socket->is_up();  // which binds it again after a reset
+  // Asking binds the socket again if the interface has been reset.
+  lane.socket->is_up();
   size_t in_kernel = lane.socket->queued_bytes();
   if (in_kernel > 0 && lane.busy_at != kNever) lane.busy_for += now - lane.busy_at;
   while (!lane.waiting.empty() && (in_kernel < kKernelBytesMax || lane.waiting.front().send_by < now)) {

@@ -10,9 +10,14 @@ namespace {
 
 constexpr Duration kRepeatAfter = 30s;
 constexpr Duration kKeyAnswered = 500ms;  // with no further wish
-constexpr Duration kCrossingMin = 5ms;    // to reach a receiver and be shown
+
+// A frame needs at least this long to reach a receiver and be shown.
+constexpr Duration kCrossingMin = 5ms;
+
 constexpr double kRateShareMin = 0.8;
-constexpr double kRadioShare = 0.7;  // of a radio's rate, what is left for video
+
+// The share of a radio's rate that is left for video.
+constexpr double kRadioShare = 0.7;
 
 }  // namespace
 

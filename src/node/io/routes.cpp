@@ -74,7 +74,8 @@ bool Routes::has_route(const Address& to, const Address& from, unsigned interfac
   question.add(RTA_DST, ip_of(to));
   if (!is_any(from) && is_ipv4(from) == is_ipv4(to)) question.add(RTA_SRC, ip_of(from));
   if (interface != 0) question.add(RTA_OIF, {reinterpret_cast<const uint8_t*>(&interface), sizeof interface});
-  nlmsghdr answer{};  // it is ready when send() returns, and its beginning says enough
+  // The answer is ready when send() returns, and only its header is needed.
+  nlmsghdr answer{};
   return ::send(netlink_.get(), &question, question.header.nlmsg_len, 0) > 0 &&
          recv(netlink_.get(), &answer, sizeof answer, 0) > 0 && answer.nlmsg_type == RTM_NEWROUTE;
 }

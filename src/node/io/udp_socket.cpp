@@ -320,7 +320,8 @@ size_t UdpSocket::send_some(size_t first) {
   return starts[1];
 }
 
-// For a path that has turned out too narrow for a whole datagram. False if they were allowed already.
+// Is called when a path has turned out too narrow for a whole datagram. Gives false if fragments were allowed
+// already.
 bool UdpSocket::allow_fragments() {
   return !std::exchange(fragments_allowed_, true) &&
          set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_WANT});

@@ -45,7 +45,8 @@ class Libde265Decoder final : public SliceDecoder {
 
   Result<bool> decode(const Slice& slice) override {
     if (slice.first) luma_ = {};
-    // It takes a picture's memory from us only while that filter is off, and runs it only at the end.
+    // libde265 takes a picture's memory from us only while its SAO filter is off, and runs that filter only
+    // at the end of the picture.
     de265_set_parameter_bool(decoder_, DE265_DECODER_PARAM_DISABLE_SAO, 1);
     if (const Result<> pushed = push(slice.unit, slice.capture); !pushed) return fail(pushed.error());
     if (luma_.samples == nullptr) return fail("a slice cannot be decoded");
@@ -69,7 +70,8 @@ class Libde265Decoder final : public SliceDecoder {
       held_max_ = std::min(held_max_, --held_);
       de265_release_next_picture(decoder_);
     }
-    // It keeps back a picture with a reference missing, and a steady number of others if there are B-frames.
+    // libde265 keeps back a picture whose reference is missing, and a steady number of others if there are
+    // B-frames.
     if (held_ > held_max_) return fail("the camera left out a frame");
     return true;
   }
@@ -120,7 +122,8 @@ class Libde265Decoder final : public SliceDecoder {
                         .height = spec->height,
                         .bits = de265_get_bits_per_pixel(image, 0)};
     each_block(made, [memory](int at) { return std::memcpy(memory + at, &kUnwritten, sizeof kUnwritten); });
-    // It may go on to make up a missing reference, which is not the picture that it decodes.
+    // libde265 may go on to allocate a stand-in for a missing reference, so only its first allocation is the
+    // picture that it decodes.
     RawPlane& luma = static_cast<Libde265Decoder*>(self)->luma_;
     if (luma.samples == nullptr) luma = made;
     return 1;
