@@ -1,0 +1,76 @@
+# A try at a relay is cheap
+
+## The problem
+
+In [the last design](repair-path.md) every car attached to a relay for itself. A try at a relay could cost 433 bytes, counting an answer
+that might have been billed, and a thin or young stream could afford only a few. So the path had one set of rules for rich streams and
+another for poor ones, and still broke the 2 s promise at 1 Mbps. The checker also hid failures: it reckoned the cap's room from the floor
+rate, not the video, and did not time a relay that answered probes but dropped repairs. We mended the checker first.
+
+## The options
+
+These were compared by counting bytes. Only the last was built.
+
+| design | cost | verdict |
+| --- | --- | --- |
+| every car attaches (8df593e) | up to 433 bytes a try | replaced |
+| the sender stays attached to every candidate | about 7.5 kB for nine relays | three seconds of all that a 0.25 Mbps stream earns |
+| the sender issues a key that any relay can check | a longer probe, and the answer still needs the sender at that relay | no gain over the next |
+| only the sender attaches, and invites its receivers (284c141) | about 61 bytes a try | kept |
+
+A receiver has a **seat** at a relay, whose keys follow from the sender's secret with that relay, the stream and the receiver. It sends only
+probes, and no relay answers a try by itself, so a try costs just its uplink. A relay keeps a try that it cannot yet check for 2 s. That is
+what lets the sender attach to one relay only: when its invitation arrives, the try is already waiting. The invitation carries the least
+counter that is still fresh, so a replay at a restarted relay redirects nothing.
+
+The sender's answer says when to probe next, which keeps receivers out of step, so that the sender hears from its relay often at no extra
+cost. Feedback that overtakes a repair starts a check at once, without waiting for a probe.
+
+## What it gained
+
+All are under `sim`, for 60 s on seed 7001 unless said. The new figures include the other changes of this release.
+
+| | 8df593e | now |
+| --- | --- | --- |
+| upkeep on `street`, % of the stream | 0.416 | 0.242 |
+| upkeep on `handoff` | 0.543 | 0.343 |
+| upkeep at 1 Mbps (60 convoys, seed 9101) | 1.706 | 0.774 |
+| frames rescued there | 6,389 | 7,414 |
+| missed on `faults`, % | 7.40 | 7.26 |
+| slowest failover on `faults`, ms | 783 | 1,040 |
+| frames that a kill at peak costs | 1,980 | 614 |
+
+The kill is of a relay with 2,000 cars and adaptive frames, 1 s into a burst, against the same seed without it, on an early build of the
+design. With frames of fixed size the kill *saves* frames in both designs (11,096 and 1,291), because senders lose their reading of a
+crowded cell. So that comparison says nothing about failover.
+
+## What failed, and wrong guesses
+
+- Credit was lent from earnings alone. At a source's floor rate that could exceed a young window, which stopped all spending for 12 s.
+- A lost answer also lost the news that the sender had prepaid the next probe. The first mend left a receiver paying for every probe for good.
+- With no answer from the relay itself, the receivers of a revoked sender could not learn why. A try that can afford it now asks for one.
+- A sender took repairs that its relay had dropped as late for lost, and left sound relays: 664 failovers on `slow-cellular`. One flag in
+  the reply made it 21 (db90dda).
+- Repairs guaranteed to a long-refused receiver drained the reserve for a failover. Only the most refused may now draw on it.
+- Twice, a margin kept for a search also kept ledger reports off a thin stream's probes (the second was mended in 6056f35).
+- We blamed slow recoveries on the size of the relay's waiting room, wrongly.
+
+## What was missed
+
+**Thin streams still break the 2 s promise.** We hoped that cheap tries would put the limit under 0.25 Mbps. But such a stream earns 2.5 kB
+a second, and a failover for three receivers costs 2.4 to 3 kB over IPv4, or about 4.5 kB with headers of 100 bytes. The sender's attaches,
+invitations and answers now dominate, not the tries. With the rate forced, 20 of 400 search seeds failed at 0.25 Mbps and 3 of 400 at 0.5.
+
+At 6056f35, 22 of 1,500 fresh seeds from 510000 failed. Eighteen had a convoy of 1 Mbps or less, and four had only convoys of
+4 Mbps, which we did not trace. Most were recoveries of 2.0 to 3.0 s, or seconds without a rescue. We neither narrowed the search nor
+loosened the checker.
+
+**Young streams that go blind.** With 120 young streams of 1 Mbps, 100-byte headers, a blackout and three of four relays killed, 4 of 30
+fresh seeds had a receiver without a path for 4.5 s, until the blackout ended. In the two that we traced, the receiver's tries stopped
+before one reached the live relay, apparently for lack of credit, and nothing can renew it while it is blind. On the 30 seeds that we had
+tuned on, only one failed. Meanwhile the sender spent 1.7 kB on attaches to dead relays, which is the first thing to try to save.
+
+**A third more rescues at 1 Mbps.** They rose by 16%.
+
+**1,000 lines, and no rules for the poor.** `src/car/path` has about 1,660 lines, where it had 1,600. The two modes are gone, but three tests
+of means remain: whether a receiver has spare credit, whether the budget covers a failover, and whether anything waits for earnings.
