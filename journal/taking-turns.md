@@ -34,7 +34,7 @@ and the grants, and no packet can be repaired before it has been on the air.
 | | | and the turns that other streams' receivers report are avoided | 6.6 |
 | Turns assumed 0.6 ms from socket to socket | with 2.3 ms, ten streams missed 17.1% | each sender measures it | 2.7 |
 | Frames were ready up to 3 ms late, at random | ten streams missed 7.9% | early frames wait for the usual time | 2.6 |
-| Streams that had ended were counted for up to 3 s | at times only 9 were served at the crossing | their last notices are overheard | 16 or more |
+| Streams that had ended were counted for up to 3 s | at times only 9 were served at the crossing | their last notices are overheard | 15 or more |
 
 The first and the third are collapses that feed themselves. We had expected the order of turns to be the hard part, and it worked at the first
 try. The delay was found by the fault search, and the uneven frames by [real cars on ns-3](ns3-bridge.md).
