@@ -320,8 +320,8 @@ size_t UdpSocket::send_some(size_t first) {
   return starts[1];
 }
 
-// Is called when a path has turned out too narrow for a whole datagram. Gives false if fragments were allowed
-// already.
+// Lets datagrams be fragmented, for a path that has turned out too narrow for a whole one. Gives false if
+// that was allowed already.
 bool UdpSocket::allow_fragments() {
   return !std::exchange(fragments_allowed_, true) &&
          set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_WANT});
