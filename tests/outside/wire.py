@@ -1,4 +1,4 @@
-"""Reads the clear parts of datagrams, as docs/protocol.md lays them out."""
+"""Reads the clear parts of datagrams, as src/wire/README.md lays them out."""
 
 from dataclasses import dataclass, field
 
