@@ -244,6 +244,9 @@ TEST(VideoRule, AStartThatIsLateOnAGoodLinkExcusesNothing) {
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures")) << "with no offer";
   drive.add(DirectMessage{at(0s), kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, at(2ms), false}}});
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures")) << "with one that arrived";
+  drive.run.groups[0].encode_time = kFrameDeadline + 1ms;
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")))
+      << "but an encoder that is too slow does";
 }
 
 TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {

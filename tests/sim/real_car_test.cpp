@@ -36,7 +36,7 @@ TEST(RealCar, TilesOverlapTheStagesAndSoSaveFrames) {
 }
 
 TEST(RealCar, AComputerTooSlowForTheWholePictureShowsPartOfIt) {
-  EXPECT_EQ(frames_of("encode_ms = 40\nbuilt_in = true")["shown"], 0);
+  EXPECT_EQ(frames_of("encode_ms = 70\nbuilt_in = true")["shown"], 0);
   const nlohmann::json narrowed = frames_of("encode_ms = 70\nbuilt_in = true\nadaptive = true");
   EXPECT_LT(narrowed["missed_share"], 0.2);
   EXPECT_LT(narrowed["view_share"], 0.3);

@@ -77,13 +77,15 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.stream_bytes += video.stream_bytes;
   }
   // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
-  // while it waits for a place on the channel.
+  // while it waits for a place on the channel. Nor can a stream begin with a frame that is late once it is
+  // encoded.
+  const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings)
       findings.ledger.frames_due_before_stream +=
           std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
             const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
-            return before && !link_good(convoy, frame, viewing.receiver);
+            return before && (too_slow || !link_good(convoy, frame, viewing.receiver));
           });
   }
 }

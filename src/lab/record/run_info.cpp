@@ -22,7 +22,8 @@ json describe(const RunInfo& run) {
                       {"generated", group.generated},
                       {"adaptive", group.adaptive},
                       {"capture_us", group.capture_time.count()},
-                      {"decode_us", group.decode_time.count()}});
+                      {"decode_us", group.decode_time.count()},
+                      {"encode_us", group.encode_time.count()}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
     convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}});
@@ -55,7 +56,8 @@ RunInfo interpret(const json& in) {
     run.groups.push_back({span(group.at("leg_delay_min_us")), group.at("overhead_bytes"),
                           group.value("video_bytes_per_s", 0.0), group.value("fps", 0.0),
                           group.value("generated", true), group.value("adaptive", false),
-                          Duration{group.value("capture_us", 0)}, Duration{group.value("decode_us", 0)}});
+                          Duration{group.value("capture_us", 0)}, Duration{group.value("decode_us", 0)},
+                          Duration{group.value("encode_us", 0)}});
   for (const json& convoy : in.at("convoys")) run.convoys.push_back({convoy.at("group"), convoy.at("cars")});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())

@@ -28,6 +28,7 @@ struct GroupInfo {
   bool adaptive = false;
   Duration capture_time{};  // from the sensor until the picture is in memory
   Duration decode_time{};   // of a whole picture
+  Duration encode_time{};   // the same
 
   double frame_bytes() const { return fps > 0 ? video_bytes_per_s / fps : 0; }
 };

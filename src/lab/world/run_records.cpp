@@ -54,7 +54,8 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
   for (const Group& group : scenario.groups)
     info.groups.push_back({group.cellular.leg_delay_min(), group.cellular.overhead_bytes,
                            group.video.bytes_per_s(), group.video.fps, group.video.file.empty(),
-                           group.video.adapts(), from_ms(group.video.capture_ms), group.video.decode_time()});
+                           group.video.adapts(), from_ms(group.video.capture_ms), group.video.decode_time(),
+                           from_ms(group.video.encode_ms)});
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     record::ConvoyInfo& added = info.convoys.emplace_back(record::ConvoyInfo{group_of(scenario, convoy)});
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)
