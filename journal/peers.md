@@ -77,3 +77,18 @@ The settings for resending were tuned on ten streams of 50 s, on seed 101:
 
 Two things are against the peers in the new rows. Their settings for cellular were not tuned again for three receivers. And the machine had a load
 of 30 to 75 on 32 cores, so the proxy was over 1 ms late for 2 to 17% of datagrams, which a peer can take for loss.
+
+## With a real camera and codec
+
+The peers take whole frames, so on `real-street` they are charged 14 ms before the first packet and 2.5 after the last. `tune.py` searched their settings again, one
+at a time, on twelve streams of 30 s and seed 101, and separately for three receivers. It also tried SRT's tolerance of reordering, which we had overlooked. With three receivers
+that and a packet life of 8 ms took SRT from 12.9% to 11.8%.
+
+| seed 1001 | the best peer | sidelink under `sim` | under `run` |
+| --- | --- | --- | --- |
+| one receiver | 9.09 (SRT) | 6.31, or 1.44 times fewer | 6.96, or 1.31 |
+| three receivers | 12.07 (GStreamer) | 7.78, or 1.55 | 8.62, or 1.40 |
+
+**The target of 1.5 times fewer is missed**, but for three receivers in the simulator. This seed is a hard one for us with one receiver, where six others average 5.6, but the
+peers were not run on those. The machine was never idle: the load was 20 to 100 on 32 cores. With three receivers GStreamer gave 12.15, 12.33 and 12.07, and SRT 12.93, 12.09 and
+13.02, and we kept the best of each. The peers are still judged at their sockets, and so keep the 1.5 ms that our clock bound gives up.
