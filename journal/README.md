@@ -19,6 +19,10 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [How cellular bytes are counted](cellular-bytes.md)
 - [What feedback and resends cost in airtime](airtime.md)
 - [A crowded cell](overload.md)
+- [A try at a relay is cheap](cheap-tries.md)
+- [Frames in pieces: overlapping the encoder, the radio and the decoder](pieces.md)
+- [The milliseconds that are left](milliseconds-left.md)
+- [Taking turns on a shared channel](taking-turns.md)
 
 ## Ledger
 
@@ -31,6 +35,9 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Downlinks that no car saw](ledger-completeness.md)
 - [Counts that must not die with a relay, and what the ledger's traffic costs](usage-outbox.md)
 - [Whose clock dates a byte](usage-dates.md)
+- [Tallies: telling late bytes from repeats for ever](ledger-tallies.md)
+- [Recovering without a site, when that may lose entries](recovery-past-the-cover.md)
+- [A bill that does not fit in memory](streaming-bills.md)
 
 ## Security
 
@@ -38,6 +45,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Whole frames that were not shown, and the first frame](whole-frames.md)
 - [Sealing datagrams: which GCM](sealing.md)
 - [Revocation and rotation: one signed chain of small records](revocation.md)
+- [Renewing 40,000 credentials](renewals.md)
 - [Showing that outsiders change nothing, and fuzzing behind the authentication](security-tests.md)
 
 ## Video
@@ -48,6 +56,10 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [A car's own encoder and decoder](own-codec.md)
 - [H.264 over RTP, passed through](pass-through.md)
 - [The way in from a camera](cameras.md)
+- [Damage inside a camera, untidy cameras, and time on the way in](camera-damage.md)
+- [Telling a camera's slip from its lag](capture-clock.md)
+- [Tiles, and a window in place of lower resolutions](tiles.md)
+- [What a screen gets of a narrow frame](narrow-outputs.md)
 
 ## Processes
 
@@ -62,6 +74,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 ## Lab
 
 - [Link models: functions of seed, link and time](link-models.md)
+- [Contention in the lab](channel-model.md)
+- [Proving turns on a model that we did not write](ns3-bridge.md)
 - [The simulator: exact on any number of threads, and bound by memory](simulator.md)
 - [The checker and its records](checker.md)
 - [Judging small frames, hopeless paths and watched streams](judging-small-frames.md)
@@ -82,3 +96,6 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [The results of 0.2.0, against its targets](results-0.2.0.md)
 - [The baseline, and what has changed since](baseline.md)
 - [Two independent design reviews](design-review.md)
+- [The review of 0.3.0](review-0.3.0.md)
+- [Unsqueezing the manual and the comments](manual-0.3.0.md)
+- [The upgrade from 0.2.0](upgrade-0.3.0.md)

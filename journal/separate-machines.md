@@ -102,3 +102,16 @@ alternately, so this does not separate the build from the machines. In the earli
 
 A real fault has to be timed for the checker, and a start that is noted too early would credit a round trip through a relay that still worked. So each
 relay's machine sent a beacon every 5 ms, with the list of peers that it heard, and each fault was dated by the last beacon that got through.
+
+## 8. The city of 0.3.0 (9e0c87b)
+
+`real-city.toml` ran once, on seed 25002, with 60 relays on 20 machines and 40,000 cars on 40, each of 8 cores. The scenario's last event was left out, and
+done to the machine instead: site 0 had a machine to itself, which lost power at 42.2 s, during the blackout, and came back 15.2 s later. The loss was
+dated by a file that a process on that machine wrote every 5 ms. A rehearsal with 840 cars on five machines came first. The two took 57 core-hours.
+
+Every promise held, and docs/benchmarks.md has the figures. It missed 8.6% of frames, where a small copy of the scenario misses 6.5% under `sim`. The
+machines' own network adds a round trip of 2 ms or more to every repair, and the emulator ran up to 4.4 ms late. Both come out of the few milliseconds that a
+real car has left. The machines that ran latest also made the fewest repairs: 73,000 at a lag of 4.1 ms, against 119,000 at 1.3 ms. The rehearsal, with a
+lag of 1.3 ms, missed 8.1%. No run separated those causes from the product's.
+
+The repair path's rules for thin streams changed after this run. Its wire did not.

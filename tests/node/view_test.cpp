@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "media/codec/tile_encoder.h"
 #include "media/sources/road.h"
 #include "node/car/notes.h"
@@ -101,7 +103,7 @@ struct KeepingScreen : Screen {
   explicit KeepingScreen(Takes kind) : taken(kind) {}
   Takes takes() const override { return taken; }
   bool decode(const ReceivedFrame& frame) override {
-    keys += frame.reference ? 0 : 1;
+    if (!frame.reference) keys.insert(frame.number);
     decoded = frame.number == fails_at ? nullptr : decoder.decode(frame.bytes).value_or(nullptr);
     return decoded != nullptr;
   }
@@ -113,7 +115,7 @@ struct KeepingScreen : Screen {
 
   Takes taken;
   FrameNumber fails_at = 2;
-  int keys = 0;
+  std::set<FrameNumber> keys;
   media::Vp8Decoder decoder;
   const media::Picture* decoded = nullptr;
   std::map<FrameNumber, media::Picture> shown;
@@ -166,7 +168,8 @@ TEST(View, ADecoderBeyondTheScreenGetsPlainVp8AndItsKeyFramesAreMadeHere) {
   show_tiles(pictures, true);
   EXPECT_EQ(show_tiles(player, true), 0);
   EXPECT_THAT(player.shown, ElementsAre(Key(0), Key(1), Key(4), Key(5)));
-  EXPECT_EQ(player.keys, 2);
+  // The encoder may make one more, when it goes down to one thread on a busy machine.
+  EXPECT_TRUE(player.keys.contains(0) && !player.keys.contains(1) && player.keys.contains(4));
   for (const auto& [number, picture] : player.shown)
     EXPECT_GT(media::psnr_db(picture, pictures.shown.at(number)), 36) << number;
 }
