@@ -1,12 +1,14 @@
 """Promise 5: direct video goes on whatever the relays do, and a repair path is back within 2 s."""
 
-from .plan import DIRECT_DELAY, FPS
+from .plan import DIRECT_DELAY, ENCODED, FPS
 from .record import LIFE, Drive, Frame, Record
 from .verdict import TIMER_TOLERANCE, Verdict, stall_note
 from .viewer import LIMIT, Viewer, streams
 
 # A picture that lags by more has too little time left for its sender to be bound to send it.
 _LAG_THAT_MUST_BE_SENT = 0.025
+# docs/promises.md allows this much for a frame that the car itself must decode.
+_DECODING = 0.005
 
 
 def _must_be_sent(drive: Drive, frame: Frame) -> bool:
@@ -22,16 +24,17 @@ def _check_start(viewer: Viewer, frames: list[Frame], verdict: Verdict) -> None:
     """Nothing is aired until someone has joined, so until then the plan says whether the link is good."""
     convoy, joined, good = viewer.drive.convoy, viewer.joined(frames), 0
     for frame in (frame for frame in frames if frame.captured < joined):
-        lost = viewer.lost(frame, _in_time(frame)) if frame.count else 0
+        lost = viewer.lost(frame, _in_time(viewer.drive, frame)) if frame.count else 0
         clear = lost <= frame.count // 2 if frame.count else not convoy.burst_loss(frame.captured)
         good = good + 1 if clear and frame.lag < _LAG_THAT_MUST_BE_SENT else 0
         if good > FPS and lost == 0 and frame.reference is None and frame.number not in viewer.shown:
             verdict.fail("failover.stream_did_not_start", frame.captured, f"car {viewer.car}")
 
 
-def _in_time(frame: Frame) -> float:
+def _in_time(drive: Drive, frame: Frame) -> float:
     """No receiver can know the sender's clock better than the link's least delay."""
-    return frame.captured + LIFE - DIRECT_DELAY[0] - TIMER_TOLERANCE
+    decoding = _DECODING if drive.convoy.kind == ENCODED else 0
+    return frame.captured + LIFE - DIRECT_DELAY[0] - TIMER_TOLERANCE - decoding
 
 
 def _check_direct_video(viewer: Viewer, frames: list[Frame], verdict: Verdict) -> None:
@@ -43,7 +46,7 @@ def _check_direct_video(viewer: Viewer, frames: list[Frame], verdict: Verdict) -
         clause = None
         if frame.count == 0:
             clause = "frame_not_aired" if _must_be_sent(drive, frame) else None
-        elif viewer.lost(frame, _in_time(frame)) == 0 and viewer.has_reference(frame):
+        elif viewer.lost(frame, _in_time(drive, frame)) == 0 and viewer.has_reference(frame):
             verdict.figures["failover.frames_whole_on_direct"] += 1
             if frame.number not in viewer.shown:
                 clause = "direct_video_interrupted"

@@ -19,7 +19,7 @@ class WeeksPass(SceneTest[Weeks]):
         """One more bill, in which car 1 has a further line."""
         last = self.scene.bills[-1]
         line = last.lines[0] | {"car": "1", "day": day, "site": "9", "up_bytes": str(up), "down_bytes": "0",
-                                "open_bytes": str(open_bytes)}
+                                "bytes": str(up), "open_bytes": str(open_bytes)}
         self.scene.bills = [*self.scene.bills, replace(last, lines=[*last.lines, line])]
 
     def test_every_promise_held(self) -> None:
@@ -45,7 +45,7 @@ class WeeksPass(SceneTest[Weeks]):
         self.assert_broken("ledger.closed_day_changed")
 
     def test_a_day_is_closed_before_it_is_over(self) -> None:
-        self.bill_again("2030-01-01", 0, 0)
+        self.bill_again("2030-01-01", 1, 0)
         self.assert_broken("ledger.closed_too_soon")
 
     def test_right_clocks_name_another_day(self) -> None:

@@ -90,7 +90,7 @@ def _events(town: Town, scene: Channel, draw: random.Random) -> list[tuple[float
 
 def run(program: str, folder: Path, seed: int, long: bool) -> Channel:
     draw = random.Random(seed)
-    with founded(program, folder, _SITES, [cars_of(ROOMY), cars_of(FULL)]) as town:
+    with founded(program, folder, _SITES, [cars_of(ROOMY), cars_of(FULL)]) as town, town.in_real_time():
         town.links.radio_loses = lambda sender, listener: draw.random() < _RADIO_LOSS
         _set_up(town)
         watched = list(_WATCHED_IN_TURN * 2 if long else _WATCHED_IN_TURN[:3])

@@ -37,7 +37,7 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Frozen:
         start = town.clock.now() + _LIVE
         times = " ".join(str(round((town.clock.start + at) * 1000)) for at in (start, start + _FROZEN))
         town.cars[_SENDER].prefix = ["env", f"LD_PRELOAD={library}", f"FROZEN={times}"]
-        with machine.stamped_socket((HOST, video.DISPLAY_PORT)) as source:
+        with machine.stamped_socket((HOST, video.DISPLAY_PORT)) as source, town.in_real_time():
             display = video.Vp8Display(_VIEWER, source, town.clock, machine.Log(Path(os.devnull)))
             town.start_cars(_CONVOY)
             statuses = []

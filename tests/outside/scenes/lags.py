@@ -66,7 +66,7 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
     noise = bytes(random.Random(seed).choices(range(96, 160), k=VIDEO_BYTES_PER_S // FPS // 4))
     schedule = sorted((at, video.CAMERA_PORT + 2 * number, datagrams) for number, camera in enumerate(CAMERAS)
                       for at, datagrams in _datagrams(camera, FPS * (240 if long else 60), noise))
-    with founded(program, folder, 3, convoys) as town, ExitStack() as sockets:
+    with founded(program, folder, 3, convoys) as town, town.in_real_time(), ExitStack() as sockets:
         displays, log = [], machine.Log(folder / "screens.jsonl")
         for number, (sender, viewer) in enumerate(convoys):
             town.set_up_car(sender, 0, f'[video]\nrtp = "{HOST}:{video.CAMERA_PORT + 2 * number}"\n'
@@ -78,13 +78,11 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
             displays.append(video.H264Display(number, screen, town.clock, log))
         town.start_cars(list(town.cars))
         out, start = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)), town.clock.now() + 1
-        machine.prioritise(machine.PRODUCT_PRIORITY)
         for at, port, datagrams in schedule:
             town.clock.sleep_until(start + at)
             for datagram in datagrams:
                 out.sendto(datagram, (HOST, port))
             displays[(port - video.CAMERA_PORT) // 2].read()
-        machine.stop_prioritising()
         log.close()
     ages: dict[Camera, list[float]] = {camera: [] for camera in CAMERAS}
     for number, at, _, frame, _ in read_log(folder / "screens.jsonl")["output"]:

@@ -30,12 +30,16 @@ def airtime(size: int) -> float:
 
 @dataclass
 class Traffic:
-    """Datagrams as they were sent, and the marks of the cellular ones that were then lost."""
+    """Datagrams as they were sent, and the marks of the cellular ones that were then lost.
+
+    `lag_max` is the longest that the check itself kept a datagram waiting, as in a stall of the machine.
+    """
 
     aired: list[Datagram] = field(default_factory=list)
     up: list[Datagram] = field(default_factory=list)
     down: list[Datagram] = field(default_factory=list)
     lost: set[str] = field(default_factory=set)
+    lag_max: float = 0.0
 
 
 class Links:
@@ -83,6 +87,7 @@ class Links:
                 wait = max(0.0, self._timers[0][0] - self._clock.now()) if self._timers else 0.05
                 for ready in select.select(self._readers, [], [], wait)[0]:
                     for at, payload, (_, port) in machine.read_stamped(ready, self._clock):
+                        self.traffic.lag_max = max(self.traffic.lag_max, self._clock.now() - at)
                         self._readers[ready](at, payload, port)
                 while self._timers and self._timers[0][0] <= self._clock.now():
                     _, _, payload, ways = heapq.heappop(self._timers)

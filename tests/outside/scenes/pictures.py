@@ -154,7 +154,7 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
         showing = _Showing(truths, reels, town.clock, start, folder)
         town.links.radio_loses = lambda _, listener: draw.random() < _burst_loss(
             reels, town.clock.now() - start, listener)
-        with ProcessPoolExecutor(3, get_context("fork")) as pool:
+        with ProcessPoolExecutor(3, get_context("fork")) as pool, town.in_real_time():
             camera = pool.submit(showing.run_camera)
             raw, rtp = pool.submit(showing.watch_pipe, pipe), pool.submit(showing.watch_rtp)
             statuses = town.poll_until(showing.stop)

@@ -1,6 +1,9 @@
 """Promise 3 for a scene, whose streams are known only from the air."""
 
+from math import inf
+
 from .. import air, budget
+from ..record import Datagram
 from ..verdict import Verdict
 from .links import Traffic
 
@@ -10,26 +13,38 @@ _GAP_THAT_ENDS_A_STREAM = 0.2
 Spell = list[tuple[float, int]]
 
 
-def spells(traffic: Traffic, sender: int, receivers: int) -> list[Spell]:
-    """That car's streams, as capture times and sizes. Its quickest frame is taken to have left at once."""
+def _named_spells(traffic: Traffic, sender: int, receivers: int) -> list[tuple[int, Spell]]:
+    """The car's quickest frame is taken to have left as it was captured."""
     aired = air.broadcasts((sent.at, sent.message) for sent in traffic.aired if sent.car == sender)
     stamps = [(frame.capture_stamp - aired[0].capture_stamp) % 2**32 / _STAMPS_PER_S for frame in aired]
     offset = min((frame.began - stamp for frame, stamp in zip(aired, stamps)), default=0)
-    found: list[Spell] = []
+    found: list[tuple[int, Spell]] = []
+    name, before = -1, -inf
     for frame, stamp in zip(aired, stamps):
-        if not found or stamp + offset - found[-1][-1][0] > _GAP_THAT_ENDS_A_STREAM:
-            found.append([])
-        found[-1].append((stamp + offset, frame.video_bytes(receivers)))
+        if frame.stream != name or stamp - before > _GAP_THAT_ENDS_A_STREAM:
+            found.append((frame.stream, []))
+        found[-1][1].append((stamp + offset, frame.video_bytes(receivers)))
+        name, before = frame.stream, stamp
     return found
 
 
+def spells(traffic: Traffic, sender: int, receivers: int) -> list[Spell]:
+    """That car's streams, as capture times and sizes."""
+    return [spell for _, spell in _named_spells(traffic, sender, receivers)]
+
+
 def check_cap(traffic: Traffic, convoy: list[int], verdict: Verdict) -> None:
-    """The first car of `convoy` sends. No window is excused, however small its frames."""
-    found = spells(traffic, convoy[0], len(convoy) - 1)
-    datagrams = [sent for sent in traffic.up + traffic.down if sent.car in convoy]
-    if datagrams and not found:
-        verdict.fail("budget.no_stream_named", datagrams[0].at, f"car {convoy[0]} aired nothing")
-    starts = [float("-inf"), *(spell[0][0] for spell in found[1:]), float("inf")]
-    for spell, start, stop in zip(found, starts, starts[1:]):
-        bill = budget.Bill([sent for sent in datagrams if start <= sent.at < stop])
-        budget.check_stream(convoy[0], 0, spell, bill, verdict)
+    """The first car of `convoy` sends. No window is excused, however small its frames.
+
+    Each datagram goes to the latest stream among those that bore the name that it gives.
+    """
+    verdict.keep_worst("machine.links_lag_ms_max", traffic.lag_max * 1000)
+    found = _named_spells(traffic, convoy[0], len(convoy) - 1)
+    bills: list[list[Datagram]] = [[] for _ in found]
+    for sent in (sent for sent in traffic.up + traffic.down if sent.car in convoy):
+        if named := [number for number, (name, _) in enumerate(found) if name == sent.message.stream]:
+            bills[max((n for n in named if found[n][1][0][0] <= sent.at), default=named[0])].append(sent)
+        else:
+            verdict.fail("budget.no_stream_named", sent.at, f"car {sent.car}, stream {sent.message.stream:x}")
+    for (_, spell), bill in zip(found, bills):
+        budget.check_stream(convoy[0], 0, spell, budget.Bill(bill), verdict)

@@ -1,5 +1,6 @@
 """A fleet on one loopback: real relays and cars, whose links all pass through our meter."""
 
+import gc
 import json
 import os
 import re
@@ -126,6 +127,18 @@ class Town:
         for relay in self.relays:
             relay.await_answer("/ready")
 
+    @contextmanager
+    def in_real_time(self) -> Iterator[None]:
+        """The links wait whenever this thread holds the interpreter, so it must not be kept waiting itself.
+
+        A member that it starts meanwhile inherits the priority.
+        """
+        machine.prioritise(machine.PRODUCT_PRIORITY)
+        try:
+            yield
+        finally:
+            machine.stop_prioritising()
+
     def poll_until(self, stop: float, cars: list[int] | None = None) -> list[Status]:
         statuses = []
         while (now := self.clock.now()) < stop:
@@ -141,7 +154,9 @@ class Town:
 @contextmanager
 def founded(program: str, folder: Path, sites: int, ranges: list[list[int]]) -> Iterator[Town]:
     """Root gets a network namespace, so that the town's ports meet no other run's."""
-    sys.setswitchinterval(0.0005)  # The links' thread must not wait long for the interpreter.
+    # The links' thread must not wait long for the interpreter, nor for its garbage collector.
+    sys.setswitchinterval(0.0005)
+    gc.disable()
     folder.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         if os.geteuid() == 0:

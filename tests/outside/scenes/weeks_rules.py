@@ -97,14 +97,15 @@ def _check_totals(weeks: Weeks, sure: list[Bill], verdict: Verdict) -> None:
 
 
 def _check_closed_days(whole: list[Bill], verdict: Verdict) -> None:
-    """A day is closed once a bill shows it with no open bytes."""
+    """A day is closed once a bill shows it with some bytes, none of which are open."""
     closed: dict[str, set[tuple[str, ...]]] = {}
     for bill in whole:
         for day in {line["day"] for line in bill.lines} | set(closed):
             lines = [line for line in bill.lines if line["day"] == day]
             statement = {tuple(line[column] for column in ("car", "site", "up_bytes", "down_bytes"))
                          for line in lines}
-            if day not in closed and any(int(line["open_bytes"]) for line in lines):
+            if day not in closed and (any(int(line["open_bytes"]) for line in lines)
+                                      or not any(int(line["bytes"]) for line in lines)):
                 continue
             if day >= day_of(bill.day * DAY):
                 verdict.fail("ledger.closed_too_soon", bill.asked, f"{day}, on {day_of(bill.day * DAY)}")
