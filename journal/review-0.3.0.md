@@ -1,7 +1,7 @@
 # The review of 0.3.0
 
 Someone who had written none of sidelink read every change since 0.2.0 (8df593e) to the checker, the fault search and the existing tests,
-and then the new code of the cores. This was a reading, with a few small runs. It did not cover the camera parsers, the codec's insides,
+up to c05b326, and then the new code of the cores. This was a reading, with a few small runs. It did not cover the camera parsers, the codec's insides,
 the replica or the scenes in `tests/outside`.
 
 ## Are the changed rules as strict?
@@ -34,6 +34,7 @@ Each change was judged against the promises as the operator reads them.
 | What a rolled-back car forgot is listed as `still_held`. | The fault is new, and nothing could recover those bytes. The name is wrong for them, and the promise has no such exemption in so many words. |
 | `wrong_day` accepts undated uplinks before a run's first acknowledgement, if a clock is wrong. | Promise 4 lets a wrong clock change the day. |
 | The model of closing lets each direction's sender count all that arrived before it compares totals. | After a roll-up, tallies prove only a lower bound when both ends lost counts. The manual says so. |
+| `video_figures` excuses the frames before a stream's start if the camera and the encoder together take over 50 ms. | Such a stream cannot begin, so no receiver learns of its frames. The search never draws one. The test of a slow computer now has 70 ms in both its halves, where its control had 40. |
 | The smallest frame has 1,100 bytes, not 1,120. | That is what one packet holds on the new wire. |
 | The margin of `direct_video_interrupted` grows with a scenario's `decode_ms`. | Decoding counts toward the 50 ms. The search draws at most 4 ms, which is under the old margin for encoded streams. |
 | On a shared channel, any company counts as trouble in `shrunk_without_trouble`, and the healed phase expects no repair of a frame that left no time for one. | The first is a figure and not a rule. The second uses the scenario's delays, as easy chances do. |
@@ -51,7 +52,8 @@ judged in full. The tests of dates, sessions and camera spells went with their d
 All planted bugs still apply, and there are three more.
 
 The search now also draws streams of 0.25 and 0.5 Mbps, shared channels, frames in pieces, weeks, rollbacks of cars and one more clock
-error. Nothing was taken out. A seed gives another scenario than it did, but no test depends on an old seed.
+error. Nothing was taken out. A seed gives another scenario than it did, but no test depends on an old seed. The wider search
+finds failures, mostly of thin streams, and no rule or draw was changed to hide them.
 
 **The floor.** Our own encoder now declares 40% of its rate, where the promise's default for an encoder is 25%. That asks more of the
 encoder, and lets the budget count on more. As in 0.2.0, `source_fell` would excuse our own encoder like any other, so only the encoder's
@@ -71,10 +73,10 @@ unit tests hold it to its floor.
 
 | fault | now |
 | --- | --- |
-| `SenderPath` does everything | Partly mended. Receivers no longer attach, and `RelayChoice` picks the relay. But `sender_path.cpp` grew from 357 lines to about 420, the folder is no smaller, and ten lines of the two paths still ask how rich the car is. Its state is some twenty instants and flags, not one enum. |
+| `SenderPath` does everything | Partly mended. Receivers no longer attach, and `RelayChoice` picks the relay. But `sender_path.cpp` grew from 357 lines to over 420, the folder is no smaller, and ten lines of the two paths still ask how rich the car is. Its state is some twenty instants and flags, not one enum. |
 | Dates reach everything | The harm is gone: no date stops a datagram or changes a total, and the relays' vote on clocks is deleted. The day is still on the wire, in the sessions and in the car's log, as a label. |
 | `src/media` is one folder | Mended. It has seven folders. The demo's panels, JPEGs and movie moved to `src/lab/pictures` in a0a6dd8. The drawn road and generated frames stay, because a car can stream them. |
-| Comments cannot be read alone | Better. Of ten new ones drawn at random, three cannot, such as "It may have turned a corner before we came to where its trail begins." |
+| Comments cannot be read alone | Better. Of ten new ones drawn at random, three could not, such as "It may have turned a corner before we came to where its trail begins." Many were rewritten afterwards, and were not drawn again. |
 | The manual is squeezed | Not judged here. |
 
 ### Leftovers
@@ -98,53 +100,53 @@ ahead, tiles, renewals and streamed bills.
 | folder | 0.2.0 | now |
 | --- | ---: | ---: |
 | **base** | **1,768** | **2,050** |
-| **http** | **361** | **361** |
-| **wire** | **3,248** | **3,985** |
-| **car** | **7,503** | **10,493** |
-| car itself | 397 | 460 |
-| car/ahead |  | 745 |
-| car/channel |  | 1,305 |
+| **http** | **361** | **363** |
+| **wire** | **3,248** | **3,986** |
+| **car** | **7,503** | **10,562** |
+| car itself | 397 | 462 |
+| car/ahead |  | 762 |
+| car/channel |  | 1,312 |
 | car/common | 427 | 476 |
-| car/loss | 1,042 | 1,260 |
-| car/path | 1,593 | 1,652 |
-| car/receiving | 1,044 | 1,014 |
-| car/sending | 2,482 | 2,888 |
-| car/usage | 518 | 693 |
-| **relay** | **2,245** | **2,635** |
-| **ledger** | **7,786** | **9,109** |
-| ledger itself | 2,452 | 3,216 |
+| car/loss | 1,042 | 1,264 |
+| car/path | 1,593 | 1,660 |
+| car/receiving | 1,044 | 1,018 |
+| car/sending | 2,482 | 2,910 |
+| car/usage | 518 | 698 |
+| **relay** | **2,245** | **2,652** |
+| **ledger** | **7,786** | **9,126** |
+| ledger itself | 2,452 | 3,217 |
 | ledger/billing | 794 | 1,188 |
-| ledger/relay | 359 | 369 |
-| ledger/replica | 1,850 | 1,946 |
-| ledger/service | 613 | 616 |
-| ledger/sqlite | 1,718 | 1,774 |
-| **media** | **5,835** | **8,673** |
+| ledger/relay | 359 | 377 |
+| ledger/replica | 1,850 | 1,950 |
+| ledger/service | 613 | 617 |
+| ledger/sqlite | 1,718 | 1,777 |
+| **media** | **5,835** | **8,690** |
 | media itself | 4,815 |  |
-| media/codec |  | 2,606 |
-| media/decoding | 1,020 | 1,165 |
+| media/codec |  | 2,607 |
+| media/decoding | 1,020 | 1,171 |
 | media/display |  | 367 |
 | media/picture |  | 426 |
-| media/rtp |  | 1,961 |
+| media/rtp |  | 1,969 |
 | media/sources |  | 783 |
-| media/syntax |  | 1,365 |
-| **node** | **8,403** | **10,000** |
+| media/syntax |  | 1,367 |
+| **node** | **8,403** | **10,008** |
 | node/api | 434 | 768 |
 | node/camera | 1,341 | 1,536 |
-| node/car | 3,844 | 4,566 |
-| node/io | 1,416 | 1,492 |
+| node/car | 3,844 | 4,572 |
+| node/io | 1,416 | 1,494 |
 | node/relay | 789 | 879 |
 | node/service | 579 | 759 |
-| **lab** | **16,279** | **18,640** |
-| lab/check | 4,189 | 4,742 |
-| lab/demo | 693 | 695 |
+| **lab** | **16,279** | **18,679** |
+| lab/check | 4,189 | 4,751 |
+| lab/demo | 693 | 700 |
 | lab/disk | 281 | 281 |
-| lab/link | 706 | 1,144 |
+| lab/link | 706 | 1,145 |
 | lab/pictures |  | 185 |
-| lab/record | 1,737 | 1,829 |
+| lab/record | 1,737 | 1,832 |
 | lab/report | 54 | 54 |
-| lab/run | 3,683 | 3,713 |
+| lab/run | 3,683 | 3,721 |
 | lab/scenario | 1,239 | 1,332 |
-| lab/sim | 1,897 | 2,102 |
-| lab/world | 1,800 | 2,563 |
-| **cli** | **2,641** | **3,165** |
-| **all** | **56,069** | **69,111** |
+| lab/sim | 1,897 | 2,108 |
+| lab/world | 1,800 | 2,570 |
+| **cli** | **2,641** | **3,166** |
+| **all** | **56,069** | **69,282** |
