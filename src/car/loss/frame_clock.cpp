@@ -14,6 +14,8 @@ constexpr int kRepeatsOfNewRate = 3;
 // In an outage, the usual wait for a frame is cut by this share.
 constexpr double kHaste = 0.9;
 
+constexpr double kStragglerDeviations = 3.5;
+
 }  // namespace
 
 bool FrameClock::observe_capture(FrameNumber number, wire::Stamp capture) {
@@ -67,7 +69,9 @@ Instant FrameClock::next_overdue(Instant now) const {
   if (!lag_ || interval_weight_ == 0) return kNever;
   // In an outage the frame is all but sure to be lost, and its request has the long way to go.
   const double patience = 1 - kHaste * std::pow(burst_loss_, 8);
-  const Duration doubt{std::lround(patience * (1.5 * lag_deviation_ + 3 * interval_deviation_ + 600))};
+  // One straggler makes a frame of one packet look lost, while a longer frame would soon show another.
+  const double deviations = 1.5 + kStragglerDeviations / std::pow(std::max(count_, 1), 2);
+  const Duration doubt{std::lround(patience * (deviations * lag_deviation_ + 3 * interval_deviation_ + 600))};
   return std::max(
       suspended_until_,
       wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));

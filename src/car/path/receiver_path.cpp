@@ -122,15 +122,20 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 // A receiver that hears its sender leaves the search to it, unless it cannot get through to the named relay.
 Instant ReceiverPath::due(SiteId site, Instant now) const {
   const Instant last = tried(site);
-  const Instant alone_from = std::min(last_notice_ + kMoveWait, called_since_ + kProbeGap);
+  // While video still comes, a notice is likely to, once the sender has heard of the trouble.
+  const bool expects_notice = !has_spare_credit(now) && now - last_video_ < kBlindAfter;
+  const Instant unheard_from =
+      std::max(last_notice_ + kMoveWait, expects_notice ? search_begins() + kRepeatGap : kLongAgo);
+  const Instant alone_from = std::min(unheard_from, called_since_ + kProbeGap);
   if (site != named_) return std::max({repeat_at(last, search_begins(), kProbeGap), alone_from, try_at_});
-  if (last < named_since_) return named_since_;
+  const bool sparing = now < alone_from && !has_spare_credit(now);
+  if (last < named_since_ && !(sparing && told_to_wait_)) return named_since_;
   const Instant since = std::max(search_begins(), named_since_);
   const bool called = called_since_ != kNever && last_notice_ > last;
   if (called) return std::min(repeat_at(last, since), last + kMoveWait);
   // A sender that is heard will call when a try can help. Until then, only spare credit goes on one.
-  if (now < alone_from && (told_to_wait_ || !has_spare_credit(now)))
-    return std::min(last + kProbeGap, alone_from);
+  if (sparing) return alone_from;
+  if (now < alone_from && told_to_wait_) return std::min(last + kProbeGap, alone_from);
   if (now < alone_from) return std::max(repeat_at(last, since), quiet_until_);
   // A relay that has just ignored a probe is the least likely to answer, so it takes the last turn.
   return std::max({repeat_at(last, since, kProbeGap), alone_from, try_at_}) + 1us;
@@ -163,7 +168,9 @@ bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant no
   // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
   // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
   const bool asks_relay = probe.trying && site == relay_ && has_spare_credit(now);
-  probe.credit_wanted = credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 8 : 6);
+  // The direct link brings credit for nothing.
+  probe.credit_wanted = now - last_notice_ > kMoveWait &&
+                        credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 8 : 6);
   probe.paid = asks_relay || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
   if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
                   now))

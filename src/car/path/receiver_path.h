@@ -20,7 +20,8 @@ class ReceiverPath {
   void end(Instant now);
 
   void on_direct_notice(const wire::Notice& notice, Instant now);
-  void note_reply(Instant now);  // the relay's own
+  void note_video(Instant now) { last_video_ = now; }  // on the direct link
+  void note_reply(Instant now);                        // the relay's own
   void on_answer(SiteId via, const wire::Answer& answer, Instant now);
 
   // `feedback` gives what a probe should carry, which is nothing while the direct link carries it for free.
@@ -64,6 +65,7 @@ class ReceiverPath {
   Instant called_since_ = kNever;         // the sender has been saying that it misses us there
   Instant quiet_until_ = kLongAgo;
   Instant last_notice_ = kLongAgo;
+  Instant last_video_ = kLongAgo;
   Instant unanswered_since_ = kNever;
   Instant probe_at_ = kNever;
   Instant try_at_ = kLongAgo;  // no relay but the named one is tried before

@@ -49,6 +49,14 @@ bool RelayChoice::slow(SiteId site) const {
   return relay.last.sent + relay.last.took - relay.slow_since >= kRepeatGap;
 }
 
+bool RelayChoice::delay_is_ours(SiteId in_use) const {
+  const Contact& ours = contact(in_use);
+  return ours.last.took < 2 * kFrameDeadline && std::ranges::any_of(contacts_, [&](const auto& other) {
+           return other.first != in_use && other.second.last.sent >= ours.slow_since &&
+                  other.second.last.took >= kFrameDeadline;
+         });
+}
+
 int RelayChoice::rank(SiteId site) const {
   const auto reached = std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
   return 2 * static_cast<int>(reached) + (site == link_.home() ? 1 : 0);
@@ -91,13 +99,15 @@ Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, Instan
   return repeat_at(relay.tried, trouble.since, lost ? kRepeatGap : kProbeGap);
 }
 
-std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble, Instant now) const {
+std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble, bool has_savings,
+                                                 Instant now) const {
   std::pair first{kNoSite, kNever};
   if (trouble.kind == Trouble::kNone && is_best(in_use, now)) return first;
   std::vector<SiteId> sites = candidates(now);
-  // A silent relay may only have restarted, so it takes the second turn.
+  // A silent relay may only have restarted, so it takes the second turn. It is the least likely to answer,
+  // though, so it takes the last if each try must wait for earnings.
   if (std::erase(sites, in_use) > 0 && trouble.kind == Trouble::kSilent)
-    sites.insert(sites.begin() + (sites.empty() ? 0 : 1), in_use);
+    sites.insert(has_savings && !sites.empty() ? sites.begin() + 1 : sites.end(), in_use);
   for (const SiteId site : sites) {
     if (const Instant due = try_due(site, in_use, trouble, now); due < first.second) first = {site, due};
   }

@@ -46,14 +46,15 @@ class RelayChoice {
 
   Instant silent_from(SiteId site) const;  // unless it answers by then
   bool silent(SiteId site, Instant now) const { return now >= silent_from(site); }
-  bool slow(SiteId site) const;  // for longer than a spike
+  bool slow(SiteId site) const;             // for longer than a spike
+  bool delay_is_ours(SiteId in_use) const;  // it is only just too slow, and so was another relay
 
   bool must_leave(SiteId in_use, Instant now) const;  // it is shunned, or out of reach
   bool leaves_someone_out(SiteId site) const { return rank(site) < 2 * std::ssize(homes_); }
   bool is_best(SiteId in_use, Instant now) const;  // none can be preferred to it
 
   // Which relay to try next, and when. It is kNever if there is no reason to try any.
-  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, Instant now) const;
+  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, bool has_savings, Instant now) const;
 
   // The relay to change to, of those that have just answered, or kNoSite. It must be asked again by
   // `verdict_due`, which it lowers. Until receivers are `seated`, a change costs little and needs less proof.

@@ -73,11 +73,19 @@ bool SenderPath::misses(CarId car, Instant now) const {
          peer->seats.at(named_).invited >= named_since_;
 }
 
-// A receiver that is owed a call or an answer would only spend its credit on tries.
+// A receiver that is owed a call or an answer would only spend its credit on tries. So would one that is sent
+// to a dead relay, which a stream with no savings cannot risk before the relay has replied.
 SiteId SenderPath::named_for(CarId car, Instant now) const {
   const Peer* peer = find(car);
-  return peer == nullptr || peer->owed || (peer->missed(now) && (unpaid_ || !misses(car, now))) ? kNoSite
-                                                                                                : named();
+  if (peer == nullptr || peer->owed) return kNoSite;
+  if (!peer->missed(now)) return named();
+  const bool in_doubt = choice_.contact(named_).asked != kNever && !covers_a_failover(now);
+  return unpaid_ || in_doubt || !misses(car, now) ? kNoSite : named();
+}
+
+bool SenderPath::recovering(Instant now) const {
+  return in_debt() || !usable() ||
+         std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now) && !peer.news.blind; });
 }
 
 bool SenderPath::reaches(CarId car, Instant now) const {
@@ -354,12 +362,13 @@ RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
 
 void SenderPath::try_others(Instant now) {
   const Trouble trouble = find_trouble(now);
-  const auto [site, due] = choice_.next_try(relay_, trouble, now);
+  const auto [site, due] = choice_.next_try(relay_, trouble, covers_a_failover(now), now);
   if (!is_due(std::max(due, try_at_), now)) return;
 
   // A try that only might help must leave enough for a failover. One that is only for the better leads to a
   // move, which costs as much as a failover itself.
-  const bool needed = trouble.kind >= Trouble::kSlow || choice_.must_leave(relay_, now) ||
+  const bool broken = trouble.kind >= Trouble::kSlow && !(answering_ && choice_.delay_is_ours(relay_));
+  const bool needed = broken || choice_.must_leave(relay_, now) ||
                       (trouble.kind == Trouble::kNone && choice_.leaves_someone_out(relay_));
   const int64_t kept = needed ? 0 : (trouble.kind == Trouble::kNone ? 3 : 1) * failover_bytes();
   const bool paid = reach(site, trouble.kind, kept, now);

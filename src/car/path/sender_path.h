@@ -55,9 +55,11 @@ class SenderPath {
   bool misses(CarId car, Instant now) const;       // its probe through the named relay is overdue
   bool reaches(CarId car, Instant now) const;      // a repair would get to it
   bool covers_a_failover(Instant now) const { return budget_.available(now) >= failover_bytes(); }
-  bool in_debt() const {
-    return unpaid_ || std::ranges::any_of(peers_, &Peer::owed);
-  }  // something waits for earnings
+  // Whether a call, a try or an answer waits for earnings.
+  bool in_debt() const { return unpaid_ || owes_answers(); }
+  bool owes_answers() const { return std::ranges::any_of(peers_, &Peer::owed); }
+  Instant last_answered(CarId car) const { return find(car) == nullptr ? kLongAgo : find(car)->answered; }
+  bool recovering(Instant now) const;  // it is in debt, or has yet to pay for some receiver's path
   int64_t failover_bytes() const;
   double upkeep_bytes_per_s() const;
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }

@@ -83,7 +83,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
   if (frame_clock_.observe_capture(header->frame, header->capture))
     assembler_.forget_guesses_after(header->frame);
-  if (kind != wire::Kind::kRepair) last_direct_ = arrived;
+  if (kind != wire::Kind::kRepair) {
+    last_direct_ = arrived;
+    path_.note_video(arrived);
+  }
   frame_clock_.observe_size(*header);
   if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
   wakeup_ = kLongAgo;

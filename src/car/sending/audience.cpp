@@ -26,6 +26,7 @@ constexpr Duration kCreditIncome = 1100ms;
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
+constexpr int64_t kTriesLeast = 3;
 constexpr int64_t kTriesFirst = 7;
 constexpr size_t kTryBodyBytes = 10;
 
@@ -232,11 +233,15 @@ int64_t Audience::search_credit(int64_t seats) const {
 }
 
 // A receiver is lent enough for a few tries even before the sender has filled its own reserve, since it may
-// lose the direct link at any moment.
+// lose the direct link at any moment. Credit cannot be called back, though, and most of a failover is the
+// sender's to pay. So receivers that it can hear hold no more than it has saved itself.
 int64_t Audience::first_credit(const Watcher& watcher, Instant now) const {
-  const int64_t tries = path_.in_debt() && !watcher.blind(now) ? kTriesFirst / 3 : kTriesFirst;
+  if (path_.owes_answers() && !watcher.blind(now)) return 0;
+  const auto try_bytes = static_cast<int64_t>(context_.billed_up(kTryBodyBytes));
+  const int64_t matched = path_.recovering(now) ? 0 : budget_.available(now) / seats_taken();
+  const int64_t bytes = watcher.blind(now) ? kTriesFirst * try_bytes : matched;
   return std::min(search_credit(seats_taken()),
-                  tries * static_cast<int64_t>(context_.billed_up(kTryBodyBytes)));
+                  std::clamp(bytes, kTriesLeast * try_bytes, kTriesFirst * try_bytes));
 }
 
 bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {

@@ -262,7 +262,11 @@ bool Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
 }
 
 // An answer that cannot be paid for waits for the next frames' earnings, which is cheaper than another probe.
+// The longest wait ends first. A receiver that is searching has waited since its last answer.
 void Sender::answer_probes(Instant now) {
+  std::ranges::stable_sort(probes_, {}, [&](const Unanswered& each) {
+    return each.probe.trying ? path_.last_answered(each.probe.car) : each.arrived;
+  });
   for (Unanswered& each : std::exchange(probes_, {})) {
     const std::vector<Watcher*> welcomed = audience_.welcomed(now);
     const auto found = std::ranges::find(welcomed, each.probe.car, &Watcher::car);
