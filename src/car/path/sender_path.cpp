@@ -15,6 +15,9 @@ constexpr double kBlindProbeShare = 0.3;
 // The four legs of a probe and its answer, without their IP and UDP headers.
 constexpr int64_t kTripBytes = 170;
 
+// A trip that takes this much longer than the last may have met a relay that lags.
+constexpr Duration kClearlySlower = 2 * kFrameDeadline / 3;
+
 // A relay is left if a receiver has had no repair for this long since one was granted.
 constexpr Duration kRepairWait = kFailoverMax / 2;
 
@@ -157,6 +160,7 @@ bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, Byte
   peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
   if (peer->owed) return false;
   peer->answered = now;
+  peer->probe_leaves = now + answer.probe_gap;
   if (via != named_ || (peer->missed(now) && answer.probe_gap == kRepeatGap)) return true;
   peer->overdue_at = now + answer.probe_gap + round_trip().trip_max();
   wakeup_ = std::min(wakeup_, peer->overdue_at);
@@ -200,6 +204,12 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.message.probe) on_probe(site, *delivery.message.probe, now);
 }
 
+bool SenderPath::Peer::note_trip(Instant now) {
+  if (now < probe_leaves) return false;
+  const Duration took = now - std::exchange(probe_leaves, kNever);
+  return took - std::exchange(trip, took) > kClearlySlower;
+}
+
 void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
   Peer* peer = find(probe.car);
   if (peer == nullptr) return;
@@ -214,7 +224,9 @@ void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
     if (choice_.contact(via).slow_since == kNever) name(via, now);
   } else if (probe.answer_wanted) {
     // A probe that is late may have been held up by the relay, which only a round trip of our own can show.
-    if (now > peer->overdue_at && seat.invited < peer->overdue_at) check_at_ = std::min(check_at_, now);
+    const bool overdue = now > peer->overdue_at && seat.invited < peer->overdue_at;
+    const bool slower = !probe.trying && peer->note_trip(now) && covers_a_failover(now);
+    if (overdue || slower) check_at_ = std::min(check_at_, now);
     // A receiver that sends a second try in a row has not had our answer to the first.
     const bool deaf = std::exchange(peer->trying, probe.trying.has_value()) && probe.trying;
     peer->overdue_at = deaf ? std::min(peer->overdue_at, now) : now + kProbeGapMax;

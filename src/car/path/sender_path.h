@@ -80,11 +80,14 @@ class SenderPath {
     Instant overdue_at;              // its next probe through the named relay
     Instant astray_from = kLongAgo;  // before then, it is not looked for at other relays
     Instant answered = kLongAgo;
-    bool trying = false;  // the last one was a try
-    bool owed = false;    // an answer, which could not be paid for
+    Instant probe_leaves = kNever;  // the next, if our answer took no time
+    Duration trip = kProbeGapMax;   // of the last answer and the probe that followed it
+    bool trying = false;            // the last one was a try
+    bool owed = false;              // an answer, which could not be paid for
     std::map<SiteId, Seat> seats;
     std::deque<std::pair<uint16_t, Instant>> unconfirmed;  // frames of which it was granted repairs
 
+    bool note_trip(Instant now);  // a probe has come. True if the trip was clearly slower than the last
     bool missed(Instant now) const { return now >= overdue_at && (news.blind || !news.offline); }
     Instant heard(SiteId via) const { return seats.contains(via) ? seats.at(via).heard : kLongAgo; }
   };
