@@ -24,8 +24,12 @@ void RelayChoice::note_reply(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.message.reply.unfit) shun(delivery.place.site, now + kShunTime);
   if (!delivery.round_trip || delivery.asked < from.last.sent) return;
   from.last = {delivery.asked, *delivery.round_trip};
+  // A reply may have been held for long. A spike is taken to be new, but a lesser delay may be as old as the
+  // question, if it is far from the usual.
+  const Duration took = from.last.took;
+  const bool lag = took < 2 * kFrameDeadline && took > link_.sessions().round_trip().mean() + kClearlySooner;
   from.slow_since =
-      from.last.took < kFrameDeadline ? kNever : std::min(from.slow_since, now - from.last.took);
+      took < kFrameDeadline ? kNever : std::min(from.slow_since, lag ? delivery.asked : now - took);
 }
 
 void RelayChoice::forget_questions() {
@@ -86,14 +90,18 @@ bool RelayChoice::prefers(SiteId site, SiteId in_use, Instant now) const {
   return must_leave(in_use, now) || rank(site) > rank(in_use);
 }
 
-Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, Instant now) const {
+Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, bool has_savings,
+                             Instant now) const {
   const Contact& relay = contact(site);
   if (trouble.kind == Trouble::kNone) {
     if (!prefers(site, in_use, now)) return kNever;
     return relay.tried + (must_leave(in_use, now) ? kProbeGap : kProbeGapMax);
   }
   if (relay.tried < trouble.since) return kLongAgo;
-  if (trouble.kind == Trouble::kSilent) return relay.tried + kProbeGap;
+  if (trouble.kind == Trouble::kSilent) {
+    const bool again_soon = has_savings && relay.asked <= relay.tried;  // the try may only have been lost
+    return std::min(relay.tried + kProbeGap, again_soon ? repeat_at(relay.tried, relay.asked) : kNever);
+  }
   // A try that was lost must not keep the stream on a slow relay for a whole round.
   const bool lost = trouble.kind == Trouble::kSlow && relay.asked != kNever;
   return repeat_at(relay.tried, trouble.since, lost ? kRepeatGap : kProbeGap);
@@ -109,7 +117,8 @@ std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble,
   if (std::erase(sites, in_use) > 0 && trouble.kind == Trouble::kSilent)
     sites.insert(has_savings && !sites.empty() ? sites.begin() + 1 : sites.end(), in_use);
   for (const SiteId site : sites) {
-    if (const Instant due = try_due(site, in_use, trouble, now); due < first.second) first = {site, due};
+    if (const Instant due = try_due(site, in_use, trouble, has_savings, now); due < first.second)
+      first = {site, due};
   }
   return first;
 }

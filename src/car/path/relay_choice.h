@@ -64,7 +64,7 @@ class RelayChoice {
   int rank(SiteId site) const;
   std::vector<SiteId> candidates(Instant now) const;            // best first
   bool prefers(SiteId site, SiteId in_use, Instant now) const;  // if both answered alike
-  Instant try_due(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
+  Instant try_due(SiteId site, SiteId in_use, Trouble trouble, bool has_savings, Instant now) const;
 
   const RelayLink& link_;
   StreamId stream_;

@@ -146,7 +146,7 @@ void Granter::decide(Instant now) {
         ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting.since > kWaitMax;
         const auto hungrier = [&](const auto& other) { return other.second.frames > waiting.frames; };
         ask.starved = ask.guaranteed && !ask.in_burst && waiting.frames > kFramesRefusedMax &&
-                      std::ranges::none_of(waiting_, hungrier);
+                      !path_.recovering(now) && std::ranges::none_of(waiting_, hungrier);
         asks.push_back(&ask);
       }
     }
