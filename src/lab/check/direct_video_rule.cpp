@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "lab/check/rules.h"
+#include "wire/clock_bound.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -45,18 +46,32 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
   }
 }
 
-// On a shared channel, the messages that bound the two clocks may all have had to wait. This is how much
-// longer than the link's least delay the quickest of the receiver's requests in the second before really
-// took.
-Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, Instant at) {
+Instant arrival_at(const DirectMessage& message, CarId car) {
+  const auto fate = std::ranges::find(message.fates, car, &DirectFate::listener);
+  return fate == message.fates.end() ? kNever : fate->arrival;
+}
+
+// On a shared channel, the messages that bound the two clocks may all have had to wait. A receiver learns a
+// bound when a feedback of its own has reached the sender, and a later notice has come back. The bound is
+// loose by that feedback's delay, and by the drift since. This is how much the best such bound exceeds the
+// link's least delay when the frame is whole.
+Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   if (!convoy.channel().is_shared()) return {};
-  Duration quickest = kFrameDeadline;
+  const Instant whole = frame.delivery(viewing.receiver).whole_first_sent;
+  const CarId sender = viewing.stream->sender;
+  Instant echoed = kLongAgo;
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
-    if (message.car != viewing.receiver || message.at < at - 1s || message.at > at) continue;
-    const auto fate = std::ranges::find(message.fates, viewing.stream->sender, &DirectFate::listener);
-    if (fate != message.fates.end()) quickest = std::min(quickest, fate->arrival - message.at);
+    if (message.kind == DirectKind::kNotice && message.stream == frame.sent->stream &&
+        arrival_at(message, viewing.receiver) <= whole)
+      echoed = std::max(echoed, message.at);
   }
-  return quickest == kFrameDeadline ? 0us : quickest - least_delay(convoy);
+  Duration best = kFrameDeadline;
+  for (const DirectMessage& message : convoy.all<DirectMessage>()) {
+    if (message.car != viewing.receiver || message.stream != frame.sent->stream) continue;
+    if (const Instant heard = arrival_at(message, sender); heard <= echoed)
+      best = std::min(best, heard - message.at + (whole - heard) / wire::ClockBound::kDriftDivisor);
+  }
+  return best == kFrameDeadline ? 0us : best - least_delay(convoy);
 }
 
 void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
@@ -67,8 +82,7 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
         !showable(frame, viewing.receiver, margin) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
-    if (!showable(frame, viewing.receiver, margin + contention_doubt(convoy, viewing, frame.deadline())))
-      continue;
+    if (!showable(frame, viewing.receiver, margin + contention_doubt(convoy, viewing, frame))) continue;
     findings.violate(
         kDirectInterrupted, frame.deadline(),
         fmt::format("{} did not show frame {}, which was whole on the direct link after {:.1f} ms",

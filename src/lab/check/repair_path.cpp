@@ -38,7 +38,8 @@ std::vector<Instant> find_heard(const Convoy& convoy, const Viewing& viewing) {
   }
   for (const DirectMessage& message : convoy.all<DirectMessage>())
     for (const DirectFate& fate : message.fates)
-      if (message.car == viewing.stream->sender && fate.listener == viewing.receiver)
+      if (message.kind != DirectKind::kFeedback && message.car == viewing.stream->sender &&
+          fate.listener == viewing.receiver)
         heard.push_back(fate.arrival);
   std::erase(heard, kNever);
   for (Instant& at : heard) at = std::max(at, viewing.stream->first_capture());

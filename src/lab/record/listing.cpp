@@ -39,7 +39,9 @@ struct Describer {
   static Json of(Standing standing) {
     return pick(standing, std::array{"idle", "waiting", "sending", "yielding"});
   }
-  static Json of(DirectKind kind) { return pick(kind, std::array{"offer", "request", "resend", "notice"}); }
+  static Json of(DirectKind kind) {
+    return pick(kind, std::array{"offer", "request", "resend", "notice", "feedback"});
+  }
   static Json of(Refusal reason) {
     return pick(reason, std::array{"late", "cost", "floor", "no_path", "crowded"});
   }

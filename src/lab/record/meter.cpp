@@ -125,7 +125,7 @@ DirectReading read_direct(ByteView datagram) {
     reading.kind = DirectKind::kNotice;
   } else if (direct->kind == Kind::kFeedback) {
     if (const auto feedback = wire::parse_feedback(direct->body)) reading.packets = requested_in(*feedback);
-    if (!reading.packets.empty()) reading.kind = DirectKind::kRequest;
+    reading.kind = reading.packets.empty() ? DirectKind::kFeedback : DirectKind::kRequest;
   }
   return reading;
 }

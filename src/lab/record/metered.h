@@ -54,7 +54,8 @@ struct DirectFrame {
   SIDELINK_FIELDS(at, car, stream, number, packets, bytes, receptions)
 };
 
-enum class DirectKind : uint8_t { kOffer, kRequest, kResend, kNotice };
+// kFeedback is one that holds no request.
+enum class DirectKind : uint8_t { kOffer, kRequest, kResend, kNotice, kFeedback };
 
 struct DirectMessage {
   Instant at;
