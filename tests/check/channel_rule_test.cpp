@@ -45,5 +45,58 @@ TEST(ChannelRule, OnlyAFullChannelExcusesAStreamThatDoesNotStart) {
   }
 }
 
+constexpr FrameNumber kWithheld = 200;  // captured at 8 s
+
+// A relay is down, and a frame that was whole with `spare` left is not shown. The receiver sends feedback
+// every 250 ms. Each takes 4 ms, where the link's least delay is 1.5 ms, and a notice answers it.
+Drive withholding(Duration spare) {
+  Drive drive(9s);
+  drive.fault({at(0s), kNeighbour, SiteTrouble::kKilled, at(9s)});
+  add_crowd(drive, 9s, false);
+  drive.lose(kWithheld);
+  drive.of<DirectFrame>(kWithheld).receptions[0].stragglers[0].arrival =
+      capture_of(kWithheld) + kFrameDeadline - spare;
+  for (Instant sent = at(0s); sent < at(9s); sent += 250ms) {
+    drive.add(DirectMessage{sent, kReceiver, DirectKind::kFeedback, kStream, {}, {{kSender, sent + 4ms}}});
+    drive.add(
+        DirectMessage{sent + 5ms, kSender, DirectKind::kNotice, kStream, {}, {{kReceiver, sent + 9ms}}});
+  }
+  return drive;
+}
+
+// The margin is 2 ms to wake, 4 ms for the feedback, and 20 microseconds of drift.
+TEST(ChannelRule, AFrameMayBeWithheldOnlyForTheWaitThatItsFeedbackHad) {
+  EXPECT_THAT(withholding(6000us).broken(), nothing());
+  EXPECT_THAT(withholding(6050us).broken(), only(kDirectInterrupted));
+
+  Drive unshared = withholding(6000us);
+  unshared.all<Crowd>().clear();
+  EXPECT_THAT(unshared.broken(), only(kDirectInterrupted));
+}
+
+TEST(ChannelRule, OneQuickFeedbackEndsTheExcuseOnceANoticeHasFollowedIt) {
+  for (const bool followed : {true, false}) {
+    Drive drive = withholding(5ms);
+    const Instant sent = followed ? at(7900ms) : at(8010ms);
+    drive.add(DirectMessage{sent, kReceiver, DirectKind::kFeedback, kStream, {}, {{kSender, sent + 1500us}}});
+    EXPECT_EQ(drive.broken().size(), followed ? 1 : 0);
+  }
+}
+
+// No exchange is completed after the first second, so the bound has drifted by over 3.5 ms.
+TEST(ChannelRule, AStaleClockBoundIsExcusedIfMessagesWereLostButNotIfTheyWereNeverSent) {
+  for (const DirectKind kind : {DirectKind::kFeedback, DirectKind::kNotice}) {
+    const auto missing = [&](const DirectMessage& message) {
+      return message.kind == kind && message.at > at(1s);
+    };
+    Drive drive = withholding(9ms);
+    for (DirectMessage& message : drive.all<DirectMessage>())
+      if (missing(message)) message.fates[0].arrival = kNever;
+    EXPECT_THAT(drive.broken(), nothing());
+    std::erase_if(drive.all<DirectMessage>(), missing);
+    EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::lab::check

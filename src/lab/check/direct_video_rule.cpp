@@ -13,6 +13,9 @@ constexpr Duration kWakeWithin = 2ms;
 constexpr Duration kDecodeWithin = 5ms;
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
+// In this time a receiver must send this many feedbacks, and a sender that hears as many must send a notice.
+constexpr Duration kExchangeWithin = 2s;
+constexpr int kFeedbacksLeast = 4;
 
 Duration least_delay(const Convoy& convoy) {
   Duration least = kFrameDeadline;
@@ -51,12 +54,34 @@ Instant arrival_at(const DirectMessage& message, CarId car) {
   return fate == message.fates.end() ? kNever : fate->arrival;
 }
 
+// Whether the cars themselves let the clock bound go stale, by sending too little. A message that the channel
+// lost or delayed still counts as sent.
+bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
+  const Instant until = frame.deadline();
+  const Instant from = until - kExchangeWithin;
+  const CarId sender = viewing.stream->sender;
+  if (from < viewing.first_shown || convoy.halt_of(viewing.receiver, from, until) != nullptr ||
+      convoy.halt_of(sender, from, until) != nullptr)
+    return false;
+  int sent = 0;
+  int heard = 0;
+  bool answered = false;
+  for (const DirectMessage& message : convoy.all<DirectMessage>()) {
+    if (message.stream != frame.sent->stream || message.at < from || message.at > until) continue;
+    answered = answered || message.kind == DirectKind::kNotice;
+    if (message.car != viewing.receiver) continue;
+    ++sent;
+    if (arrival_at(message, sender) <= until) ++heard;
+  }
+  return sent < kFeedbacksLeast || (heard >= kFeedbacksLeast && !answered);
+}
+
 // On a shared channel, the messages that bound the two clocks may all have had to wait. A receiver learns a
 // bound when a feedback of its own has reached the sender, and a later notice has come back. The bound is
 // loose by that feedback's delay, and by the drift since. This is how much the best such bound exceeds the
 // link's least delay when the frame is whole.
 Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
-  if (!convoy.channel().is_shared()) return {};
+  if (!convoy.channel().is_shared() || neglected_clocks(convoy, viewing, frame)) return {};
   const Instant whole = frame.delivery(viewing.receiver).whole_first_sent;
   const CarId sender = viewing.stream->sender;
   Instant echoed = kLongAgo;
