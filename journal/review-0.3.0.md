@@ -59,6 +59,29 @@ finds failures, mostly of thin streams, and no rule or draw was changed to hide 
 encoder, and lets the budget count on more. As in 0.2.0, `source_fell` would excuse our own encoder like any other, so only the encoder's
 unit tests hold it to its floor.
 
+## The clock bound on a shared channel
+
+A second reader, who had also written none of sidelink, checked the changes from c05b326 to 69bf3de. Those to the repair path touch no test,
+limit or draw. One rule changed: 69bf3de gave `direct_video_interrupted` a new allowance, after seeds 30 and 64 broke it on saturated channels.
+
+**The old rule was wrong.** It took the bound from the last second's requests alone, and as perfect if there were none. But any feedback sets
+the bound, only once a notice has brought it back, and it then drifts. So the rule could demand a frame that promise 1 forbids showing.
+
+**The new rule was not as strict.** It excused 0.5 ms for each second since the last exchange, without limit and whoever was to blame. Cars
+that stopped sending feedback or notices would have earned a wider margin. Now they get no allowance unless the receiver sent four feedbacks
+in the last 2 s, and a sender that heard four sent a notice. Three tests in `channel_rule_test.cpp` show it excusing and convicting. Seeds 1 to
+100 pass. Seed 64 withholds one frame with 2.55 ms to spare, where the margin is 2.45 ms and the allowance 1.08 ms. Seed 30 needs no allowance.
+
+It is stricter than the old rule where a quick plain feedback got through, and a wait in the car's own queue is still not excused. It stays
+looser in these ways:
+- Drift is excused while the channel loses the exchange, even if the product's own traffic is the cause.
+- Cars that exchange less often than today, but meet that least rate, can gain about 1 ms.
+- Joins and exchanges over cellular also tighten the bound, and the rule does not count them.
+- With the prompt feedback of 3dca949 switched off, seed 30 withholds two frames with 3.3 ms to spare, and the rule excuses both. So that seed
+  does not guard the change. Only its unit test does.
+
+It can also be too strict. The records do not say whom a notice was for, so one to another receiver counts as an answer.
+
 ## The design
 
 ### Bugs
