@@ -5,7 +5,8 @@
 namespace sidelink::car {
 namespace {
 
-// What a needless packet costs, in frames, for each receiver that draws on the budget.
+// What a needless packet costs, in frames, for each receiver that draws on the budget. A stream of short
+// frames can buy few packets, so outside bursts each is worth at least its share of a frame.
 constexpr double kPacketWorth = 0.15;
 
 // Half a frame is worth nothing. So where bytes are dear, in a burst or among several receivers, a request
@@ -180,7 +181,8 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
 // moment at which the two together cost least, if it takes that many other receivers' word as well.
 Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
                                        Instant now) const {
-  const double worth = kPacketWorth * (1 + companions_);
+  const double packet_worth = model_.loss_now() > 0 ? 0 : 1.0 / std::max(frame_clock_.count(), 1);
+  const double worth = std::max(kPacketWorth, packet_worth) * (1 + companions_);
   Instant best = now;
   double cost_best = INFINITY;
   for (Instant when = now; when < suspect_since + LinkModel::kWaitMax + LinkModel::kStep;

@@ -22,12 +22,13 @@ constexpr Duration kLeavingLease = 3s;
 // Credit is what the sender lends a receiver for its cellular messages. All that receivers hold for a search
 // is at most the stream's income of this long, since it counts against every window of the cap.
 constexpr Duration kCreditIncome = 1100ms;
+constexpr Duration kAllCreditIncome = 3 * kCreditIncome / 2;  // with what they hold for requests
 
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
 constexpr int64_t kTriesLeast = 3;
-constexpr int64_t kTriesFirst = 7;
+constexpr int64_t kTriesFirst = 9;
 constexpr size_t kTryBodyBytes = 10;
 
 // Each receiver may be lent this share of the stream's income for its requests.
@@ -234,11 +235,14 @@ int64_t Audience::search_credit(int64_t seats) const {
 
 // A receiver is lent enough for a few tries even before the sender has filled its own reserve, since it may
 // lose the direct link at any moment. Credit cannot be called back, though, and most of a failover is the
-// sender's to pay. So receivers that it can hear hold no more than it has saved itself.
+// sender's to pay. So receivers that it can hear hold no more than it has saved itself, unless it can
+// earn its part as it goes.
 int64_t Audience::first_credit(const Watcher& watcher, Instant now) const {
   if (path_.owes_answers() && !watcher.blind(now)) return 0;
   const auto try_bytes = static_cast<int64_t>(context_.billed_up(kTryBodyBytes));
-  const int64_t matched = path_.recovering(now) ? 0 : budget_.available(now) / seats_taken();
+  const int64_t saved = path_.recovering(now) ? 0 : budget_.available(now);
+  const auto coming = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kFailoverMax / 2));
+  const int64_t matched = (saved + std::max<int64_t>(coming - path_.failover_bytes(), 0)) / seats_taken();
   const int64_t bytes = watcher.blind(now) ? kTriesFirst * try_bytes : matched;
   return std::min(search_credit(seats_taken()),
                   std::clamp(bytes, kTriesLeast * try_bytes, kTriesFirst * try_bytes));
@@ -271,12 +275,13 @@ void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
   watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 
   // Requests are of no use without the means to repair, and a young stream's repairs need their part too.
-  const int64_t most = context_.for_headers(kCreditKept + kCreditForRequests);
+  const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kAllCreditIncome));
+  const int64_t most = std::min(context_.for_headers(kCreditKept + kCreditForRequests), income / seats);
   const double earned = kRequestShare * budget_.income_per_s() * to_seconds(now - watcher.renewed_at);
   watcher.renewable = std::min(static_cast<double>(2 * most), watcher.renewable + earned);
   watcher.renewed_at = now;
   const int64_t wanted = std::min(most, budget_.earned() / (2 * seats)) - watcher.held();
-  if (!watcher.proved || wanted < kCreditForRequests / 4) return;
+  if (!watcher.proved || most <= context_.for_headers(kCreditKept) || wanted < kCreditForRequests / 4) return;
   watcher.renewable -=
       static_cast<double>(lend(std::min({wanted, budget_.available_for_repairs(upkeep_bytes_per_s(), now),
                                          static_cast<int64_t>(watcher.renewable)})));
