@@ -246,6 +246,20 @@ const std::array kOrdeals = {
 };
 INSTANTIATE_TEST_SUITE_P(Simulate, Recovers, testing::ValuesIn(kOrdeals), testing::PrintToStringParamName());
 
+TEST_F(Simulate, RepairsStopOnASlowLegEvenIfAProbeIsAnsweredTwice) {
+  for (const int seed : {7, 23, 28}) {
+    Scenario scenario = parse(R"(
+      duration_s = 12
+      city.sites = 4
+      convoys = [{count = 4, handoff_every_s = [1, 3]}]
+      events = [{at_s = 4, do = "slow_leg", convoy = 0, car = 0, ms = 120, for_s = 4},
+                {at_s = 4, do = "slow_leg", convoy = 3, car = 0, ms = 120, for_s = 4}])");
+    scenario.seed = seed;
+    const check::Judgement judgement = judge(scenario);
+    EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  }
+}
+
 TEST(ThreadTeam, DoesEachJobOnceInEachRound) {
   std::vector<int> done(37);
   ThreadTeam team(4, done.size());

@@ -6,6 +6,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr size_t kSamplesMax = 64;
+constexpr size_t kAnswersKept = 8;
 
 // Delays that are this close in time are much alike. Beyond that, a sample's weight falls as a power of its
 // age, so that no one scale is assumed for how long a delay holds. The oldest together weigh about as much as
@@ -36,6 +37,12 @@ void JourneyHistory::note_sent(bool repair, uint32_t number, wire::Stamp sent, I
   // The receiver tells only of a frame's first repair.
   if (!under_way_.empty() && under_way_.back().repair == repair && under_way_.back().number == added.number)
     return;
+  // A relay may pass a probe on twice, and the first answer's arrival would make the second seem quick.
+  if (!repair) {
+    if (std::ranges::count(answered_, number) > 0) return;
+    if (answered_.size() == kAnswersKept) answered_.pop_front();
+    answered_.push_back(number);
+  }
   if (under_way_.size() == kSamplesMax) under_way_.pop_front();
   under_way_.push_back(added);
 }

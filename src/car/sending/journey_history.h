@@ -40,6 +40,7 @@ class JourneyHistory {
   bool hopeless(Instant now) const;
 
   std::deque<Sent> under_way_;
+  std::deque<uint32_t> answered_;  // the counters of the last few probes
   std::deque<Sample> samples_;
   Duration left_max_{};  // the most time that any request has left
   Duration spacing_{};   // what each full packet adds
