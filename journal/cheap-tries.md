@@ -74,3 +74,37 @@ tuned on, only one failed. Meanwhile the sender spent 1.7 kB on attaches to dead
 
 **1,000 lines, and no rules for the poor.** `src/car/path` has about 1,660 lines, where it had 1,600. The two modes are gone, but three tests
 of means remain: whether a receiver has spare credit, whether the budget covers a failover, and whether anything waits for earnings.
+
+## A second round: where a thin stream's bytes go
+
+Seed 72 of the fixed search still failed, so we traced every cellular datagram of about thirty failing seeds. A stream of 0.25 Mbps with
+three receivers has almost no savings, and pays for a failover as it earns. Each 250 bytes that it wastes therefore cost 100 ms.
+
+| what we found | the rule now |
+| --- | --- |
+| Receivers that heard their sender tried a dead relay every 800 ms. | With little credit they try only when called, and are called only once the relay has replied. |
+| Credit, which cannot be called back, took the earnings that the sender's call was waiting for. | Receivers that are heard get three tries, or what the sender has saved, and nothing while answers wait. |
+| Answers carried credit that the direct link brings for nothing. | A probe asks for credit only after 480 ms without a direct notice. |
+| The relay that had just gone silent was tried second. | Without savings it is tried last. With savings, a lost try is repeated after 240 ms. |
+| Credit for requests took all that was left for repairs. | All credit together is at most the income of 1.65 s. |
+| A third of the repair bytes at 0.5 Mbps went on packets that were only late. | Short frames wait longer. That share fell from 36% to 14%, and rescues rose from 458 to 637 (30 convoys, 10% reordered, 30 s, seed 8101). |
+| A lag of 55 ms hid within the allowance for a late probe. | A trip that is 33 ms slower than the last starts a check. A test's scenario went from 7 failing seeds of 12 to 3, on an intermediate build. |
+| A probe that was answered twice made a slow leg seem quick, which broke promise 2. | Only the first answer is timed (bf76f61). A scenario made for it went from 10 failing seeds of 60 to none. |
+
+At bf76f61 the 200 fixed seeds pass, and 15 of 1,500 fresh seeds from 7200000 fail. One commit earlier, 16 of 1,500 from 6100000 failed.
+That is 1.0%, where it was 1.5%, but the counts are small, and on one set of 500 seeds the old code failed 9 and a near-final build 12.
+So the gain in the failure rate is not proved. Any change of timing reshuffles which seeds fail: seeds 30, 32, 153 and 166 of the fixed
+search each failed on some build along the way. Upkeep is 0.242% on `street` and 0.344% on `handoff`, and `real-street` misses 7.03%
+where it missed 7.02% (60 s, seed 7001).
+
+These did not work.
+
+- Lending receivers only what the sender had saved, at every rate, took the young blind streams from 4 failing seeds of 30 to 18 (2def2f0).
+  A stream that earns a failover within a second now lends a full search at once, which brought them back to 4 of 30 fresh seeds.
+- Making routine answers wait for an unpaid call changed nothing: 14 of 500 thin seeds failed either way.
+- We first blamed the late repairs on journeys that went unmeasured. Counting those as late changed no seed at all.
+
+What remains is a squeeze from both sides. A second fault empties a reserve that was sized for one, and a larger reserve would leave too
+little for the rescues that the same promise demands. With headers of 100 bytes, probes alone take nearly two thirds of the income. Our own
+thin street still fails 7 of 10 fresh seeds, mostly by leaving a relay that drops repairs after 2.0 to 2.6 s. The next things to try need a
+new layout: one answer for all receivers, invitations without credentials, and credit that can be handed back.
