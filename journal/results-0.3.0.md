@@ -78,3 +78,23 @@ An earlier alternation, at `d066e10`, gave median ages of 9.43, 10.61 and 10.72 
 One run at about `4d5d05c`, at raised priority on a machine with a load of 27 to 70, gave the table in the [benchmarks](../docs/benchmarks.md#the-ledger).
 The file (9.08 GB) and one car's month (88 ms at worst) met their targets. The empty relay took 737 s to catch up, and missed its 600 s, as it had in an earlier
 loaded run (676 s). It has not been run on a quiet machine. The probes' hold passed 1 ms during the close and the catch-up.
+
+## Against the baseline
+
+`ff90620` and `c007a63` ran in turn in the same way, on the same three seeds and with the same delays. Figures are percentages, and no run broke a promise.
+
+| | `ff90620` | `c007a63` |
+| --- | --- | --- |
+| `street-single`, missed | 4.51, 4.55, 4.64 | 4.08, 4.10, 4.20 |
+| its frozen time | 2.88, 2.87, 3.04 | 0.83, 0.82, 0.85 |
+| its cellular bytes | 5.47, 5.45, 5.46 | 4.68, 4.68, 4.70 |
+| `street`, missed | 7.93, 8.70, 8.63 | 5.55, 6.34, 6.28 |
+| its frozen time | 2.64, 3.47, 3.46 | 1.59, 2.23, 2.19 |
+| its cellular bytes | 7.25, 7.26, 7.25 | 6.59, 6.61, 6.62 |
+| its spurious share | 30.2, 30.2, 30.3 | 2.0, 1.9, 1.9 |
+| `sim` of `street` on one core, s | 24.4, 26.7, 24.4 | **55.0, 53.6, 58.5** |
+
+The commits after `9e0c87b` moved missed frames on these two streets by at most 0.02 points. The simulator now takes over twice the baseline's time.
+
+Each of the later commit's turns also ran five seeds of the real clip on other cores, from 62001 on. They missed 5.38, 6.16 and 4.83% with fixed frames, and 4.23, 4.90 and 3.86% with adaptive ones.
+With fixed frames, the first percentile of PSNR was 9.5, 13.9 and 18.1 dB. The manual of 0.2.0 had 17.3 dB, on other seeds, so this may be worse.
