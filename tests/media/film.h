@@ -73,12 +73,23 @@ inline Outcome decode(const VideoDescription& video, const std::vector<Sent>& se
     if (std::string problem = decoder.take_problem(); !problem.empty()) outcome.problems.push_back(problem);
     outcome.key_requests += decoder.take_key_request(now) ? 1 : 0;
   };
+  size_t frames = 0;
+  bool in_step = true;
   for (const Sent& packet : sent) {
     decoder.on_datagram(packet.datagram, packet.at);
     collect(packet.at);
+    if (!last || !parse_rtp(packet.datagram)->marker) continue;
+    // Up to the first trouble, each frame's picture is waited for. On a busy machine the command could
+    // otherwise meet the damage only after it had been given the key frame that should mend it.
+    const auto behind = [&] { return outcome.shown.size() + kSettling < frames; };
+    ++frames;
+    in_step = in_step && outcome.problems.empty();
+    for (int tries = outcome.shown.empty() ? 1000 : 100; in_step && behind(); in_step = --tries > 0) {
+      std::this_thread::sleep_for(10ms);
+      collect(packet.at);
+    }
     // While the command starts, nothing waits for it, and a wrong picture could be overtaken unseen.
-    if (last && parse_rtp(packet.datagram)->marker && outcome.shown.empty())
-      std::this_thread::sleep_for(25ms);
+    if (outcome.shown.empty()) std::this_thread::sleep_for(25ms);
   }
   for (int tries = 0; last && tries < 1000 && (outcome.shown.empty() || outcome.shown.back() != last);
        ++tries) {
