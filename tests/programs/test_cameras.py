@@ -21,8 +21,15 @@ VIDEO = "[video]\nautostart = true\nbitrate_mbps = 2\nfloor_percent = 0\n"
 DOCS = Path(__file__).resolve().parents[2] / "docs"
 
 
+def is_narrow(picture: bytes) -> bool:
+    """A window leaves out the first corner or the last, as when a busy computer narrows its picture."""
+    blue, red = WIDTH * HEIGHT, WIDTH * HEIGHT * 5 // 4
+    corners = (0, WIDTH * HEIGHT // 4 - 1)
+    return any(abs(picture[blue + at] - 176) < 6 and abs(picture[red + at] - 140) < 6 for at in corners)
+
+
 class Screen:
-    """Each picture but the lost view's, which alone is red in its first corner, with when it came."""
+    """Each whole picture, with when it came. The lost view's is left out: it is red in its first corner."""
 
     def __init__(self, pipe: IO[bytes], lines: bool) -> None:
         self.seen: list[tuple[bytes, float]] = []
@@ -35,7 +42,7 @@ class Screen:
             while not lines or pipe.readline():
                 if len(picture := pipe.read(PICTURE_BYTES)) < PICTURE_BYTES:
                     return
-                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165:
+                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165 and not is_narrow(picture):
                     self.seen.append((picture, time.monotonic()))
 
     def await_more(self, count: int) -> list[tuple[bytes, float]]:
