@@ -93,6 +93,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [An independent audit: the set-asides, the changed tests, closing and attaching](independent-audit.md)
 - [The check from outside](outside-check.md)
 - [The upgrade to 0.2.0, and a pilot's first day](upgrade.md)
+- [The results of 0.3.0, against 0.2.0 and the baseline](results-0.3.0.md)
 - [The results of 0.2.0, against its targets](results-0.2.0.md)
 - [The baseline, and what has changed since](baseline.md)
 - [Two independent design reviews](design-review.md)
