@@ -92,6 +92,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [A second reading, of the later changes](second-reading.md)
 - [An independent audit: the set-asides, the changed tests, closing and attaching](independent-audit.md)
 - [The check from outside](outside-check.md)
+- [The check from outside, on 0.3.0](outside-check-0.3.0.md)
 - [The upgrade to 0.2.0, and a pilot's first day](upgrade.md)
 - [The results of 0.3.0, against 0.2.0 and the baseline](results-0.3.0.md)
 - [The results of 0.2.0, against its targets](results-0.2.0.md)
