@@ -10,10 +10,24 @@ from .video import VIEW_LOST
 _BLANK_AFTER = 0.200
 
 
+def _chain_arrived(drive: Drive, number: int | None, car: int, by: float,
+                   packets: dict[tuple[int, int], dict[int, float]], sound: set[int]) -> bool:
+    """Whether that frame and all that it builds on had reached the car. `sound` keeps those that had."""
+    chain = []
+    while number is not None and number not in sound:
+        if missing(drive.frames[number], packets[car, number], by):
+            return False
+        chain.append(number)
+        number = drive.frames[number].reference
+    sound.update(chain)
+    return True
+
+
 def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[int, float]],
                     verdict: Verdict) -> None:
     outputs, fresh, newest = drive.outputs[car], shown(drive, car), -1
     decoded: set[int] = set()
+    sound: set[int] = set()
     for output in outputs:
         # A picture that went out as we killed its car may lack its end, and is excused nothing else.
         cut_short = any(one.killed and one.car == car and abs(one.at - output.finished) <= TIMER_TOLERANCE
@@ -35,7 +49,7 @@ def _check_pictures(drive: Drive, car: int, packets: dict[tuple[int, int], dict[
             verdict.fail("frames.not_whole", output.at, f"{case}: a packet had not reached the car")
         # The built-in encoder's frames are decoded in the car, which may use one that came too late to show.
         if frame.reference is not None and (
-                missing(drive.frames[frame.reference], packets[car, frame.reference], output.at)
+                not _chain_arrived(drive, frame.reference, car, output.at, packets, sound)
                 if drive.convoy.kind == ENCODED else frame.reference not in decoded):
             verdict.fail("frames.reference_missing", output.at, case)
         if frame.reference is None:

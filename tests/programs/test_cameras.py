@@ -29,7 +29,7 @@ def is_narrow(picture: bytes) -> bool:
 
 
 class Screen:
-    """Each whole picture, with when it came. The lost view's is left out: it is red in its first corner."""
+    """Each picture but the lost view's, which alone is red in its first corner, with when it came."""
 
     def __init__(self, pipe: IO[bytes], lines: bool) -> None:
         self.seen: list[tuple[bytes, float]] = []
@@ -42,13 +42,18 @@ class Screen:
             while not lines or pipe.readline():
                 if len(picture := pipe.read(PICTURE_BYTES)) < PICTURE_BYTES:
                     return
-                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165 and not is_narrow(picture):
+                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165:
                     self.seen.append((picture, time.monotonic()))
 
     def await_more(self, count: int) -> list[tuple[bytes, float]]:
+        """Whole pictures, since a mask hides the pixels that the tests read."""
         before = len(self.seen)
-        until(f"{count} more pictures are shown", lambda: len(self.seen) >= before + count)
-        return self.seen[before:]
+
+        def whole() -> list[tuple[bytes, float]]:
+            return [each for each in self.seen[before:] if not is_narrow(each[0])]
+
+        until(f"{count} more pictures are shown", lambda: len(whole()) >= count)
+        return whole()
 
     def ages_ms(self, count: int, fps: float = 30) -> list[float]:
         return [age_ms(number_of(picture[8 * WIDTH:]), at, fps) for picture, at in self.await_more(count)]
