@@ -9,6 +9,8 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 option(SIDELINK_TESTS "Build the tests" ON)
+# This is off because the peers and tools that the benchmarks link are large, and nothing shipped needs them.
+# `make benchmarks` turns it on, to measure or to lint them. See journal/switches.md.
 option(SIDELINK_BENCHMARKS "Build the benchmarks, which need packages/bench.txt" OFF)
 include(cmake/Targets.cmake)
 

@@ -99,5 +99,6 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [The baseline, and what has changed since](baseline.md)
 - [Two independent design reviews](design-review.md)
 - [The review of 0.3.0](review-0.3.0.md)
+- [The switches that are off by default](switches.md)
 - [Unsqueezing the manual and the comments](manual-0.3.0.md)
 - [The upgrade from 0.2.0](upgrade-0.3.0.md)

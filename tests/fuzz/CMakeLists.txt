@@ -1,6 +1,8 @@
 sidelink_tests(fuzz sidelink_test_street)
 
-# The same targets under libFuzzer, for `cmake --preset fuzz`.
+# The same targets under libFuzzer, whose coverage guides it to inputs that seeds miss. This is off because it
+# needs clang and has no end. Turn it on with `cmake --preset fuzz` after changing a parser or a core. See
+# journal/security-tests.md.
 if(SIDELINK_FUZZERS)
   foreach(target parsers cores)
     add_executable(fuzz_${target} libfuzzer/entry.cpp ${target}.cpp)

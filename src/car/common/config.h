@@ -13,10 +13,13 @@
 namespace sidelink::car {
 
 struct Policy {
-  bool repair = true;                 // false: the car never touches cellular
-  bool adaptive = true;               // frames may shrink in trouble, if their source declares a nominal rate
-  bool request_copy = true;           // requests also go on the direct link
-  bool direct_resend = false;         // a requested packet is first sent again on the direct link
+  bool repair = true;        // false: the car never touches cellular
+  bool adaptive = true;      // frames may shrink in trouble, if their source declares a nominal rate
+  bool request_copy = true;  // requests also go on the direct link
+  // A requested packet is first sent again on the direct link, which more than halves the missed frames on a
+  // quiet channel. It is off because resends take airtime, and on a crowded channel they cause more loss than
+  // they mend. Turn it on where streams seldom share the channel. See journal/airtime.md.
+  bool direct_resend = false;
   double resend_airtime_share = 0.1;  // the cap on those resends, as a share of video bytes
   double budget_share = 0.08;
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram

@@ -23,11 +23,13 @@ struct MachinePart {
 struct Options {
   std::filesystem::path folder;
   Seating seating = Seating::kAuto;
-  uint32_t streets = 0;             // how many processes share the convoys; 0 chooses
-  Range stall_ms;                   // stops the receivers' processes this long, about nine times a second
-  bool pictures = false;            // picture_tap.h
-  bool open_ended = false;          // the scenario's duration is only a limit: Supervisor::cut_short()
-  bool syncs_ignored = false;       // shows what a power loss does to a store that does not sync
+  uint32_t streets = 0;     // how many processes share the convoys; 0 chooses
+  Range stall_ms;           // stops the receivers' processes this long, about nine times a second
+  bool pictures = false;    // picture_tap.h
+  bool open_ended = false;  // the scenario's duration is only a limit: Supervisor::cut_short()
+  // Relays' disks ignore syncs. It is off because a power loss then breaks promise 4. Turn it on only to show
+  // that the checker notices. See journal/switches.md.
+  bool syncs_ignored = false;
   std::optional<MachinePart> part;  // none: all of it here, on free loopback ports and empty disks
 };
 

@@ -56,14 +56,24 @@ struct VideoSpec {
   double capture_ms = 0;
   double encode_ms = 4.0;
   std::optional<double> decode_ms;
+  // Generated frames leave in the built-in encoder's tiles, which wins back most of the encoding time. It is
+  // off so that the reference scenarios stay comparable with peers that send whole frames. Turn it on to
+  // model a real car. See journal/pieces.md.
   bool built_in = false;
   uint32_t keyframe_every = 0;
   double keyframe_ratio = 3.0;
+  // The source answers a receiver's request with a key frame, which cuts short the frames that a loss spoils.
+  // It is off because not every camera does. Turn it on to model one that does. See journal/pass-through.md.
   bool keyframe_on_request = false;
+  // A late frame cannot serve as a reference, which gives the true figures for H.264 that goes to a player.
+  // It is off because the library's viewers can decode without showing. Turn it on to model an RTP output.
+  // See journal/pass-through.md.
   bool stock_player = false;
   std::filesystem::path file;  // absolute, or kDrawnRoad; empty for generated frames
   uint32_t width = 1280;       // a larger clip is shrunk to fit
   uint32_t height = 720;
+  // Frames narrow in trouble, so fewer are missed. It is off for generated frames so that results at a fixed
+  // size come first. Turn it on to model the built-in encoder's default. See journal/small-frames.md.
   std::optional<bool> adaptive;
 
   bool adapts() const { return adaptive.value_or(!file.empty()); }  // whether frames may shrink
@@ -117,6 +127,8 @@ struct CellularSpec {
   double duplicate_share = 0.0;
   uint32_t overhead_bytes = 28;
   Range handoff_outage_ms;
+  // A car gets a new IP address at each handoff, which tests that relays follow it. It is off because a
+  // carrier usually keeps the address. Turn it on to model one that does not. See journal/switches.md.
   bool handoff_new_address = false;
   Traces traces;
 
@@ -129,10 +141,16 @@ enum class Placement : uint8_t { kSpread, kZipf, kListed };
 struct Group {
   uint32_t count = 20;
   uint32_t receivers = 3;
+  // Every car with one behind it streams, so most cars both send and receive. It is off because the reference
+  // street has one sender to a convoy. Turn it on for the heaviest load on relays. See
+  // journal/repair-path.md.
   bool chain = false;
   uint32_t cars = 4;
   uint32_t channel = 0;  // so many convoys share each channel; 0: each has a radio of its own
   double road_spacing_m = 0;
+  // Cars also send safety beacons, which shows what video and beacons cost each other. It is off so that a
+  // channel's figures show the streams alone. Turn it on if the two share a channel. See
+  // journal/channel-model.md.
   bool beacons = false;
   Placement placement = Placement::kSpread;
   std::vector<SiteId> sites;  // when listed
@@ -189,8 +207,12 @@ struct Event {
   DiskFate disk = DiskFate::kKept;
   CutFrom from = CutFrom::kAll;
   std::vector<SiteId> from_sites;  // when listed
+  // A plain cut loses everything in both directions, so these two are off. Turn on `one_way` to lose only
+  // what the relay sends, which tests a relay that hears but is not heard. Turn on `held` to have what the
+  // cut stops between relays arrive when it ends, which lets a catch-up overtake a write. See
+  // journal/link-models.md.
   bool one_way = false;
-  bool held = false;  // what the cut stops between relays is not lost, but arrives when it ends
+  bool held = false;
   double ms = 0;
   uint32_t convoy = 0;
   uint32_t car = 0;
@@ -214,7 +236,7 @@ struct Event {
 // How the product is configured for the run. These come from the command line, not from the file.
 struct PolicyOptions {
   bool repair = true;
-  bool direct_resend = false;
+  bool direct_resend = false;  // car::Policy says what it gains, and why it is off (journal/airtime.md)
   double budget_percent = 8;
   // Further settings of the cars, each "name=value", for studies of one mechanism (world/product.cpp).
   std::vector<std::string> settings;

@@ -22,7 +22,10 @@ namespace sidelink::media {
 
 struct CaptureTiming {
   Duration delay_min{};  // from capture to a frame's first packet
-  bool counted = false;  // timestamps are known only to count frames
+  // Timestamps are known only to count frames, so video resumes three frames after a slip, without a report.
+  // It is off because a lasting lag is then forgiven too, and shown stale. Turn it on only for a camera that
+  // is known to count, and has been measured never to stay behind. See journal/capture-clock.md.
+  bool counted = false;
 };
 
 class CaptureClock {

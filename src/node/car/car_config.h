@@ -16,12 +16,18 @@ struct VideoConfig {
   std::optional<Address> rtp;   // where a camera's own encoder sends
   std::filesystem::path sdp;    // the encoder's, if its parameter sets are only there
   std::optional<Address> rtcp;  // where to ask it for a key frame
-  bool reencode = false;        // H.264 that comes there is decoded, not passed through
+  // H.264 that comes there is decoded and encoded again, so that frames can narrow and a lost one spoils no
+  // other. It is off because that takes a core, and receivers' H.264 players cannot show the result. Turn it
+  // on if the camera's key frames are too large or too rare to pass through. See journal/cameras.md.
+  bool reencode = false;
   media::CaptureTiming timing;  // of a live source
   media::EncoderSettings encoder;
   double outside_floor_share =
       0.25;  // for a camera's or a car's own encoder, which we cannot hold to a floor
   std::optional<media::Horizon> horizon;  // none: it is found from the pictures
+  // Video is offered from the start, so the car needs no software of its own to begin it. It is off because
+  // an offer lets any car of the fleet watch, which is the owner's choice. Turn it on where nothing calls the
+  // local API. See journal/switches.md.
   bool autostart = false;
   std::optional<TomlTable> table;  // that it was read from
 
@@ -63,6 +69,8 @@ struct CarConfig {
   car::Policy policy;  // overhead_bytes is zero if the city's addresses are to decide
   VideoConfig video;
   std::vector<OutputConfig> outputs;
+  // Where to write traces of the links, which the lab can replay. None is set by default, because the traces
+  // grow for as long as the car drives. Set it on a test drive. See journal/processes.md.
   std::filesystem::path record;
 };
 

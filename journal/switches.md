@@ -1,0 +1,22 @@
+# The switches that are off by default
+
+Each switch says beside its definition what it gains, why it is off and when to turn it on. This page lists them, and gives the reasons for those
+that no measurement decided.
+
+| switch | where | the decision |
+| --- | --- | --- |
+| `resend`, `--direct-resend` | a car, the lab | [airtime](airtime.md) |
+| `reencode` | a car | [cameras](cameras.md) |
+| `counted_timestamps` | a car | [the capture clock](capture-clock.md) |
+| `record` | a car | [processes](processes.md) |
+| `autostart` | a car | An offer lets any car of the fleet watch, so installing the program must not make one. It has no effect on speed. |
+| `built_in`, `adaptive` | a scenario | [pieces](pieces.md), [small frames](small-frames.md) |
+| `keyframe_on_request`, `stock_player` | a scenario | [pass-through](pass-through.md) |
+| `chain`, `beacons`, `one_way`, `held` | a scenario | [the repair path](repair-path.md), [the channel](channel-model.md), [link models](link-models.md) |
+| `handoff_new_address` | a scenario | It describes a carrier, not the product. The default assumes that a handoff keeps the car's address. |
+| `--ignore-syncs` | `sidelink run` | It plants a fault, to show that the check of promise 4 can fail. |
+| `SIDELINK_BENCHMARKS` | the build | It needs GStreamer's and SRT's headers and matplotlib, which nothing shipped does. |
+| `SIDELINK_FUZZERS` | the build | [security tests](security-tests.md) |
+
+Flags that choose what one command does, such as `--early`, `--finish`, `--accept-loss` and `--stop-at-first`, are not settings, and their help says
+when to give them.
