@@ -4,7 +4,8 @@
   cars      ordinary traffic of more and more cars, up to and past the load at which the relay breaks
   flood     10,000 cars, with their repairs multiplied; unlike real cars, they ignore all word to hold back
   homes     10,000 cars at each of five sites, so that the relay also stores the other four's entries
-  failover  10,000 cars that the relay has never met come at once, while it serves 700
+  failover  10,000 cars that the relay has never met come at once, while it serves 700. They are either
+            listed in its credentials.csv, as a fleet's cars usually are, or strangers
   compare   repairs alone, through sidelink, coturn and a bare forwarder in turn
 
 Every line is one run on a fresh relay. It wants about 8 cores: the load and the other relays need some too.
@@ -13,6 +14,7 @@ Every line is one run on a fresh relay. It wants about 8 cores: the load and the
 import argparse
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -28,6 +30,7 @@ ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "answered-share": 1, "repairs-pe
                          "repair-packets": 1.48, "released-share": 0.18}
 CARS_TARGET = 10_000
 CARS_USUAL = 700
+NEWCOMERS = ["listed", "strangers"]
 COMPARED_CARS = 400
 # A name, packets in each repair, whether they reach the relay's socket as one (GRO), and packets a second.
 COMPARED_LOADS = [
@@ -93,17 +96,32 @@ def serve(options: argparse.Namespace, loads: list[tuple[int, int]], busy_homes:
                       arrived(result["heartbeats"]), arrived(result["reports"]), f"{result['memory_mb']:.0f}")
 
 
+def list_cars(options: argparse.Namespace, relay: relays.Relay, cars: dict[str, float]) -> None:
+    """Adds them to the relay's credentials.csv, as an operator would."""
+    with generate(options, "sidelink", relay, 0, cars | {"list": 1}) as lister:
+        lines = lister.communicate()[0]
+    if lister.returncode != 0:
+        raise SystemExit("the cars could not be listed")
+    with (relay.folder / "credentials.csv").open("ab") as file:
+        file.write(lines)
+    os.kill(relay.pid, signal.SIGHUP)
+
+
 def fail_over(options: argparse.Namespace) -> None:
-    print_heading("newcomers with a path", "the last after, s", "the others' repairs delivered")
-    crowd = ORDINARY | {"cars": CARS_TARGET, "first-car": CARS_USUAL + 1, "at-once": 1, "seconds": 1,
+    print_heading("newcomers", "with a path", "the last after, s", "the others' repairs delivered",
+                  "their hold p99, ms", "the generator's worst lag, ms")
+    crowd = ORDINARY | {"cars": options.crowd, "first-car": CARS_USUAL + 1, "at-once": 1, "seconds": 1,
                         "threads": options.threads}
-    for _ in range(options.repeats):
+    for newcomers in options.newcomers * options.repeats:
         with relays.start("sidelink", options.core, options.sidelink) as relay:
+            if newcomers == "listed":
+                list_cars(options, relay, crowd)
             usual = generate(options, "sidelink", relay, 0, ORDINARY | {"cars": CARS_USUAL, "seconds": 10})
             time.sleep(5)  # until those have connected
             result = result_of(generate(options, "sidelink", relay, 0, crowd))
-            print_row(f"{result['cars_connected']:,}", f"{result['connected_s']:.2f}",
-                      arrived(result_of(usual)["repairs"]))
+            others = result_of(usual)["repairs"]
+            print_row(newcomers, f"{result['cars_connected']:,}", f"{result['connected_s']:.2f}",
+                      arrived(others), others["p99_ms"], f"{result['lag_ms_max']:.0f}")
 
 
 def compare(options: argparse.Namespace) -> None:
@@ -135,6 +153,8 @@ def main() -> None:
     parser.add_argument("--cars", nargs="+", type=int,
                         default=[CARS_USUAL, 5_000, CARS_TARGET, 12_500, 15_000])
     parser.add_argument("--times", nargs="+", type=int, default=[2, 4, 8], help="the floods' multiples")
+    parser.add_argument("--crowd", type=int, default=CARS_TARGET, help="cars that fail over")
+    parser.add_argument("--newcomers", nargs="+", choices=NEWCOMERS, default=NEWCOMERS)
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)), help="the relay's")

@@ -56,6 +56,7 @@ class Convoy {
 
   virtual bool connected() const = 0;
   virtual Instant connected_at() const { return kLongAgo; }  // when the last of its cars was, if it knows
+  virtual void keep_connecting() {}  // reads the relay's answers, and asks again when a real car would
   virtual void beat(size_t car, bool report) = 0;  // connects that car, and from then on keeps it connected
   virtual void repair(const Repair& repair) = 0;
   virtual void ask(size_t /*receiver*/, bool /*answered*/) {}  // feedback to the sender, and a notice back
@@ -74,6 +75,9 @@ class Convoy {
   Setup setup_;
   std::array<std::unique_ptr<node::UdpSocket>, kConvoyCars> sockets_;
 };
+
+// The same in every process, so that a car can be listed before it comes.
+wire::Identity identity_of(uint32_t car, const wire::Fleet& fleet);
 
 std::unique_ptr<Convoy> sidelink_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet, SiteId site,
                                         const wire::PublicKey& relay_key);

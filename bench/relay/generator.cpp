@@ -24,6 +24,7 @@ void Generator::run(Instant start, Instant ramp_end, Instant until) {
       expected_.front().convoy->receive(expected_.front().car);
     poll_connecting(now);
     const Instant due = send_next();
+    lag_max_ = std::max(lag_max_, now - due);
     std::this_thread::sleep_for(due - node::system_now());
   }
 }
@@ -44,7 +45,7 @@ void Generator::poll_connecting(Instant now) {
   if (now - polled_ < 4 * kReadDelay) return;
   polled_ = now;
   std::erase_if(connecting_, [](Convoy* convoy) {
-    convoy->receive(kSender);
+    convoy->keep_connecting();
     return convoy->connected();
   });
 }

@@ -33,6 +33,7 @@ class Generator {
   void run(Instant start, Instant ramp_end, Instant until);
   size_t connected_cars() const;
   Instant last_connected() const;
+  Duration lag_max() const { return lag_max_; }  // how far it ever fell behind its own schedule
 
  private:
   Instant send_next();  // if it is due. Returns when it is, or was
@@ -47,6 +48,7 @@ class Generator {
   std::deque<Expected> expected_;
   std::set<Convoy*> connecting_;
   Instant polled_ = kLongAgo;
+  Duration lag_max_{};
   Meter meter_;
   std::vector<std::unique_ptr<Convoy>> convoys_;
 

@@ -10,6 +10,7 @@
 #include "node/io/clock.h"
 #include "relay/generator.h"
 #include "wire/city_file.h"
+#include "wire/credential_list.h"
 
 namespace sidelink::bench {
 namespace {
@@ -31,9 +32,23 @@ struct Options {
   double seconds = 5;
   bool offload = true;
   Traffic traffic{.heartbeats_per_s = 1};
+
+  uint32_t number_of(uint32_t car) const { return site << 16 | (car + first_car); }
 };
 
 using MakeConvoy = std::function<std::unique_ptr<Convoy>(const Convoy::Setup&)>;
+
+Result<> print_credentials(const Options& options) {
+  const auto fleet = wire::load_city(options.fleet / "city.toml").and_then([&](const wire::City& city) {
+    return wire::load_fleet(options.fleet / "fleet.key", city.trust);
+  });
+  if (!fleet) return fail(fleet.error());
+  wire::CredentialList list;
+  for (uint32_t car = 0; car < options.cars; ++car)
+    list.add(identity_of(options.number_of(car), *fleet).credential);
+  fmt::print("{}", wire::to_csv(list));
+  return {};
+}
 
 Result<MakeConvoy> convoy_maker(const Options& options) {
   if (options.relay != "sidelink") return options.relay == "coturn" ? turn_convoy : bare_convoy;
@@ -99,7 +114,7 @@ Result<> load(const Options& options) {
   for (uint32_t thread = 0; thread < options.threads; ++thread) {
     Generator& generator = generators.emplace_back(options.traffic, thread);
     for (uint32_t car = thread * kConvoyCars; car < options.cars; car += options.threads * kConvoyCars) {
-      const uint32_t number = options.site << 16 | (car + options.first_car);
+      const uint32_t number = options.number_of(car);
       auto convoy =
           (*make_convoy)({generator.expected(), generator.meter(), loopback_address(options.port), number});
       if (auto opened = convoy->open(car_port, options.offload); !opened) return opened;
@@ -125,7 +140,12 @@ Result<> load(const Options& options) {
   nlohmann::json summary = summarise(generators);
   summary["cpu_s"] = cpu_s;
   Instant connected = start;
-  for (const Generator& generator : generators) connected = std::max(connected, generator.last_connected());
+  Duration lag{};
+  for (const Generator& generator : generators) {
+    connected = std::max(connected, generator.last_connected());
+    lag = std::max(lag, generator.lag_max());
+  }
+  summary["lag_ms_max"] = to_ms(lag);
   summary["connected_s"] = to_seconds(connected - start);
   fmt::print("{}\n", summary.dump());
   return {};
@@ -138,8 +158,10 @@ int main(int argc, char** argv) {
   using namespace sidelink;
   bench::Options options;
   bool forward = false;
+  bool list = false;
   CLI::App app("Load for a relay that listens on 127.0.0.1.");
   app.add_flag("--forward", forward, "be the bare forwarder instead");
+  app.add_flag("--list", list, "only print the cars' lines for credentials.csv");
   app.add_option("--port", options.port, "the relay's")->required();
   app.add_option("--relay", options.relay)->check(CLI::IsMember({"sidelink", "coturn", "bare"}));
   app.add_option("--fleet", options.fleet, "a folder that `sidelink init` made");
@@ -160,8 +182,9 @@ int main(int argc, char** argv) {
   app.add_option("--released-share", options.traffic.released_share);
   CLI11_PARSE(app, argc, argv);
 
-  const Result<> done =
-      forward ? bench::run_bare_forwarder(loopback_address(options.port)) : bench::load(options);
+  const Result<> done = forward ? bench::run_bare_forwarder(loopback_address(options.port))
+                        : list  ? bench::print_credentials(options)
+                                : bench::load(options);
   if (done) return 0;
   fmt::print(stderr, "relay_load: {}\n", done.error().message);
   return 2;

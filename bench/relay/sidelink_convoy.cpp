@@ -1,6 +1,7 @@
 // Cars of the fleet in sidelink's own cellular protocol: real credentials, handshakes, tags and ledger
 // reports. What only other cars would open, the video and the feedback in probes, is filler of the right
 // size.
+#include "car/path/timing.h"
 #include "node/io/clock.h"
 #include "relay/convoy.h"
 #include "wire/attach.h"
@@ -34,7 +35,7 @@ class SidelinkConvoy final : public Convoy {
       : Convoy(setup), site_(site) {
     stream_ = make_stream_id({}, entropy_.next());
     for (size_t car = 0; car < kConvoyCars; ++car) {
-      cars_[car].identity = fleet.issue(wire::Role::kCar, number_of(car), entropy_);
+      cars_[car].identity = identity_of(number_of(car), fleet);
       cars_[car].secret = wire::PairSecret::agree(cars_[car].identity.exchange_keys(), relay_key);
     }
   }
@@ -43,11 +44,17 @@ class SidelinkConvoy final : public Convoy {
 
   Instant connected_at() const override { return connected_at_; }
 
+  void keep_connecting() override {
+    for (size_t car = 0; car < (cars_[kSender].bound ? kConvoyCars : 1); ++car) receive(car);
+    const Instant due = std::min(car::repeat_at(tried_, trying_since_), tried_ + car::kProbeGap);
+    if (!connected() && node::system_now() >= due) connect();
+  }
+
   void beat(size_t position, bool report) override {
     Car& car = cars_[position];
     const Instant now = node::system_now();
     expect(position, now);
-    if (!connected()) return position == kSender ? connect() : void();
+    if (!connected()) return position == kSender && tried_ == kLongAgo ? connect() : void();
     wire::UpMessage message{{.reply_wanted = true}};
     if (report) {
       message.heartbeat.report = {++car.report_number,
@@ -123,7 +130,8 @@ class SidelinkConvoy final : public Convoy {
 
   // The sender attaches. Once it has, it invites the receivers that have no seat yet, and they try.
   void connect() {
-    const Instant now = node::system_now();
+    const Instant now = tried_ = node::system_now();
+    trying_since_ = std::min(trying_since_, now);
     Car& sender = cars_[kSender];
     if (!sender.channel) {
       const Bytes datagram = sender.secret->write_attach(
@@ -204,6 +212,7 @@ class SidelinkConvoy final : public Convoy {
     sender.channel = sender.secret->read_attached(attach_name_, datagram);
     if (!sender.channel) return;  // it answers an attempt that has since been given up
     sender.bound = true;
+    trying_since_ = kNever;
     connect();
   }
 
@@ -214,6 +223,8 @@ class SidelinkConvoy final : public Convoy {
   Day day_ = day_of(node::Clock().wall());
   FrameNumber frame_ = 0;
   Instant connected_at_ = kLongAgo;
+  Instant trying_since_ = kNever;  // to attach, or after that to seat the receivers
+  Instant tried_ = kLongAgo;
   uint32_t attach_number_ = 0;
   uint64_t attach_name_ = 0;
   std::array<Car, kConvoyCars> cars_;
@@ -221,6 +232,11 @@ class SidelinkConvoy final : public Convoy {
 };
 
 }  // namespace
+
+wire::Identity identity_of(uint32_t car, const wire::Fleet& fleet) {
+  SeededEntropy entropy(car);
+  return fleet.issue(wire::Role::kCar, car, entropy);
+}
 
 std::unique_ptr<Convoy> sidelink_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet, SiteId site,
                                         const wire::PublicKey& relay_key) {
