@@ -3,16 +3,16 @@
 namespace sidelink::relay {
 namespace {
 
-// At most this many attaches may wait, and as many invitations.
-constexpr size_t kWaitingMax = 2048;
-
+constexpr size_t kAttachesMax = 2048;
+constexpr size_t kInvitationsMax = 16'384;
 constexpr size_t kAnsweredMax = 200'000;
 
-constexpr size_t kCrowd = 64;
+// A relay that is never idle still lets in one car this often, which takes a twentieth of its time.
+constexpr Duration kBusyGap = 2ms;
 
-// How many cars of a queue to let in at once. Each holds up repairs for about 0.1 ms, which is worth it when
-// a dead relay's cars all need a path.
-size_t turns_for(size_t waiting) { return std::min<size_t>((waiting + 7) / 8, 6); }
+// Cars are prepared this far apart, which leaves half of the core to others, such as the ledger's thread.
+constexpr Duration kPreparingGap = 200us;
+constexpr int kListedPerTick = 64;
 
 std::optional<wire::Probe> try_in(const wire::CellularDatagram& parsed) {
   const std::optional<wire::UpMessage> message = wire::parse_up_message(parsed);
@@ -22,30 +22,34 @@ std::optional<wire::Probe> try_in(const wire::CellularDatagram& parsed) {
 }  // namespace
 
 void Admission::on_attach(const Uplink& uplink) {
-  if (attaches_.size() >= kWaitingMax) return context_.counters.add(Counter::kAttachesShed);
+  const std::optional<wire::Attach> parsed = wire::parse_attach(uplink.parsed.body);
+  if (!parsed) return context_.counters.add(Counter::kMalformed);
+  const bool ready = !parsed->credential || known_cars_.is_ready(*parsed->credential);
+  if (uplink.moment.now - uplink.moment.arrived > kWaitMax || (!ready && attaches_.size() >= kAttachesMax))
+    return context_.counters.add(Counter::kAttachesShed);
+  if (ready) return attach(uplink, *parsed);
   attaches_.push_back({uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
 }
 
 // The answer is billed at once, since only the relay knows of an answer that is lost.
-void Admission::attach(const WaitingAttach& waiting, Instant now) {
-  const wire::CellularDatagram parsed = *wire::parse_cellular(waiting.datagram);
-  const std::optional<wire::Attach> attach = wire::parse_attach(parsed.body);
-  const uint64_t name = wire::attach_name(waiting.datagram);
-  if (!attach) return context_.counters.add(Counter::kMalformed);
+void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
+  const wire::CellularDatagram& parsed = uplink.parsed;
+  const Instant now = uplink.moment.now;
+  const uint64_t name = wire::attach_name(uplink.bytes);
   const bool fresh = parsed.site == context_.config.site && !answered_.contains(name);
-  const auto proof = fresh ? known_cars_.check(*attach, waiting.datagram) : std::nullopt;
+  const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
-  Session* session = sessions_.add({.car = attach->car,
-                                    .sender = attach->car,
+  Session* session = sessions_.add({.car = attach.car,
+                                    .sender = attach.car,
                                     .stream = parsed.stream,
-                                    .address = waiting.from,
+                                    .address = uplink.from,
                                     .day = accounts_.day_for(parsed.day),
                                     .name = name,
-                                    .echo = static_cast<uint16_t>(attach->number),
-                                    .echo_arrived = waiting.arrived,
-                                    .revocation_version = attach->revocation_version,
-                                    .writer = attach->writer,
-                                    .attach_number = attach->number,
+                                    .echo = static_cast<uint16_t>(attach.number),
+                                    .echo_arrived = uplink.moment.arrived,
+                                    .revocation_version = attach.revocation_version,
+                                    .writer = attach.writer,
+                                    .attach_number = attach.number,
                                     .credential = proof->credential},
                                    now);
   if (session == nullptr) return;
@@ -57,9 +61,9 @@ void Admission::attach(const WaitingAttach& waiting, Instant now) {
       {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = parsed.site, .day = session->day});
   session->channel = proof->secret.write_attached(name, reply, datagram);
   session->echo = UINT16_MAX;
-  accounts_.count_handshake(session->payer(), parsed.stream_on_day(),
-                            {waiting.datagram.size(), datagram.size()}, now);
-  context_.send({.to = waiting.from, .bytes = std::move(datagram)});
+  accounts_.count_handshake(session->payer(), parsed.stream_on_day(), {uplink.bytes.size(), datagram.size()},
+                            now);
+  context_.send({.to = uplink.from, .bytes = std::move(datagram)});
 }
 
 void Admission::remember(uint64_t name) {
@@ -72,11 +76,20 @@ void Admission::remember(uint64_t name) {
 }
 
 bool Admission::on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment) {
-  const WaitingInvitation waiting{sender.stream, sender.car, invitation, moment.arrived};
+  WaitingInvitation waiting{sender.stream, sender.car, invitation, moment.arrived};
   if (invitation.car == sender.car) return true;
-  if (!invitation.credential || known_cars_.knows(*invitation.credential)) return seat(waiting, moment.now);
-  if (invitations_.size() < kWaitingMax) {
-    invitations_.push_back(waiting);
+  const SeatKey key{sender.stream, sender.car, invitation.car};
+  // A sender repeats its invitation without the credential, and the repeat takes the place of the first.
+  if (const auto queued = invitations_.find(key); queued != invitations_.end()) {
+    if (!invitation.credential) waiting.invitation.credential = queued->second.invitation.credential;
+    queued->second = waiting;
+    return true;
+  }
+  if (!invitation.credential || known_cars_.is_ready(*invitation.credential))
+    return seat(waiting, moment.now);
+  if (invitations_.size() < kInvitationsMax) {
+    invitations_.emplace(key, waiting);
+    invitations_order_.push_back(key);
   } else {
     context_.counters.add(Counter::kAttachesShed);
   }
@@ -96,6 +109,7 @@ Session* Admission::find_seat(const WaitingInvitation& waiting) {
 
 bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   const wire::Invitation& invitation = waiting.invitation;
+  if (invitation.credential) known_cars_.introduce(*invitation.credential);
   const KnownCars::Car* car = known_cars_.find(invitation.car);
   if (car == nullptr) return false;
   Session* seat = find_seat(waiting);
@@ -151,24 +165,51 @@ bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
   return false;
 }
 
-void Admission::tick(Instant now) {
-  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; attaches_.pop_front())
-    context_.counters.add(Counter::kAttachesShed);
-  for (size_t left = turns_for(attaches_.size()); left > 0 && invitations_.size() < kCrowd; --left) {
-    attach(attaches_.front(), now);
+void Admission::forget_secrets() {
+  known_cars_.forget_secrets();
+  review_list();
+}
+
+// The two queues take turns, so that a flood of either cannot starve the other. Senders get more than their
+// share by that, and need it: an attach cannot wait for long, and an invitation can.
+void Admission::admit_next(Instant now) {
+  attach_was_last_ = !attaches_.empty() && (invitations_.empty() || !attach_was_last_);
+  if (attach_was_last_) {
+    const auto& [from, datagram, arrived] = attaches_.front();
+    const wire::CellularDatagram parsed = *wire::parse_cellular(datagram);
+    attach({from, datagram, parsed, {arrived, now}}, *wire::parse_attach(parsed.body));
     attaches_.pop_front();
-  }
-  for (size_t left = turns_for(invitations_.size()); left > 0; --left) {
-    known_cars_.introduce(*invitations_.front().invitation.credential);
-    seat(invitations_.front(), now);
-    invitations_.pop_front();
+  } else {
+    seat(invitations_.extract(invitations_order_.front()).mapped(), now);
+    invitations_order_.pop_front();
   }
 }
 
+void Admission::prepare_next() {
+  const wire::CredentialList::Members& members = context_.config.credentials->members();
+  auto next = members.lower_bound({wire::Role::kCar, *listed_next_});
+  const auto more = [&] { return next != members.end() && next->first.first == wire::Role::kCar; };
+  for (int left = kListedPerTick; left > 0 && more(); --left) {
+    const wire::Credential& listed = next++->second.credential;
+    if (known_cars_.is_ready(listed)) continue;
+    known_cars_.prepare(listed);
+    break;
+  }
+  listed_next_ = more() ? std::optional(next->first.second) : std::nullopt;
+}
+
+void Admission::tick(Instant now) {
+  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; attaches_.pop_front())
+    context_.counters.add(Counter::kAttachesShed);
+  if (context_.backlog.take_behind() && now < worked_at_ + kBusyGap) return;
+  if (now < next_wakeup()) return;
+  worked_at_ = now;
+  attaches_.empty() && invitations_.empty() ? prepare_next() : admit_next(now);
+}
+
 Instant Admission::next_wakeup() const {
-  return !invitations_.empty() ? invitations_.front().arrived
-         : !attaches_.empty()  ? attaches_.front().arrived
-                               : kNever;
+  if (!attaches_.empty() || !invitations_.empty()) return worked_at_;
+  return listed_next_ && context_.config.credentials ? worked_at_ + kPreparingGap : kNever;
 }
 
 }  // namespace sidelink::relay

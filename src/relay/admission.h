@@ -1,7 +1,8 @@
 // Lets cars in: a sender by its attach, and a receiver by its sender's invitation and a try of its own.
 //
-// A car that the relay has not met takes public-key work, so such cars queue, and tick() lets in a few at a
-// time between batches of repairs. Receivers go first, since their senders' work is wasted without them.
+// A car whose credential the relay has not checked takes public-key work, as long as it takes to serve twenty
+// repairs. Such cars queue, and tick() lets in one at a time while no datagram is waiting. With time to spare
+// after that, it does the same work ahead for the cars in the fleet's list, which then never queue.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -27,7 +28,8 @@ class Admission {
   Session* on_unopened_probe(const Uplink& uplink);
 
   KnownCars& known_cars() { return known_cars_; }
-  void forget_secrets() { known_cars_.forget_secrets(); }  // the relay's keys have changed
+  void forget_secrets();                    // the relay's keys have changed
+  void review_list() { listed_next_ = 0; }  // the list of credentials has changed
 
   void tick(Instant now);
   Instant next_wakeup() const;
@@ -45,7 +47,11 @@ class Admission {
     Instant arrived;
   };
 
-  void attach(const WaitingAttach& waiting, Instant now);
+  using SeatKey = std::tuple<StreamId, CarId, CarId>;  // the stream, its sender and the receiver
+
+  void attach(const Uplink& uplink, const wire::Attach& attach);
+  void admit_next(Instant now);
+  void prepare_next();
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);
   bool open_with_new_keys(Session& seat, const Uplink& uplink);
@@ -59,7 +65,11 @@ class Admission {
   WaitingRoom waiting_room_{context_.entropy.next()};
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
-  std::deque<WaitingInvitation> invitations_;
+  absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
+  std::deque<SeatKey> invitations_order_;
+  bool attach_was_last_ = false;
+  std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared
+  Instant worked_at_ = kLongAgo;
   absl::flat_hash_set<uint64_t> answered_;  // attaches, so that a copy gets no second answer
   std::deque<uint64_t> answered_order_;
 };

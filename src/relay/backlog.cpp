@@ -37,6 +37,7 @@ void Backlog::observe(Duration wait, Instant now) {
     stalled_until_ = now;
   }
   wait_ = wait;
+  behind_ = wait > kPatienceMin / 2;
   long_since_ = wait > kPatienceMin ? std::min(long_since_, now) : kNever;
   long_count_ = wait > kPatienceMin ? long_count_ + 1 : 0;
   if (now - long_since_ > kStandingAfter && long_count_ > kStandingDatagrams)

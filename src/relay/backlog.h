@@ -5,6 +5,8 @@
 // A burst or a stall drains by itself, so only a queue that stands counts.
 #pragma once
 
+#include <utility>
+
 #include "base/frame.h"
 
 namespace sidelink::relay {
@@ -19,6 +21,9 @@ class Backlog {
   bool sheds(StreamId stream, FrameNumber frame) const;
   bool standing() const { return standing_; }
 
+  // Whether the last datagram had waited so long that more are likely to be waiting. It says so only once.
+  bool take_behind() { return std::exchange(behind_, false); }
+
   // Whether it has lately spent much of its time too far behind for any repair, as when starved of the
   // processor. Shedding is no help then, and cars are better off elsewhere.
   bool starved(Instant now) const;
@@ -29,6 +34,7 @@ class Backlog {
   double stalled_share_ = 0;  // of the last second or so, as of stalled_until_
   Instant stalled_until_ = kLongAgo;
   Duration wait_{};
+  bool behind_ = false;
   Instant long_since_ = kNever;
   uint64_t long_count_ = 0;
   Instant standing_until_ = kLongAgo;

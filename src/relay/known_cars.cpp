@@ -3,16 +3,14 @@
 namespace sidelink::relay {
 
 std::optional<KnownCars::Proof> KnownCars::check(const wire::Attach& attach, ByteView datagram) {
-  const auto known = cars_.find(attach.car);
-  if (known != cars_.end() && (!attach.credential || *attach.credential == known->second.credential)) {
-    if (!context_.config.city->trust.still_valid(known->second.credential, context_.wall)) return {};
-    return check(known->second, datagram);
+  if (!attach.credential) {
+    Car* known = find_met(attach.car);
+    return known == nullptr ? std::nullopt : check(*known, datagram);
   }
-  if (!attach.credential || attach.credential->id != raw(attach.car) || !accepts(*attach.credential))
-    return {};
-  Car car{*attach.credential};
-  const std::optional<Proof> proof = check(car, datagram);
-  if (proof) keep(std::move(car));
+  std::optional<Car> car =
+      attach.credential->id == raw(attach.car) ? checked(*attach.credential) : std::nullopt;
+  const std::optional<Proof> proof = car ? check(*car, datagram) : std::nullopt;
+  if (proof) keep(std::move(*car));
   return proof;
 }
 
@@ -33,22 +31,52 @@ void KnownCars::work_out_secrets(Car& car) const {
   }
 }
 
-const KnownCars::Car* KnownCars::find(CarId id) {
+KnownCars::Car* KnownCars::find_met(CarId id) {
   const auto known = cars_.find(id);
-  if (known == cars_.end() ||
-      !context_.config.city->trust.still_valid(known->second.credential, context_.wall))
-    return nullptr;
-  work_out_secrets(known->second);
-  return &known->second;
+  const bool good = known != cars_.end() && known->second.met &&
+                    context_.config.city->trust.still_valid(known->second.credential, context_.wall);
+  return good ? &known->second : nullptr;
 }
 
-bool KnownCars::knows(const wire::Credential& credential) const {
+const KnownCars::Car* KnownCars::find(CarId id) {
+  Car* car = find_met(id);
+  if (car != nullptr) work_out_secrets(*car);
+  return car;
+}
+
+bool KnownCars::is_ready(const wire::Credential& credential) const {
   const auto known = cars_.find(CarId{credential.id});
-  return known != cars_.end() && known->second.credential == credential;
+  return known != cars_.end() && known->second.credential == credential && !known->second.secrets.empty();
+}
+
+// The record of a car that has shown this credential, unless that is no good. A renewal keeps the secrets.
+std::optional<KnownCars::Car> KnownCars::checked(const wire::Credential& credential) const {
+  const auto known = cars_.find(CarId{credential.id});
+  const bool same = known != cars_.end() && known->second.credential == credential;
+  if (!(same && context_.config.city->trust.still_valid(credential, context_.wall)) && !accepts(credential))
+    return {};
+  Car car{.credential = credential, .met = true};
+  if (known != cars_.end() && known->second.credential.exchange_key == credential.exchange_key)
+    car.secrets = known->second.secrets;
+  return car;
 }
 
 void KnownCars::introduce(const wire::Credential& credential) {
-  if (!knows(credential) && accepts(credential)) keep({credential});
+  if (std::optional<Car> car = checked(credential)) keep(std::move(*car));
+}
+
+void KnownCars::prepare(const wire::Credential& listed) {
+  const auto known = cars_.find(CarId{listed.id});
+  if (known == cars_.end() && cars_.size() >= context_.config.cars_max) return;
+  // The list may name cars that have expired, and passing those over is no refusal to be counted.
+  if (!context_.config.city->trust.still_valid(listed, context_.wall)) return;
+  std::optional<Car> car = checked(listed);
+  if (!car) return;
+  // A car that has been met keeps the credential that it showed. Trust remembers that the listed one is good.
+  if (known != cars_.end() && known->second.met) return work_out_secrets(known->second);
+  car->met = false;
+  work_out_secrets(*car);
+  keep(std::move(*car));
 }
 
 void KnownCars::forget_secrets() {

@@ -1,9 +1,12 @@
 // The cars whose credentials this relay has checked, and the secret that it shares with each. They can
 // attach, or be invited, with a short datagram, which costs a few hashes. Nothing here needs to survive a
 // restart.
+//
+// The same work can be done ahead for the cars in the fleet's list. That only saves time: such a car is still
+// a stranger until it has shown its credential, which may be older than the listed one.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "relay/context.h"
 #include "wire/attach.h"
@@ -15,6 +18,7 @@ class KnownCars {
   struct Car {
     wire::Credential credential;
     absl::InlinedVector<wire::PairSecret, 1> secrets;  // one for each of the relay's keys, once worked out
+    bool met = false;
   };
   struct Proof {
     wire::Credential credential;
@@ -28,19 +32,24 @@ class KnownCars {
 
   // With its secrets worked out. Null if the car is not known, or no longer valid.
   const Car* find(CarId id);
-  bool knows(const wire::Credential& credential) const;
+
+  // Whether that credential has been checked, so that letting its car in takes no public-key work.
+  bool is_ready(const wire::Credential& credential) const;
+  void prepare(const wire::Credential& listed);
 
   void introduce(const wire::Credential& credential);
   void forget_secrets();  // the relay's keys have changed
 
  private:
+  Car* find_met(CarId id);
+  std::optional<Car> checked(const wire::Credential& credential) const;
   bool accepts(const wire::Credential& credential) const;
   std::optional<Proof> check(Car& car, ByteView datagram) const;
   void work_out_secrets(Car& car) const;
   void keep(Car car);
 
   const Context& context_;
-  absl::flat_hash_map<CarId, Car> cars_;
+  absl::node_hash_map<CarId, Car> cars_;
 };
 
 }  // namespace sidelink::relay

@@ -151,6 +151,7 @@ void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant /*no
 void Relay::set_credentials(std::shared_ptr<const wire::CredentialList> credentials) {
   parts_->context.config.credentials = std::move(credentials);
   parts_->sessions.review_renewals();
+  parts_->admission.review_list();
 }
 
 void Relay::set_identity(const wire::Identity& identity) {

@@ -52,6 +52,7 @@ Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
   core_->relay().set_wall_time(clock_.wall());
   const bool drained = take_in();
+  transmit();  // a tick may let a car in, which repairs need not wait for
   core_->tick_relay(now_);
   transmit();
   core_->tick_ledger(now_);

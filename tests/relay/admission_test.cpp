@@ -1,0 +1,200 @@
+// A crowd of newcomers at one relay: who waits for public-key work, and what that work waits for.
+#include <gtest/gtest.h>
+
+#include "relay/relay.h"
+#include "wire/attach.h"
+#include "wire/fleet.h"
+
+namespace sidelink::relay {
+namespace {
+
+using wire::Identity;
+using wire::Role;
+
+constexpr SiteId kSite{0};
+constexpr WallTime kWall{std::chrono::days{20'000}};
+
+struct Crowd : testing::Test {
+  struct Sender {
+    StreamId stream;
+    wire::Channel channel;
+  };
+
+  std::shared_ptr<const wire::City> city() const {
+    return std::make_shared<const wire::City>(wire::City{
+        .sites = {{.id = kSite, .key = identity.credential.exchange_key}}, .trust = fleet.trust()});
+  }
+
+  Identity car(uint32_t id) { return fleet.issue(Role::kCar, id, entropy, kWall + 24h); }
+
+  void list(const std::vector<wire::Credential>& credentials) {
+    auto listed = std::make_shared<wire::CredentialList>();
+    for (const wire::Credential& each : credentials) listed->add(each);
+    relay.set_credentials(listed);
+    run(50ms);
+  }
+
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end; now += 100us) relay.tick(now);
+  }
+
+  wire::PairSecret secret_of(const Identity& from) const {
+    return wire::PairSecret::agree(from.exchange_keys(), identity.credential.exchange_key).value();
+  }
+
+  Bytes attach_of(const Identity& from, bool with_credential = true) {
+    return secret_of(from).write_attach(
+        StreamId{from.credential.id}, day_of(kWall), kSite,
+        {.car = CarId{from.credential.id},
+         .number = ++attaches,
+         .credential = with_credential ? std::optional(from.credential) : std::nullopt});
+  }
+
+  void feed(const Bytes& datagram, Duration waited = {}) {
+    relay.on_datagram(loopback_address(9), datagram, now - waited, now);
+  }
+
+  std::vector<Send> take_sends() { return std::exchange(relay.output().sends, {}); }
+
+  bool is_answered_at_once(const Bytes& datagram) {
+    feed(datagram);
+    return !take_sends().empty();
+  }
+
+  Sender attach(const Identity& from) {
+    const Bytes datagram = attach_of(from);
+    feed(datagram);
+    relay.tick(now);
+    return {StreamId{from.credential.id},
+            secret_of(from).read_attached(wire::attach_name(datagram), take_sends().at(0).bytes).value()};
+  }
+
+  wire::Reply invite(Sender& sender, const Identity& receiver, bool with_credential = true) {
+    const wire::UpMessage message{
+        {.reply_wanted = true},
+        {{.car = CarId{receiver.credential.id},
+          .credential = with_credential ? std::optional(receiver.credential) : std::nullopt}}};
+    Bytes datagram = wire::begin_cellular(
+        {message.kind(), sender.stream, kNoSite, {}, sender.channel.counter(), day_of(kWall)});
+    ByteWriter out(datagram);
+    wire::put_message(out, on_day(sender.stream, day_of(kWall)), message);
+    sender.channel.seal(datagram);
+    feed(datagram);
+    const Bytes reply = take_sends().at(0).bytes;
+    return wire::parse_down_message(wire::parse_cellular(reply).value()).value().reply;
+  }
+
+  SeededEntropy entropy{1};
+  wire::Fleet fleet{entropy};
+  Identity identity = fleet.issue(Role::kRelay, 0, entropy);
+  Instant now{1h};
+  uint32_t attaches = 0;
+  Relay relay{{.site = kSite, .identity = identity, .city = city()}, entropy, kWall, now};
+};
+
+TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
+  const Identity known = car(100);
+  attach(known);
+  for (uint32_t id = 1; id <= 20; ++id) EXPECT_FALSE(is_answered_at_once(attach_of(car(id))));
+  EXPECT_TRUE(is_answered_at_once(attach_of(known)));
+  for (int turn = 0; turn < 20; ++turn) {
+    ASSERT_LE(relay.next_wakeup(), now);
+    relay.tick(now);
+    EXPECT_EQ(take_sends().size(), 1);
+  }
+  EXPECT_GT(relay.next_wakeup(), now);
+}
+
+TEST_F(Crowd, ARelayThatIsBehindLetsInFewStrangersButSome) {
+  for (uint32_t id = 1; id <= 50; ++id) feed(attach_of(car(id)));
+  for (int turn = 0; turn < 100; ++turn, now += 200us) {
+    feed({0}, 1ms);
+    relay.tick(now);
+  }
+  EXPECT_EQ(take_sends().size(), 10);
+  run(4ms);
+  EXPECT_EQ(take_sends().size(), 40);
+}
+
+TEST_F(Crowd, AFloodOfForgedAttachesDoesNotStarveAnInvitation) {
+  Sender sender = attach(car(1));
+  const wire::Fleet foreign(entropy);
+  for (uint32_t id = 100; id < 200; ++id) feed(attach_of(foreign.issue(Role::kCar, id, entropy)));
+  const Identity receiver = car(2);
+  invite(sender, receiver);
+  run(200us);
+  EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
+}
+
+TEST_F(Crowd, InvitationsThatQueueDoNotStarveAnAttach) {
+  Sender sender = attach(car(1));
+  for (uint32_t id = 100; id < 200; ++id) invite(sender, car(id));
+  feed(attach_of(car(2)));
+  run(200us);
+  EXPECT_EQ(take_sends().size(), 1);
+}
+
+TEST_F(Crowd, AnInvitationThatIsRepeatedWhileItQueuesNeedsNoCredential) {
+  Sender sender = attach(car(1));
+  const Identity receiver = car(2);
+  EXPECT_TRUE(invite(sender, receiver, false).strangers);
+  EXPECT_FALSE(invite(sender, receiver).strangers);
+  EXPECT_FALSE(invite(sender, receiver, false).strangers);
+  relay.tick(now);
+  EXPECT_GT(relay.next_wakeup(), now);
+  EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
+}
+
+TEST_F(Crowd, ListedCarsNeverQueue) {
+  std::vector<Identity> cars;
+  std::vector<wire::Credential> credentials{identity.credential,
+                                            fleet.issue(Role::kOperator, 1, entropy).credential};
+  for (uint32_t id = 1; id <= 100; ++id) credentials.push_back(cars.emplace_back(car(id)).credential);
+  list(credentials);
+  EXPECT_EQ(relay.next_wakeup(), kNever);
+  for (const Identity& each : cars) EXPECT_TRUE(is_answered_at_once(attach_of(each)));
+}
+
+TEST_F(Crowd, ListedCarsArePreparedAgainForTheRelaysNewKey) {
+  const Identity listed = car(1);
+  list({listed.credential});
+  identity = fleet.issue(Role::kRelay, 0, entropy);
+  relay.set_identity(identity);
+  run(1ms);
+  EXPECT_TRUE(is_answered_at_once(attach_of(listed)));
+}
+
+TEST_F(Crowd, TheListLetsNoOneIn) {
+  const Identity genuine = car(1);
+  const Identity revoked = car(2);
+  const Identity expiring = car(3);
+  const Identity foreign = wire::Fleet(entropy).issue(Role::kCar, 4, entropy);
+  Identity impostor = car(5);
+  impostor.credential = genuine.credential;
+  list({genuine.credential, revoked.credential, expiring.credential, foreign.credential});
+  fleet.revoke(Role::kCar, 2);
+  relay.set_city(city(), now);
+
+  for (const Bytes& refused :
+       {attach_of(revoked), attach_of(foreign), attach_of(impostor), attach_of(genuine, false)}) {
+    feed(refused);
+    run(1ms);
+    EXPECT_TRUE(take_sends().empty());
+  }
+  EXPECT_TRUE(is_answered_at_once(attach_of(genuine)));
+  relay.set_wall_time(kWall + 25h + wire::kExpiryGrace);
+  feed(attach_of(expiring));
+  run(1ms);
+  EXPECT_TRUE(take_sends().empty());
+  EXPECT_EQ(relay.counters()[Counter::kUnauthentic], 5);
+}
+
+TEST_F(Crowd, ACarThatHoldsAnOlderCredentialThanTheListedOneIsOfferedTheRenewal) {
+  const Identity old = car(1);
+  list({fleet.renew(old.credential, kWall + 1000h)});
+  Sender sender = attach(old);
+  EXPECT_TRUE(invite(sender, car(2)).more_revocations);
+}
+
+}  // namespace
+}  // namespace sidelink::relay
