@@ -88,7 +88,8 @@ Bytes begin_direct(Kind kind, StreamId stream, CarId receiver) {
 }
 
 void set_turn_mark(Bytes& video, const TurnMark& mark) {
-  Bytes bytes;
+  thread_local Bytes bytes;  // kept, since every packet of video is marked
+  bytes.clear();
   ByteWriter out(bytes);
   put_turn_mark(out, mark);
   std::ranges::copy(bytes, video.begin() + 1 + sizeof(StreamId));

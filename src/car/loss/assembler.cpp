@@ -12,6 +12,13 @@ constexpr Duration kReferenceWait = 110ms;
 // A whole frame waits for an earlier one's repair only while it has this much time to spare itself.
 constexpr Duration kSpareMin = 8ms;
 
+wire::Feedback::Decoded newest_of(const std::deque<FrameNumber>& frames) {
+  wire::Feedback::Decoded decoded{.newest = frames.back()};
+  for (auto each = frames.rbegin(); each != frames.rend() && decoded.newest - *each < 32; ++each)
+    decoded.mask |= uint32_t{1} << (decoded.newest - *each);
+  return decoded;
+}
+
 }  // namespace
 
 const OpenFrame* Assembler::find(FrameNumber number) const {
@@ -157,6 +164,7 @@ void Assembler::hand_over_first(Instant now) {
   if (now <= due) last_shown_capture_ = frame.capture;
   if (decoded_.size() == kDecodedKept) decoded_.pop_front();
   decoded_.push_back(frame.number);
+  recently_decoded_ = newest_of(decoded_);
   ++delivered_count_;
   key_wanted_ = false;
   key_asked_for_ = key_asked_for_ && reference.has_value();
@@ -174,16 +182,8 @@ void Assembler::give_up(const OpenFrame& frame) {
 
 void Assembler::note_decode_failed() {
   decoded_.clear();
+  recently_decoded_.reset();
   key_wanted_ = true;
-}
-
-std::optional<wire::Feedback::Decoded> Assembler::decoded() const {
-  if (decoded_.empty()) return {};
-  wire::Feedback::Decoded decoded{.newest = decoded_.back()};
-  for (auto each = decoded_.rbegin(); each != decoded_.rend() && decoded.newest - *each < 32; ++each) {
-    decoded.mask |= uint32_t{1} << (decoded.newest - *each);
-  }
-  return decoded;
 }
 
 }  // namespace sidelink::car

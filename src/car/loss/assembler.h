@@ -47,7 +47,7 @@ class Assembler {
   void note_decode_failed();
   void ask_for_key_frame() { key_asked_for_ = true; }  // while others can still be decoded
   bool key_wanted() const { return key_wanted_ || key_asked_for_; }
-  std::optional<wire::Feedback::Decoded> decoded() const;
+  const std::optional<wire::Feedback::Decoded>& decoded() const { return recently_decoded_; }
   std::optional<wire::Stamp> last_shown_capture() const { return last_shown_capture_; }
   FrameNumber next() const { return next_; }
   uint64_t delivered_count() const { return delivered_count_; }
@@ -72,6 +72,7 @@ class Assembler {
   FrameNumber next_;               // the oldest that can still be handed over
   std::vector<OpenFrame> frames_;  // in order
   std::deque<FrameNumber> decoded_;
+  std::optional<wire::Feedback::Decoded> recently_decoded_;  // the newest of those, as feedback names them
   bool key_wanted_ = true;
   bool key_asked_for_ = false;
   std::optional<wire::Stamp> last_shown_capture_;

@@ -17,6 +17,7 @@ constexpr double kBurstEnds = 0.02;
 }  // namespace
 
 void LossPattern::observe_frame(const std::vector<bool>& arrived) {
+  run_chances_ = {};
   Steps steps;
   bool lost_before = false;
   for (const bool here : arrived) {
@@ -72,9 +73,15 @@ double LossPattern::chance_of_run(int length) const {
 }
 
 double LossPattern::chance_of_run_or_longer(int length) const {
-  const double level = std::min(level_, 0.9);
-  return fade_begins() * std::pow(fade_goes_on(), length - 1) +
-         burst_chance_ * (1 - level) * std::pow(level, length);
+  const auto work_out = [&] {
+    const double level = std::min(level_, 0.9);
+    return fade_begins() * std::pow(fade_goes_on(), length - 1) +
+           burst_chance_ * (1 - level) * std::pow(level, length);
+  };
+  if (static_cast<size_t>(length) >= run_chances_.size()) return work_out();
+  double& chance = run_chances_[length];
+  if (chance == 0) chance = work_out();
+  return chance;
 }
 
 }  // namespace sidelink::car

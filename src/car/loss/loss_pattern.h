@@ -48,6 +48,9 @@ class LossPattern {
   double packets_ = 0;
   double runs_ = 0;
   double lost_ = 0;
+
+  // Results of chance_of_run_or_longer() since the last frame, by length. Zero where there is none yet.
+  mutable std::array<double, 32> run_chances_{};
 };
 
 }  // namespace sidelink::car
