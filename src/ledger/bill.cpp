@@ -77,9 +77,15 @@ BillLine get_line(ByteReader& in) {
 }
 
 void add_figures(BillLine& sum, const BillLine& part) {
-  const auto sums = figures_of(sum);
-  const auto parts = figures_of(part);
-  for (size_t i = 0; i < sums.size(); ++i) *sums[i] += *parts[i];
+  add_to(sum.billed, part.billed);
+  add_to(sum.by_cars, part.by_cars);
+  add_to(sum.by_relays, part.by_relays);
+  sum.disputed += part.disputed;
+  sum.unreported += part.unreported;
+  sum.unbilled += part.unbilled;
+  sum.adjustment += part.adjustment;
+  sum.open += part.open;
+  sum.video += part.video;
 }
 
 BillLine growth(const BillLine& before, BillLine after) {

@@ -1,6 +1,14 @@
 #include "ledger/closed_days.h"
 
 namespace sidelink::ledger {
+namespace {
+
+bool has_tallies(Day day, const ClosedDays::State& state) {
+  return is_plausible(day) &&
+         (state.stage < CloseStage::kDecided || state.proposal.statement >= kFirstTallyingBallot);
+}
+
+}  // namespace
 
 std::string to_string(Day day) {
   const std::chrono::year_month_day date(day);
@@ -21,8 +29,12 @@ Row ballot_row(Shard shard, Day day, Ballot ballot, CloseStage stage, const Prop
 Day day_of_ballot(const Row& row) { return Day{std::chrono::days{raw(to_entry_key(row.key).site)}}; }
 
 ClosedDays::ClosedDays(std::span<const Row> ballots) {
+  days_.reserve(ballots.size());
   for (const Row& row : ballots) {
-    State& day = days_[day_of_ballot(row)];
+    const Day date = day_of_ballot(row);
+    auto place = days_.empty() || days_.back().first < date ? days_.cend() : first_from(date);
+    if (place == days_.end() || place->first != date) place = days_.emplace(place, date, State{});
+    State& day = days_[place - days_.begin()].second;
     const auto stage = static_cast<CloseStage>(row.up >> 16);
     day.highest = raw(to_entry_key(row.key).writer);
     if (stage >= CloseStage::kAccepted && day.stage < CloseStage::kDecided)
@@ -46,13 +58,11 @@ void ClosedDays::mark_rolled_up(CloseStage stage, bool State::*mark) {
         complete_from = std::min(complete_from, later->second.proposal.complete_from);
     }
     day->second.*mark =
-        day->second.stage >= stage && complete_from <= day->first && keeps_tallies(day->first);
+        day->second.stage >= stage && complete_from <= day->first && has_tallies(day->first, day->second);
   }
 }
 
-bool ClosedDays::keeps_tallies(Day day) const {
-  return is_plausible(day) && (!closed(day) || state(day).proposal.statement >= kFirstTallyingBallot);
-}
+bool ClosedDays::keeps_tallies(Day day) const { return has_tallies(day, state(day)); }
 
 std::optional<Day> ClosedDays::last_closed() const {
   for (auto day = days_.rbegin(); day != days_.rend(); ++day) {
@@ -61,14 +71,17 @@ std::optional<Day> ClosedDays::last_closed() const {
   return std::nullopt;
 }
 
-ClosedDays::State ClosedDays::state(Day day) const {
-  const auto found = days_.find(day);
-  return found == days_.end() ? State{} : found->second;
+ClosedDays::Days::const_iterator ClosedDays::first_from(Day day) const {
+  if (days_.empty() || day <= days_.front().first) return days_.begin();
+  // Days are mostly closed without gaps, and a day's place then follows from its date.
+  const auto place = static_cast<size_t>((day - days_.front().first).count());
+  if (place < days_.size() && days_[place].first == day) return days_.begin() + static_cast<ptrdiff_t>(place);
+  return std::ranges::lower_bound(days_, day, {}, &Days::value_type::first);
 }
 
 std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
   std::vector<StreamId> ids;
-  for (auto it = days_.lower_bound(first); it != days_.end() && it->first <= last; ++it) {
+  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it) {
     if (it->second.stage >= CloseStage::kDecided)
       ids.push_back(statement_id(it->first, it->second.proposal.statement));
   }
@@ -76,7 +89,7 @@ std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
 }
 
 Day ClosedDays::next_short_of(CloseStage stage, Day day) const {
-  for (auto it = days_.find(day); it != days_.end() && it->first == day && it->second.stage >= stage; ++it)
+  for (auto it = first_from(day); it != days_.end() && it->first == day && it->second.stage >= stage; ++it)
     day += kOneDay;
   return day;
 }

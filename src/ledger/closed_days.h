@@ -5,6 +5,8 @@
 #pragma once
 
 #include <map>
+#include <utility>
+#include <vector>
 
 #include "base/calendar.h"
 #include "ledger/row.h"
@@ -52,8 +54,13 @@ class ClosedDays {
 
   explicit ClosedDays(std::span<const Row> ballots = {});
 
-  State state(Day day) const;
-  const std::map<Day, State>& begun() const { return days_; }
+  using Days = std::vector<std::pair<Day, State>>;  // ascending
+
+  State state(Day day) const {
+    const auto found = first_from(day);
+    return found != days_.end() && found->first == day ? found->second : State{};
+  }
+  const Days& begun() const { return days_; }
   bool closed(Day day) const { return state(day).stage >= CloseStage::kDecided; }
   StreamId statement(Day day) const { return statement_id(day, state(day).proposal.statement); }
   std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
@@ -68,9 +75,10 @@ class ClosedDays {
   Day previous_open(Day day) const;
 
  private:
+  Days::const_iterator first_from(Day day) const;
   void mark_rolled_up(CloseStage stage, bool State::*mark);
 
-  std::map<Day, State> days_;
+  Days days_;
   size_t closed_count_ = 0;
 };
 

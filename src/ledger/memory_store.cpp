@@ -82,11 +82,11 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
 }
 
 Result<> MemoryStore::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const {
+  // The ranges ascend, so one that begins before the next row needs no search.
+  auto it = ranges.empty() ? disk_.totals.end() : disk_.totals.lower_bound(ranges.front().first);
   for (const KeyRange& range : ranges) {
-    visit_range(disk_, range, [&](const Row& row) {
-      visit(row);
-      return true;
-    });
+    if (it != disk_.totals.end() && it->first < range.first) it = disk_.totals.lower_bound(range.first);
+    for (; it != disk_.totals.end() && !(range.last < it->first); ++it) visit(it->second);
   }
   return {};
 }

@@ -3,6 +3,8 @@
 // is not on all of them is written back before it is given out.
 #include "ledger/query.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <future>
 
 #include "base/parallel.h"
@@ -20,7 +22,7 @@ struct Reply {
 // A process that was replaced and has woken may not know it. But its successor caught up from a majority of
 // the other homes, so any majority with the old process in it has a home that names the successor.
 void discard_superseded(std::vector<Reply>& replies) {
-  std::vector<SiteIncarnation> lives;
+  absl::InlinedVector<SiteIncarnation, kHomesMax * kHomesMax> lives;
   for (const Reply& reply : replies) {
     if (reply.answer) lives.insert(lives.end(), reply.answer->lives.begin(), reply.answer->lives.end());
   }
@@ -37,22 +39,25 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
   const std::span<const SiteId> homes = layout.homes(question.shard);
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
   const bool wants_lines = question.want == Question::Want::kLines;
-  Question lesser = question;
-  if (wants_lines) lesser.want = Question::Want::kDigests;
-  std::vector<std::future<Result<Answer>>> early(layout.majority());
-  for (size_t i = 1; i < early.size(); ++i)
-    early[i] = std::async(question.launch, std::cref(ask), home(i), std::cref(lesser));
+  std::optional<Question> for_digests;
+  if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
+  const Question& lesser = for_digests ? *for_digests : question;
+  std::vector<std::future<Result<Answer>>> begun;
+  for (size_t i = 1; i < layout.majority() && question.launch != std::launch::deferred; ++i)
+    begun.push_back(std::async(question.launch, std::cref(ask), home(i), std::cref(lesser)));
 
   std::vector<Reply> replies;
+  replies.reserve(homes.size());
   const auto stands = [](const Reply& reply) { return reply.answer.has_value(); };
   const auto leads = [](const Reply& reply) { return reply.answer && reply.as_given; };
   const auto count = [&] { return static_cast<size_t>(std::ranges::count_if(replies, stands)); };
   for (size_t i = 0; i < homes.size() && count() < layout.majority(); ++i) {
     // The early ones are one short of a majority, so whichever home completes one can be asked for lines.
-    const bool asked = i < early.size() && early[i].valid();
-    const bool as_given = !asked && std::ranges::none_of(replies, leads);
-    replies.push_back({home(i), asked ? early[i].get() : ask(home(i), as_given ? question : lesser),
-                       as_given || !wants_lines});
+    const bool early = i > 0 && i < layout.majority();
+    const bool as_given = !early && std::ranges::none_of(replies, leads);
+    replies.push_back(
+        {home(i), early && !begun.empty() ? begun[i - 1].get() : ask(home(i), as_given ? question : lesser),
+         as_given || !wants_lines});
     discard_superseded(replies);
   }
   if (count() < layout.majority()) {
@@ -65,6 +70,7 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
                 question.shard, layout.majority(), homes.size(), count(), reasons);
   }
   std::vector<Answer> answers;
+  answers.reserve(replies.size());
   for (Reply& reply : replies) {
     if (reply.answer)
       answers.insert(reply.as_given ? answers.begin() : answers.end(), std::move(*reply.answer));
@@ -112,20 +118,23 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
     question.car_days.assign(batch.begin(), batch.end());
     const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
     if (!answers) return fail(answers.error());
-    std::vector<Row> rows = answers->front().rows;
+    const std::vector<Row>& first = answers->front().rows;
+    const std::span<const Answer> others = std::span(*answers).subspan(1);
+    const bool agreed = std::ranges::all_of(others, [&](const Answer& other) { return other.rows == first; });
+    std::vector<Row> merged;
     std::vector<Row> weak;
-    if (!std::ranges::all_of(*answers, [&](const Answer& answer) { return answer.rows == rows; })) {
-      for (const Answer& answer : std::span(*answers).subspan(1))
-        rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
-      normalize(rows);
-      weak = not_held_by_all(rows, *answers);
+    if (!agreed) {
+      for (const Answer& answer : *answers)
+        merged.insert(merged.end(), answer.rows.begin(), answer.rows.end());
+      normalize(merged);
+      weak = not_held_by_all(merged, *answers);
     }
     if (unheld != nullptr) {
       std::ranges::move(weak, std::back_inserter(*unheld));
     } else if (Result<> held = write_rows(layout, question.shard, weak, ask); !held) {
       return held;
     }
-    if (Result<> taken = take(rows); !taken) return taken;
+    if (Result<> taken = take(agreed ? first : merged); !taken) return taken;
   }
   return {};
 }

@@ -12,16 +12,11 @@ namespace {
 
 constexpr int kTriesMax = 3;
 
-Result<std::vector<Row>> read_ballots(const Layout& layout, Shard shard, const AskSite& ask,
-                                      std::launch launch = std::launch::deferred) {
-  std::vector<Row> ballots;
-  const auto take = [&](const std::vector<Row>& rows) {
-    ballots = rows;
-    return Result<>{};
-  };
+// `take` gets all of them at once.
+Result<> read_ballots(const Layout& layout, Shard shard, const AskSite& ask, const RowSink& take,
+                      std::launch launch = std::launch::deferred) {
   return merge_rows(layout, {.layout = layout.fingerprint(), .shard = shard, .launch = launch},
-                    std::array{ballots_of(shard).first}, ask, take)
-      .map([&] { return std::move(ballots); });
+                    std::array{ballots_of(shard).first}, ask, take);
 }
 
 // One shard's bill, for as long as the same days stay closed.
@@ -148,9 +143,12 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
 
 Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
                                     std::launch launch) {
-  return read_ballots(layout, shard, ask, launch).map([](const std::vector<Row>& rows) {
-    return ClosedDays(rows);
-  });
+  ClosedDays days;
+  const auto take = [&](const std::vector<Row>& ballots) {
+    days = ClosedDays(ballots);
+    return Result<>{};
+  };
+  return read_ballots(layout, shard, ask, take, launch).map([&] { return std::move(days); });
 }
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
@@ -191,9 +189,8 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
     for (auto section = raw(filter.section); section <= raw(Section::kStandings); ++section) {
       Question question{layout.fingerprint(), shard, filter};
       question.filter.section = Section{section};
-      Result<> read = Section{section} == Section::kBallots
-                          ? read_ballots(layout, shard, ask).and_then(take_period)
-                          : read_rows(layout, question, ask, take_in_turn);
+      Result<> read = Section{section} == Section::kBallots ? read_ballots(layout, shard, ask, take_period)
+                                                            : read_rows(layout, question, ask, take_in_turn);
       if (!read) return read;
     }
     return read_loss_rows(layout, shard, ask, take_in_turn);

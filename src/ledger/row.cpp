@@ -15,11 +15,7 @@ namespace {
 using Words = std::array<uint64_t, 3>;
 
 Words words_of(const RowKey& key) {
-  Words words{};
-  std::memcpy(words.data(), &key.bytes[1], sizeof words);
-  for (uint64_t& word : words) word = be64toh(word);
-  words[0] = words[0] << 8 >> 8 | uint64_t{key.shard()} << 56;
-  return words;
+  return {key.word_at(1) << 8 >> 8 | uint64_t{key.shard()} << 56, key.word_at(9), key.word_at(17)};
 }
 
 bool has_extra(const Row& row) {
@@ -119,15 +115,6 @@ RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarI
   RowKey key = to_key({.car = car, .stream = make_stream_id(day, 0)}, section);
   key.bytes[0] = shard;
   return key;
-}
-
-EntryKey to_entry_key(const RowKey& key) {
-  const auto [high, middle, low] = words_of(key);
-  return {.car = static_cast<CarId>(static_cast<uint32_t>(high >> 8)),
-          .stream = StreamId{(high >> 40) << 48 | (high & 0xff) << 40 | middle >> 24},
-          .site = static_cast<SiteId>(static_cast<uint16_t>(middle >> 8)),
-          .side = static_cast<Side>(static_cast<uint8_t>(middle)),
-          .writer = WriterId{low}};
 }
 
 Row to_row(const LedgerEntry& entry) {

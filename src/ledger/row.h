@@ -7,6 +7,8 @@
 // What closing a day makes is kept in rows too, in sections of its own, and so is as safe as an entry.
 #pragma once
 
+#include <endian.h>
+
 #include <array>
 #include <cstring>
 #include <vector>
@@ -43,9 +45,21 @@ struct RowKey {
   std::chrono::sys_days day() const {
     return std::chrono::sys_days{std::chrono::days{bytes[2] << 8 | bytes[3]}};
   }
-  friend bool operator==(const RowKey&, const RowKey&) = default;
+  // Eight of its bytes, as a number that sorts as they do.
+  uint64_t word_at(size_t offset) const {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[offset], sizeof word);
+    return be64toh(word);
+  }
+
+  friend bool operator==(const RowKey& a, const RowKey& b) {
+    return std::memcmp(a.bytes.data(), b.bytes.data(), kKeyBytes) == 0;
+  }
   friend bool operator<(const RowKey& a, const RowKey& b) {
-    return std::memcmp(a.bytes.data(), b.bytes.data(), kKeyBytes) < 0;
+    if (a.word_at(0) != b.word_at(0)) return a.word_at(0) < b.word_at(0);
+    if (a.word_at(8) != b.word_at(8)) return a.word_at(8) < b.word_at(8);
+    if (a.word_at(16) != b.word_at(16)) return a.word_at(16) < b.word_at(16);
+    return a.bytes.back() < b.bytes.back();
   }
 };
 
@@ -91,7 +105,14 @@ struct Summary {
 RowKey to_key(const EntryKey& key, Section section = Section::kEntries);
 // The first key of a car's day. The shard is given, so that the car may be any.
 RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {});
-EntryKey to_entry_key(const RowKey& key);
+inline EntryKey to_entry_key(const RowKey& key) {
+  const uint64_t middle = key.word_at(9);
+  return {.car = static_cast<CarId>(static_cast<uint32_t>(key.word_at(0))),
+          .stream = StreamId{key.word_at(2) >> 48 << 48 | key.word_at(8) >> 16},
+          .site = static_cast<SiteId>(static_cast<uint16_t>(middle >> 8)),
+          .side = static_cast<Side>(static_cast<uint8_t>(middle)),
+          .writer = WriterId{key.word_at(17)}};
+}
 Row to_row(const LedgerEntry& entry);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);

@@ -18,6 +18,7 @@ Result<Membership> admit(SiteId self, const Membership& known, const Layout& lay
 
 std::vector<SiteIncarnation> lives_of(std::span<const SiteId> homes, std::span<const SiteIncarnation> lives) {
   std::vector<SiteIncarnation> chosen;
+  chosen.reserve(homes.size());
   for (const SiteId home : homes) {
     const auto life = std::ranges::lower_bound(lives, home, {}, &SiteIncarnation::site);
     if (life != lives.end() && life->site == home) chosen.push_back(*life);
