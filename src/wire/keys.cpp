@@ -1,14 +1,17 @@
 #include "wire/keys.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/kdf.h>
 
+#include <atomic>
 #include <memory>
 
 #include "base/result.h"
+#include "wire/key_memo.h"
 
 namespace sidelink::wire {
 namespace {
@@ -74,7 +77,47 @@ SecretKey draw_secret(Entropy& entropy) {
   return secret;
 }
 
+std::optional<SecretKey> work_out_secret(const ExchangeKeys& own, const PublicKey& peer) {
+  const Owned<EVP_PKEY> ours = x25519().key(&own.secret, &own.public_key);
+  const Owned<EVP_PKEY> theirs = x25519().key(nullptr, &peer);
+  const Owned<EVP_PKEY_CTX> context(EVP_PKEY_CTX_new_from_pkey(nullptr, ours.get(), nullptr));
+  SIDELINK_ASSERT(EVP_PKEY_derive_init(context.get()) == 1 &&
+                  EVP_PKEY_derive_set_peer_ex(context.get(), theirs.get(), /*validate_peer=*/0) == 1);
+  SecretKey shared{};
+  size_t size = shared.size();
+  if (EVP_PKEY_derive(context.get(), shared.data(), &size) == 1) return shared;
+  ERR_clear_error();  // or the thread's next TLS call would take it for its own
+  return std::nullopt;
+}
+
+bool check_signature(const PublicKey& signer, ByteView message, const Signature& signature) {
+  const Owned<EVP_PKEY> key = ed25519().key(nullptr, &signer);
+  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());
+  SIDELINK_ASSERT(EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
+  return EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
+                          message.size()) == 1;
+}
+
+std::atomic<int> memos_alive;
+
+// Each caller has results of its own, since each `work` has a type of its own. `inputs` must be all that the
+// result depends on, and only the last may vary in length.
+template <typename Work>
+auto remembered(std::initializer_list<ByteView> inputs, Work work) {
+  constexpr size_t kResultsMax = 1 << 14;
+  if (memos_alive == 0) return work();
+  thread_local absl::flat_hash_map<std::string, decltype(work())> results;
+  std::string name;
+  for (const ByteView input : inputs) name.append(input.begin(), input.end());
+  if (const auto known = results.find(name); known != results.end()) return known->second;
+  if (results.size() == kResultsMax) results.clear();
+  return results.emplace(std::move(name), work()).first->second;
+}
+
 }  // namespace
+
+KeyMemo::KeyMemo() { ++memos_alive; }
+KeyMemo::~KeyMemo() { --memos_alive; }
 
 Digest sha256(ByteView first, ByteView second) {
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
@@ -110,22 +153,16 @@ std::pair<Digest, Digest> hkdf(const Digest& chaining_key, ByteView material) {
 }
 
 ExchangeKeys ExchangeKeys::from_secret(const SecretKey& secret) {
-  return {secret, x25519().public_half(secret)};
+  return {secret, remembered({secret}, [&] { return x25519().public_half(secret); })};
 }
 
 ExchangeKeys ExchangeKeys::generate(Entropy& entropy) { return from_secret(draw_secret(entropy)); }
 
 std::optional<SecretKey> ExchangeKeys::agree(const PublicKey& peer) const {
-  const Owned<EVP_PKEY> ours = x25519().key(&secret, &public_key);
-  const Owned<EVP_PKEY> theirs = x25519().key(nullptr, &peer);
-  const Owned<EVP_PKEY_CTX> context(EVP_PKEY_CTX_new_from_pkey(nullptr, ours.get(), nullptr));
-  SIDELINK_ASSERT(EVP_PKEY_derive_init(context.get()) == 1 &&
-                  EVP_PKEY_derive_set_peer_ex(context.get(), theirs.get(), /*validate_peer=*/0) == 1);
-  SecretKey shared{};
-  size_t size = shared.size();
-  if (EVP_PKEY_derive(context.get(), shared.data(), &size) == 1) return shared;
-  ERR_clear_error();  // or the thread's next TLS call would take it for its own
-  return std::nullopt;
+  if (memos_alive == 0) return work_out_secret(*this, peer);
+  // Both ends get the same secret. Ours is named by the half that our secret really has, whatever we claim.
+  const PublicKey own = from_secret(secret).public_key;
+  return remembered({std::min(own, peer), std::max(own, peer)}, [&] { return work_out_secret(*this, peer); });
 }
 
 SigningKeys SigningKeys::from_secret(const SecretKey& secret) {
@@ -146,11 +183,8 @@ Signature SigningKeys::sign(ByteView message) const {
 }
 
 bool verify(const PublicKey& signer, ByteView message, const Signature& signature) {
-  const Owned<EVP_PKEY> key = ed25519().key(nullptr, &signer);
-  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());
-  SIDELINK_ASSERT(EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-  return EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
-                          message.size()) == 1;
+  return remembered({signer, signature, message},
+                    [&] { return check_signature(signer, message, signature); });
 }
 
 }  // namespace sidelink::wire

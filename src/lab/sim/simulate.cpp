@@ -10,6 +10,7 @@
 #include "lab/sim/thread_team.h"
 #include "lab/world/ledger_audit.h"
 #include "lab/world/run_records.h"
+#include "wire/key_memo.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -208,6 +209,7 @@ class Simulation {
 }  // namespace
 
 Result<Outcome> simulate(const Scenario& scenario, const Options& options) {
+  const wire::KeyMemo memo;
   Result<Product> product = Product::configure(scenario, [](SiteId site) { return address_of(site); });
   if (!product) return fail(product.error());
   return Simulation(scenario, options, std::move(*product)).run();
