@@ -24,16 +24,18 @@ Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& 
   };
   const KeyRange period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
   if (!filter.car && !filter.sliced()) return std::vector{period};
+  const auto add = [&](Day day) {
+    ranges.push_back({key(day, filter.car_first), branch(key(day, filter.car_last), Level::kCar).last});
+  };
   // Trying each day of a short period is quicker than finding out which of them have rows.
-  Result<std::vector<RowKey>> used;
-  if (last - first >= kShortPeriod) used = store.days(period);
-  for (auto day = first; last - first < kShortPeriod && day <= last; day += kOneDay)
-    used->push_back(key(day));
-  return used.map([&](const std::vector<RowKey>& days) {
-    for (const RowKey& day : days)
-      ranges.push_back(
-          {key(day.day(), filter.car_first), branch(key(day.day(), filter.car_last), Level::kCar).last});
+  if (last - first < kShortPeriod) {
+    ranges.reserve((last - first).count() + 1);
+    for (Day day = first; day <= last; day += kOneDay) add(day);
     return ranges;
+  }
+  return store.days(period).map([&](const std::vector<RowKey>& used) {
+    for (const RowKey& day : used) add(day.day());
+    return std::move(ranges);
   });
 }
 
@@ -56,7 +58,11 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   RowKey car_day_last;
   const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
     if (!passes(question.filter, row)) return;
-    if (question.want == Question::Want::kRows) return answer.rows.push_back(row);
+    if (question.want == Question::Want::kRows) {
+      // Rows are large, so it pays to move them less often than the vector would.
+      if (answer.rows.size() == answer.rows.capacity()) answer.rows.reserve(5 + 5 * answer.rows.size());
+      return answer.rows.push_back(row);
+    }
     if (answer.car_days.empty() || car_day_last < row.key) {
       if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
       const KeyRange car_day = branch(row.key, Level::kCar);

@@ -32,6 +32,7 @@ Layout::Layout(std::vector<SiteId> sites, std::vector<SiteId> homes)
     std::sort(ranked.begin(), cut);
     homes_.insert(homes_.end(), ranked.begin(), cut);
   }
+  index_shards();
   if (!homes.empty()) move_homes(std::move(homes));
 }
 
@@ -67,7 +68,16 @@ void Layout::move_homes(std::vector<SiteId> homes) {
   moved_ = homes != homes_;
   if (!moved_) return;
   homes_ = std::move(homes);
+  index_shards();
   for (const SiteId site : homes_) fingerprint_ = mix(fingerprint_ ^ raw(site));
+}
+
+void Layout::index_shards() {
+  shards_.assign(sites_.size(), {});
+  for (size_t i = 0; i < homes_.size(); ++i) {
+    const auto site = std::ranges::lower_bound(sites_, homes_[i]);
+    if (site != sites_.end() && *site == homes_[i]) shards_[site - sites_.begin()].set(i / homes_per_shard_);
+  }
 }
 
 std::vector<SiteId> Layout::moved_homes() const { return moved_ ? homes_ : std::vector<SiteId>{}; }
@@ -81,9 +91,7 @@ std::span<const SiteId> Layout::homes(Shard shard) const {
 bool Layout::is_home(SiteId site, Shard shard) const { return std::ranges::count(homes(shard), site) > 0; }
 
 ShardSet Layout::shards_of(SiteId site) const {
-  ShardSet shards;
-  for (size_t shard = 0; shard < kShards; ++shard) shards[shard] = is_home(site, shard);
-  return shards;
+  return has(site) ? shards_[std::ranges::lower_bound(sites_, site) - sites_.begin()] : ShardSet{};
 }
 
 namespace {

@@ -49,10 +49,12 @@ class Layout {
 
  private:
   void move_homes(std::vector<SiteId> homes);
+  void index_shards();
 
   std::vector<SiteId> sites_;
   size_t homes_per_shard_;
-  std::vector<SiteId> homes_;  // shard after shard
+  std::vector<SiteId> homes_;     // shard after shard
+  std::vector<ShardSet> shards_;  // for each of the sites
   bool moved_ = false;
   std::string crowded_domain_;
   uint64_t fingerprint_ = 0;

@@ -52,10 +52,14 @@ void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }
 
-Page MemoryStore::list(const Listing& listing) const {
+Page MemoryStore::page_of(const Listing& listing) const {
   PageBuilder builder(listing);
   visit_range(disk_, listing.range, [&](const Row& row) { return builder.add(row); });
-  Page page = builder.take();
+  return builder.take();
+}
+
+Page MemoryStore::list(const Listing& listing) const {
+  Page page = page_of(listing);
   sweeper_.describe(listing.range.first.shard(), page);
   return page;
 }

@@ -47,14 +47,15 @@ class MemoryStore final : public Store {
   };
 
   StoreOutcome perform(const StoreJob& job);
-  Page list(const Listing& listing) const;
+  Page page_of(const Listing& listing) const;
+  Page list(const Listing& listing) const;  // with what the sweeper says of it
 
   MemoryDisk& disk_;
   Duration sync_time_;
   Duration sync_extra_{};
   bool full_ = false;
   uint64_t entries_too_late_ = 0;
-  Sweeper sweeper_{[this](const Listing& listing) { return list(listing); }};
+  Sweeper sweeper_{[this](const Listing& listing) { return page_of(listing); }};
   std::deque<Queued> queue_;
   Instant sync_start_ = kLongAgo;  // of the last group commit planned; writes that come before it join it
   Instant sync_end_ = kLongAgo;

@@ -73,21 +73,12 @@ bool is_possible(const Row& row) {
          std::max({row.up, row.down, row.tally.up, row.tally.down}) <= kTotalMax;
 }
 
-constexpr uint64_t kStreamRest = (uint64_t{1} << 48) - 1;
-
 }  // namespace
 
 Level below(Level level) {
   if (level == Level::kShard) return Level::kDay;
   if (level == Level::kDay) return Level::kCar;
   return level == Level::kCar ? Level::kStream : Level::kEntry;
-}
-
-KeyRange branch(const RowKey& key, Level level) {
-  KeyRange range{key, key};
-  std::fill(range.first.bytes.begin() + raw(level), range.first.bytes.end(), 0);
-  std::fill(range.last.bytes.begin() + raw(level), range.last.bytes.end(), 0xff);
-  return range;
 }
 
 KeyRange shard_range(Shard shard) { return branch(RowKey{{shard}}, Level::kShard); }
@@ -98,23 +89,6 @@ std::optional<RowKey> key_after(const RowKey& key, Level level) {
     if (++next.bytes[i] != 0) return next;
   }
   return std::nullopt;
-}
-
-RowKey to_key(const EntryKey& key, Section section) {
-  const uint64_t day = raw(key.stream) >> 48;
-  const uint64_t rest = raw(key.stream) & kStreamRest;
-  const Words words{
-      htobe64(uint64_t{raw(section)} << 56 | day << 40 | uint64_t{raw(key.car)} << 8 | rest >> 40),
-      htobe64(rest << 24 | uint64_t{raw(key.site)} << 8 | raw(key.side)), htobe64(raw(key.writer))};
-  RowKey packed{{shard_of(key.car)}};
-  std::memcpy(&packed.bytes[1], words.data(), sizeof words);
-  return packed;
-}
-
-RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car) {
-  RowKey key = to_key({.car = car, .stream = make_stream_id(day, 0)}, section);
-  key.bytes[0] = shard;
-  return key;
 }
 
 Row to_row(const LedgerEntry& entry) {

@@ -77,7 +77,12 @@ struct KeyRange {
 };
 
 // The branch at that level which holds the key. Its first key also serves as its name.
-KeyRange branch(const RowKey& key, Level level);
+inline KeyRange branch(const RowKey& key, Level level) {
+  KeyRange range{key, key};
+  std::memset(range.first.bytes.data() + raw(level), 0, kKeyBytes - raw(level));
+  std::memset(range.last.bytes.data() + raw(level), 0xff, kKeyBytes - raw(level));
+  return range;
+}
 KeyRange shard_range(Shard shard);
 inline KeyRange all_keys() { return {RowKey{}, shard_range(kShards - 1).last}; }
 // The first key past the branch, or none at the end of all keys.
@@ -102,9 +107,26 @@ struct Summary {
   friend bool operator==(const Summary&, const Summary&) = default;
 };
 
-RowKey to_key(const EntryKey& key, Section section = Section::kEntries);
+inline RowKey to_key(const EntryKey& key, Section section = Section::kEntries) {
+  const uint64_t day = raw(key.stream) >> 48;
+  const uint64_t writer = raw(key.writer);
+  const std::array<uint64_t, 3> words{
+      htobe64(uint64_t{shard_of(key.car)} << 56 | uint64_t{raw(section)} << 48 | day << 32 | raw(key.car)),
+      htobe64(raw(key.stream) << 16 | raw(key.site)), htobe64(uint64_t{raw(key.side)} << 56 | writer >> 8)};
+  RowKey packed;
+  std::memcpy(packed.bytes.data(), words.data(), sizeof words);
+  packed.bytes.back() = static_cast<uint8_t>(writer);
+  return packed;
+}
 // The first key of a car's day. The shard is given, so that the car may be any.
-RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {});
+inline RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days day, CarId car = {}) {
+  const auto number = static_cast<uint16_t>(day.time_since_epoch().count());
+  const uint64_t word =
+      htobe64(uint64_t{shard} << 56 | uint64_t{raw(section)} << 48 | uint64_t{number} << 32 | raw(car));
+  RowKey key;
+  std::memcpy(key.bytes.data(), &word, sizeof word);
+  return key;
+}
 inline EntryKey to_entry_key(const RowKey& key) {
   const uint64_t middle = key.word_at(9);
   return {.car = static_cast<CarId>(static_cast<uint32_t>(key.word_at(0))),
