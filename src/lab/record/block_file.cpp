@@ -30,18 +30,19 @@ std::array<uint8_t, N> read_at(std::ifstream& file, uint64_t offset) {
 
 }  // namespace
 
-Result<std::unique_ptr<BlockWriter>> BlockWriter::create(const std::filesystem::path& path) {
+Result<std::unique_ptr<BlockWriter>> BlockWriter::create(const std::filesystem::path& path, Pace pace) {
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
   if (descriptor < 0) return fail("{}: cannot create it: {}", path.string(), std::strerror(errno));
-  return std::make_unique<BlockWriter>(path, descriptor);
+  return std::make_unique<BlockWriter>(path, descriptor, pace);
 }
 
-BlockWriter::BlockWriter(std::filesystem::path path, int descriptor)
+BlockWriter::BlockWriter(std::filesystem::path path, int descriptor, Pace pace)
     : path_(std::move(path)), descriptor_(descriptor) {
   ByteWriter header(queue_);
   header.put(kMagic);
   header.put(kFormatVersion);
   drain();
+  if (pace == Pace::kVirtualTime) return;
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (true) {
       std::unique_lock lock(queue_mutex_);
@@ -65,7 +66,7 @@ void BlockWriter::append(uint32_t convoy, ByteView payload) {
   out.put_bytes(payload);
   const size_t queued = queue_.size();
   lock.unlock();
-  if (queued >= kQueueBytesMax) {
+  if (queued >= (thread_.joinable() ? kQueueBytesMax : kQueueBytesWake)) {
     drain();
   } else if (queued >= kQueueBytesWake) {
     queue_grew_.notify_one();

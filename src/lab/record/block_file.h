@@ -20,16 +20,21 @@ inline constexpr uint32_t kWholeRun = 0xffffffff;  // in place of a convoy, for 
 inline constexpr const char* kRecordsFolder = "records";
 inline constexpr const char* kRecordsExtension = ".slr";
 
-// Appends blocks from a thread of its own, so that a busy disk does not delay an emulator.
+// In real time a thread of the writer's own does the writing, so that a busy disk does not delay an emulator.
+// In virtual time nothing is in a hurry, and a process with one thread allocates and locks more cheaply.
+enum class Pace : uint8_t { kRealTime, kVirtualTime };
+
+// Appends blocks.
 class BlockWriter {
  public:
-  static Result<std::unique_ptr<BlockWriter>> create(const std::filesystem::path& path);
-  BlockWriter(std::filesystem::path path, int descriptor);
+  static Result<std::unique_ptr<BlockWriter>> create(const std::filesystem::path& path,
+                                                     Pace pace = Pace::kRealTime);
+  BlockWriter(std::filesystem::path path, int descriptor, Pace pace);
   BlockWriter(const BlockWriter&) = delete;
   BlockWriter& operator=(const BlockWriter&) = delete;
   ~BlockWriter();
 
-  // Waits only if the disk is far behind.
+  // In real time it waits only if the disk is far behind.
   void append(uint32_t convoy, ByteView payload);
   void drain();
   Result<> close();

@@ -3,8 +3,8 @@
 namespace sidelink::lab::record {
 
 Result<RecordWriter> RecordWriter::create(const std::filesystem::path& folder, const std::string& name,
-                                          const RunInfo& run) {
-  auto file = BlockWriter::create(folder / kRecordsFolder / (name + kRecordsExtension));
+                                          const RunInfo& run, Pace pace) {
+  auto file = BlockWriter::create(folder / kRecordsFolder / (name + kRecordsExtension), pace);
   if (!file) return fail(file.error());
   RecordWriter writer;
   writer.file_ = std::move(*file);

@@ -15,7 +15,7 @@ namespace sidelink::lab::record {
 class RecordWriter {
  public:
   static Result<RecordWriter> create(const std::filesystem::path& folder, const std::string& name,
-                                     const RunInfo& run);
+                                     const RunInfo& run, Pace pace = Pace::kRealTime);
 
   template <typename Kind>
   void add(const Kind& record) {

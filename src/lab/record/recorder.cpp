@@ -72,8 +72,8 @@ void Recorder::finish_frame(Radio& radio) {
 }
 
 Result<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& folder, const std::string& name,
-                                                 const RunInfo& run) {
-  auto writer = RecordWriter::create(folder, name, run);
+                                                 const RunInfo& run, Pace pace) {
+  auto writer = RecordWriter::create(folder, name, run, pace);
   if (!writer) return fail(writer.error());
   return std::make_unique<Recorder>(std::move(*writer), run);
 }

@@ -31,7 +31,7 @@ class Recorder {
  public:
   // Creates FOLDER/records/NAME.slr, which must not exist: a restarted process takes a new name.
   static Result<std::unique_ptr<Recorder>> open(const std::filesystem::path& folder, const std::string& name,
-                                                const RunInfo& run);
+                                                const RunInfo& run, Pace pace = Pace::kRealTime);
   Recorder(RecordWriter writer, const RunInfo& run);
   Recorder(const Recorder&) = delete;
   Recorder& operator=(const Recorder&) = delete;

@@ -18,8 +18,9 @@ Address make_address(uint8_t role, uint32_t owner, uint32_t number) {
 }  // namespace
 
 void Partition::run_until(RunTime end) {
-  {
+  if (has_mail_.load(std::memory_order_relaxed)) {
     const std::lock_guard lock(inbox_mutex_);
+    has_mail_.store(false, std::memory_order_relaxed);
     std::swap(inbox_, taken_);
   }
   for (Posted& posted : taken_) letters_.add(posted.due, posted.rank, std::move(posted.letter));
@@ -33,6 +34,7 @@ void Partition::post(Partition& to, RunTime due, Letter letter) {
   SIDELINK_ASSERT(due >= window_end_);
   const std::lock_guard lock(to.inbox_mutex_);
   to.inbox_.push_back({due, rank_++, std::move(letter)});
+  to.has_mail_.store(true, std::memory_order_relaxed);
 }
 
 Address address_of(SiteId site) { return make_address(1, raw(site), 0); }

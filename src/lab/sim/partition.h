@@ -2,6 +2,7 @@
 // during a window is due in it, and partitions can run it in any order, or at once, with the same result.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <variant>
 
@@ -56,6 +57,7 @@ class Partition {
   std::vector<Posted> taken_;
   alignas(64) std::mutex inbox_mutex_;
   std::vector<Posted> inbox_;
+  std::atomic<bool> has_mail_ = false;  // most windows bring none, and so need no lock
 };
 
 // Addresses that say whose they are.

@@ -75,7 +75,8 @@ class Simulation {
     const record::RunInfo info = run_info(scenario_, "sim");
     if (Result<> begun = record::begin_records(options_.folder, info); !begun) return begun;
     for (size_t i = 0; i <= sites_.size() + convoys_.size(); ++i) {
-      auto recorder = record::Recorder::open(options_.folder, fmt::format("sim-{:04}", i), info);
+      auto recorder = record::Recorder::open(options_.folder, fmt::format("sim-{:04}", i), info,
+                                             record::Pace::kVirtualTime);
       if (!recorder) return fail(recorder.error());
       recorders_.push_back(std::move(*recorder));
     }

@@ -279,13 +279,13 @@ void EmulatedConvoy::deliver(RunTime arrival, const Due& delivery) {
   Payload& payload = payloads_[delivery.payload];
   if (seat.alive) {
     if (delivery.kind == Due::Kind::kDirect) {
-      seat.car->receive_direct(arrival, payload.bytes);
+      seat.car->lend_direct(arrival, payload.bytes);
     } else {
       seat.car->receive_cellular(arrival, delivery.relay, payload.bytes);
     }
     seat.wake = std::min(seat.wake, arrival);
   }
-  if (--payload.deliveries == 0) payloads_free_.push_back(delivery.payload);
+  if (--payload.deliveries == 0) payloads_lent_.push_back(delivery.payload);
 }
 
 // As each slot ends, because the legs' delays are cheap to read only near the present.
@@ -311,6 +311,7 @@ void EmulatedConvoy::advance(RunTime now) {
   for (Seat& seat : seats_) {
     if (seat.wake <= now) seat.wake = seat.car->advance();
   }
+  for (; !payloads_lent_.empty(); payloads_lent_.pop_back()) payloads_free_.push_back(payloads_lent_.back());
 }
 
 DelayFloor EmulatedConvoy::floor_from(Way way, RunTime time) {

@@ -121,6 +121,7 @@ class EmulatedConvoy {
   RunTime slot_ends_ = record::kLegSlot;
   std::deque<Payload> payloads_;
   std::vector<uint32_t> payloads_free_;
+  std::vector<uint32_t> payloads_lent_;  // free once the cars have run
   std::deque<Event> blackouts_added_;
 };
 

@@ -82,6 +82,12 @@ void EmulatedCar::receive_direct(RunTime arrival, ByteView datagram) {
   process_->wake();
 }
 
+// Unless it is paused, the process reads it in the next advance().
+void EmulatedCar::lend_direct(RunTime arrival, ByteView datagram) {
+  paused_ ? radio_.deliver(arrival, datagram) : radio_.lend(arrival, datagram);
+  process_->wake();
+}
+
 void EmulatedCar::receive_cellular(RunTime arrival, SiteId /*relay*/, ByteView datagram) {
   modem_.deliver(arrival, datagram);
   process_->wake();

@@ -19,6 +19,7 @@ class EmulatedCar final : public CarPort {
               CarHost& host, record::Recorder& recorder, EmulatedCarOptions options = {});
 
   void receive_direct(RunTime arrival, ByteView datagram) override;
+  void lend_direct(RunTime arrival, ByteView datagram) override;
   void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) override;
   void set_coverage(SiteId site, ModemState modem) override;
   void start(RunTime due) override;

@@ -17,10 +17,17 @@ WallTime PlannedClock::wall() const {
 
 void EmulatedPort::deliver(RunTime arrival, ByteView datagram) {
   if (waiting_.size() == kSocketDatagramsMax) return;
-  if (waiting_.size() == buffers_.size()) buffers_.emplace_back();
+  if (waiting_.size() >= buffers_.size()) buffers_.resize(waiting_.size() + 1);
   Bytes& buffer = buffers_[waiting_.size()];
   buffer.assign(datagram.begin(), datagram.end());
-  waiting_.push_back({{}, recorded(arrival), buffer});
+  lend(arrival, buffer);
+}
+
+void EmulatedPort::lend(RunTime arrival, ByteView datagram) {
+  if (waiting_.size() == kSocketDatagramsMax) return;
+  node::Arrival& added = waiting_.emplace_back();
+  added.at = recorded(arrival);
+  added.bytes = datagram;
 }
 
 node::Batch EmulatedPort::receive() {

@@ -17,12 +17,17 @@ class PlannedClock final : public node::Clock {
   Instant from_system(Instant system) const override {
     return context_.plan.clock.read(system.time_since_epoch());
   }
-  Instant to_system(Instant own) const override { return recorded(context_.plan.clock.when(own)); }
+  Instant to_system(Instant own) const override {
+    if (own != asked_.first) asked_ = {own, recorded(context_.plan.clock.when(own))};
+    return asked_.second;
+  }
   WallTime wall() const override;
   Duration suspended() const override { return {}; }
 
  private:
   const CarContext& context_;
+  // The last question to to_system(), and its answer. A wake-up mostly stays the same for many packets.
+  mutable std::pair<Instant, Instant> asked_{kNever, recorded(kEndOfTime)};
 };
 
 // Keeps what has arrived until the process reads it. Like a socket's buffer it is bounded, and drops the
@@ -30,6 +35,7 @@ class PlannedClock final : public node::Clock {
 class EmulatedPort : public node::Port {
  public:
   void deliver(RunTime arrival, ByteView datagram);
+  void lend(RunTime arrival, ByteView datagram);  // the bytes must last until they have been read
   void discard_waiting() { waiting_.clear(); }
 
   int descriptor() const override { return -1; }

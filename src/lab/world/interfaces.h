@@ -25,6 +25,8 @@ class CarPort {
   virtual ~CarPort() = default;
 
   virtual void receive_direct(RunTime arrival, ByteView datagram) = 0;
+  // The same, for bytes that last until the next advance() returns, and so need not be copied.
+  virtual void lend_direct(RunTime arrival, ByteView datagram) { receive_direct(arrival, datagram); }
   virtual void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) = 0;
   // Called once after every start, and then whenever either changes.
   virtual void set_coverage(SiteId site, ModemState modem) = 0;
