@@ -1,5 +1,8 @@
 sidelink_library(wire sidelink_base absl::flat_hash_set absl::strings Threads::Threads)
 
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+target_link_libraries(sidelink_wire PRIVATE PkgConfig::sodium)
+
 find_library(SIDELINK_IPSEC_MB IPSec_MB)
 if(SIDELINK_IPSEC_MB)
   target_link_libraries(sidelink_wire PRIVATE ${SIDELINK_IPSEC_MB})

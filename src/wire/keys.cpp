@@ -6,6 +6,7 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/kdf.h>
+#include <sodium.h>
 
 #include <atomic>
 #include <memory>
@@ -91,11 +92,11 @@ std::optional<SecretKey> work_out_secret(const ExchangeKeys& own, const PublicKe
 }
 
 bool check_signature(const PublicKey& signer, ByteView message, const Signature& signature) {
-  const Owned<EVP_PKEY> key = ed25519().key(nullptr, &signer);
-  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());
-  SIDELINK_ASSERT(EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-  return EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
-                          message.size()) == 1;
+  // libsodium takes little over half of OpenSSL's time, which decides how fast a relay lets strangers in.
+  static const bool kReady = sodium_init() >= 0;
+  SIDELINK_ASSERT(kReady);
+  return crypto_sign_ed25519_verify_detached(signature.data(), message.data(), message.size(),
+                                             signer.data()) == 0;
 }
 
 std::atomic<int> memos_alive;
