@@ -6,7 +6,9 @@
 namespace sidelink::relay {
 
 WaitingRoom::Shelf& WaitingRoom::shelf_for(StreamId stream, CarId car) {
-  return shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
+  std::unique_ptr<Shelf>& shelf = shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
+  if (!shelf) shelf = std::make_unique<Shelf>();
+  return *shelf;
 }
 
 void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from,

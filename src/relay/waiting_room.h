@@ -1,10 +1,11 @@
 // Receivers' tries that came before their sender's invitation, and so could not be checked. Keeping them lets
 // a receiver and its sender meet at a relay whichever of them gets there first.
 //
-// Anyone can fill it, so it has a fixed size. A try that is pushed out only costs its receiver another.
+// Anyone can fill it, so it has a fixed bound. A try that is pushed out only costs its receiver another.
 #pragma once
 
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "base/address.h"
@@ -39,7 +40,8 @@ class WaitingRoom {
   Shelf& shelf_for(StreamId stream, CarId car);
 
   uint64_t key_;
-  std::vector<Shelf> shelves_ = std::vector<Shelf>(512);
+  // Enough for all the receivers of a dead relay. Each is made when it is first used.
+  std::vector<std::unique_ptr<Shelf>> shelves_ = std::vector<std::unique_ptr<Shelf>>(4096);
 };
 
 }  // namespace sidelink::relay
