@@ -4,7 +4,6 @@
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/kdf.h>
 #include <sodium.h>
 
@@ -21,6 +20,7 @@ struct Free {
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
   void operator()(EVP_PKEY_CTX* context) const { EVP_PKEY_CTX_free(context); }
   void operator()(EVP_MD_CTX* context) const { EVP_MD_CTX_free(context); }
+  void operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
   void operator()(EVP_KDF_CTX* context) const { EVP_KDF_CTX_free(context); }
 };
 
@@ -70,6 +70,17 @@ Importer& x25519() {
 Importer& ed25519() {
   thread_local Importer importer("ED25519");
   return importer;
+}
+
+// Setting one up costs more than using it.
+Owned<EVP_MAC_CTX> make_hmac() {
+  static EVP_MAC* const kAlgorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+  Owned<EVP_MAC_CTX> context(EVP_MAC_CTX_new(kAlgorithm));
+  std::string digest = "SHA256";
+  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+                              OSSL_PARAM_construct_end()};
+  SIDELINK_ASSERT(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  return context;
 }
 
 SecretKey draw_secret(Entropy& entropy) {
@@ -132,9 +143,12 @@ Digest sha256(ByteView first, ByteView second) {
 }
 
 Digest hmac(const Digest& key, ByteView data) {
+  thread_local const Owned<EVP_MAC_CTX> kContext = make_hmac();
   Digest tag{};
-  SIDELINK_ASSERT(HMAC(EVP_sha256(), key.data(), sizeof key, data.data(), data.size(), tag.data(), nullptr) !=
-                  nullptr);
+  size_t size = 0;
+  SIDELINK_ASSERT(EVP_MAC_init(kContext.get(), key.data(), key.size(), nullptr) == 1 &&
+                  EVP_MAC_update(kContext.get(), data.data(), data.size()) == 1 &&
+                  EVP_MAC_final(kContext.get(), tag.data(), &size, tag.size()) == 1);
   return tag;
 }
 
