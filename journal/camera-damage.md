@@ -68,3 +68,19 @@ Median processor milliseconds to make a 720p picture for the encoder, over 200 c
 | 720p in BT.709 | not converted | 0.17 | |
 
 We had expected the copies to matter. A plain copy takes 0.03 ms, so it stays; the time was in libyuv's general scaler.
+
+## A reading of the parsers
+
+Someone who had written none of them read the RTP, RTCP, SDP, RTSP and V4L2 code and the decoders line by line. Each finding has a test that failed first.
+
+| fault | mend |
+| --- | --- |
+| TurboJPEG tells only of libjpeg's first warning. Where that was harmless padding, in the header or before a restart marker, all 460 pictures with a hole of 3 kB were shown. | libjpeg is called directly, and every warning is judged. Counting restart markers was the smaller change, but misses a hole inside one interval. A 720p picture takes 1.2 ms either way, and a 1440p one 3.1 to 3.3 where it took 3.7 to 5.2 (the least of 200). |
+| If a camera left out the end of one frame and the start of the next, the rest made one picture. That happened with H.265, with H.264 of key frames only, and with JPEG. | A step in the timestamps inside a frame is damage, unless the camera is seen to stamp each slice apart. H.265's syntax cannot tell two key frames apart, so we did not parse more of it. |
+| A key frame that came again over 100 packets later passed for a restart, and so for a fresh frame. | A packet is old if its timestamp is behind too. |
+| A frame that never ended grew without bound inside each decoder. | It is given up at 16 MB. |
+| An SDP's second format overwrote the parameter sets of its first. | Those of other formats on offer are left out. |
+| RTSP over UDP took RTP from any address, on every network of the car. | Only the camera's address counts, or one that it names. |
+| A V4L2 driver without timestamps queued pictures while the car was stalled, and the oldest then passed for fresh. | A wait that ends late dates them from its start. |
+
+Read and left: a V4L2 driver that insists on two fields one above the other is not refused, and the size of an MPEG-4 picture is left to ffmpeg's own limit.

@@ -60,3 +60,28 @@ Passed through, the first two frames of an opening burst used to be shown, since
 2 ms, and are withheld if the next frame begins in that time. The price is that a first key frame which only just made its deadline now misses it: one that took 47 to 48 ms did so in each
 of three runs, and video began a second later. Letting those frames leave in pieces
 during the wait was worse: a receiver joins at the first piece, and never gets it.
+
+## Lags that left a trace after all
+
+The check from outside showed stale frames behind the lags that the manual admits. We went through each, asking whether a prompt camera could have sent
+the same packets. Where it could not, the lag is now caught. Each row has a test in `capture_clock_test.cpp` that failed before.
+
+| the camera | what was shown | now |
+| --- | --- | --- |
+| A report shows a lag. | The next frame too, since captures were never allowed to go back. | Captures go back, and such frames are withheld. |
+| Its reports have no wall clock, as RFC 3550 allows. | Every report after the first passed for one that was held up, so a creeping lag was never seen. | They give ages, though never slips. |
+| Its reports wait in the same queue as its frames. | The second such report was believed. When the queue drained, frames 300 ms old passed for fresh. | A report that comes among late frames can only make them older. |
+| It lags, says so, and starts a new session. | Stale frames until the next report. | The age is kept until then, or for 10 s. |
+| A backlog takes over 5 s to drain, or drains at under 4/3 of the frame rate. | All the rest of it, since frames that outran their timestamps for that long were taken for a fast clock. | Frames are withheld for as long as they gain. A backlog that drains at nearly the frame rate shows until it has gained 50 ms. |
+
+The last row has a price. A camera whose timestamps run more than 2.5% fast, such as raw H.264 at 30 frames a second that ffmpeg takes for 25, sends the packets of a
+backlog without end. It now needs `counted_timestamps`, unless its reports show its clock to be fast, and the warning says so.
+
+These stay as they were:
+
+| lag | what we weighed |
+| --- | --- |
+| constant from the start, with no reports | Its packets are those of a prompt camera, byte for byte. Only refusing every camera without reports would stop it, and the manual's own GStreamer command, released in 0.2.0, sends none. Such a lag is a wrong `capture_delay_ms`, which no report can rule out either, if it comes before the timestamp. |
+| constant from the start, until the first report | Waiting for a report would cost every camera without them 5 s at each start, and every other up to 5 s. The lagging camera is withheld for good after that report, so it is found when it is installed. |
+| creeping at under 0.2%, with no reports | A camera of 29.97 frames a second that stamps them as 30 creeps at 0.1%. A limit of 0.125% would catch the scene's 0.15%, and leave the kind open. |
+| ahead of a server that makes up its reports | Those are the packets of a true slip. The burst at the lag's end would give the server away, but only after the harm. Not built. |

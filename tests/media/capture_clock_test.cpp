@@ -181,12 +181,44 @@ TEST(CaptureClock, AReportThatWasHeldUpMakesNoFrameYounger) {
   for (int n = 0; n < 150; ++n) {
     const Instant arrived{from_ms(nominal(n) + 300)};
     const Duration age = arrived - clock.time_of(ticks(nominal(n)), arrived).capture;
-    if (n >= 10) {  // captures never go back, so the age climbs to the first report's by one frame at a time
+    if (n > 0) {  // the first report follows the first frame
       EXPECT_NEAR(to_ms(age), 300, 1) << n;
     }
     const double sent = nominal(n) + 305 - (n == 90 ? 290 : 0);
     if (n % 30 == 0)
       clock.on_report({0, static_cast<uint64_t>(std::ldexp(sent / 1e3, 32)), ticks(sent), arrived + 5ms});
+  }
+}
+
+TEST(CaptureClock, ReportsWithoutAWallClockStillGiveAges) {
+  const auto arrival = [](int n) { return nominal(n) * 1.0015; };
+  const auto all = ages(3000, arrival, nominal, {}, {{[](int) { return 0.0; }, arrival}});
+  for (int n = 0; n < 3000; ++n) EXPECT_NEAR(all[n], arrival(n) - nominal(n), 1) << n;
+}
+
+TEST(CaptureClock, ReportsThatShareAQueueWithTheFramesHideNoLagOnceItDrains) {
+  const auto arrival = [](int n) {
+    return nominal(n) + (n < 100 ? 0 : std::clamp(10.0 * (400 - n), 0.0, 290.0));
+  };
+  const auto all = ages(600, arrival, nominal, {}, {{nominal, [](int n) { return nominal(n) + 300; }}});
+  EXPECT_GT(least_from(all, 11), 295);
+}
+
+TEST(CaptureClock, ALagThatReportsHaveShownOutlastsTheSessionUntilOneClearsIt) {
+  for (const bool cleared : {true, false}) {
+    CaptureClock clock;
+    const auto age = [&](int n, double offset) {
+      const Instant arrived{from_ms(nominal(n))};
+      return to_ms(arrived - clock.time_of(ticks(nominal(n) + offset), arrived).capture);
+    };
+    clock.on_report({0, 0, ticks(301), Instant{1ms}});
+    for (int n = 0; n < 30; ++n) EXPECT_NEAR(age(n, 0), 300, 1);
+    clock.note_break();
+    for (int n = 60; n < 200; ++n) EXPECT_NEAR(age(n, 1e6), 300, 1) << n;
+    if (cleared) clock.on_report({0, 0, ticks(nominal(199) + 1e6 + 1), Instant{from_ms(nominal(199) + 1)}});
+    for (int n = 200; n < 350; ++n) EXPECT_NEAR(age(n, 1e6), cleared ? 0 : 300, 1) << n;
+    for (int n = 350; n < 400; ++n) age(n, 1e6);
+    EXPECT_LT(age(400, 1e6), 1) << "this is another camera, which sends no reports";
   }
 }
 
@@ -308,15 +340,44 @@ TEST_F(Behind, ALagThatOutlastsTheSessionStaysOne) {
 TEST_F(Behind, ABacklogAfterALongSilenceIsWithheldFromItsFirstFrame) {
   now_ += 60s;
   film(1);
-  EXPECT_TRUE(clock_.in_first_backlog());
+  EXPECT_TRUE(clock_.in_backlog());
 }
 
-TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownInTheEnd) {
-  CaptureClock clock;
-  for (int n = 0; n < 400; ++n) {
-    clock.time_of(3600 * n, Instant{n * 16'667us});
-    EXPECT_EQ(clock.in_first_backlog(), n > 2 && n < 300) << n;
-  }
+// The frames are read in batches, as they are from a TCP connection when the decoder can barely keep up.
+TEST(CaptureClock, ABacklogIsWithheldHoweverSlowlyItDrains) {
+  for (const double speed : {1.1, 1.25, 2.0, 4.0})
+    for (const int batch : {1, 15}) {
+      SCOPED_TRACE(testing::Message() << speed << " times as fast, in batches of " << batch);
+      CaptureClock clock;
+      int stale = 0;
+      int withheld = 0;
+      for (int n = 0; n < 9000; ++n) {
+        const double arrival = std::max(20'000 + nominal(n - n % batch) / speed, nominal(n));
+        const Instant arrived{from_ms(arrival)};
+        const Duration age = arrived - clock.time_of(ticks(nominal(n)), arrived).capture;
+        const bool shown = clock.settled() && !clock.in_backlog() && age < 50ms;
+        stale += shown && arrival - nominal(n) > 50 ? 1 : 0;
+        withheld += !shown && arrival == nominal(n) ? 1 : 0;
+      }
+      // Frames that come nearly at their pace give no sign until they have gained 50 ms.
+      EXPECT_LE(stale, batch == 1 && speed < 4.0 / 3 ? 50 / (nominal(1) * (0.975 - 1 / speed)) + 1 : 0);
+      EXPECT_LE(withheld, 15) << "video is back within half a second";
+    }
+}
+
+TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownOnlyIfThoseAreKnownToBeFast) {
+  const auto withheld_at_last = [](CaptureTiming timing, bool reports) {
+    CaptureClock clock(timing);
+    for (uint32_t n = 0; n < 400; ++n) {
+      const Instant arrived{n * 16'667us};
+      clock.time_of(3600 * n, arrived);
+      if (reports && n % 60 == 0) clock.on_report({0, uint64_t{n / 60} << 32, 3600 * n + 200, arrived + 1ms});
+    }
+    return !clock.settled() || clock.in_backlog();
+  };
+  EXPECT_TRUE(withheld_at_last({}, false));
+  EXPECT_FALSE(withheld_at_last({.counted = true}, false));
+  EXPECT_FALSE(withheld_at_last({}, true));
 }
 
 }  // namespace

@@ -30,7 +30,10 @@ class EachForm : public testing::TestWithParam<Form> {
 
   // Frames from `first` to `end` are not shown, the last is, and all are as if there had been no damage.
   static void expect_withheld(const Film& whole, const Film& damaged, size_t first, size_t end) {
-    const Outcome outcome = decode({GetParam().codec}, send(damaged), 39);
+    expect_withheld(whole, send(damaged), first, end);
+  }
+  static void expect_withheld(const Film& whole, const std::vector<Sent>& damaged, size_t first, size_t end) {
+    const Outcome outcome = decode({GetParam().codec}, damaged, 39);
     EXPECT_THAT(outcome.shown, testing::Each(testing::AnyOf(testing::Lt(first), testing::Ge(end))));
     ASSERT_THAT(outcome.shown, Contains(39));
     EXPECT_FALSE(outcome.problems.empty());
@@ -80,6 +83,35 @@ TEST_P(EachForm, ASliceIsLeftOutOrCutShort) {
     film.frames[13].erase(film.frames[13].begin() + slice);
     expect_withheld(whole, film, 13, 30);
   }
+}
+
+TEST_P(EachForm, SlicesOfTwoFramesMakeNoPicture) {
+  for (const size_t every : {1, 10}) {
+    const Film whole = film_with(fmt::format("keyint={}:slices=2", every));
+    for (const size_t first : {13, 19}) {
+      SCOPED_TRACE(testing::Message() << "frame " << first << ", with a key frame every " << every);
+      H264Camera camera{.payload_max = 60'000, .h265 = whole.codec == CameraCodec::kH265};
+      expect_withheld(whole, spliced(camera.send(whole.frames), first), first, first + 2);
+    }
+  }
+}
+
+TEST_P(EachForm, AFrameThatNeverEndsIsGivenUp) {
+  const Film film = film_with("slices=3");
+  NalDecoder decoder(GetParam().codec, {});
+  const auto push = [&](ByteView unit) {
+    return decoder.push(unit, false, [](bool) { return FrameTime{}; }).has_value();
+  };
+  const Units& key = film.frames[0];
+  for (const Bytes& unit : std::span(key).first(key.size() - 2)) ASSERT_TRUE(push(unit));
+  // Its PPS, with a tail that changes each time.
+  Bytes set = key[GetParam().codec == CameraCodec::kH264 ? 1 : 2];
+  set.resize(4000, 1);
+  for (size_t bytes = 0; bytes < 50'000'000 && !decoder.needs_key(); bytes += set.size()) {
+    set.back() ^= 2;
+    push(set);
+  }
+  EXPECT_TRUE(decoder.needs_key());
 }
 
 TEST(Damage, FramesThatTheSensorSkipsCostNothing) {

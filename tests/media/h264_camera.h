@@ -71,6 +71,23 @@ struct Sent {
   Bytes datagram;
 };
 
+// As if the camera had left out the missing packets before it numbered them.
+inline std::vector<Sent> renumbered(std::vector<Sent> sent) {
+  for (uint16_t sequence = 0; Sent & each : sent) {
+    RtpPacket packet = *parse_rtp(each.datagram);
+    packet.sequence = sequence++;
+    each.datagram = write_rtp(packet);
+  }
+  return sent;
+}
+
+// Without all from that frame's last packet up to the next frame's last.
+inline std::vector<Sent> spliced(std::vector<Sent> sent, size_t frame) {
+  const auto last_of = [&](size_t each) { return std::ranges::find(sent, each + 1, &Sent::frame) - 1; };
+  sent.erase(last_of(frame), last_of(frame + 1));
+  return renumbered(std::move(sent));
+}
+
 // Its counters start just below their wrap.
 struct H264Camera {
   static constexpr Duration kInterval = 33'333us;

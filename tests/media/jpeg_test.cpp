@@ -41,6 +41,39 @@ TEST(JpegDecoder, ReadsWhatWebcamsSendAndRefusesWhatIsCutShort) {
   }
 }
 
+// With a restart marker after each row of blocks, and so many bytes of padding before each marker.
+Bytes jpeg_with_restarts(size_t padding) {
+  const Scratch scratch;
+  run_ffmpeg({"-f", "lavfi", "-i", "testsrc2=s=256x720,noise=alls=20", "-frames:v", "1", "-pix_fmt",
+              "yuvj420p", "-threads", "2", "-slices", "4", scratch.path("a.jpg")});
+  Bytes padded;
+  for (const uint8_t byte : scratch.read("a.jpg")) {
+    if (byte >> 3 == 0xd0 >> 3 && !padded.empty() && padded.back() == 0xff)
+      padded.insert(padded.end() - 1, padding, 0x55);
+    padded.push_back(byte);
+  }
+  return padded;
+}
+
+TEST(JpegDecoder, PaddingEarlyInAPictureHidesNoDamageLaterOn) {
+  JpegDecoder decoder({});
+  const Bytes plain = jpeg_with_restarts(0);
+  const uint64_t expected = pixel_hash(*decoder.decode(plain).value());
+  Bytes padded_header = plain;
+  padded_header.insert(std::ranges::search(padded_header, Bytes{0xff, 0xdb}).begin(), 2, 0);
+  for (const Bytes& whole : {padded_header, jpeg_with_restarts(2), jpeg_with_restarts(12)}) {
+    ASSERT_GT(whole.size(), plain.size());
+    EXPECT_EQ(pixel_hash(*decoder.decode(whole).value()), expected);
+    int shown = 0;
+    for (size_t at = whole.size() / 2; at + 3000 < whole.size(); at += 211) {
+      Bytes holed = whole;
+      holed.erase(holed.begin() + at, holed.begin() + at + 3000);
+      shown += decoder.decode(holed) ? 1 : 0;
+    }
+    EXPECT_EQ(shown, 0);
+  }
+}
+
 // As RFC 2435 has it: the quality stands for the standard tables.
 std::vector<Sent> send_jpeg(ByteView file, uint8_t quality, uint8_t width_blocks = 256 / 8) {
   const ByteView scan(std::ranges::search(file, Bytes{0xff, 0xda}).begin() + 14, file.end() - 2);
@@ -81,6 +114,11 @@ TEST(RtpDecoder, ALostPacketCostsJpegOnlyItsOwnPicture) {
         std::ranges::equal(decode({CameraCodec::kJpeg}, sent).pictures.back().bytes(), film.pictures[0]))
         << seed;
   }
+}
+
+TEST(RtpDecoder, PartsOfTwoJpegPicturesMakeNoneThoughTheirOffsetsFit) {
+  const Bytes file = lab::to_jpeg(*JpegDecoder({}).decode(jpeg_of("yuvj420p")).value(), 70).value();
+  EXPECT_EQ(decode({CameraCodec::kJpeg}, spliced(send_jpeg(file, 70), 13)).shown, all_but(13, 15));
 }
 
 TEST(RtpDecoder, JpegTooWideForItsHeaderIsRefusedByName) {

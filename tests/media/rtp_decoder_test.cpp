@@ -184,6 +184,17 @@ TEST(Sdp, ItsClockIsTheTimestamps) {
   EXPECT_EQ(shown(outcome, film), all_but());
 }
 
+TEST(Sdp, TheParameterSetsOfAnotherFormatOnOfferAreLeftOut) {
+  const auto sets = [](const std::string& types) {
+    return parse_sdp("m=video 0 RTP/AVP " + types +
+                     "\na=fmtp:96 sprop-parameter-sets=Z0I=\na=fmtp:97 sprop-parameter-sets=Z2Q=")
+        ->parameter_sets;
+  };
+  EXPECT_EQ(sets("96 97"), (Units{{0x67, 0x42}}));
+  EXPECT_EQ(sets("97 96"), (Units{{0x67, 0x64}}));
+  EXPECT_EQ(sets("98 97"), (Units{{0x67, 0x42}})) << "a number that is not on offer is the camera's mistake";
+}
+
 TEST(Sdp, VlcIsRefusedByName) {
   const std::string video = "\nm=video 0 RTP/AVP 96";
   EXPECT_THAT(check_sender(*parse_sdp("a=tool:vlc 3.0.20" + video)).error().message, HasSubstr("VLC"));

@@ -179,6 +179,13 @@ TEST_P(EitherCoding, WhatTheCameraItselfLeavesOutIsNoticed) {
   }
 }
 
+TEST_P(EitherCoding, SlicesOfTwoKeyFramesMakeNoFrame) {
+  const std::vector<Units> camera = encode_h264("keyint=1:slices=2:" + GetParam());
+  const Outcome outcome = feed(spliced(H264Camera{.payload_max = 60'000}.send(camera), 13));
+  EXPECT_EQ(outcome.frames.size(), 38U);
+  EXPECT_THAT(outcome.problems, Contains(HasSubstr("left out part of a frame")));
+}
+
 TEST_P(EitherCoding, SlicesMayEachHaveATimestamp) {
   const std::vector<Units> camera = encode_h264("slices=4:" + GetParam());
   const Outcome outcome = feed(H264Camera{.ticks_between_units = 200}.send(camera));
@@ -373,6 +380,22 @@ TEST(RtpInput, ABurstOfOldFramesAtTheStartIsWithheld) {
   const Outcome outcome = feed(sent);
   EXPECT_EQ(passed(outcome, camera), range(30, 40));
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("backlog")));
+}
+
+TEST(RtpInput, NoFrameLeavesAsFreshOnceAReportHasShownALag) {
+  std::vector<Sent> sent = H264Camera{}.send(encode_h264());
+  const auto next = std::ranges::find(sent, 5U, &Sent::frame);
+  Bytes report{0x80, 200, 0, 6};
+  for (const uint32_t word :
+       {H264Camera{}.ssrc, 1U, 0U, parse_rtp(next->datagram)->timestamp + 27'001, 0U, 0U})
+    ByteWriter(report).put(word);
+  sent.insert(next, {5, next->at, report});
+  const Outcome outcome = feed(sent);
+  ASSERT_GT(outcome.frames.size(), 5U);
+  EXPECT_FALSE(outcome.frames[5].reference)
+      << "those before this key frame were captured before frame 4 seemed to be";
+  EXPECT_TRUE(std::ranges::is_sorted(outcome.frames, {}, &SourceFrame::capture));
+  EXPECT_THAT(outcome.problems, Contains(HasSubstr("holds each one for 300 ms")));
 }
 
 TEST(RtpInput, IgnoresASecondSourceButFollowsARestart) {

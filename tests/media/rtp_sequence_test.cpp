@@ -123,6 +123,17 @@ TEST_F(Followed, ASecondCameraWithTheSameNumbersIsNeverMixedIn) {
   EXPECT_EQ(payloads_, video_from(0));
 }
 
+TEST_F(Followed, AKeyFrameThatComesAgainLongAfterIsNotTakenForARestart) {
+  std::vector<Sent> sent = video_;
+  const Instant at = std::ranges::find(sent, 35U, &Sent::frame)->at - 1ms;
+  for (const Sent& packet : video_)
+    if (packet.frame == 10) sent.push_back({35, at, packet.datagram});
+  std::ranges::stable_sort(sent, {}, &Sent::at);
+  follow(sent);
+  EXPECT_TRUE(payloads_ == video_from(0));
+  EXPECT_THAT(problems_, IsEmpty());
+}
+
 TEST_F(Followed, ANewPayloadTypeIsFollowedFromItsFirstKeyFrame) {
   follow(changed_at(18, [](RtpPacket& packet) { packet.payload_type = 97; }), 96);
   EXPECT_EQ(payloads_, video_from(20));

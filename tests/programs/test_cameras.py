@@ -113,7 +113,13 @@ class V4l2(CameraTest):
 
     def test_a_driver_whose_timestamps_stand_still(self) -> None:
         (self.folder / "unstamped").touch()
-        self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo").await_more(30)
+        screen = self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo")
+        screen.await_more(30)
+        # What it queues while the car is stopped bears no sign of its age.
+        self.sender.send(signal.SIGSTOP)
+        threading.Timer(0.5, self.sender.send, [signal.SIGCONT]).start()
+        until("the queue is withheld", lambda: re.search(r"\d{3} ms old before", self.sender.log.read_text()))
+        screen.await_more(3)
 
     def test_a_stuck_driver_starves_the_watchdog(self) -> None:
         systemd = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))

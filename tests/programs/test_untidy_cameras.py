@@ -41,6 +41,23 @@ class Rtsp(CameraTest):
         self.start_rtsp(camera)
         self.assertEqual(camera.methods[2:6], ["SETUP", "TEARDOWN", "SETUP", "PLAY"])
 
+    def udp_camera_that_sends_from(self, host: str, named: bool) -> RtspCamera:
+        source = f"unicast;source={host};".encode() if named else b"unicast;"
+        camera = Untidy(lambda data: data.replace(b"unicast;", source), tcp=False)
+        camera.udp.bind((host, 0))
+        return camera
+
+    def test_udp_from_an_address_that_is_not_the_cameras_is_not_shown(self) -> None:
+        camera = self.udp_camera_that_sends_from("127.0.0.2", named=False)
+        self.addCleanup(camera.close)
+        self.start_cars(f'source = "rtsp://127.0.0.1:{camera.port}/main"')
+        screen = self.open_screen()
+        self.expect_trouble("RTP comes only from 127.0.0.2")
+        self.assertEqual(screen.seen, [])
+
+    def test_a_camera_may_name_another_address_for_its_udp(self) -> None:
+        self.start_rtsp(self.udp_camera_that_sends_from("127.0.0.2", named=True))
+
     def test_a_camera_that_lists_get_parameter_is_sent_options_too(self) -> None:
         camera = Untidy(lambda data: data.replace(b"Public: OPTIONS", b"Public: GET_PARAMETER, OPTIONS"))
         self.start_rtsp(camera)

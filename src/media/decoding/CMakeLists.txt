@@ -1,4 +1,5 @@
-sidelink_library(decoding sidelink_media)
+pkg_check_modules(jpeg REQUIRED IMPORTED_TARGET GLOBAL libjpeg)
+sidelink_library(decoding sidelink_media PkgConfig::jpeg)
 
 # libde265 is under the LGPL 3, whose terms a car that runs only signed software may be unable to meet.
 option(SIDELINK_H265 "Decode H.265 cameras, with libde265" ON)

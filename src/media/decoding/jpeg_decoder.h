@@ -1,8 +1,6 @@
 // A camera's Motion JPEG, one picture at a time. Huffman tables may be left out, as USB cameras do.
 #pragma once
 
-#include <memory>
-
 #include "media/picture/raw_picture.h"
 
 namespace sidelink::media {
@@ -12,13 +10,12 @@ inline constexpr std::string_view kJpegHasExcess =
 
 class JpegDecoder {
  public:
-  explicit JpegDecoder(PictureSize most);
+  explicit JpegDecoder(PictureSize most) : most_(most), fitter_(most) {}
 
   // A picture that is cut short or damaged is an error. Valid until the next call.
   Result<const Picture*> decode(ByteView jpeg);
 
  private:
-  std::unique_ptr<void, int (*)(void*)> handle_;
   PictureSize most_;
   PictureFitter fitter_;
   std::array<Bytes, Picture::kPlanes> planes_;

@@ -66,7 +66,8 @@ Result<std::optional<ByteView>> JpegDepacketiser::push(const RtpPacket& packet) 
   const ByteView restarts = in.get_bytes(type >= kWithRestarts ? 4 : 0);
   if (type % kWithRestarts > 1) return fail("JPEG of type {} is not supported", type);
   if (in.ok() && (width == 0 || height == 0)) return fail("{}", kJpegTooLarge);
-  const bool continues = inside_picture() && offset == file_.size() - header_bytes_;
+  const bool same_time = std::exchange(timestamp_, packet.timestamp) == packet.timestamp;
+  const bool continues = inside_picture() && same_time && offset == file_.size() - header_bytes_;
   if (!continues) reset();
   if (offset == 0 && in.ok()) {
     const uint32_t own = quality >= kOwnTablesMin ? in.get<uint32_t>() : 0;

@@ -25,6 +25,7 @@ class JpegDepacketiser {
  private:
   Bytes tables_;  // for quantising; a camera may send them only once
   uint8_t quality_ = 0;
+  uint32_t timestamp_ = 0;
   Bytes file_;
   size_t header_bytes_ = 0;
   size_t restarts_max_ = 0;  // markers that a picture of its size has room for

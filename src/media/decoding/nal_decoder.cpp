@@ -8,12 +8,18 @@ namespace sidelink::media {
 namespace {
 
 constexpr size_t kSetBytesMax = 4096;
+// Decoders keep what they are given until a picture ends. This is a byte for each pixel of the largest.
+constexpr size_t kUnfinishedBytesMax = 16 << 20;
 
 }  // namespace
 
 Result<> NalDecoder::push(ByteView unit, bool marked, const CaptureOf& capture_of) {
   const bool h265 = codec_ == CameraCodec::kH265;
   const h264::UnitType type = h264::type_of(unit[0]);
+  if (unfinished_bytes_ += decoder_ ? unit.size() : 0; unfinished_bytes_ > kUnfinishedBytesMax) {
+    note_loss();
+    return fail("dropping frames until the next key frame: a frame is over {} bytes", kUnfinishedBytesMax);
+  }
   Result<> outcome;
   if (h265 ? h265::is_slice(unit[0]) : h264::is_slice(unit[0]))
     outcome = push_slice(unit, marked, capture_of);
@@ -29,6 +35,7 @@ Result<> NalDecoder::push(ByteView unit, bool marked, const CaptureOf& capture_o
 void NalDecoder::note_loss() {
   decoder_.reset();
   inside_picture_ = false;
+  unfinished_bytes_ = 0;
   recovery_point_.clear();
 }
 
@@ -95,6 +102,7 @@ Result<> NalDecoder::push_slice(ByteView unit, bool marked, const CaptureOf& cap
   const Result<bool> whole = decoder_->decode({unit, kind->first, marked, capture_});
   if (!whole) return broken(whole.error());
   inside_picture_ = !*whole;
+  if (*whole) unfinished_bytes_ = 0;
   return outcome;
 }
 

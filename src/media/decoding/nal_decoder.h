@@ -25,6 +25,7 @@ class NalDecoder {
 
   std::optional<TimedPicture> take();  // the newest, once
   bool needs_key() const { return decoder_ == nullptr; }
+  bool inside_picture() const { return inside_picture_; }
 
  private:
   struct SliceKind {
@@ -52,6 +53,7 @@ class NalDecoder {
   StreamForm form_;
   h264::FrameChain chain_;
   bool inside_picture_ = false;
+  size_t unfinished_bytes_ = 0;  // since the last whole picture
   Instant capture_;
   Bytes recovery_point_;           // the SEI unit, if the next picture is one
   uint32_t recovering_ = 0;        // pictures still to come that are partly made up

@@ -62,6 +62,8 @@ void RtpDecoder::on_loss(std::string_view cause) {
 
 void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
   arrived_ = arrived;
+  if (const Result<> sound = check_step(clock_.rtp().between(timestamp_, packet.timestamp)); !sound)
+    on_loss(sound.error().message);
   if (std::exchange(timestamp_, packet.timestamp) != timestamp_ || !began_) began_ = arrived;
   if (codec_ == CameraCodec::kJpeg) return note(push_jpeg(packet));
   if (codec_ == CameraCodec::kMpeg4)
@@ -72,6 +74,13 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
   for (const ByteView& unit : *units)
     note(nal_decoder_.push(unit, packet.marker && &unit == &units->back(),
                            [this](bool bidirectional) { return capture_of(bidirectional); }));
+}
+
+// Takes the step in the timestamps from the last packet to this one.
+Result<> RtpDecoder::check_step(Duration step) {
+  if (depacketiser_.inside_unit() && step != 0us) return fail("a NAL unit's last fragment is missing");
+  return nal_decoder_.inside_picture() && !depacketiser_.inside_unit() ? slice_stamps_.check(step)
+                                                                       : Result<>();
 }
 
 Result<> RtpDecoder::push_jpeg(const RtpPacket& packet) {
@@ -90,8 +99,8 @@ std::optional<FrameTime> RtpDecoder::capture_of(bool bidirectional) {
   if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
   const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
   const FrameTime time = clock_.time_of(timestamp_, arrived);
-  if (clock_.in_first_backlog()) note(fail("{}", kFirstBacklog));
-  if (!clock_.settled()) {
+  if (clock_.in_backlog()) note(fail("{}", kBacklog));
+  if (!clock_.settled() || clock_.in_backlog()) {
     settled_from_ = kNever;
     return time;
   }

@@ -9,6 +9,7 @@
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
 #include "media/rtp/sdp.h"
+#include "media/rtp/slice_stamps.h"
 
 namespace sidelink::media {
 
@@ -40,6 +41,7 @@ class RtpDecoder : RtpSequence::Reader {
   void on_loss(std::string_view cause) override;
   void on_ignored(std::string what) override { note(fail("{}", what)); }
 
+  Result<> check_step(Duration step);
   Result<> push_jpeg(const RtpPacket& packet);
   std::optional<FrameTime> capture_of(bool bidirectional);
   void note(const Result<>& outcome);
@@ -50,6 +52,7 @@ class RtpDecoder : RtpSequence::Reader {
   CaptureClock clock_;
   bool resumed_ = false;
   Depacketiser depacketiser_{codec_};
+  SliceStamps slice_stamps_;
   NalDecoder nal_decoder_;
   Mpeg4Decoder mpeg4_decoder_;
   JpegDepacketiser jpeg_depacketiser_;

@@ -14,10 +14,11 @@ namespace {
 constexpr Duration kJumpMin = 100ms;
 
 constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend, the stream is a new one
-constexpr Duration kSettlingMax = 5s;  // frames that outrun their timestamps for longer are no backlog
+constexpr Duration kSettlingMax = 5s;  // some cameras never send two frames in a row at their pace
+constexpr Duration kReportWait = 10s;  // twice the usual time between reports
+constexpr int kCalmFrames = 6;         // that show a backlog to have drained
 // Some servers begin a session with the frames since their last key frame.
 constexpr Duration kReplayMax = 2s;
-constexpr Duration kIntervalMin = 8ms;  // between the frames of the quickest camera
 constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
 
 // One short step between two even ones, though that frame came no sooner than usual, is the camera's clock
@@ -46,19 +47,36 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   if (afresh) start_afresh(step, arrived);
   std::shift_right(timestamps_.begin(), timestamps_.end(), 1);
   timestamps_[0] = timestamp;
-  read_report();
+  const bool reported = read_report();
+  const Duration lag_last = lag();
   const uint32_t skipped = afresh ? UINT32_MAX : follow(step, arrived);
   broken_ = false;
-  delay_reported_ = reports_.age_of(timestamp, due_).value_or(delay_reported_);
-  answered_ = std::max(due_ - std::max(timing_.delay_min, delay_reported_), answered_ + 1us);
+  // Whatever holds up the frames around a report may have held it up too.
+  if (reported && std::max(lag_last, lag()) > SenderReports::kTransitError) reports_.note_held_up();
+  read_age();
+  const Instant capture = due_ - std::max(timing_.delay_min, delay_reported_);
+  if (capture + kRounding < answered_) return {capture, skipped};
+  answered_ = std::max(capture, answered_ + 1us);
   return {answered_, skipped};
 }
 
 // A report that only repeats a frame's timestamp tells when that frame was sent, and not what time it is, so
 // it would excuse any lag. Reports that run with the wall clock would convict counted timestamps.
-void CaptureClock::read_report() {
+bool CaptureClock::read_report() {
   const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
-  if (report && !counted() && std::ranges::count(timestamps_, report->timestamp) == 0) reports_.add(*report);
+  const bool usable = report && !counted() && std::ranges::count(timestamps_, report->timestamp) == 0;
+  if (usable) reports_.add(*report);
+  return usable;
+}
+
+// A report that was held up can make frames older, but never younger.
+void CaptureClock::read_age() {
+  if (const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_)) {
+    delay_reported_ = reports_.held_up() ? std::max(*age, delay_reported_) : *age;
+    delay_lapses_ = kNever;
+  } else if (arrived_ >= delay_lapses_) {
+    delay_reported_ = {};
+  }
 }
 
 void CaptureClock::forget() {
@@ -71,7 +89,10 @@ bool CaptureClock::is_behind_last(uint32_t timestamp) const {
   return due_ != kLongAgo && rtp_.between(timestamps_[0], timestamp) < 0us;
 }
 
-bool CaptureClock::in_first_backlog() const { return !settled_ && gained_ > kFrameDeadline; }
+bool CaptureClock::in_backlog() const {
+  if (!settled_) return gained_ > kFrameDeadline;
+  return outrun_ > kFrameDeadline && !counted() && !reports_.run_fast();
+}
 
 bool CaptureClock::is_jump(Duration step, Duration gap) const {
   const bool may_hide_lag = broken_ && gap > kCaptureGapMax && drift_.lag_stands();
@@ -84,7 +105,11 @@ void CaptureClock::start_afresh(Duration step, Instant arrived) {
   const bool behind = due_ != kLongAgo && !is_jump(step, gap) && step < gap - kJumpMin;
   // A camera may send its first report just ahead of its first frame.
   const std::optional<SenderReport> report = report_new_;
+  // A camera that held its frames back is taken to do so still, for as long as a report may take to come.
+  const Duration delay = delay_reported_;
   forget();
+  delay_reported_ = delay;
+  delay_lapses_ = arrived + kReportWait;
   if (report && arrived - report->arrived < kCaptureGapMax) report_new_ = report;
   began_ = due_ = arrived_ = arrived;
   gained_ = behind ? gap : 0us;
@@ -97,7 +122,7 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
   const Duration lag_last = lag();
   gaps_.add(gap);
   if (counted() && step == 0us) {
-    step = std::max(gaps_.median(), kIntervalMin);
+    step = std::max(gaps_.median(), kFrameIntervalMin);
   } else if (is_jump(step, gap)) {
     // Such a timestamp says nothing of this frame, so the frame is taken to be no later than the last was.
     step = std::max(gap, std::min(steps_[0], kCaptureGapMax));
@@ -108,7 +133,7 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
   arrived_ = arrived;
   const Duration slip = std::clamp(find_slip(), 0us, std::max(lag(), 0us));
   due_ += slip;
-  gained_ -= std::min(lag(), 0us);
+  note_gain(std::max(-lag(), 0us), gap);
   due_ += drift_.follow(step, lag(), arrived);
   if (!settled_) settle(lag_last);
   const uint32_t skipped = captures_.skipped_in(step + slip);
@@ -123,14 +148,28 @@ Duration CaptureClock::find_slip() {
   return set_back + reports_.take_slip(timestamps_[0], steps_[0]);
 }
 
+// A frame that comes before it was due shows that those before it were older than they seemed. While that
+// goes on, nothing says how much is still queued.
+void CaptureClock::note_gain(Duration gain, Duration gap) {
+  gained_ += gain;
+  const Duration beyond = gain - from_ms(to_ms(gap) * SenderReports::kSteadyRateMax);
+  if (beyond > 0us)
+    frames_calm_ = 0;
+  else if (lag() < kFrameDeadline)
+    frames_calm_ = std::min(frames_calm_ + 1, kCalmFrames);
+  outrun_ = frames_calm_ == kCalmFrames ? 0us : std::max(outrun_ + beyond, 0us);
+}
+
 void CaptureClock::settle(Duration lag_last) {
   const auto paced = [this](size_t back) {
     return steps_[back] > 0us && gaps_[back] >= steps_[back] * 3 / 4;
   };
   // Frames that are counted evenly and sent unevenly keep their pace only over several.
   const bool paced_unevenly = counted() && keep_a_pace(gaps_, steps_[0]);
-  if (!(paced(0) && paced(1)) && !paced_unevenly && arrived_ - began_ < kSettlingMax) return;
+  const bool at_pace = (paced(0) && paced(1)) || paced_unevenly;
+  if (!at_pace && arrived_ - began_ < kSettlingMax) return;
   settled_ = true;
+  if (at_pace) outrun_ = {};
   // A camera's very first packet often leaves by a quicker way than the rest, so it sets no standard.
   due_ += std::min(lag_last, lag());
   drift_.begin_at(arrived_);

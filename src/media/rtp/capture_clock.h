@@ -33,7 +33,7 @@ class CaptureClock {
   explicit CaptureClock(CaptureTiming timing = {}, RtpClock rtp = {}) : timing_(timing), rtp_(rtp) {}
 
   // Takes frames in capture order. `arrived` is when the first packet came. Each capture is later than the
-  // one before.
+  // one before, unless a report has shown that those were too late.
   FrameTime time_of(uint32_t timestamp, Instant arrived);
   void on_report(const SenderReport& report) { report_new_ = report; }
   // Frames may be missing before the next, or the camera may have started again.
@@ -44,17 +44,19 @@ class CaptureClock {
   bool is_behind_last(uint32_t timestamp) const;
   // Whether frames have come at their own pace yet. Until then they may all be a backlog of unknown age.
   bool settled() const { return settled_; }
-  // Whether, before that, they have shown themselves to be one.
-  bool in_first_backlog() const;
+  // Whether they show themselves to be one, by coming faster than their timestamps.
+  bool in_backlog() const;
   // For the log, of a frame that was too old when it arrived.
   std::string explain(Duration age) const;
 
  private:
   bool is_jump(Duration step, Duration gap) const;
-  void read_report();
+  bool read_report();
+  void read_age();
   void start_afresh(Duration step, Instant arrived);
   uint32_t follow(Duration step, Instant arrived);
   Duration find_slip();
+  void note_gain(Duration gain, Duration gap);
   void settle(Duration lag_last);
   // Timestamps that stand still say no more than a count would.
   bool counted() const {
@@ -73,6 +75,8 @@ class CaptureClock {
   Instant began_;
   Duration gained_{};  // by frames that came before they were due, since then
   bool settled_ = false;
+  Duration outrun_{};    // the same, lately, and by more than a clock would explain
+  int frames_calm_ = 0;  // that were due about when they came, since the last that outran
 
   FrameSpacing steps_;     // by their timestamps
   FrameSpacing gaps_;      // by their arrivals
@@ -81,9 +85,12 @@ class CaptureClock {
   SenderReports reports_{rtp_};
   std::optional<SenderReport> report_new_;  // since the last frame
   Duration delay_reported_{};               // of even the quickest frame, by the last report that could tell
+  Instant delay_lapses_ = kNever;           // if that report was of an earlier session
 };
 
-inline constexpr std::string_view kFirstBacklog =
-    "the camera's first frames come faster than their timestamps, so they are withheld as a backlog";
+inline constexpr std::string_view kBacklog =
+    "the camera's frames come faster than their timestamps, so they are withheld as a backlog; if that lasts "
+    "and "
+    "its timestamps only count frames, set counted_timestamps = true";
 
 }  // namespace sidelink::media

@@ -25,6 +25,8 @@ struct RtpClock {
 enum class CameraCodec : uint8_t { kH264, kH265, kJpeg, kMpeg4 };
 std::string_view name_of(CameraCodec codec);
 
+inline constexpr Duration kFrameIntervalMin = 8ms;  // of the quickest camera
+
 inline constexpr uint8_t kJpegPayloadType = 26;
 inline constexpr uint8_t kFreePayloadTypeMin = 35;  // RFC 3551 gives those below to fixed formats
 

@@ -123,7 +123,7 @@ void RtpInput::begin_slice(ByteView start) {
   const std::optional<h264::SliceStart> slice = h264::parse_slice(start);
   if (slice && slice->first_macroblock == 0 && !clock_.settled() && now_ < prove_at_ && prove_at_ != kNever) {
     withhold();
-    report(std::string(kFirstBacklog));
+    report(std::string(kBacklog));
   }
   prove();
   end_finder_.note_unit_begins();
@@ -137,7 +137,7 @@ void RtpInput::begin_slice(ByteView start) {
   else if (frame_.state == State::kPassed)
     sound = fail("a frame has more slices than its picture holds");
   else if (frame_.state == State::kArriving)
-    sound = count_of(start, *slice).and_then([this](auto count) { return chain_.continue_frame(count); });
+    sound = continue_frame(start, *slice);
   if (!sound) damage(sound.error().message);
 
   const Prelude prelude = std::exchange(prelude_, {});
@@ -178,14 +178,25 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
   if (Result<> chained = chain_.begin_frame(start[0], *count, frame_.key || !reference_, time.skipped);
       !chained)
     return chained;
-  if (clock_.in_first_backlog())
-    report(std::string(kFirstBacklog));
+  if (clock_.in_backlog())
+    report(std::string(kBacklog));
   else if (!frame_.key && !reference_)
     report(std::string(kKeyAwaited));
   else if (const Duration age = now_ - time.capture; age > kFrameDeadline)
     report(clock_.explain(age));
-  if (sets_lost || clock_.in_first_backlog() || (!frame_.key && !reference_)) withhold();
+  // A stream's captures cannot go back, as they do when a report shows that frames are older than they
+  // seemed.
+  const bool overtaken = time.capture <= capture_newest_;
+  capture_newest_ = std::max(capture_newest_, time.capture);
+  if (sets_lost || overtaken || clock_.in_backlog() || (!frame_.key && !reference_)) withhold();
   return {};
+}
+
+Result<> RtpInput::continue_frame(ByteView start, const h264::SliceStart& slice) {
+  const Duration step = clock_.rtp().between(std::exchange(frame_.timestamp, timestamp_), timestamp_);
+  return count_of(start, slice)
+      .and_then([this](auto count) { return chain_.continue_frame(count); })
+      .and_then([&] { return slice_stamps_.check(step); });
 }
 
 // Refuses a slice of any kind that cannot be passed through.

@@ -13,6 +13,7 @@
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
 #include "media/rtp/sdp.h"
+#include "media/rtp/slice_stamps.h"
 #include "media/syntax/frame_chain.h"
 #include "media/syntax/frame_end_finder.h"
 #include "media/syntax/h264.h"
@@ -49,7 +50,7 @@ class RtpInput : RtpSequence::Reader {
 
   struct Frame {
     State state = State::kNone;
-    uint32_t timestamp = 0;
+    uint32_t timestamp = 0;  // of its last slice
     Instant capture;
     bool key = false;
     bool reference = false;  // later frames may need it
@@ -78,6 +79,7 @@ class RtpInput : RtpSequence::Reader {
   void on_part_of_unit(ByteView so_far);
   void begin_slice(ByteView start);
   Result<> begin_frame(ByteView start, const h264::SliceStart& slice);
+  Result<> continue_frame(ByteView start, const h264::SliceStart& slice);
   Result<h264::FrameCount> count_of(ByteView start, const h264::SliceStart& slice) const;
   void extend_slice(ByteView so_far);
   void prove();
@@ -93,6 +95,7 @@ class RtpInput : RtpSequence::Reader {
   Depacketiser depacketiser_;
   h264::ParameterSets sets_;
   h264::FrameChain chain_;
+  SliceStamps slice_stamps_;
   FrameEndFinder end_finder_;
   Instant now_ = kLongAgo;
 
@@ -105,6 +108,7 @@ class RtpInput : RtpSequence::Reader {
   bool keys_bring_sets_ = false;
   Frame frame_;
   FrameNumber number_ = 0;
+  Instant capture_newest_ = kLongAgo;
   std::optional<FrameNumber> reference_;  // none: nothing passes until a key frame
   Instant key_request_at_ = kLongAgo;
   Instant problem_at_ = kLongAgo;

@@ -7,7 +7,10 @@
 namespace sidelink::media {
 namespace {
 
-constexpr int kRepeatWindow = 100;  // a packet further behind than this means that the camera has restarted
+// A packet whose number is behind is an old one if either the number or the timestamp is behind by no more
+// than this. Otherwise, or after a silence, it means that the camera has restarted.
+constexpr int kRepeatWindow = 100;
+constexpr uint32_t kRepeatTicks = RtpTicks(10s).count();
 constexpr int kOvertakingMax = 64;
 constexpr Duration kOvertakenFor = 5ms;
 constexpr size_t kStrangersMax = 16;
@@ -91,8 +94,10 @@ void RtpSequence::ignore(const RtpPacket& packet) {
 void RtpSequence::order(const RtpPacket& packet, ByteView datagram, Instant arrived) {
   const bool in_turn = is_next(packet.sequence);
   const auto ahead = static_cast<int16_t>(packet.sequence - next_);
-  if (ahead < 0 && ahead >= -kRepeatWindow && arrived - heard_ <= kCaptureGapMax) return;
+  const bool old = ahead < 0 && (ahead >= -kRepeatWindow || timestamp_ - packet.timestamp <= kRepeatTicks);
+  if (old && arrived - heard_ <= kCaptureGapMax) return;
   heard_ = arrived;
+  timestamp_ = packet.timestamp;
   // Waiting is free only while the missing packet may be of this one's frame, which is no use without it.
   const bool same_frame = !held_.empty() || open_frame_.value_or(packet.timestamp) == packet.timestamp;
   if (ahead > 0 && ahead <= kOvertakingMax && same_frame) {

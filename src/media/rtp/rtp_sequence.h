@@ -71,6 +71,7 @@ class RtpSequence {
   uint8_t payload_type_ = 0;
   bool confirmed_ = false;
   Instant heard_ = kLongAgo;
+  uint32_t timestamp_ = 0;  // that was heard then
   Instant key_began_ = kLongAgo;
   std::deque<uint32_t> strangers_;      // the last few other SSRCs
   std::optional<SenderReport> report_;  // the source's last, or anyone's while there is no source

@@ -14,17 +14,22 @@ namespace {
 
 using Text = absl::string_view;
 
+constexpr Text kFormat = "a=fmtp:";
+
 struct Media {
   size_t line = 0;
   std::string payload_type;
   std::string encoding;
   VideoDescription description;
+  std::vector<std::string> other_types;  // that are on offer
 };
 
 // Of the payload types that the line lists, the first is the camera's choice.
 Media begin_video(Text line, size_t number) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
   Media video{number, fields.size() > 3 ? fields[3] : "", "H264"};
+  if (fields.size() > 4) video.other_types.assign(fields.begin() + 4, fields.end());
+  std::erase(video.other_types, video.payload_type);
   const int type = parse_number<int>(video.payload_type).value_or(kFreePayloadTypeMin);
   video.description.payload_type = parse_number<uint8_t>(video.payload_type);
   if (type < kFreePayloadTypeMin)
@@ -88,7 +93,8 @@ Result<VideoDescription> parse_sdp(std::string_view text) {
       videos.back().encoding = absl::AsciiStrToUpper(words[1]);
       const uint32_t rate = words.size() > 2 ? parse_number<uint32_t>(words[2]).value_or(0) : 0;
       if (rate > 0) videos.back().description.clock = {rate};
-    } else if (in_video && absl::StartsWith(line, "a=fmtp:")) {
+    } else if (in_video && absl::StartsWith(line, kFormat) &&
+               std::ranges::count(videos.back().other_types, words[0].substr(kFormat.size())) == 0) {
       const Result<> read = read_parameter_sets(line, number, videos.back().description.parameter_sets);
       if (!read) return fail(read.error());
     }

@@ -10,11 +10,7 @@ namespace sidelink::media {
 namespace {
 
 constexpr Duration kRecent = 30s;
-constexpr Duration kTransitError = 20ms;
 constexpr Duration kUnrelated = 30s;  // a report so far from the frames is not of their clock
-// Timestamps that step by 33 ms for 33.3 slip by 1%. A greater rate is a change of frame rate, which may end
-// at any time.
-constexpr double kSteadyRateMax = 0.025;
 
 Duration wall_between(uint64_t from, uint64_t to) {
   return from_seconds(std::ldexp(static_cast<double>(static_cast<int64_t>(to - from)), -32));
@@ -31,9 +27,11 @@ void SenderReports::add(const SenderReport& report) {
   // it has been set forward.
   const Duration ours = report.arrived - before->arrived;
   const Duration theirs = wall_between(before->wall, report.wall);
-  held_up_ = ours > theirs + kTransitError;
+  const bool has_wall_clock = report.wall != before->wall;  // RFC 3550 lets a sender do without
+  held_up_ = has_wall_clock && ours > theirs + kTransitError;
   const Duration passed = theirs > ours + kTransitError ? ours : theirs;
   const Duration stamped = clock_.between(before->timestamp, report.timestamp);
+  run_fast_ = theirs > 0us && to_ms(stamped) > to_ms(theirs) * (1 + kSteadyRateMax);
   const Duration slip = passed - stamped;
   const double rate = to_ms(slip) / to_ms(std::max<Duration>(stamped, 1ms));
   const bool beyond_drift = rate > ClockDrift::kMax;
@@ -52,7 +50,7 @@ Duration SenderReports::take_slip(uint32_t timestamp, Duration passed) {
 }
 
 std::optional<Duration> SenderReports::age_of(uint32_t timestamp, Instant at) const {
-  if (!last_ || held_up_ || at - last_->arrived > kRecent) return std::nullopt;
+  if (!last_ || at - last_->arrived > kRecent) return std::nullopt;
   const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp) - slipped_;
   return std::chrono::abs(age) < kUnrelated ? std::optional(age) : std::nullopt;
 }

@@ -15,7 +15,13 @@ class SenderReports {
  public:
   explicit SenderReports(RtpClock clock) : clock_(clock) {}
 
+  static constexpr Duration kTransitError = 20ms;
+  // Timestamps that step by 33 ms for 33.3 slip by 1%. A greater rate is a change of frame rate, which may
+  // end at any time.
+  static constexpr double kSteadyRateMax = 0.025;
+
   void add(const SenderReport& report);
+  void note_held_up() { held_up_ = true; }
   void note_jump() { *this = SenderReports(clock_); }  // earlier reports are of another clock
   void note_excused(Duration slip, Duration drift) {
     slipped_ += slip;
@@ -27,16 +33,21 @@ class SenderReports {
   // How old a frame with that timestamp is at that instant, if a recent report says. What the timestamps
   // are known to have slipped since that report is no age.
   std::optional<Duration> age_of(uint32_t timestamp, Instant at) const;
+  // The last report may have been held up on its way, and frames may then be older than it says.
+  bool held_up() const { return held_up_; }
+  // The timestamps run well ahead of the camera's own wall clock.
+  bool run_fast() const { return run_fast_; }
 
  private:
   RtpClock clock_;
   std::optional<SenderReport> last_;
   Duration excused_{};      // since the last report, so that no slip is excused twice
   Duration slipped_{};      // the part of that which is certain; drift may be a growing lag
-  bool held_up_ = false;    // the last report, on its way, so that it would make frames seem younger
   Duration slip_owed_{};    // to the first frame that was captured after the last report
   double rate_last_ = 0;    // of slip between the last two reports, as a share of the timestamps' advance
   double rate_steady_ = 0;  // the same, if the rate before it agreed
+  bool held_up_ = false;
+  bool run_fast_ = false;
 };
 
 }  // namespace sidelink::media

@@ -34,6 +34,12 @@ std::string session_of(const RtspMessage& answer) {
   return header.substr(0, header.find(';'));
 }
 
+// A camera may name the address that its UDP comes from.
+Result<Address> source_of(const std::string& transport) {
+  const std::string host = parameter_of(transport, "source");
+  return parse_address(absl::StrContains(host, ':') ? "[" + host + "]:1" : host + ":1");
+}
+
 class RtspSession final : public RtpTransport {
  public:
   RtspSession(RtspConnection connection, std::string url, bool has_get_parameter)
@@ -54,6 +60,7 @@ class RtspSession final : public RtpTransport {
     const std::string transport = answer->header("transport");
     connection_.set_session(session_of(*answer));
     connection_.set_channel(static_cast<uint8_t>(first_of(parameter_of(transport, "interleaved"))));
+    source_ = source_of(transport).value_or(connection_.peer());
     camera_rtcp_ = {connection_.peer().ip,
                     static_cast<uint16_t>(first_of(parameter_of(transport, "server_port")) + 1)};
     if (const auto seconds = parse_number<uint16_t>(parameter_of(answer->header("session"), "timeout"));
@@ -74,7 +81,15 @@ class RtspSession final : public RtpTransport {
       if (const Result<> sent = connection_.send_request(method, url_); !sent) return fail(sent.error());
     }
     Result<Batch> interleaved = connection_.receive();
-    return interleaved && rtp_ ? rtp_->receive() : interleaved;
+    if (!interleaved || !rtp_) return interleaved;
+    const Batch all = rtp_->receive();
+    const Batch own = only_the_cameras(all);
+    if (all.arrivals.empty()) return own;
+    strangers_since_ = own.arrivals.empty() ? std::min(strangers_since_, all.arrivals[0].at) : kNever;
+    if (strangers_since_ < all.arrivals[0].at - LiveCamera::kSilenceMax / 2)
+      return fail("RTP comes only from {}, which is not the camera's address",
+                  ip_to_string(all.arrivals[0].from));
+    return own;
   }
 
   void send_rtcp(ByteView datagram) override {
@@ -83,11 +98,20 @@ class RtspSession final : public RtpTransport {
     rtcp_->send(camera_rtcp_, datagram);
   }
 
-  Batch receive_rtcp() override { return rtcp_ ? rtcp_->receive() : Batch{}; }
+  Batch receive_rtcp() override { return rtcp_ ? only_the_cameras(rtcp_->receive()) : Batch{}; }
   bool wants_reports() const override { return true; }
   PortCounters counters() const override { return rtp_ ? rtp_->counters() : PortCounters{}; }
 
  private:
+  // Our ports can be reached from every network that the car is on.
+  Batch only_the_cameras(const Batch& batch) {
+    arrivals_.clear();
+    std::ranges::copy_if(batch.arrivals, std::back_inserter(arrivals_), [this](const Arrival& arrival) {
+      return arrival.from.ip == source_.ip || arrival.from.ip == connection_.peer().ip;
+    });
+    return {arrivals_, batch.drained};
+  }
+
   // A camera that has only UDP may say so by agreeing, and naming UDP. That session is of no use.
   bool keep_tcp(const RtspMessage& answer) {
     if (answer.status != kOk) return false;
@@ -127,6 +151,9 @@ class RtspSession final : public RtpTransport {
   std::unique_ptr<UdpSocket> rtp_;
   std::optional<RtcpPort> rtcp_;
   Address camera_rtcp_;
+  Address source_;
+  std::vector<Arrival> arrivals_;
+  Instant strangers_since_ = kNever;  // no RTP has come from the camera since another's did
 };
 
 void put_off_login(CameraMemory& memory) {

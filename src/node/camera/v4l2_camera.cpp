@@ -14,6 +14,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr int kSkippedMax = 32;
+constexpr Duration kLookEvery = 2ms;  // at the queue of a driver that gives no timestamps
 
 class V4l2Camera final : public LiveCamera {
  public:
@@ -40,6 +41,7 @@ class V4l2Camera final : public LiveCamera {
       if (!*next) return silence();
       const V4l2Buffer& buffer = **next;
       heard_ = system_now();
+      stamped_ = buffer.stamp.has_value();
       // A driver that made us wait has nothing newer, whatever poll says.
       if (heard_ - asked >= 1ms) empty_at_ = heard_;
       // A buffer without a timestamp may have been filled at any time since the queue was last seen empty.
@@ -64,11 +66,17 @@ class V4l2Camera final : public LiveCamera {
     return format == V4L2_PIX_FMT_MJPEG || format == V4L2_PIX_FMT_JPEG;
   }
 
+  // A wait that ends later than it should means that we were stalled, and buffers may have filled at any time
+  // during it. Short waits keep an unnoticed stall short.
   bool await_buffer() {
     if (wait_for(device_->descriptor(), POLLIN, kLongAgo)) return true;
-    const bool came = wait_for(device_->descriptor(), POLLIN, system_now() + kWaitMax);
-    empty_at_ = system_now();
-    return came;
+    const Duration wait = stamped_ ? kWaitMax : kLookEvery;
+    for (const Instant until = system_now() + kWaitMax; (empty_at_ = system_now()) < until;) {
+      if (!wait_for(device_->descriptor(), POLLIN, empty_at_ + wait)) continue;
+      if (const Instant now = system_now(); now - empty_at_ <= wait + 1ms) empty_at_ = now;
+      return true;
+    }
+    return false;
   }
 
   Result<Reading> silence() const {
@@ -115,6 +123,7 @@ class V4l2Camera final : public LiveCamera {
   uint32_t sequence_ = 0;
   media::FrameSpacing spacing_;
   Instant capture_last_ = kLongAgo;
+  bool stamped_ = false;  // the last buffer was
   Instant empty_at_ = system_now();
   Instant heard_ = system_now() + kStartAllowance;
 };
