@@ -70,7 +70,7 @@ narrow frames, and none lingered.
 ## Rules of the last check that changed
 
 - The frame after a gap in capture need not be aired unless it is a key frame. The camera may have left out its reference, and the manual now
-  says that such a frame is withheld.
+  says that such a frame is withheld. This and the comparison of pixels were [made stricter](review-0.3.0.md#three-more-checks-made-strict) afterwards.
 - A frame of the built-in encoder must be shown only if it is whole with 8.5 ms left, and not 3.5. The car now decodes it, and docs/promises.md
   allows 5 ms for that. One frame that was whole at 46.1 ms had failed the old rule.
 - Its reference must have reached the car, where it had to have reached the player. Two players' bytes are no longer compared, since each car encodes

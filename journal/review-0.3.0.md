@@ -16,7 +16,7 @@ Each change was judged against the promises as the operator reads them.
 | A relay that stays down is started again before the last query | That last query had been the one that read every car without the relay's disk. | eae622d. Every car is now also queried before the relay comes back. |
 | `cap_wins` on a shared channel was reckoned at half an equal split | The exemption lasted twice as long as the promise allows. | 4587c7a. It is the whole split, less the radio's upkeep. |
 | `direct_video_interrupted` allowed 3 ms more on any shared channel | A frame could be withheld for a wait that never happened. | 4587c7a. It allows only what the receiver's quickest request of the last second really waited. |
-| Contention that lost 10% counted as a collision burst | The product's own collisions switched off the rules on starts and rescues. | 4587c7a, in part. See below. |
+| Contention that lost 10% counted as a collision burst | The product's own collisions switched off the rules on starts and rescues. | 4587c7a raised that to 20%, and the allowance has since been deleted. See below. |
 | A frame that waited too long for its turn was to be left out of `stream_did_not_start` | A stream could never start, and never say why. | It did not land. Long frames wait less instead. |
 | `still_held` took a restarted car's held entries whole | One rollback could excuse any shortfall of that car. | e1a23b4. What was entered is taken off, if only one run used that stream and site. |
 | The model of closing accepted any loss of video counts | 0.2.0 demanded equal counts. | e1a23b4. They must be equal unless a day was rolled up. |
@@ -26,7 +26,6 @@ Each change was judged against the promises as the operator reads them.
 
 | change | why it stays |
 | --- | --- |
-| Contention that loses over 20% counts as a burst, and so suspends `stream_did_not_start`, easy chances and part of the healed phase. | The street's mildest burst loses as much. But this loss is partly the product's own doing, the promises do not ask for the allowance, and the verdict does not list its cases. It is the weakest spot. |
 | A stream may wait when the channel is full. | Promise 5 says so. But the checker calls it full at 12 streams, and for 5 s afterwards, where the product has about 20 places. So it would miss a car that turned streams away somewhat early. Its count also copies two of the product's constants. |
 | `cap_wins` uses the fair share on a shared channel. | Promise 5 says so. |
 | A downlink to a car's earlier run counts as undelivered. | No process that could read it was running. It is excused only if its relay also reached no disk. |
@@ -81,6 +80,18 @@ looser in these ways:
   does not guard the change. Only its unit test does.
 
 It can also be too strict. The records do not say whom a notice was for, so one to another receiver counts as an answer.
+
+## Three more checks made strict
+
+A third reader, who had also written none of sidelink, went back to three loosened checks, and read 383411a, which had mended two others.
+
+| check | finding | now |
+| --- | --- | --- |
+| Contention that lost over 20% counted as a collision burst. | The promises ask for no such allowance, and the loss is partly the product's own doing. On 200 fresh seeds from 7,100,001, with the draw changed so that each had a shared channel, 7 fail without it. Six of those fail with it too, and all seven break promise 5. The 200 fixed seeds pass. | The allowance is deleted. |
+| The check from outside compared no two receivers' pixels for the built-in encoder. | Players' bytes rightly differ, since each car encodes them again. But raw outputs must be equal, and blocks held against the camera's picture would miss a small error. | The `pictures` scene has a second raw viewer with its own losses. 629 pictures were compared, and all were equal. |
+| It excused any frame after a gap of one and a half intervals. | The manual withholds a frame only if the gap could hide a key frame or a cycle of the count. | It excuses only those. |
+| 383411a follows a frame's references back to their key frame. | The rule is right, but no test showed that it could fail, because the short run has no convoy with the built-in encoder. | A doctored record shows it. |
+| 383411a counts narrow pictures as shown in the camera tests. | It is right. A narrow picture's age still cannot be read, since the mask hides its counter. The lost view's colour was told from the mask's by a single level. | The margin is six levels. |
 
 ## The design
 

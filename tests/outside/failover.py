@@ -9,15 +9,23 @@ from .viewer import LIMIT, Viewer, streams
 _LAG_THAT_MUST_BE_SENT = 0.025
 # docs/promises.md allows this much for a frame that the car itself must decode.
 _DECODING = 0.005
+# Our camera's frames are counted from 0 at each key frame, and the count wraps at this.
+_COUNT_CYCLE = 16
 
 
-def _must_be_sent(drive: Drive, frame: Frame) -> bool:
-    """After a gap in capture, a frame that is passed through may build on one that the camera left out."""
+def _may_follow_a_drop(drive: Drive, frame: Frame) -> bool:
+    """Whether the gap before it has room for a whole cycle of the count, or for a key frame and all since."""
+    key = next(one for one in reversed(drive.frames[:frame.number]) if one.reference is None)
+    room = int((frame.captured - drive.frames[frame.number - 1].captured) * FPS - 0.25)
+    count = (frame.number - key.number) % _COUNT_CYCLE
+    return drive.convoy.kind != ENCODED and room >= (count or _COUNT_CYCLE)
+
+
+def must_be_sent(drive: Drive, frame: Frame) -> bool:
     if frame.reference is None:
         return frame.lag < _LAG_THAT_MUST_BE_SENT
-    reference = drive.frames[frame.reference]
-    return (frame.lag < _LAG_THAT_MUST_BE_SENT and reference.count > 0
-            and frame.captured - reference.captured < 1.5 / FPS)
+    return (frame.lag < _LAG_THAT_MUST_BE_SENT and drive.frames[frame.reference].count > 0
+            and not _may_follow_a_drop(drive, frame))
 
 
 def _check_start(viewer: Viewer, frames: list[Frame], verdict: Verdict) -> None:
@@ -45,7 +53,7 @@ def _check_direct_video(viewer: Viewer, frames: list[Frame], verdict: Verdict) -
             continue
         clause = None
         if frame.count == 0:
-            clause = "frame_not_aired" if _must_be_sent(drive, frame) else None
+            clause = "frame_not_aired" if must_be_sent(drive, frame) else None
         elif viewer.lost(frame, _in_time(drive, frame)) == 0 and viewer.has_reference(frame):
             verdict.figures["failover.frames_whole_on_direct"] += 1
             if frame.number not in viewer.shown:

@@ -34,6 +34,7 @@ class FarCars(SceneTest[Pictures]):
         look = film.look_at(bytes(picture))
         film.compare(look, bytes(picture), film.truth_of(pictures[22], 22, []))
         self.screen[:] = [Shown(at, at, 22, look)]
+        self.scene.second_digests = []
 
     def test_every_promise_held(self) -> None:
         self.assert_held()
@@ -71,6 +72,10 @@ class FarCars(SceneTest[Pictures]):
         self.screen.insert(self.place, replace(shown, since=shown.since + 0.05))
         self.screen.insert(self.place, replace(shown, number=None))
         self.assert_broken("frames.stale", "frames.out_of_order_or_twice", "frames.never_captured")
+
+    def test_two_cars_show_different_pixels(self) -> None:
+        self.scene.second_digests = [(self.screen[self.place].number or 0, b"another")]
+        self.assert_broken("frames.altered")
 
     def test_not_blanked(self) -> None:
         del self.screen[self.place + 1:self.place + 9]

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from . import budget, failover, frames, judge, repairs, rescues, wire
 from .doctoring import Doctored, as_recorded, folder, original
-from .plan import CHAINED, ENCODED, PARKED, SHORT_SESSIONS, Absence, Fault, Trouble
+from .plan import CHAINED, ENCODED, FPS, PARKED, SHORT_SESSIONS, Absence, Fault, Trouble
 from .record import Datagram, Frame, Output
 from .verdict import arrivals, missing, sessions
 from .video import VIEW_LOST
@@ -83,6 +83,17 @@ class Frames(Doctored):
     def test_reference_missing(self) -> None:
         self.take(CHAINED)
         del self.outputs[self.outputs.index(self.fresh(key=False)[0]) - 1]
+        self.assert_broken("frames.reference_missing")
+
+    def test_an_encoded_frame_whose_references_reference_never_came(self) -> None:
+        self.take(CHAINED)
+        self.drive.convoy = replace(self.drive.convoy, kind=ENCODED)
+        self.assertNotIn("frames.reference_missing", self.judged().violations)
+        output = next(one for one in self.outputs if one.number and all(
+            self.drive.frames[one.number - back].reference is not None for back in (0, 1)))
+        self.outputs[:] = [output]
+        self.drive.frames = [replace(one, count=one.count + 1) if one.number + 2 == output.number else one
+                             for one in self.drive.frames]
         self.assert_broken("frames.reference_missing")
 
     def test_a_frame_that_builds_on_one_from_before_a_blank(self) -> None:
@@ -241,6 +252,18 @@ class Failover(Doctored):
         _, frame = self.fresh()
         self.drive.frames = [replace(one, count=0) if one is frame else one for one in self.drive.frames]
         self.assert_broken("failover.frame_not_aired")
+
+    def test_a_gap_excuses_a_frame_only_if_it_could_hide_a_key_frame(self) -> None:
+        self.take(CHAINED)
+        frames = self.drive.frames
+        first = self.fresh(key=False)[1].number
+        for count, left_out, excused in ((3, 2, False), (3, 3, True), (16, 15, False), (16, 16, True)):
+            self.drive.frames = [replace(one, reference=one.number - 1, count=1, lag=0, captured=n / FPS)
+                                 for n, one in enumerate(frames)]
+            self.drive.frames[first].reference = None
+            frame = self.drive.frames[first + count]
+            frame.captured += left_out / FPS
+            self.assertEqual(failover.must_be_sent(self.drive, frame), not excused, (count, left_out))
 
     def test_a_stream_that_starts_late(self) -> None:
         self.outputs[:] = [output for output in self.outputs if output.at > 12]

@@ -42,7 +42,7 @@ class Screen:
             while not lines or pipe.readline():
                 if len(picture := pipe.read(PICTURE_BYTES)) < PICTURE_BYTES:
                     return
-                if not 140 < picture[WIDTH * HEIGHT * 5 // 4] < 165:
+                if not 146 <= picture[WIDTH * HEIGHT * 5 // 4] < 160:  # a mask has 140, and a warning 168
                     self.seen.append((picture, time.monotonic()))
 
     def await_more(self, count: int) -> list[tuple[bytes, float]]:

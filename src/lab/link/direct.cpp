@@ -9,9 +9,6 @@ namespace {
 
 constexpr size_t kDriverBytes = 16'000;  // what a car has handed to its kernel, and so cannot drop
 
-constexpr double kContentionMemory = 64;      // datagrams
-constexpr double kContentionBurstLoss = 0.2;  // as in the mildest of the street's bursts
-
 uint32_t distance(uint32_t a, uint32_t b) { return std::max(a, b) - std::min(a, b); }
 
 enum Purpose : uint8_t { kCrowding, kDelay, kReorder, kReorderDelay, kDuplicate, kDuplicateDelay };
@@ -115,8 +112,7 @@ DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
       dice_(Dice(scenario.seed).of("channel")[plan.index]),
       range_(scenario.groups[plan.group].receivers),
       radio_free_(plan.cars.size()),
-      arrival_last_(plan.cars.size() * (2 * range_ + 1)),
-      contention_loss_(arrival_last_.size()) {}
+      arrival_last_(plan.cars.size() * (2 * range_ + 1)) {}
 
 DirectChannel::Airing DirectChannel::transmit(uint32_t from, RunTime now, size_t bytes) {
   const RunTime start = std::max(now, radio_free_[from]);
@@ -137,14 +133,8 @@ DirectChannel::Reception DirectChannel::receive(uint32_t from, uint32_t to, Airi
 
 DirectChannel::Reception DirectChannel::receive_shared(uint32_t from, uint32_t to, RunTime on_air,
                                                        RunTime heard) {
-  double& loss = contention_loss_[pair_of(from, to)];
-  loss += ((heard == kEndOfTime ? 1 : 0) - loss) / kContentionMemory;
   if (heard == kEndOfTime || conditions_.lost(from, to, on_air)) return {};
   return disorder(heard, dice_[pair_of(from, to)][on_air.count()]);
-}
-
-bool DirectChannel::in_burst(uint32_t from, uint32_t to, RunTime time) {
-  return contention_loss_[pair_of(from, to)] > kContentionBurstLoss || conditions_.in_burst(from, to, time);
 }
 
 DirectChannel::Reception DirectChannel::disorder(RunTime arrival, Dice dice) const {

@@ -72,9 +72,6 @@ class DirectChannel {
   // The same on a shared channel, which has already decided when it is heard, if nothing else goes wrong.
   Reception receive_shared(uint32_t from, uint32_t to, RunTime on_air, RunTime heard);
 
-  // As DirectConditions::in_burst(), or contention has lately taken as much as a collision burst does.
-  bool in_burst(uint32_t from, uint32_t to, RunTime time);
-
   DirectConditions& conditions() { return conditions_; }
 
  private:
@@ -88,8 +85,7 @@ class DirectChannel {
   Dice dice_;
   uint32_t range_;
   std::vector<RunTime> radio_free_;
-  std::vector<RunTime> arrival_last_;    // for each car and listener
-  std::vector<double> contention_loss_;  // the same, smoothed
+  std::vector<RunTime> arrival_last_;  // for each car and listener
 };
 
 }  // namespace sidelink::lab

@@ -188,8 +188,8 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
     const Due delivery{Due::Kind::kDirect, static_cast<uint8_t>(to), kNoSite, payload};
     schedule(reception.arrival, delivery);
     schedule(reception.duplicate, delivery);
-    fates.push_back(
-        {plan_.cars[to].id, recorded(reception.arrival), channel_.in_burst(position, to, on_air)});
+    fates.push_back({plan_.cars[to].id, recorded(reception.arrival),
+                     channel_.conditions().in_burst(position, to, on_air)});
   }
   if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
   recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates, shared_radio_ != nullptr);

@@ -123,7 +123,7 @@ def _paint_label(picture: bytearray, number: int) -> None:
         fill(picture, _label_box(bit), _LIGHT if (number ^ number >> 1) >> bit & 1 else _DARK)
 
 
-def _read_label(picture: bytes) -> int | None:
+def read_label(picture: bytes) -> int | None:
     levels = [level_of(picture, _label_box(bit).grown(-2)) for bit in range(_LABEL_BITS)]
     if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 30 for level in levels):
         return None
@@ -161,7 +161,7 @@ def _reels(clip: Path | None) -> Iterator[bytes | bytearray]:
 
 def truth_of(picture: bytes, number: int, units: list[bytes]) -> Truth:
     cars = _far_cars(number) if number < REEL else ()
-    return Truth(units, _read_label(picture), [level_of(picture, Box(x, y, 8, 8)) for x, y in _BLOCKS],
+    return Truth(units, read_label(picture), [level_of(picture, Box(x, y, 8, 8)) for x, y in _BLOCKS],
                  {car: level_of(picture, car.box) - surroundings(picture, car.box) for car in cars})
 
 
@@ -217,7 +217,7 @@ def look_at(picture: bytes) -> Look:
     window = Box(HORIZON_X - left, HORIZON_Y - up, left + right, up + down)
     outside = [(x, y) for x, y in _BLOCKS if not window.grown(6).holds(Box(x, y, 1, 1))]
     strip = [_chroma(picture, x, 4) for x in range(12, WIDTH, 48)]
-    return Look(_read_label(picture), window, all(blue < 100 and red > 140 for blue, red in strip),
+    return Look(read_label(picture), window, all(blue < 100 and red > 140 for blue, red in strip),
                 sum(not _is_mask(picture, x, y) for x, y in outside) / len(_BLOCKS))
 
 

@@ -1,4 +1,4 @@
-"""Streams a film through the built-in encoder and collision bursts, and looks at what two screens get."""
+"""Streams a film through the built-in encoder and collision bursts, and looks at what three screens get."""
 
 import os
 import random
@@ -7,6 +7,8 @@ import socket
 import struct
 import subprocess
 import time
+import zlib
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from fcntl import F_SETPIPE_SZ, fcntl
@@ -21,7 +23,7 @@ from .film import COVERED, FROZEN, REEL, ROAD, Look, Truth
 from .links import HOST, Traffic
 from .town import Status, founded
 
-SENDER, RAW_VIEWER, RTP_VIEWER = CONVOY = [1, 2, 3]
+SENDER, RAW_VIEWER, RTP_VIEWER, SECOND_RAW_VIEWER = CONVOY = [1, 2, 3, 4]
 _CAPTURE_DELAY_MS = 2
 _BURST_LOSSES = (0.1, 0.3, 0.5, 0.7, 0.9)
 _QUIET_LOSS = 0.002
@@ -35,18 +37,27 @@ class Shown:
     at: float
     number: int | None
     look: Look | None
+    digest: bytes = b""
 
 
 @dataclass
 class Pictures:
-    """Picture n was captured n / FPS after `start`, from the reel `reels[n // REEL]`."""
+    """Picture n was captured n / FPS after `start`, from the reel `reels[n // REEL]`.
+
+    `second_digests` has the number and the digest of each picture of the second raw viewer's.
+    """
 
     start: float
     reels: list[int]
     traffic: Traffic
     screens: dict[int, list[Shown]]
+    second_digests: list[tuple[int, bytes]]
     statuses: list[Status]
     bad_exits: list[str]
+
+
+def _digest(picture: bytes) -> bytes:
+    return zlib.crc32(picture).to_bytes(4, "big")
 
 
 class _Showing:
@@ -71,10 +82,10 @@ class _Showing:
                                          number * 90_000 // FPS, 7)
                     out.sendto(header + payload, (HOST, video.CAMERA_PORT))
 
-    def watch_pipe(self, path: Path) -> list[Shown]:
+    def _read_pipe(self, path: Path) -> Iterator[tuple[bytes, float, float]]:
         """A picture entered the pipe after we last found that empty, whatever stalls we met."""
         machine.prioritise(machine.PRODUCT_PRIORITY)
-        shown, samples, since = [], dict[str, bytes](), self._clock.now()
+        since = self._clock.now()
         with path.open("rb", buffering=0) as pipe:
             fcntl(pipe, F_SETPIPE_SZ, 1 << 20)
             pipe.readline()
@@ -86,9 +97,18 @@ class _Showing:
                 rest = memoryview(picture)
                 while rest and (size := pipe.readinto(rest)):
                     rest = rest[size:]
-                shown.append(self._see(bytes(picture[-film.PICTURE_BYTES:]), since, at, samples))
+                yield bytes(picture[-film.PICTURE_BYTES:]), since, at
+
+    def watch_pipe(self, path: Path) -> list[Shown]:
+        samples: dict[str, bytes] = {}
+        shown = [self._see(picture, since, at, samples) for picture, since, at in self._read_pipe(path)]
         self._save(samples, "raw")
         return shown
+
+    def digest_pipe(self, path: Path) -> list[tuple[int, bytes]]:
+        return [(number, _digest(picture)) for picture, _, at in self._read_pipe(path)
+                if not film.is_blank(picture)
+                and (number := self._number_of(film.read_label(picture), at)) is not None]
 
     def watch_rtp(self) -> list[Shown]:
         machine.prioritise(machine.HARNESS_PRIORITY)
@@ -106,21 +126,25 @@ class _Showing:
         self._save(samples, "rtp")
         return sorted(shown + [Shown(at, at, None, None) for at in display.blanks], key=lambda one: one.at)
 
+    def _number_of(self, label: int | None, at: float) -> int | None:
+        """A picture is the camera's newest with its label."""
+        newest = min(int((at - self._start) * FPS), len(self._truths) - 1)
+        return next((n for n in range(newest, -1, -1) if self._truths[n].label == label), None)
+
     def _see(self, picture: bytes, since: float, at: float, samples: dict[str, bytes]) -> Shown:
-        """A picture is the camera's newest with its label. One of each sort is kept for a person to see."""
+        """One picture of each sort is kept for a person to see."""
         if film.is_blank(picture):
             samples["blank-%02d" % (at // 10)] = picture
             return Shown(since, at, None, None)
         look = film.look_at(picture)
-        newest = min(int((at - self._start) * FPS), len(self._truths) - 1)
-        number = next((n for n in range(newest, -1, -1) if self._truths[n].label == look.label), None)
+        number = self._number_of(look.label, at)
         if number is not None:
             film.compare(look, picture, self._truths[number])
         sort = ("unknown" if number is None else "warned" if look.warned
                 else "car-lost" if any(levels == 40 and kept < 0.5 for levels, kept in look.kept)
                 else "area-%02d" % (look.window.width * look.window.height).bit_length())
         samples[sort] = picture
-        return Shown(since, at, number, look)
+        return Shown(since, at, number, look, _digest(picture))
 
     def _save(self, samples: dict[str, bytes], screen: str) -> None:
         machine.stop_prioritising()
@@ -142,22 +166,25 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
     reels, draw = [ROAD] * (20 if long else 5) + [FROZEN, ROAD, COVERED, ROAD], random.Random(seed)
     folder.mkdir(parents=True, exist_ok=True)
     truths, pipe = film.shoot(folder / "camera.h264", clip), folder / "screen.y4m"
+    second_pipe = folder / "second-screen.y4m"
     with founded(program, folder, 3, [CONVOY]) as town:
         town.set_up_car(SENDER, 0, f'[video]\nrtp = "{HOST}:{video.CAMERA_PORT}"\nreencode = true\n'
                         f"capture_delay_ms = {_CAPTURE_DELAY_MS}\nautostart = true\n"
                         f"horizon = [{film.HORIZON_X / film.WIDTH}, {film.HORIZON_Y / film.HEIGHT}]\n")
         output = f'[[outputs]]\nname = "ahead"\nwatch = {SENDER}\n'
         town.set_up_car(RAW_VIEWER, 0, output + f'raw = "{pipe}"\n')
+        town.set_up_car(SECOND_RAW_VIEWER, 0, output + f'raw = "{second_pipe}"\n')
         town.set_up_car(RTP_VIEWER, 0, output + f'rtp = "{HOST}:{video.DISPLAY_PORT}"\ncodec = "vp8"\n')
         town.start_cars(CONVOY)
         start = town.clock.now() + 2
         showing = _Showing(truths, reels, town.clock, start, folder)
         town.links.radio_loses = lambda _, listener: draw.random() < _burst_loss(
             reels, town.clock.now() - start, listener)
-        with ProcessPoolExecutor(3, get_context("fork")) as pool, town.in_real_time():
+        with ProcessPoolExecutor(4, get_context("fork")) as pool, town.in_real_time():
             camera = pool.submit(showing.run_camera)
             raw, rtp = pool.submit(showing.watch_pipe, pipe), pool.submit(showing.watch_rtp)
+            second = pool.submit(showing.digest_pipe, second_pipe)
             statuses = town.poll_until(showing.stop)
             camera.result()
             screens = {RAW_VIEWER: raw.result(), RTP_VIEWER: rtp.result()}
-    return Pictures(start, reels, town.links.traffic, screens, statuses, town.bad_exits())
+    return Pictures(start, reels, town.links.traffic, screens, second.result(), statuses, town.bad_exits())

@@ -5,7 +5,7 @@ from ..record import LIFE
 from ..verdict import TIMER_TOLERANCE, Verdict
 from . import spending
 from .film import COVERED, FROZEN, HEIGHT, REEL, ROAD, WIDTH
-from .pictures import CONVOY, SENDER, Pictures, Shown
+from .pictures import CONVOY, RAW_VIEWER, SENDER, Pictures, Shown
 
 _BLANK_AFTER = 0.200
 _SIGHTINGS_KEPT = 0.995
@@ -56,6 +56,20 @@ def _check_picture(scene: Pictures, car: int, shown: Shown, verdict: Verdict) ->
                      case)
 
 
+def _check_same_pixels(scene: Pictures, verdict: Verdict) -> None:
+    """Two cars that lost different packets decode the same pixels, as a decoder that lost none would.
+
+    Each car times the warning of a frozen camera for itself, so the pictures that may bear it are left out.
+    """
+    first = {shown.number: shown.digest for shown in scene.screens[RAW_VIEWER]}
+    for number, digest in scene.second_digests:
+        lately = (number, max(number - int(_NOTICED_AFTER * FPS), 0))
+        if number in first and all(scene.reels[each // REEL] == ROAD for each in lately):
+            verdict.figures["pictures.compared"] += 1
+            if digest != first[number]:
+                verdict.fail("frames.altered", scene.start + number / FPS, f"two cars differ in {number}")
+
+
 def _check_far_cars(scene: Pictures, car: int, verdict: Verdict) -> None:
     """Narrow frames are judged alone too, so that the many whole ones cannot hide them."""
     looks = [shown.look for shown in scene.screens[car] if shown.look]
@@ -96,10 +110,12 @@ def judge(scene: Pictures) -> Verdict:
         _check_far_cars(scene, car, verdict)
         for shown in screen:
             _check_picture(scene, car, shown, verdict)
+    _check_same_pixels(scene, verdict)
     _check_failed_camera(scene, verdict)
     spending.check_cap(scene.traffic, CONVOY, verdict)
     verdict.figures["pictures.filmed"] = len(scene.reels) * REEL
-    verdict.demand("pictures.cars_of_40_sighted_in_narrow", "pictures.warned", "budget.worst_window_share")
+    verdict.demand("pictures.cars_of_40_sighted_in_narrow", "pictures.warned", "pictures.compared",
+                   "budget.worst_window_share")
     for case in scene.bad_exits:
         verdict.fail("process.bad_exit", 0, case)
     return verdict
