@@ -79,8 +79,9 @@ Someone who had written none of them read the RTP, RTCP, SDP, RTSP and V4L2 code
 | If a camera left out the end of one frame and the start of the next, the rest made one picture. That happened with H.265, with H.264 of key frames only, and with JPEG. | A step in the timestamps inside a frame is damage, unless the camera is seen to stamp each slice apart. H.265's syntax cannot tell two key frames apart, so we did not parse more of it. |
 | A key frame that came again over 100 packets later passed for a restart, and so for a fresh frame. | A packet is old if its timestamp is behind too. |
 | A frame that never ended grew without bound inside each decoder. | It is given up at 16 MB. |
+| MPEG-4 over 16 megapixels was decoded, though the manual says that it is refused. | ffmpeg is given the limit. |
 | An SDP's second format overwrote the parameter sets of its first. | Those of other formats on offer are left out. |
 | RTSP over UDP took RTP from any address, on every network of the car. | Only the camera's address counts, or one that it names. |
 | A V4L2 driver without timestamps queued pictures while the car was stalled, and the oldest then passed for fresh. | A wait that ends late dates them from its start. |
 
-Read and left: a V4L2 driver that insists on two fields one above the other is not refused, and the size of an MPEG-4 picture is left to ffmpeg's own limit.
+Read and left: a V4L2 driver that insists on two fields one above the other is not refused.

@@ -194,6 +194,22 @@ TEST_F(Mpeg4, IsJoinedAtAKeyFrameWithTheHeadersOfItsSdpAndAfterAFrameIsLeftOut) 
   EXPECT_THAT(shown_of(film_), Contains(39));
 }
 
+TEST_F(Mpeg4, APictureOfOver16MegapixelsIsNotDecoded) {
+  const Scratch scratch;
+  run_ffmpeg({"-f", "lavfi", "-i", "color=s=4608x4096", "-frames:v", "1", "-f", "m4v", scratch.path("a")});
+  const Bytes frame = scratch.read("a");
+  Mpeg4Decoder decoder({}, {});
+  Result<> pushed = decoder.push({.marker = true, .payload = frame}, [](bool) { return FrameTime{}; });
+  // The command answers in its own time, and its failure is told with a later frame.
+  for (int tries = 0; pushed && tries < 300; ++tries) {
+    std::this_thread::sleep_for(100ms);
+    ASSERT_FALSE(decoder.take());
+    pushed = decoder.push({.marker = true, .payload = frame}, [](bool) { return FrameTime{}; });
+  }
+  ASSERT_FALSE(pushed);
+  EXPECT_THAT(pushed.error().message, HasSubstr("x4096"));
+}
+
 TEST_F(Mpeg4, AFrameThatIsCutShortIsWithheld) {
   const Bytes& whole = film_.frames[23][0];
   const auto resync = static_cast<size_t>(

@@ -41,7 +41,9 @@ class FfmpegDecoder final : public SliceDecoder {
   ~FfmpegDecoder() override { stop_.request_stop(); }
 
   Result<> start(CameraCodec codec, PictureSize most) {
-    const char* name = codec == CameraCodec::kH264 ? "h264" : "mpeg4";
+    // We read the size of H.264 ourselves, but not that of MPEG-4.
+    const std::string name =
+        codec == CameraCodec::kH264 ? "h264" : fmt::format("mpeg4 -max_pixels {}", kCodedPixelsMax);
     const std::string line = fmt::format(
         "-xerror -copyts -filter_threads 1 -threads 1 -flags "
         "-output_corrupt "

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kSetBytesMax = 4096;
 // Decoders keep what they are given until a picture ends. This is a byte for each pixel of the largest.
-constexpr size_t kUnfinishedBytesMax = 16 << 20;
+constexpr size_t kUnfinishedBytesMax = kCodedPixelsMax;
 
 }  // namespace
 

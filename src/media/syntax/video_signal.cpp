@@ -6,8 +6,7 @@ namespace sidelink::media {
 
 Result<> check_coded_size(uint64_t width, uint64_t height) {
   constexpr uint64_t kSideMax = 8192;
-  constexpr uint64_t kPixelsMax = 4096 * 4096ULL;
-  if (std::max(width, height) <= kSideMax && width * height <= kPixelsMax) return {};
+  if (std::max(width, height) <= kSideMax && width * height <= kCodedPixelsMax) return {};
   return fail("its pictures are {}x{}, and the limits are {} on a side and 16 megapixels", width, height,
               kSideMax);
 }

@@ -29,6 +29,7 @@ struct StreamForm {
   VideoSignal signal;
 };
 
+inline constexpr uint64_t kCodedPixelsMax = 4096 * 4096ULL;
 // Refuses pictures so large that a decoder would take too much memory for them.
 Result<> check_coded_size(uint64_t width, uint64_t height);
 
