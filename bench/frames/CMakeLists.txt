@@ -1,0 +1,1 @@
+sidelink_benchmark(bench_roofline sidelink_check sidelink_link)
