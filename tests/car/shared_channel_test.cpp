@@ -290,6 +290,14 @@ TEST_F(Sharing, SomeFeedbackGoesAtOnceSoThatItsStampBoundsTheClocks) {
   EXPECT_EQ(sent.size(), 1);
 }
 
+TEST_F(Sharing, ALoneStreamIsOnlyMindedIfItsPacketsWaitForAccess) {
+  EXPECT_TRUE(channel.could_collide(700us, now));
+  EXPECT_FALSE(channel.could_collide(420us, now));
+  EXPECT_FALSE(SharedChannel({.turns = false}, 1).could_collide(700us, now));
+  hear_offers(1, 2, Standing::kSending);
+  EXPECT_TRUE(channel.could_collide(420us, now));
+}
+
 TEST(Narrowing, WaitsForTheWindowsThatCountedOnMore) {
   constexpr double kFloor = 125'000;
   constexpr double kFair = 35'000;

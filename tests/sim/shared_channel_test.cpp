@@ -32,6 +32,16 @@ TEST(SharedChannel, SixStreamsTakeTurnsAndEvenShares) {
   EXPECT_GT(judged_run(channel_of(6, 4, "direct.turns = false")).summary["frames"]["missed_share"], 0.1);
 }
 
+TEST(SharedChannel, ALoneStreamsReceiversDoNotSpoilItsFrames) {
+  const auto video_loss = [](const std::string& keys) {
+    const Scenario scenario =
+        channel_of(1, 15, "direct.fade_loss = 0.02\ndirect.reorder_share = 0.02\n" + keys);
+    return judged_run(scenario).summary["direct"]["video_loss"].get<double>();
+  };
+  EXPECT_LT(video_loss(""), 0.025);
+  EXPECT_GT(video_loss("direct.turns = false"), 0.028);
+}
+
 TEST(SharedChannel, TurnsHoldOnRadiosWithALongDelay) {
   const check::Judgement judgement = judged_run(channel_of(8, 8, "direct.delay_ms = [1.5, 3]"));
   EXPECT_LT(judgement.summary["frames"]["missed_share"], 0.05);

@@ -18,6 +18,12 @@ class Airtime {
   // With the usual wait for access.
   Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }
 
+  // Whether full packets that come this far apart can have waited for access. Those that cross a cable, or a
+  // radio that has the air to itself, come at the bare rate.
+  bool shows_access(Duration spacing) const {
+    return spacing > of_datagram(wire::kDatagramBytesMax) - span(fixed_us_ / 2);
+  }
+
   Duration of_frame(double video_bytes) const {
     return span(std::ceil(video_bytes / kPacketVideoBytes) * packet_fixed_us() + video_bytes * byte_us_);
   }

@@ -207,6 +207,11 @@ Instant SharedChannel::frame_due(StreamId stream, Instant now) const {
   return settings_.turns && is_crowded(now) ? end_if_held_up(stream, neighbours_.all(), now) : kLongAgo;
 }
 
+bool SharedChannel::could_collide(Duration spacing, Instant now) const {
+  return settings_.turns && settings_.shared &&
+         (Airtime(settings_.rate_mbps).shows_access(spacing) || is_crowded(now));
+}
+
 // Each count divides the next, so a stream's receivers acknowledge the same frames even if they hear
 // different numbers of streams. The encoder can refer only to a frame that all of them have acknowledged.
 uint32_t SharedChannel::frames_per_feedback(Instant now) const {

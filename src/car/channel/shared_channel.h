@@ -1,7 +1,7 @@
 // Makes one car a good neighbour on a radio channel that other streams use too. It stands between the car's
 // protocol and its radio, and works from what it overhears: no driver, leader or relay is involved.
 //
-// It holds a frame until its turn and any other datagram until a gap between turns, says how large frames may
+// It holds a frame until its turn and other datagrams until a gap between turns, says how large frames may
 // be, and whether the stream may be sent at all. While it hears no other stream, no frame waits.
 #pragma once
 
@@ -69,7 +69,10 @@ class SharedChannel {
 
   // For a receiver. Until frame_due(), its sender's next frame may only be waiting for its turn.
   Instant frame_due(StreamId stream, Instant now) const;
-  Instant next_gap(Instant now);
+  // Whether a datagram of ours could collide with a frame whose packets come that far apart.
+  bool could_collide(Duration spacing, Instant now) const;
+  Instant next_gap(Instant now);                    // for routine feedback
+  Instant gap_within(Instant now, Instant latest);  // now, if this is one
   uint32_t frames_per_feedback(Instant now) const;  // 1 while at most one stream is on the air
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
   bool hears_offers(Instant now) const;
@@ -84,7 +87,6 @@ class SharedChannel {
   Instant start_for(const SourceFrame& frame, Instant ready, Instant now) const;
   void mark_video(std::span<Bytes> datagrams, Instant now);
   Duration draw(Duration most);
-  Instant gap_within(Instant now, Instant latest);
 
   ChannelSettings settings_;
   OwnStream own_{settings_.rate_mbps};

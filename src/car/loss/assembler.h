@@ -49,6 +49,7 @@ class Assembler {
   bool key_wanted() const { return key_wanted_ || key_asked_for_; }
   const std::optional<wire::Feedback::Decoded>& decoded() const { return recently_decoded_; }
   std::optional<wire::Stamp> last_shown_capture() const { return last_shown_capture_; }
+  const Context& context() const { return context_; }
   FrameNumber next() const { return next_; }
   uint64_t delivered_count() const { return delivered_count_; }
 

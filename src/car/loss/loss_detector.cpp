@@ -13,6 +13,9 @@ constexpr double kPacketWorth = 0.15;
 // waits for the rest while more loss is at least this likely.
 constexpr double kMoreLossLikely = 0.3;
 
+// A request keeps out of its frame only if its repair then keeps this share of its chance of being in time.
+constexpr double kChanceKept = 0.5;
+
 constexpr double kWaitCostPerMs = 0.001;  // in frames: even with time to spare, sooner is better
 
 }  // namespace
@@ -124,10 +127,27 @@ bool LossDetector::judge(const Journey& journey, bool eager, Instant now) {
     const bool dear = model_.loss_now() > 0 ||
                       (companions_ > 0 && std::count(frame.lost.begin(), frame.lost.end(), true) > 0);
     if (!frame.has_untold || (more_coming && dear && !eager)) continue;
+    if (waits_for_end(frame, {journey, assembler_.deadline(*open, now)}, now)) {
+      wakeup_ = std::min(wakeup_, end_due(frame));
+      continue;
+    }
     frame.has_untold = false;
     frame.told = found = true;
   }
   return found;
+}
+
+bool LossDetector::could_collide(Instant now) const {
+  return assembler_.context().channel.could_collide(model_.spacing(), now);
+}
+
+// A request that collides with a packet takes it from every receiver, and most doubts are settled by the time
+// that the frame ends. A lone receiver tells no doubts and harms nobody else, so it gains by asking at once.
+bool LossDetector::waits_for_end(const Track& frame, const Race& race, Instant now) const {
+  if (companions_ == 0 || frame.highest < 0 || frame.arrived.back() || !could_collide(now)) return false;
+  const Instant end = end_due(frame);
+  return now < end && chance_in_time(race.journey, race.deadline - end) >=
+                          kChanceKept * chance_in_time(race.journey, race.deadline - now);
 }
 
 // Gives the chance that more of the frame will turn out to be lost.

@@ -40,6 +40,9 @@ class LossDetector {
   // How many other cars watch the stream.
   void set_companions(int count) { companions_ = count; }
 
+  // Whether a datagram of ours could collide with a frame that is still on the air.
+  bool could_collide(Instant now) const;
+
   double loss_now() const { return model_.loss_now(); }
   double overtaken_share() const { return model_.chance_overtaken(0us); }
 
@@ -84,6 +87,7 @@ class LossDetector {
   void observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived);
   static wire::Request request_for(const Track& frame, const OpenFrame& open);
   void retire(Instant now);
+  bool waits_for_end(const Track& frame, const Race& race, Instant now) const;
   double judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
   double judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
   Instant best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
