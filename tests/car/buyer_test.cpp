@@ -68,5 +68,11 @@ TEST_F(BuyerTest, WithNoneToSpareOnlyABurstThatSmallFramesGetThroughIs) {
   EXPECT_TRUE(shrinks({{0.7, kFreeze}}));
 }
 
+TEST_F(BuyerTest, TheLastOfTheBudgetIsKeptAgainstAFreeze) {
+  stream(0.98);
+  EXPECT_FALSE(shrinks({{0.6}, {0.6}, {0.6}}));
+  EXPECT_TRUE(shrinks({{0.6, kFreeze}, {0.6}, {0.6}}));
+}
+
 }  // namespace
 }  // namespace sidelink::car

@@ -14,6 +14,9 @@ constexpr double kWasteShare = 0.19;
 // income of this long, by small frames that earn nothing or by large repairs.
 constexpr Duration kBurstTakes = 2 * kFreeze;
 
+// Running dry loses a few cheap frames, but in a burst it also freezes the view.
+constexpr double kBurstHarm = 2;
+
 // In a burst, a frame of fixed size may cost only what the stream earns in kBurstPriceMax, so that some
 // budget is left to prevent a freeze. Most outages are short, so in an outage a frame that is wholly lost may
 // cost more, until little budget is left.
@@ -100,14 +103,15 @@ bool Buyer::worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instan
 }
 
 double Buyer::market_price(double upkeep_bytes_per_s, Instant now) {
-  const Duration taken = std::ranges::any_of(links_, in_burst) ? kBurstTakes : 0us;
+  const bool burst = std::ranges::any_of(links_, in_burst);
+  const Duration taken = burst ? kBurstTakes : 0us;
   Market::Supply supply{};
   for (size_t i = 0; i < supply.size(); ++i) {
     const Duration horizon = Market::kHorizons[i];
     supply[i] = static_cast<double>(budget_.available_within(horizon, upkeep_bytes_per_s, now)) -
                 kept_against_freezes() - income(std::min(horizon, taken));
   }
-  return market_.price(supply, now);
+  return market_.price(supply, now, burst ? kBurstHarm : 1);
 }
 
 // The most to pay for each frame rescued.

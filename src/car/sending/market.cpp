@@ -49,7 +49,7 @@ void Market::observe(double bytes, double value, Instant now) {
 
 double Market::usual_value() const { return std::max(1.0, (values_ + 1) / (offers_ + 1)); }
 
-double Market::price(const Supply& supply, Instant now) {
+double Market::price(const Supply& supply, Instant now, double harm) {
   age(now);
   const double seconds_seen = kMemorySeconds * -std::expm1(-to_seconds(now - began_ + 1s) / kMemorySeconds);
   Demand each_second{.squares = kDeviationMin * kDeviationMin};
@@ -65,7 +65,7 @@ double Market::price(const Supply& supply, Instant now) {
       risk += 1 / (1 + std::exp((supply[i] - each_second.bytes * seconds) / spread));
     }
     const auto top = static_cast<double>(bin + 1);
-    const double excess = risk * std::sqrt(price_at(top) * usual_value() / kPriceAtFullRisk) - 1;
+    const double excess = risk * std::sqrt(harm * price_at(top) * usual_value() / kPriceAtFullRisk) - 1;
     if (excess > 0) return price_at(top - excess / (excess - excess_below));
     excess_below = excess;
   }

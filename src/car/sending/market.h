@@ -20,8 +20,8 @@ class Market {
   // A frame worth `value` could have been rescued for one receiver with `bytes`, whether or not it was.
   void observe(double bytes, double value, Instant now);
 
-  // The most to pay for each unit of value.
-  double price(const Supply& supply, Instant now);
+  // The most to pay for each unit of value, if running dry does `harm` times as much as usual.
+  double price(const Supply& supply, Instant now, double harm = 1);
 
   // What the frames on offer are worth on average: more than 1 where later frames refer to them.
   double usual_value() const;
