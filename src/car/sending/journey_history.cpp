@@ -8,12 +8,14 @@ namespace {
 constexpr size_t kSamplesMax = 64;
 constexpr size_t kAnswersKept = 8;
 
-// Delays that are this close in time are much alike. Beyond that, a sample's weight falls as a power of its
-// age, so that no one scale is assumed for how long a delay holds. The oldest together weigh about as much as
-// one that is new.
+// Journeys that are this close in time may have met the same delay, so together they count as one.
 constexpr Duration kAlike = 4 * kFrameDeadline;
+
+// Beyond this age a sample's weight falls as a power of it, so that no one scale is assumed for how long a
+// delay holds. The oldest together weigh about as much as one of the last frame or two.
+constexpr Duration kFresh = 30ms;
 constexpr double kAgePower = 1.5;
-constexpr double kWeightMin = 0.5 / kSamplesMax;
+constexpr double kWeightMin = 0.25 / kSamplesMax;
 
 // At first the guess weighs this much, and half as much after so many samples.
 constexpr double kGuessWeight = 0.15;
@@ -28,7 +30,7 @@ constexpr int kLateRunMax = 4;
 constexpr Duration kSpikeMax = 700ms;
 static_assert(kLateRunMax <= 5 && kSpikeMax + kAlike < 1s, "the promise is five late frames, or a second");
 
-double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kAlike), -kAgePower) + kWeightMin; }
+double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kFresh), -kAgePower) + kWeightMin; }
 
 }  // namespace
 
