@@ -35,6 +35,18 @@ TEST(RealCar, TilesOverlapTheStagesAndSoSaveFrames) {
   EXPECT_EQ(tiled["view_share"], 1);
 }
 
+TEST(RealCar, LatePacketsAreBoughtWhileTheBudgetIsIdleAndNotOnceItIsTight) {
+  const auto spurious_share = [](double budget_percent) {
+    Scenario scenario = scenario_from(R"(duration_s = 20
+      direct.burst_loss = 0
+      video = { capture_ms = 8, encode_ms = 6, decode_ms = 2.5, built_in = true }
+      convoys = [{ count = 8, receivers = 1 }])");
+    scenario.policy.budget_percent = budget_percent;
+    return judged_run(scenario, 1).summary["cellular"]["spurious_share"].get<double>();
+  };
+  EXPECT_GT(spurious_share(16), 2 * spurious_share(4));
+}
+
 TEST(RealCar, AComputerTooSlowForTheWholePictureShowsPartOfIt) {
   EXPECT_EQ(frames_of("encode_ms = 70\nbuilt_in = true")["shown"], 0);
   const nlohmann::json narrowed = frames_of("encode_ms = 70\nbuilt_in = true\nadaptive = true");

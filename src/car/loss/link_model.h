@@ -48,6 +48,7 @@ class LinkModel {
 
   // The share that a collision burst is taking, or 0.
   double loss_now() const { return losses_.burst_level(); }
+  double usual_loss() const { return losses_.usual_loss(); }  // outside bursts
 
   static constexpr Duration kStep = 250us;
   // A frame that always comes in one piece may yet be read in two.

@@ -5,9 +5,14 @@
 namespace sidelink::car {
 namespace {
 
-// What a needless packet costs, in frames, for each receiver that draws on the budget. A stream of short
-// frames can buy few packets, so outside bursts each is worth at least its share of a frame.
-constexpr double kPacketWorth = 0.15;
+// What a needless packet costs, in frames: once repairs take the whole budget, and however little they take.
+// In a burst it costs the third figure for each receiver.
+constexpr double kPacketCostMax = 0.45;
+constexpr double kPacketCostMin = 0.05;
+constexpr double kPacketCostInBurst = 0.15;
+
+// What a repair is billed for each byte of video, over both legs and with their headers.
+constexpr double kBilledPerByte = 2.2;
 
 // Half a frame is worth nothing. So where bytes are dear, in a burst or among several receivers, a request
 // waits for the rest while more loss is at least this likely.
@@ -197,12 +202,23 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
   return frame.has_untold ? model_.chance_lost(run, now - since) : 1;
 }
 
+// Bytes are cheap while the usual losses leave much of the budget idle, and grow dear quickly as they near
+// it. A stream of short frames can buy few packets, so each costs at least its share of a frame.
+double LossDetector::needless_packet_cost() const {
+  const double receivers = 1 + companions_;
+  if (model_.loss_now() > 0) return kPacketCostInBurst * receivers;
+  const double demand = kBilledPerByte * receivers * model_.usual_loss();
+  const double budget = assembler_.context().policy().budget_share;
+  const double load = demand < budget ? demand / budget : 1;
+  return std::max(
+      {kPacketCostMin, kPacketCostMax * load * load * load, receivers / std::max(frame_clock_.count(), 1)});
+}
+
 // Waiting saves packets that turn up after all, and makes the repair likelier to be late. This finds the
 // moment at which the two together cost least, if it takes that many other receivers' word as well.
 Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
                                        Instant now) const {
-  const double packet_worth = model_.loss_now() > 0 ? 0 : 1.0 / std::max(frame_clock_.count(), 1);
-  const double worth = std::max(kPacketWorth, packet_worth) * (1 + companions_);
+  const double packet_cost = needless_packet_cost();
   Instant best = now;
   double cost_best = INFINITY;
   for (Instant when = now; when < suspect_since + LinkModel::kWaitMax + LinkModel::kStep;
@@ -211,7 +227,7 @@ Instant LossDetector::best_time_to_ask(Run run, Instant suspect_since, int secon
         kWaitCostPerMs * to_ms(when - now) - chance_in_time(race.journey, race.deadline - when);
     if (wait_cost >= cost_best) break;
     const double cost =
-        wait_cost + worth * model_.late_packets_per_loss(run, when - suspect_since, seconders);
+        wait_cost + packet_cost * model_.late_packets_per_loss(run, when - suspect_since, seconders);
     if (cost < cost_best) {
       best = when;
       cost_best = cost;

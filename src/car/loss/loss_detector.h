@@ -90,6 +90,7 @@ class LossDetector {
   bool waits_for_end(const Track& frame, const Race& race, Instant now) const;
   double judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
   double judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
+  double needless_packet_cost() const;
   Instant best_time_to_ask(Run run, Instant suspect_since, int seconders, const Race& race,
                            Instant now) const;
 

@@ -19,6 +19,9 @@ class LossPattern {
   // The share that the burst under way takes, or 0 if there is probably none.
   double burst_level() const { return burst_chance_ > 0.5 ? level_ : 0; }
 
+  // The share that is lost outside bursts.
+  double usual_loss() const { return lost_ / (packets_ + lost_ + 10); }
+
   // That a run of exactly this many lost packets starts at a given packet.
   double chance_of_run(int length) const;
   double chance_of_run_or_longer(int length) const;
