@@ -66,6 +66,20 @@ std::vector<bool> frame_without(std::initializer_list<int> lost) {
   return arrived;
 }
 
+TEST(LinkModel, FadesThatTakeWholeShortFramesAreLearntAndAreNoBurst) {
+  LinkModel model;
+  SeededEntropy entropy(1);
+  int in_burst = 0;
+  for (int frame = 0; frame < 3000; ++frame) {
+    model.observe_frame(std::vector<bool>(1, entropy.next() % 20 != 0));
+    in_burst += model.loss_now() > 0 ? 1 : 0;
+  }
+  EXPECT_LT(in_burst, 100);
+  EXPECT_NEAR(model.usual_loss(), 0.05, 0.015);
+  for (int frame = 0; frame < 5; ++frame) model.observe_frame({});
+  EXPECT_GT(model.loss_now(), 0.5);
+}
+
 TEST(LinkModel, FadesInFramesRunningAreNoBurst) {
   LinkModel model;
   teach(model, 0us);

@@ -10,6 +10,9 @@ namespace {
 // On a link that has lost nothing a fade is unlikely, but the first must not pass for a burst.
 constexpr double kUnseenRuns = 0.5;
 
+// A fade often takes the whole of a frame this short. A longer one that is wholly lost says nothing of fades.
+constexpr int kFadePacketsMax = 3;
+
 // The chances that a burst begins, and that it ends, between one frame and the next.
 constexpr double kBurstBegins = 0.001;
 constexpr double kBurstEnds = 0.02;
@@ -30,7 +33,7 @@ void LossPattern::observe_frame(const std::vector<bool>& arrived) {
     count_last_ = static_cast<int>(arrived.size());
   }
   weigh(steps);
-  if (burst_level() > 0 || steps.kept + steps.ended == 0) return;
+  if (burst_level() > 0 || (steps.kept + steps.ended == 0 && count_last_ > kFadePacketsMax)) return;
 
   const double kept = std::exp(-count_last_ / kMemoryPackets);
   packets_ = packets_ * kept + steps.kept + steps.ended;
