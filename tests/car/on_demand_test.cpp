@@ -15,6 +15,17 @@ class OnDemand : public TripTest {
   }
 };
 
+TEST_F(OnDemand, AStreamOnTheAirWithAFreeSeatOffersItFourTimesASecond) {
+  begin();
+  trip->sent.clear();
+  for (int fix = 0; fix < 20; ++fix) {
+    trip->car(kSender).set_pose({59.3, 18.1, 90, 25, trip->now()});
+    trip->run(100ms);
+  }
+  EXPECT_GE(trip->sent[Kind::kOffer], 8);
+  EXPECT_LE(trip->sent[Kind::kOffer], 10);
+}
+
 TEST_F(OnDemand, VideoStopsWithTheLastReceiverAndOffersCostUnder20Kbps) {
   begin();
   leave(kNear);

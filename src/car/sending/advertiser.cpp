@@ -5,6 +5,9 @@ namespace {
 
 constexpr Duration kOfferGapQuick = 125ms;
 
+// A car that waits to join a stream on the air must not lose a second to a fade and a collision.
+constexpr Duration kOfferGapOnAir = 230ms;
+
 // Each new signature costs every car in range a check, so an offer is repeated unchanged for as long as it is
 // true.
 constexpr Duration kOfferGap = 480ms;
@@ -20,7 +23,9 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  if (quick_left_ == 0 && !new_standing && now - sent_at_ < (quick ? kOfferGapQuick : kOfferGap)) return;
+  const bool joinable = vacancy == Vacancy::kForAnyone && context_.channel.has_place();
+  const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
+  if (quick_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 
   const bool full = vacancy != Vacancy::kForAnyone;
   const bool changed =

@@ -21,8 +21,9 @@ class Advertiser {
   Advertiser(Context& context, StreamId stream, Codec codec)
       : context_(context), offer_{.stream = stream, .writer = context.writer, .codec = codec} {}
 
-  // Call it for each picture. It sends an offer if one is due. Offers cost airtime and checks, so
-  // there are two a second, except while a car is alone, has room for a receiver, and gives no position.
+  // Call it for each picture. It sends an offer if one is due. Offers cost airtime and checks, so there are
+  // two a second. There are four while the stream is on the air and has room for a receiver, and eight while
+  // a car is alone, has room, and gives no position.
   void advertise(Vacancy vacancy, Instant now);
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
