@@ -11,9 +11,4 @@ inline void prefetch(const void* first, size_t bytes) {
   asm volatile("");  // or the compiler drops a function that does nothing else
 }
 
-template <typename Map, typename Key>
-void prefetch_entry(const Map& map, const Key& key) {
-  if (const auto found = map.find(key); found != map.end()) prefetch(&*found, sizeof *found);
-}
-
 }  // namespace sidelink

@@ -11,6 +11,7 @@ constexpr Duration kIdleMax = 30s;
 constexpr size_t kIdleAccountsKept = 32;
 
 constexpr int kAccountsPerTick = 64;
+constexpr size_t kRoundsAhead = 4;
 constexpr Duration kClockCheckLife = 10min;
 constexpr std::chrono::seconds kMidnightSpan = 1min;  // longer than a silent car keeps its session
 
@@ -220,6 +221,7 @@ void Accounts::tick(Instant now) {
   for (int i = 0; i < kAccountsPerTick && now >= round_due(); ++i) {
     const Key key = rounds_.front().second;
     rounds_.pop_front();
+    if (rounds_.size() > kRoundsAhead) accounts_.prefetch_entry(rounds_[kRoundsAhead].second);
     hand_over(key, now);
   }
 }

@@ -11,8 +11,8 @@
 #include <deque>
 #include <memory>
 
-#include "base/prefetch.h"
 #include "relay/context.h"
+#include "relay/prefetch_map.h"
 #include "wire/cellular.h"
 
 namespace sidelink::relay {
@@ -48,7 +48,10 @@ class Accounts {
   void take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes);  // counted, but not sent
   uint64_t down_count(const Payer& payer, StreamId stream_on_day) const;  // without what is still queued
   void prefetch(const Payer& payer, StreamId stream_on_day) const {
-    prefetch_entry(accounts_, key_of(payer, stream_on_day));
+    accounts_.prefetch_entry(key_of(payer, stream_on_day));
+  }
+  void prefetch_reported(CarId car, StreamId stream_on_day) const {
+    reported_.prefetch_entry({car, stream_on_day});
   }
 
   struct HandshakeBytes {
@@ -135,9 +138,9 @@ class Accounts {
   using CarDay = std::pair<CarId, Day::rep>;
   absl::flat_hash_map<CarDay, std::shared_ptr<Tally>> tallies_;
   std::deque<CarDay> tallies_by_age_;
-  absl::flat_hash_map<Key, Account> accounts_;
+  PrefetchMap<Key, Account> accounts_;
   absl::flat_hash_map<uint32_t, absl::InlinedVector<StreamId, 2>> opened_;  // each session's last accounts
-  absl::flat_hash_map<std::pair<CarId, StreamId>, Reported> reported_;
+  PrefetchMap<std::pair<CarId, StreamId>, Reported> reported_;
   std::deque<std::pair<Instant, Key>> rounds_;  // every account once, by when it was last looked at
   std::deque<Ticket> tickets_;
   uint64_t ticket_first_ = 1;

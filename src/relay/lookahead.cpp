@@ -9,30 +9,35 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kAttach || (!ways_.empty() && ways_.back().stream == datagram.stream))
     return;
   sessions_.prefetch_members(datagram.stream);
-  ways_.emplace_back().stream = datagram.stream;
-  wire::Receivers& receivers = ways_.back().receivers;
+  Way& way = ways_.emplace_back(Way{datagram.stream, datagram.kind});
   if (datagram.kind == wire::Kind::kProbeUp) {
-    receivers = {datagram.car};
+    way.receivers = {datagram.car};
   } else if (datagram.kind == wire::Kind::kUpload) {
-    if (const auto upload = wire::parse_upload(datagram.body)) receivers = upload->grant.receivers;
+    if (const auto upload = wire::parse_upload(datagram.body)) way.receivers = upload->grant.receivers;
   } else if (datagram.kind == wire::Kind::kAnswerUp) {
-    if (const auto message = wire::parse_up_message(datagram)) receivers = {message->answer->car};
+    if (const auto message = wire::parse_up_message(datagram)) way.receivers = {message->answer->car};
   }
 }
 
 void Lookahead::fetch() {
   for (const Way& way : ways_) {
+    const bool probe = way.kind == wire::Kind::kProbeUp;
+    const bool replied_to = probe || way.kind == wire::Kind::kHeartbeat;
     for (const Sessions::Member& member : sessions_.members(way.stream)) {
-      if (member.car != member.sender && std::ranges::count(way.receivers, member.car) == 0) continue;
+      const bool is_seat = member.car != member.sender;
+      if (is_seat && std::ranges::count(way.receivers, member.car) == 0) continue;
       prefetch(member.session, sizeof(Session));
-      ends_.push_back(member.session);
+      ends_.push_back(
+          {member.session, is_seat == probe, is_seat || replied_to, replied_to && is_seat == probe});
     }
   }
-  for (const Session* session : ends_) {
+  for (const auto& [session, opens, seals, reports] : ends_) {
     if (!session->channel) continue;
-    accounts_.prefetch(session->payer(), on_day(session->stream, session->day));
-    session->channel->prefetch_to_open();
-    session->channel->prefetch_to_seal();
+    const StreamId stream = on_day(session->stream, session->day);
+    accounts_.prefetch(session->payer(), stream);
+    if (reports) accounts_.prefetch_reported(session->car, stream);
+    if (opens) session->channel->prefetch_to_open();
+    if (seals) session->channel->prefetch_to_seal();
   }
   ways_.clear();
   ends_.clear();

@@ -22,13 +22,21 @@ class Lookahead {
   // Every datagram passes between its stream's sender and some of the receivers.
   struct Way {
     StreamId stream{};
+    wire::Kind kind{};
     wire::Receivers receivers;
+  };
+  // A session, and what is likely to be done with it.
+  struct End {
+    const Session* session = nullptr;
+    bool opens = false;
+    bool seals = false;
+    bool reports = false;
   };
 
   const Sessions& sessions_;
   const Accounts& accounts_;
   std::vector<Way> ways_;
-  std::vector<const Session*> ends_;
+  std::vector<End> ends_;
 };
 
 }  // namespace sidelink::relay

@@ -94,7 +94,7 @@ class Sessions {
   Session* route(StreamId stream, CarId sender, CarId car) const;  // the one that the car's downlinks go to
   // Whoever names that stream, newest first. Any member of the fleet can, so they may have several senders.
   std::span<const Member> members(StreamId stream) const;
-  void prefetch_members(StreamId stream) const { prefetch_entry(by_stream_, stream); }
+  void prefetch_members(StreamId stream) const { by_stream_.prefetch_entry(stream); }
 
   size_t car_count() const;
   size_t sender_count() const;
@@ -116,7 +116,7 @@ class Sessions {
   Context& context_;
   Accounts& accounts_;
   absl::node_hash_map<uint32_t, Session> sessions_;
-  absl::flat_hash_map<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
+  PrefetchMap<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
   std::deque<std::pair<Instant, uint32_t>> rounds_;  // when to see whether each session is still in use
   uint32_t id_last_ = 0;
   Instant last_heard_ = kLongAgo;
