@@ -1,6 +1,8 @@
 // A relay's settings, and what it gives back to its driver.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -38,7 +40,7 @@ struct Send {
 // never. The relay's own have none, and are not given again.
 struct Submission {
   uint64_t ticket = 0;
-  std::vector<LedgerEntry> entries;
+  absl::InlinedVector<LedgerEntry, 1> entries;
 };
 
 struct LedgerMessage {

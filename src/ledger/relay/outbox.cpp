@@ -32,7 +32,7 @@ constexpr size_t kWaitingMax = 1'000'000;
 
 Outbox::Outbox(Replica& replica, const std::vector<Row>& kept) : replica_(replica) {
   for (const Row& row : kept) {
-    waiting_[row.key] = {.row = row, .on_disk = true};
+    waiting_.insert_or_assign(row.key, Waiting{.row = row, .on_disk = true});
     ++shards_[row.key.shard()].waiting;
   }
 }

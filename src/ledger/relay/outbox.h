@@ -12,6 +12,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory_resource>
+
 #include "ledger/replica/replica.h"
 #include "relay/config.h"
 
@@ -64,14 +66,18 @@ class Outbox {
   void write_to_disk(Instant now);
 
   Replica& replica_;
-  absl::btree_map<RowKey, Waiting> waiting_;
+  // Entries come and go in rounds, which are too large for the allocator's quick path.
+  std::pmr::unsynchronized_pool_resource pool_;
+  absl::btree_map<RowKey, Waiting, std::less<>,
+                  std::pmr::polymorphic_allocator<std::pair<const RowKey, Waiting>>>
+      waiting_{&pool_};
   std::array<ShardState, kShards> shards_;
   std::vector<RowKey> fresh_;
   std::vector<relay::Submission> reports_;
-  std::deque<std::pair<Instant, RowKey>> keep_queue_;  // by Waiting::keep_at
-  std::vector<Row> to_keep_;                           // for which there was no room in memory
+  std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
+  std::vector<Row> to_keep_;                                        // for which there was no room in memory
   std::vector<Row> to_forget_;
-  std::deque<InFlight> in_flight_;
+  std::pmr::deque<InFlight> in_flight_{&pool_};
   Ticket ticket_first_ = 1;
   Shard probe_next_ = 0;
   Instant last_round_ = kLongAgo;

@@ -29,7 +29,8 @@ void Acceptor::submit(Ticket ticket, std::span<const LedgerEntry> entries) {
     context_.counters.entries_refused += entries.size();
     return;
   }
-  const auto submission = std::make_shared<Submission>(Submission{ticket, entries.size()});
+  const auto submission =
+      std::allocate_shared<Submission>(queue_.get_allocator(), Submission{ticket, entries.size()});
   for (const LedgerEntry& entry : entries) queue_.push_back({to_row(entry), submission});
 }
 
@@ -69,18 +70,20 @@ void Acceptor::drop_oldest_round() {
 
 void Acceptor::send_round() {
   const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kRoundEntriesMax));
-  const std::vector<Queued> batch(std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
+  std::vector<Queued> batch(std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
   queue_.erase(queue_.begin(), end);
   last_sent_ = context_.now;
   slots_open_ += batch.size();
 
   Round& round = rounds_.emplace_back(Round{.sent = context_.now, .slots_open = batch.size()});
   std::vector<uint32_t> copies;  // home and slot, so that sorting gathers each home's slots
-  for (const Queued& queued : batch) {
+  copies.reserve(batch.size() * kHomesMax);
+  round.slots.reserve(batch.size());
+  for (Queued& queued : batch) {
     const Shard shard = queued.row.key.shard();
     for (const SiteId home : context_.layout.homes(shard))
       copies.push_back(uint32_t{raw(home)} << 16 | round.slots.size());
-    round.slots.push_back({.row = queued.row, .submission = queued.submission});
+    round.slots.push_back({.row = queued.row, .submission = std::move(queued.submission)});
   }
   std::ranges::sort(copies);
   std::vector<uint16_t> slots;

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <memory>
+#include <memory_resource>
 
 #include "ledger/replica/context.h"
 
@@ -72,7 +73,9 @@ class Acceptor {
   void drop_oldest_round();
 
   Context& context_;
-  std::deque<Queued> queue_;
+  std::pmr::unsynchronized_pool_resource
+      pool_;  // a round's entries are too many for the allocator's quick path
+  std::pmr::deque<Queued> queue_{&pool_};
   std::deque<Round> rounds_;
   uint64_t round_first_;        // starts at random, so that votes for an earlier run's writes match nothing
   size_t rounds_repeated_ = 0;  // from the oldest on
