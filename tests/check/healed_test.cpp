@@ -16,7 +16,10 @@ bool blamed_for_a_chain(Duration key_age) {
   }
   const ScratchFolder folder;
   drive.write(folder.path());
-  const auto stalls = sim::find_stalls({.duration_s = 10, .groups = {{}}}, folder.path()).value();
+  std::vector<std::string> stalls;
+  EXPECT_TRUE(judge(folder.path(), 1, [&](const Convoy& convoy) {
+    stalls = sim::find_stalls({.duration_s = 10, .groups = {{}}}, convoy);
+  }));
   return testing::Value(stalls, testing::Contains(testing::HasSubstr("shows under half")));
 }
 

@@ -158,13 +158,17 @@ TEST_F(Simulate, RefusesAnUnknownSetting) {
 
 TEST_F(Simulate, TheDemandForProgressNoticesALedgerThatStaysStuck) {
   const std::string quiet = "duration_s = 10\ndirect.burst_loss = 0\nconvoys = [{count = 1}]\n";
-  const Scenario healthy = parse(quiet);
-  judge(healthy);
-  EXPECT_THAT(find_stalls(healthy, out()).value(), testing::IsEmpty());
+  const auto stalls_of = [&](const Scenario& scenario) {
+    judge(scenario);
+    std::optional<std::vector<std::string>> stalls;
+    EXPECT_TRUE(
+        check::judge(out(), 1, [&](const check::Convoy& convoy) { stalls = find_stalls(scenario, convoy); }));
+    return stalls.value();
+  };
+  EXPECT_THAT(stalls_of(parse(quiet)), testing::IsEmpty());
   const Scenario stuck =
       parse(quiet + R"(events = [{at_s = 2, do = "full_disk", site = [0, 1, 2], for_s = 9}])");
-  judge(stuck);
-  EXPECT_THAT(find_stalls(stuck, out()).value(), testing::Contains(HasSubstr("no ledger acknowledgement")));
+  EXPECT_THAT(stalls_of(stuck), testing::Contains(HasSubstr("no ledger acknowledgement")));
 }
 
 TEST_F(Simulate, DrawnScenariosLoadHealAndLoseOnlyTheDisksThatTheLedgerCovers) {

@@ -55,10 +55,10 @@ Result<> check_coverage(const fs::path& folder, const RunInfo& run, const Findin
 
 }  // namespace
 
-Result<Judgement> judge(const fs::path& folder, unsigned threads) {
+Result<Judgement> judge(const fs::path& folder, unsigned threads, const Onlooker& onlooker) {
   const auto run = read_run_info(folder);
   if (!run) return fail(run.error());
-  auto findings = survey(folder, *run, threads);
+  auto findings = survey(folder, *run, threads, onlooker);
   if (!findings) return fail(findings.error());
   const auto parts = find_files(folder, kPartExtension);
   if (!parts) return fail(parts.error());

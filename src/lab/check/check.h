@@ -2,12 +2,18 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
 #include "base/result.h"
 
 namespace sidelink::lab::check {
+
+class Convoy;
+
+// Is shown each convoy's records while they are in memory, by the thread that judges them.
+using Onlooker = std::function<void(const Convoy&)>;
 
 struct Judgement {
   bool passed = false;
@@ -18,7 +24,8 @@ struct Judgement {
 
 // Reads every record file under the folder, at any depth, so the folders of several machines can be copied
 // into one. It writes nothing. `threads` = 0 uses every core. An error means missing or damaged records.
-Result<Judgement> judge(const std::filesystem::path& folder, unsigned threads = 0);
+Result<Judgement> judge(const std::filesystem::path& folder, unsigned threads = 0,
+                        const Onlooker& onlooker = {});
 
 // For runs on several machines. Judges the convoys whose records are in the folder, and writes what the last
 // step needs of them, some tens of kilobytes, to a file whose name ends in ".tally". judge() takes such files

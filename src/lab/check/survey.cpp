@@ -74,7 +74,8 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
 
 }  // namespace
 
-Result<Findings> survey(const std::filesystem::path& folder, const RunInfo& run, unsigned threads) {
+Result<Findings> survey(const std::filesystem::path& folder, const RunInfo& run, unsigned threads,
+                        const Onlooker& onlooker) {
   const auto archive = Archive::open(folder);
   if (!archive) return fail(archive.error());
   const auto run_records = archive->read_run();
@@ -94,7 +95,9 @@ Result<Findings> survey(const std::filesystem::path& folder, const RunInfo& run,
     std::optional<Error> error;
     for (size_t i = next++; i < convoys.size() && !error; i = next++) {
       if (auto records = archive->read_convoy(convoys[i])) {
-        survey_convoy(Convoy(run, convoys[i], std::move(*records)), faults, findings);
+        const Convoy convoy(run, convoys[i], std::move(*records));
+        survey_convoy(convoy, faults, findings);
+        if (onlooker) onlooker(convoy);
       } else {
         error = records.error();
       }

@@ -4,7 +4,6 @@
 
 #include "lab/check/repair_path.h"
 #include "lab/check/rules.h"
-#include "lab/record/archive.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/world/interfaces.h"
 
@@ -100,30 +99,21 @@ class HealedViewing {
 
 }  // namespace
 
-Result<std::vector<std::string>> find_stalls(const Scenario& scenario, const std::filesystem::path& folder) {
-  const auto info = record::read_run_info(folder);
-  if (!info) return fail(info.error());
-  const auto archive = record::Archive::open(folder);
-  if (!archive) return fail(archive.error());
+std::vector<std::string> find_stalls(const Scenario& scenario, const check::Convoy& convoy) {
   const Instant end = recorded(scenario.duration());
   const Instant from = end - kHealedTime + kRecoveryTime;
 
   std::vector<std::string> stalls;
-  for (const uint32_t number : archive->convoys()) {
-    auto records = archive->read_convoy(number);
-    if (!records) return fail(records.error());
-    const check::Convoy convoy(*info, number, std::move(*records));
-    const Range legs_ms = scenario.groups[convoy.info().group].cellular.leg_delay_ms;
-    const bool quick = legs_ms.high <= kQuickLegMsMax;
-    for (const check::Stream& stream : convoy.streams()) {
-      for (const check::Viewing& viewing : stream.viewings) {
-        if (viewing.from > from || std::min(viewing.until, stream.last_capture()) < end - kCaptureGapMax)
-          continue;
-        if (const char* stall =
-                HealedViewing(convoy, viewing, from, check::kAskWithin + from_ms(2 * legs_ms.mean()))
-                    .stall(quick))
-          stalls.push_back(fmt::format("healed: {} {}", convoy.name_of(viewing.receiver), stall));
-      }
+  const Range legs_ms = scenario.groups[convoy.info().group].cellular.leg_delay_ms;
+  const bool quick = legs_ms.high <= kQuickLegMsMax;
+  for (const check::Stream& stream : convoy.streams()) {
+    for (const check::Viewing& viewing : stream.viewings) {
+      if (viewing.from > from || std::min(viewing.until, stream.last_capture()) < end - kCaptureGapMax)
+        continue;
+      if (const char* stall =
+              HealedViewing(convoy, viewing, from, check::kAskWithin + from_ms(2 * legs_ms.mean()))
+                  .stall(quick))
+        stalls.push_back(fmt::format("healed: {} {}", convoy.name_of(viewing.receiver), stall));
     }
   }
   return stalls;

@@ -2,16 +2,15 @@
 // wedged would break no promise, because it would show, send and acknowledge nothing.
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "lab/check/check.h"
 #include "lab/scenario/scenario.h"
 
 namespace sidelink::lab::sim {
 
-// One line for each thing that did not recover, judged from the run's records.
-Result<std::vector<std::string>> find_stalls(const Scenario& scenario, const std::filesystem::path& folder);
+// One line for each thing in the convoy that did not recover, judged from its records.
+std::vector<std::string> find_stalls(const Scenario& scenario, const check::Convoy& convoy);
 
 }  // namespace sidelink::lab::sim

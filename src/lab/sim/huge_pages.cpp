@@ -1,9 +1,11 @@
 #include "lab/sim/huge_pages.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <cstdint>
 #include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <string>
 
@@ -26,6 +28,19 @@ void put_heap_on_huge_pages() {
                        line.find("rw-p 00000000 00:00") != std::string::npos;
     if (arena || line.ends_with("[heap]")) madvise(first, size, kCollapse);
   }
+}
+
+void take_heap_at_once() {
+  constexpr int kBlockBytesMax = 32 << 20;  // the largest that glibc will take from the heap
+  constexpr size_t kHugePageBytes = 2 << 20;
+  constexpr size_t kHeapBytes = 14 * kHugePageBytes;
+  mallopt(M_MMAP_THRESHOLD, kBlockBytesMax);
+  mallopt(M_TRIM_THRESHOLD, INT32_MAX);
+  mallopt(M_ARENA_MAX, 1);  // its threads take turns
+  mallopt(M_MXFAST, 0);     // or each large request would first tidy the small free blocks
+  void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
+  madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  std::free(heap);
 }
 
 }  // namespace sidelink::lab::sim

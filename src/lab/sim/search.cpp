@@ -14,6 +14,7 @@
 #include "lab/record/block_file.h"
 #include "lab/scenario/file.h"
 #include "lab/sim/healed.h"
+#include "lab/sim/huge_pages.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/sim/simulate.h"
 
@@ -40,7 +41,10 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
   if (!scenario) return fail(scenario.error());
   const Result<Outcome> outcome = simulate(*scenario, {.folder = folder, .threads = 1});
   if (!outcome) return fail(outcome.error());
-  const Result<check::Judgement> judgement = check::judge(folder, 1);
+  std::string stalls;
+  const Result<check::Judgement> judgement = check::judge(folder, 1, [&](const check::Convoy& convoy) {
+    for (const std::string& stall : find_stalls(*scenario, convoy)) stalls += stall + "\n";
+  });
   if (!judgement) return fail(judgement.error());
   std::ofstream cases(folder / kCasesFile);
   for (const char* list : {"violation_details", "set_aside"})
@@ -50,17 +54,13 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
   cases.close();
   if (!judgement->passed) return judgement->verdict;
   if (outcome->unsettled) return "healed: " + outcome->unsettled->message;
-  std::string cause;
-  if (!options.policy.repair) return cause;
-  const auto stalls = find_stalls(*scenario, folder);
-  if (!stalls) return fail(stalls.error());
-  for (const std::string& stall : *stalls) cause += stall + "\n";
-  return cause;
+  return options.policy.repair ? stalls : "";
 }
 
 [[noreturn]] void run_child(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   const rlimit limit{kCpuSecondsMax, kCpuSecondsMax + 1};
   setrlimit(RLIMIT_CPU, &limit);
+  take_heap_at_once();
   // A failed assertion or a sanitizer writes its message there too.
   if (std::freopen((folder / kCauseFile).c_str(), "w", stderr) == nullptr) _exit(kCouldNotRun);
   std::setvbuf(stderr, nullptr, _IONBF, 0);
