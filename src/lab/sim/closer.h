@@ -3,10 +3,9 @@
 #pragma once
 
 #include <map>
-#include <semaphore>
-#include <thread>
 
 #include "lab/scenario/draw.h"
+#include "lab/sim/fiber.h"
 #include "lab/world/closing_plan.h"
 #include "ledger/query.h"
 
@@ -22,7 +21,7 @@ class Closer {
   void take_turn(RunTime now, bool hurry);
 
  private:
-  // The product's calls block, so they run on a thread of their own. It runs only while take_turn() waits.
+  // The product's calls block, so they run on a fiber.
   void work();
   Result<ledger::Answer> ask_in_turn(SiteId site, const ledger::Question& question);
   bool close(const PlannedClose& plan, ledger::Shard shard);
@@ -39,9 +38,7 @@ class Closer {
   bool hurry_ = false;
   bool killed_ = false;
   bool stopping_ = false;
-  std::binary_semaphore turn_{0};
-  std::binary_semaphore turn_over_{0};
-  std::jthread thread_;
+  Fiber fiber_{[this] { work(); }};
 };
 
 }  // namespace sidelink::lab::sim
