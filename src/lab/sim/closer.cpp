@@ -10,11 +10,12 @@ Closer::Closer(const Scenario& scenario, std::vector<PlannedClose> plans, ledger
   for (uint32_t car = 1; car <= scenario.car_count(); ++car) next_plans_[ledger::shard_of(CarId{car})] = 0;
   // A timer must keep up with the days.
   questions_per_turn_ = (plans_.size() > 1 ? 200 : 8) * next_plans_.size();
+  thread_ = std::jthread([this] { work(); });
 }
 
 Closer::~Closer() {
   stopping_ = true;
-  fiber_.resume();
+  turn_.release();
 }
 
 void Closer::take_turn(RunTime now, bool hurry) {
@@ -22,11 +23,14 @@ void Closer::take_turn(RunTime now, bool hurry) {
   now_ = now;
   hurry_ = hurry;
   questions_left_ = hurry ? SIZE_MAX : entropy_.next() % questions_per_turn_;
-  fiber_.resume();
+  turn_.release();
+  turn_over_.acquire();
 }
 
 void Closer::end_turn() {
-  if (!stopping_) fiber_.yield();
+  if (stopping_) return;
+  turn_over_.release();
+  turn_.acquire();
 }
 
 Result<ledger::Answer> Closer::ask_in_turn(SiteId site, const ledger::Question& question) {
@@ -48,7 +52,7 @@ bool Closer::close(const PlannedClose& plan, ledger::Shard shard) {
 }
 
 void Closer::work() {
-  for (; !stopping_; end_turn()) {
+  for (turn_.acquire(); !stopping_; end_turn()) {
     for (auto& [shard, next] : next_plans_) {
       while (next < plans_.size() && plans_[next].at <= now_ && close(plans_[next], shard)) ++next;
     }

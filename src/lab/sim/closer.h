@@ -3,9 +3,10 @@
 #pragma once
 
 #include <map>
+#include <semaphore>
+#include <thread>
 
 #include "lab/scenario/draw.h"
-#include "lab/sim/fiber.h"
 #include "lab/world/closing_plan.h"
 #include "ledger/query.h"
 
@@ -21,7 +22,7 @@ class Closer {
   void take_turn(RunTime now, bool hurry);
 
  private:
-  // The product's calls block, so they run on a fiber.
+  // The product's calls block, so they run on a thread of their own. It runs only while take_turn() waits.
   void work();
   Result<ledger::Answer> ask_in_turn(SiteId site, const ledger::Question& question);
   bool close(const PlannedClose& plan, ledger::Shard shard);
@@ -38,7 +39,9 @@ class Closer {
   bool hurry_ = false;
   bool killed_ = false;
   bool stopping_ = false;
-  Fiber fiber_{[this] { work(); }};
+  std::binary_semaphore turn_{0};
+  std::binary_semaphore turn_over_{0};
+  std::jthread thread_;
 };
 
 }  // namespace sidelink::lab::sim

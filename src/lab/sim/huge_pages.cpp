@@ -36,7 +36,8 @@ void take_heap_at_once() {
   constexpr size_t kHeapBytes = 14 * kHugePageBytes;
   mallopt(M_MMAP_THRESHOLD, kBlockBytesMax);
   mallopt(M_TRIM_THRESHOLD, INT32_MAX);
-  mallopt(M_MXFAST, 0);  // or each large request would first tidy the small free blocks
+  mallopt(M_ARENA_MAX, 1);  // its threads take turns
+  mallopt(M_MXFAST, 0);     // or each large request would first tidy the small free blocks
   void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);
   std::free(heap);
