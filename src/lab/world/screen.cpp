@@ -14,7 +14,9 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
 
 void EmulatedScreen::take(const ReceivedFrame& frame) {
   const bool in_time = context_.plan.clock.read(context_.host.now()) <= frame.deadline;
-  if (watching_ && !show(frame) && in_time) car_.change().note_not_shown(sender_);
+  if (!watching_) return;
+  if (!show(frame) && in_time) car_.change().note_not_shown(sender_);
+  key_wanted_ = chain_ && !chain_->intact();
 }
 
 void EmulatedScreen::take(const ReceivedPiece& piece) {
@@ -64,7 +66,7 @@ bool EmulatedScreen::show(const ReceivedFrame& frame) {
   if (display_.tick(reading)) blank(std::min(blank_at, shown));
   if (chain_ && !chain_->admit(frame)) return false;
   if (display_.offer(frame, reading) != media::Showing::kShown) {
-    if (chain_) chain_->note_withheld();
+    if (chain_) chain_->note_broken();
     return false;
   }
   const uint64_t hash = content_hash(picture != nullptr ? picture->bytes() : ByteView(frame.bytes));
@@ -75,13 +77,13 @@ bool EmulatedScreen::show(const ReceivedFrame& frame) {
 
 void EmulatedScreen::blank(RunTime now) {
   context_.recorder.add(record::Blanked{recorded(now), context_.plan.id, sender_});
-  if (chain_) chain_->note_view_lost();
+  if (chain_) chain_->note_broken();
 }
 
 void EmulatedScreen::advance(RunTime now) {
   const Instant reading = context_.plan.clock.read(now);
   if (display_.tick(reading)) blank(now);
-  if (chain_ && chain_->take_key_wanted()) car_.change().note_decode_failed(sender_);
+  if (std::exchange(key_wanted_, false)) car_.change().note_decode_failed(sender_);
   for (; span_ < spans_.size() && spans_[span_].until <= now; ++span_) {
     if (std::exchange(watching_, false)) car_.change().unwatch(sender_, car_.now());
     display_ = {};
@@ -94,7 +96,7 @@ void EmulatedScreen::advance(RunTime now) {
 RunTime EmulatedScreen::next_wakeup() const {
   if (span_ == spans_.size()) return kEndOfTime;
   if (!watching_) return spans_[span_].from;
-  if (chain_ && chain_->key_wanted()) return {};
+  if (key_wanted_) return {};
   return std::min(spans_[span_].until, context_.plan.clock.when(display_.next_wakeup()));
 }
 

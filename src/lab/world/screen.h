@@ -39,6 +39,7 @@ class EmulatedScreen {
   double area_decoded_ = 0;
   media::Display display_;
   std::optional<media::PlayerChain> chain_;
+  bool key_wanted_ = false;  // the core is told later, since a key frame may be next in its batch
   std::optional<media::TileDecoder> decoder_;
 };
 

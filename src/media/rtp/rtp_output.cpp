@@ -51,7 +51,7 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
 // VP8 can tell a decoder not to show a frame. H.264 has no such means that players honour.
 void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
   if (codec_ == Codec::kH264) {
-    if (others_may_need(frame.bytes)) chain_.note_withheld();
+    if (others_may_need(frame.bytes)) chain_.note_broken();
   } else if (!frame.bytes.empty()) {
     Bytes hidden = frame.bytes;
     hidden[0] &= ~kVp8ShowFrame;
@@ -65,7 +65,7 @@ void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
   send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now + kFrameDeadline / 2);
   lost_view_at_ = now + kLostViewEvery;
-  chain_.note_view_lost();
+  chain_.note_broken();
 }
 
 void RtpOutput::send(ByteView frame, Instant stamp) {
