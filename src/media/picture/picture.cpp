@@ -4,6 +4,7 @@
 #include <libyuv/scale.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sidelink::media {
 
@@ -17,9 +18,31 @@ Result<> check_size(PictureSize size) {
   return {};
 }
 
-Picture::Picture(PictureSize size) : size_(size), bytes_(offset(kPlanes, 0), 128) {
+Picture::Picture(PictureSize size) : size_(size), owned_(bytes_in(size), 128), bytes_(owned_) {
   SIDELINK_ASSERT(size.width % 2 == 0 && size.height % 2 == 0);
   std::fill(row(0, 0), row(1, 0), 16);
+}
+
+Picture Picture::borrow(PictureSize size, uint8_t* i420) {
+  Picture picture;
+  picture.size_ = size;
+  picture.bytes_ = {i420, bytes_in(size)};
+  return picture;
+}
+
+Picture& Picture::operator=(const Picture& other) {
+  if (this == &other) return *this;
+  size_ = other.size_;
+  owned_.assign(other.bytes_.begin(), other.bytes_.end());
+  bytes_ = owned_;
+  return *this;
+}
+
+Picture& Picture::operator=(Picture&& other) noexcept {
+  size_ = std::exchange(other.size_, {0, 0});
+  owned_ = std::exchange(other.owned_, {});
+  bytes_ = std::exchange(other.bytes_, {});
+  return *this;
 }
 
 void scale(const Picture& from, Picture& to) {

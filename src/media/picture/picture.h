@@ -30,6 +30,14 @@ class Picture {
 
   Picture() = default;
   explicit Picture(PictureSize size);  // black
+  // Uses another's memory, which must outlive it. A copy has memory of its own.
+  static Picture borrow(PictureSize size, uint8_t* i420);
+  static size_t bytes_in(PictureSize size) { return static_cast<size_t>(size.width) * size.height * 3 / 2; }
+
+  Picture(const Picture& other) { *this = other; }
+  Picture& operator=(const Picture& other);
+  Picture(Picture&& other) noexcept { *this = std::move(other); }
+  Picture& operator=(Picture&& other) noexcept;
 
   PictureSize size() const { return size_; }
   int width(int plane = 0) const { return plane == 0 ? size_.width : size_.width / 2; }
@@ -48,7 +56,8 @@ class Picture {
   }
 
   PictureSize size_{0, 0};
-  Bytes bytes_;
+  Bytes owned_;
+  std::span<uint8_t> bytes_;  // those, unless it is borrowed
 };
 
 // Fills `to`, whatever its size.

@@ -21,15 +21,15 @@ int64_t number_in(const Enum& value) {
   return number;
 }
 
+// The picture is the caller's own memory, so only sidelink_mask() may write to it.
 Result<media::Picture> picture_of(const SidelinkImage& image) {
-  if (Result<> usable = media::check_size({image.width, image.height}); !usable) return fail(usable.error());
-  media::Picture picture({image.width, image.height});
-  const size_t size = image.i420 == nullptr ? 0 : image.size;
-  if (size != picture.bytes().size())
-    return fail("a {}x{} image has {} bytes, not {}", image.width, image.height, picture.bytes().size(),
-                size);
-  std::copy_n(image.i420, size, picture.bytes().begin());
-  return picture;
+  const media::PictureSize size{image.width, image.height};
+  if (Result<> usable = media::check_size(size); !usable) return fail(usable.error());
+  const size_t bytes = image.i420 == nullptr ? 0 : image.size;
+  if (bytes != media::Picture::bytes_in(size))
+    return fail("a {}x{} image has {} bytes, not {}", image.width, image.height,
+                media::Picture::bytes_in(size), bytes);
+  return media::Picture::borrow(size, const_cast<uint8_t*>(image.i420));
 }
 
 Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
@@ -141,10 +141,7 @@ bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage)
     const Result<Coverage> checked = coverage_of(*coverage);
     if (!checked || checked->whole()) return checked.map([](const Coverage&) {});
     return picture_of({checked->picture_width, checked->picture_height, i420, size})
-        .map([&](media::Picture picture) {
-          media::mask(picture, *checked);
-          std::ranges::copy(picture.bytes(), i420);
-        });
+        .map([&](media::Picture picture) { media::mask(picture, *checked); });
   });
 }
 
