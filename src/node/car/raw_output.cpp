@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
+#include <bit>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -18,8 +21,29 @@
 namespace sidelink::node {
 namespace {
 
-constexpr int kPipeBytes = 1 << 20;
+constexpr size_t kPipeBytes = 1 << 20;
 constexpr int kPollMs = 100;
+
+// Memory that is written once and then unmapped. So a pipe can take its pages without copying them, and they
+// never change, however long the reader keeps them.
+class Pages {
+ public:
+  explicit Pages(size_t size)
+      : first_(
+            mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0)),
+        size_(size) {
+    SIDELINK_ASSERT(first_ != MAP_FAILED);
+  }
+  ~Pages() { munmap(first_, size_); }
+  Pages(const Pages&) = delete;
+  Pages& operator=(const Pages&) = delete;
+
+  std::span<uint8_t> bytes() const { return {static_cast<uint8_t*>(first_), size_}; }
+
+ private:
+  void* first_;
+  size_t size_;
+};
 
 class RawOutput final : public Screen {
  public:
@@ -32,7 +56,7 @@ class RawOutput final : public Screen {
     if (picture == nullptr)
       blank();
     else
-      put({picture->size() == size_ ? *picture : media::scaled_with_bars(*picture, size_), frame.deadline});
+      put({pages_of(*picture), frame.deadline});
     return picture != nullptr;
   }
 
@@ -47,9 +71,26 @@ class RawOutput final : public Screen {
 
  private:
   struct Next {
-    std::optional<media::Picture> picture;  // none: the view is lost
+    std::shared_ptr<Pages> picture;  // null: the view is lost
     Instant deadline = kNever;
   };
+
+  std::unique_ptr<Pages> pages_of(const media::Picture& picture) {
+    if (picture.size() != size_) return pages_of(media::scaled_with_bars(picture, size_));
+    std::unique_lock lock(mutex_);
+    std::unique_ptr<Pages> pages = std::move(spare_);
+    lock.unlock();
+    if (!pages) pages = std::make_unique<Pages>(picture.bytes().size());
+    std::ranges::copy(picture.bytes(), pages->bytes().begin());
+    return pages;
+  }
+
+  // Fresh pages are slow to get, so that is done between pictures.
+  void map_spare() {
+    auto pages = std::make_unique<Pages>(media::Picture::bytes_in(size_));
+    const std::scoped_lock lock(mutex_);
+    spare_.swap(pages);
+  }
 
   void put(Next next) {
     const std::scoped_lock lock(mutex_);
@@ -83,8 +124,10 @@ class RawOutput final : public Screen {
       Next next = take(stop, system_now() + media::kViewLostAfter);
       last = stop.stop_requested();
       if (!pipe_ && !connect(stop)) continue;
-      const media::Picture picture = next.picture && !last ? std::move(*next.picture) : lost_view();
-      if (!write_all(bytes_of("FRAME\n"), stop) || !write_all(picture.bytes(), stop)) pipe_ = Descriptor();
+      if (!next.picture || last) next.picture = pages_of(lost_view());
+      if (!write_all(bytes_of("FRAME\n"), stop) || !write_all(next.picture->bytes(), stop, true))
+        pipe_ = Descriptor();
+      map_spare();
     }
   }
 
@@ -92,14 +135,20 @@ class RawOutput final : public Screen {
     pipe_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));  // fails without a reader
     if (!pipe_) return false;
     // Smaller than a picture, so that pictures cannot queue up in it and go stale.
-    fcntl(pipe_.get(), F_SETPIPE_SZ, std::min(kPipeBytes, size_.width * size_.height / 2));
+    fcntl(pipe_.get(), F_SETPIPE_SZ,
+          std::min(kPipeBytes, std::bit_floor(media::Picture::bytes_in(size_) - 1)));
     return write_all(
         bytes_of(fmt::format("YUV4MPEG2 W{} H{} F30:1 Ip A1:1 C420jpeg\n", size_.width, size_.height)), stop);
   }
 
-  bool write_all(ByteView bytes, const std::stop_token& stop) const {
+  // `lent` says that the bytes are those of Pages.
+  bool write_all(ByteView bytes, const std::stop_token& stop, bool lent = false) const {
     while (!bytes.empty()) {
-      const ssize_t written = ::write(pipe_.get(), bytes.data(), bytes.size());
+      const iovec span{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+      ssize_t written = lent ? vmsplice(pipe_.get(), &span, 1, SPLICE_F_NONBLOCK) : -1;
+      // A sandbox may forbid that call.
+      if (written < 0 && (!lent || errno != EAGAIN))
+        written = ::write(pipe_.get(), bytes.data(), bytes.size());
       if (written < 0 && errno != EAGAIN && errno != EINTR) return false;
       if (written > 0) bytes = bytes.subspan(written);
       pollfd writable{pipe_.get(), POLLOUT, 0};
@@ -114,6 +163,7 @@ class RawOutput final : public Screen {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<Next> next_;
+  std::unique_ptr<Pages> spare_;
   std::string lost_reason_;
   std::jthread thread_;
 };
