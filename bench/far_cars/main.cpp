@@ -128,7 +128,7 @@ class Drive {
   TiledStream stream_;
   FarCars cars_;
   SeededEntropy entropy_;
-  PlainVp8Encoder plain_{1};
+  PlainVp8Encoder plain_;
   Vp8Decoder player_;
   std::ofstream pictures_;
   PictureSize window_size_;

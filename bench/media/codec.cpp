@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "media/codec/plain_vp8_encoder.h"
+#include "media/codec/vp8_decoder.h"
 #include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 #include "quantile.h"
@@ -31,23 +32,28 @@ double mean(const std::vector<double>& values) {
 }
 
 struct Samples {
-  std::vector<double> first_piece, last_piece, encoding, decoding, plain, sharpness, view, size_shares;
+  std::vector<double> first_piece, last_piece, encoding, decoding, sharpness, view, size_shares;
+  std::vector<double> plain, plain_last, plain_kb, plain_sharpness;
   uint64_t hash = 0;  // the same in every run, if the encoder is deterministic
 
   void print(const std::string& name) const {
     fmt::print(
-        "| {} | {:.1f} | {:.1f} / {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.1f} | {:.0f}% | {:.2f} / {:.2f} | "
+        "| {} | {:.2f} | {:.1f} / {:.1f} | {:.1f} | {:.1f} | {:.2f} | {:.0f}% | {:.2f} / {:.2f} | {:.1f} / "
+        "{:.2f} | {:.1f} | {:.2f} | "
         "{:08x} |\n",
         name, quantile(first_piece, 0.5), quantile(last_piece, 0.5), quantile(last_piece, 0.99),
-        mean(encoding), quantile(decoding, 0.5), quantile(plain, 0.5), mean(sharpness), 100 * mean(view),
-        mean(size_shares), quantile(size_shares, 0.99), hash >> 32);
+        mean(encoding), quantile(decoding, 0.5), mean(sharpness), 100 * mean(view), mean(size_shares),
+        quantile(size_shares, 0.99), quantile(plain, 0.5), quantile(plain_last, 0.5), mean(plain_kb),
+        mean(plain_sharpness), hash >> 32);
   }
 };
 
 // With `small_bytes` of 0 frames have the usual size.
 Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t small_bytes) {
   TiledStream stream(settings, kReceiversMax);
-  PlainVp8Encoder plain(1);
+  PlainVp8Encoder plain;
+  TileDecoder early(1);
+  Vp8Decoder player;
   SeededEntropy entropy(1);
   Samples samples;
   for (int i = 0; i < kFrames; ++i) {
@@ -60,8 +66,17 @@ Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t
     const double encoded = cpu_ms();
     const DecodedFrame shown = stream.decode(frame);
     const double decoded = cpu_ms();
-    SIDELINK_ASSERT(plain.encode(*shown.picture, false));
+    for (const SourceFrame& piece : std::span(frame.pieces).first(frame.pieces.size() - 1)) {
+      const DecodedFrame tile = early.decode_piece(frame.number, frame.reference, piece.bytes).value();
+      plain.prepare(*tile.picture, tile.window);
+    }
+    const double prepared = cpu_ms();
+    const Bytes again =
+        plain.encode(*early.decode(frame.number, frame.reference, frame.bytes)->picture, false)->bytes;
+    samples.plain_last.push_back(cpu_ms() - prepared);
     samples.plain.push_back(cpu_ms() - decoded);
+    samples.plain_kb.push_back(static_cast<double>(again.size()) / 1e3);
+    samples.plain_sharpness.push_back(psnr_db(picture, *player.decode(again).value(), shown.window));
     samples.first_piece.push_back(ready.front());
     samples.last_piece.push_back(ready.back());
     samples.encoding.push_back(encoded - began);
@@ -81,9 +96,9 @@ Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t
 Result<> measure_all(const std::string& name, const EncoderSettings& settings) {
   if (const auto encoder = TileEncoder::create(settings); !encoder) return fail(encoder.error());
   fmt::print(
-      "| frames | first piece | last piece, p50 / p99 | all encoding | decoding | encoding again for a "
-      "player | dB | view "
-      "| size over that wanted, mean / p99 | hash |\n");
+      "| frames | first piece | last piece, p50 / p99 | all encoding | decoding | dB | view "
+      "| size over that wanted, mean / p99 | decoding and encoding for a player, all / after the last piece "
+      "| its kB | its dB | hash |\n");
   for (const size_t packets : {0, 7, 3, 1}) {
     const auto pictures = open_pictures(name, settings.format);
     if (!pictures) return fail(pictures.error());

@@ -9,4 +9,9 @@ file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sourc
 target_sources(sidelink_media PRIVATE ${parts})
 set_source_files_properties(picture/colour_matrix.cpp PROPERTIES COMPILE_OPTIONS -O3)  # to vectorise it
 
+# The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.
+file(GLOB vp8 CONFIGURE_DEPENDS vp8/*.cpp)
+target_sources(sidelink_media PRIVATE ${vp8})
+set_source_files_properties(${vp8} PROPERTIES COMPILE_OPTIONS "-O3;-fwrapv")
+
 add_subdirectory(decoding)

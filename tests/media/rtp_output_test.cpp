@@ -140,7 +140,7 @@ class Vp8OutputTest : public testing::Test {
     return hashes;
   }
 
-  PlainVp8Encoder encoder{1};
+  PlainVp8Encoder encoder;
   RtpOutput output{Codec::kVp8, 1};
   Vp8Decoder loss_free;
   Vp8Decoder player;

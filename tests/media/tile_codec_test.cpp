@@ -6,7 +6,6 @@
 #include "media/codec/reference_store.h"
 #include "media/codec/seams.h"
 #include "media/codec/tile_format.h"
-#include "media/codec/vp8_codec.h"
 #include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
 
@@ -74,23 +73,6 @@ TEST(TileCodec, EveryFrameThatIsShownHasThePixelsOfALossFreeDecode) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     expect_exact_pixels(seed);
-  }
-}
-
-TEST(TileCodec, ADecoderWithNoHistoryGetsThePixelsThatTheEncoderBuildsOn) {
-  for (const Window tile : {Window{64, 48, 192, 64}, Window{0, 96, 328, 90}}) {
-    Vp8Compressor compressor(size_of(tile));
-    for (int n = 0; n < 12; ++n) {
-      Picture built(kSmall.format.size), decoded(kSmall.format.size);
-      Vp8Decompressor fresh(size_of(tile));
-      ASSERT_TRUE(compressor.predict_from(road_picture(n), tile) &&
-                  fresh.predict_from(road_picture(n), tile));
-      const Vp8Tuning tuning{.quantiser = 5 * n, .speed = 4 + n, .key = n % 5 == 4};
-      ASSERT_TRUE(
-          fresh.decompress(compressor.compress(road_picture(n + 2), tile, tuning).value(), decoded, tile));
-      compressor.reconstruct(built, tile);
-      EXPECT_EQ(pixel_hash(decoded), pixel_hash(built)) << n;
-    }
   }
 }
 
@@ -195,11 +177,11 @@ TEST(Seams, ASmallStepBecomesASlopeAndALargeOneStays) {
   Picture picture({32, 32});
   for (int y = 0; y < 32; ++y)
     for (int x = 0; x < 32; ++x) picture.row(0, y)[x] = y < 16 ? 100 : x < 16 ? 108 : 120;
-  smooth_seams(picture, {0, 16, 32, 16}, {0, 0, 32, 32});
+  smooth_seam(picture, {0, 0, 32, 16}, {0, 16, 32, 16});
   for (int y = 1; y < 32; ++y) EXPECT_LE(picture.row(0, y)[0] - picture.row(0, y - 1)[0], 1);
   EXPECT_EQ(picture.row(0, 16)[31] - picture.row(0, 15)[31], 20);
-  smooth_seams(picture, {16, 16, 16, 16}, {0, 16, 32, 16});
-  for (int x = 1; x < 32; ++x) EXPECT_LE(picture.row(0, 31)[x] - picture.row(0, 31)[x - 1], 2);
+  smooth_seam(picture, {16, 16, 16, 16}, {0, 16, 16, 16});
+  for (int x = 1; x < 32; ++x) EXPECT_LE(picture.row(0, 24)[x] - picture.row(0, 24)[x - 1], 2);
 }
 
 // Plans frames for one receiver, and gives each one's distance from its reference, or 0 for a key frame.

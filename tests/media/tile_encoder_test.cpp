@@ -229,7 +229,7 @@ TEST(TileEncoder, AStillSceneRegainsItsColourAfterANarrowSpellAndKeepsItsSize) {
   const Picture still = mottled(*road(settings)->read().value(), entropy);
   for (const size_t share : {0, 2'500}) {
     TiledStream stream(settings);
-    PlainVp8Encoder plain(1);
+    PlainVp8Encoder plain;
     Vp8Decoder player;
     for (int n = 0; n < 100; ++n) {
       SCOPED_TRACE(testing::Message() << "frame " << n << " with a share of " << share);
@@ -290,7 +290,7 @@ TEST(Driver, SeesFarCarsByDayByNightAndInRainAndThroughAPlayerToo) {
   const auto pictures = road({});
   TiledStream stream({});
   FarCars cars(40, 1);
-  PlainVp8Encoder plain(1);
+  PlainVp8Encoder plain;
   Vp8Decoder player;
   Sightings direct, played;
   for (const Weather weather : {Weather{1, 0}, {4, 5}, {1, 14}}) {
@@ -326,7 +326,7 @@ TEST(Driver, SeesALightThatChangesOnlyItsColourAtOnceAndThroughAPlayerToo) {
     };
     TiledStream stream({});
     stream.horizon = Horizon{};
-    PlainVp8Encoder plain(1);
+    PlainVp8Encoder plain;
     Vp8Decoder player;
     for (int n = 0; n < 12; ++n) {
       const bool lit = n / 3 % 2 == 1;
@@ -366,7 +366,7 @@ TEST(Driver, WouldNoticeABlurredOrAFrozenPicture) {
 
 TEST(PlainVp8, IsOneChainThatFollowsTheSizeAndGivesKeyFramesOnRequest) {
   const auto pictures = road(kSmall);
-  PlainVp8Encoder encoder(2, [] { return Instant{}; });
+  PlainVp8Encoder encoder;
   Vp8Decoder player;
   for (int n = 0; n < 8; ++n) {
     const Picture picture = n < 6 ? *pictures->read().value() : Picture({50, 34});
@@ -380,16 +380,29 @@ TEST(PlainVp8, IsOneChainThatFollowsTheSizeAndGivesKeyFramesOnRequest) {
   EXPECT_FALSE(player.decode(Bytes(100, 0xfe)));
 }
 
-TEST(PlainVp8, BeginsAgainOnOneThreadAfterAStallAndOnSeveralAMinuteLater) {
-  Instant now{};
-  Duration each_reading{};
-  PlainVp8Encoder encoder(2, [&] { return now += each_reading; });
-  std::string keys;
-  for (const Duration taken : {5ms, 5ms, 90ms, 5ms, 90ms, 5ms, 61'000ms, 5ms}) {
-    each_reading = taken;
-    keys += encoder.encode(Picture({64, 64}), false)->key ? 'K' : '.';
+TEST(PlainVp8, WhatWasPreparedNeverOutlivesAPictureThatTurnsOutOtherwise) {
+  constexpr PictureSize kSize{328, 186};
+  const auto pictures = road({.format = {kSize}});
+  const Picture other = lost_view(kSize);
+  SeededEntropy entropy(1);
+  PlainVp8Encoder encoder;
+  Vp8Decoder player;
+  for (int n = 0; n < 40; ++n) {
+    Picture picture = *pictures->read().value();
+    std::vector<Window> tiles = cut_into_tiles(whole_of(kSize), kSize, {});
+    for (size_t left = tiles.size(); left > n % 2U; --left) {
+      std::swap(tiles[entropy.next() % left], tiles[left - 1]);
+      if (entropy.next() % 3 == 0) encoder.prepare(other, tiles[entropy.next() % tiles.size()]);
+      encoder.prepare(picture, tiles[left - 1]);
+    }
+    if (n % 7 == 6) continue;  // the frame is never whole
+    const Window spot{static_cast<uint16_t>(8 * n), static_cast<uint16_t>(24 + 4 * n), 2, 2};
+    fill(picture, {spot.x, spot.y, 8, 8}, {kWhite});
+    draw_overlay(picture, {.caption = fmt::format("car {}", n)});
+    const Picture& played = *player.decode(encoder.encode(picture, n == 20).value().bytes).value();
+    EXPECT_GT(psnr_db(picture, played), 34) << n;
+    EXPECT_GT(psnr_db(picture, played, spot), 24) << n;
   }
-  EXPECT_EQ(keys, "K..K..K.");
 }
 
 }  // namespace

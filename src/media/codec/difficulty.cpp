@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "media/codec/layout.h"
+#include "media/vp8/simd.h"
 
 namespace sidelink::media {
 namespace {
@@ -55,10 +56,11 @@ Grades make_grades() {
 }
 
 int difference(const uint8_t* a, const uint8_t* b, ptrdiff_t stride) {
-  int sum = 0;
+  using vp8::U8x16;
+  vp8::I32x4 sums{};
   for (int y = 0; y < kBlockSide; y += kRowsApart)
-    for (int x = 0; x < kBlockSide; ++x) sum += std::abs(a[y * stride + x] - b[y * stride + x]);
-  return sum;
+    sums += vp8::absolute_errors(vp8::load<U8x16>(a + y * stride), vp8::load<U8x16>(b + y * stride));
+  return vp8::total(sums);
 }
 
 }  // namespace
@@ -75,20 +77,32 @@ void DifficultyMap::measure(const Picture& picture, const Picture* reference) {
   static const Grades grades = make_grades();
   const int width = picture.width();
   columns_ = blocks_in(width);
-  blocks_.clear();
+  blocks_.resize(static_cast<size_t>(columns_) * blocks_in(picture.height()));
+  Block* block = blocks_.data();
   for (int top = 0; top < picture.height(); top += kBlockSide) {
     const int y = std::min(top, picture.height() - kBlockSide) + kPixelsApart;
+    const uint8_t* const row = picture.row(0, y);
+    const uint8_t* const earlier = reference != nullptr ? reference->row(0, y) : row;
+    // The rows that are sampled next, since the processor cannot foresee the jump to them.
+    const ptrdiff_t ahead = top + 2 * kBlockSide <= picture.height() ? kBlockSide * width : 0;
     for (int left = 0; left < width; left += kBlockSide) {
       const int x = std::min(left, width - kBlockSide);
-      const uint8_t* pixels = picture.row(0, y) + x;
+      const uint8_t* pixels = row + x;
+      if (left % 64 == 0) {
+        for (const ptrdiff_t next : {ahead, ahead + kRowsApart * width}) {
+          __builtin_prefetch(pixels + next - kPixelsApart * width);
+          __builtin_prefetch(pixels + next);
+          __builtin_prefetch(earlier + x + next);
+        }
+      }
       const int sideways = difference(pixels, pixels + (x == 0 ? kPixelsApart : -kPixelsApart), width);
       const int alone = grades[(sideways + difference(pixels, pixels - kPixelsApart * width, width)) / 2];
       int change = alone + kChangeGradesMax;
       if (reference != nullptr)
-        change = std::min<int>(change, grades[difference(pixels, reference->row(0, y) + x, width)]);
+        change = std::min<int>(change, grades[difference(pixels, earlier + x, width)]);
       const int predicted = (kDetailPercent * alone + (100 - kDetailPercent) * change + 50) / 100;
-      blocks_.push_back({static_cast<uint8_t>(alone),
-                         static_cast<uint8_t>(std::min<size_t>(predicted, TileDifficulty::kGrades - 1))});
+      *block++ = {static_cast<uint8_t>(alone),
+                  static_cast<uint8_t>(std::min<size_t>(predicted, TileDifficulty::kGrades - 1))};
     }
   }
 }

@@ -14,6 +14,8 @@ constexpr int kNarrowHorizonSpeedMax = 8;
 // A tile's step is within this factor of what the frame was planned with, so that no seam shows.
 constexpr double kStrayMax = 1.35;
 
+constexpr double kFilledShareMin = 0.6;
+
 // One thread encodes fewer pixels than this about as quickly as the radio sends them.
 constexpr int kTwoThreadsAreaMin = 600'000;
 
@@ -91,6 +93,7 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     const Window tile = tiles_[place].tile;
     coverage =
         coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, tools_.planner.cause());
+    undrafted_[place % 2] = tile;
     spent_ += static_cast<double>(piece->size());
     // A frame that has proved far too hard ends here. After each pair the tiles make a rectangle.
     if (++place % 2 == 0 && spent_ > limits_.budget.aim &&
@@ -103,7 +106,8 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     frame.coverage = coverage;
     sink(std::move(frame));
   }
-
+  draft_sent_tile(0);
+  draft_sent_tile(1);
   return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};
 }
 
@@ -131,17 +135,20 @@ int FrameEncoding::first_quantiser(size_t place, double spent) const {
       std::clamp(aimed, quantiser_for_step(step / kStrayMax), quantiser_for_step(step * kStrayMax)));
 }
 
-// A later try replaces an earlier one's pixels in the draft.
-Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) const {
-  Vp8Compressor& compressor = tools_.compressors[tile.place % 2].get(size_of(tile.tile));
+void FrameEncoding::draft_sent_tile(size_t side) {
+  if (const std::optional<Window> tile = std::exchange(undrafted_[side], std::nullopt))
+    tools_.encoders[side].reconstruct().copy_to(pictures_.draft, *tile);
+}
+
+Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) {
+  draft_sent_tile(tile.place % 2);
+  vp8::Encoder& encoder = tools_.encoders[tile.place % 2];
   const bool careful = tile.at_horizon && area_ > 0 && area_ < area_of(whole_of(scene_.size));
   const int speed = careful ? std::min(tools_.speed, kNarrowHorizonSpeedMax) : tools_.speed;
-  if (!tile.key)
-    if (Result<> set = compressor.predict_from(*pictures_.reference, tile.tile); !set)
-      return fail(set.error());
-  const Result<ByteView> vp8 = compressor.compress(pictures_.source, tile.tile, {quantiser, speed, tile.key});
+  const vp8::Image reference(tile.key ? pictures_.source : *pictures_.reference, tile.tile);
+  const Result<ByteView> vp8 = encoder.encode({pictures_.source, tile.tile}, tile.key ? nullptr : &reference,
+                                              {kSteps[quantiser], speed});
   if (!vp8) return fail(vp8.error());
-  compressor.reconstruct(pictures_.draft, tile.tile);
   return Try{quantiser, write_piece({scene_.size, tile.tile, *vp8})};
 }
 
@@ -153,9 +160,22 @@ void FrameEncoding::begin_aside(size_t place, double spent) {
   if (slow && tools_.side_thread) tools_.side_thread->offer([aside = aside_] { aside.wait(); });
 }
 
+// A frame of a few packets is quick to encode again, and its size is hardest to foresee, since its reference
+// may be far fresher than the last one's.
+Result<FrameEncoding::Try> FrameEncoding::fill_packets(int quantiser) {
+  TilePlan& tile = tiles_.front();
+  Result<Try> attempt = compress(tile, quantiser);
+  if (!attempt || static_cast<double>(attempt->piece.size()) > kFilledShareMin * limits_.budget.aim)
+    return attempt;
+  tile.expect(quantiser, attempt->piece.size());
+  const int sharper = tile.own_quantiser(quantiser_for(tiles_, limits_.budget.aim));
+  return sharper < quantiser ? compress(tile, sharper) : attempt;
+}
+
 Result<FrameEncoding::Try> FrameEncoding::first_try(size_t place) {
   if (place % 2 != 0) return aside_.get();
   const int quantiser = first_quantiser(place, spent_);
+  if (limits_.budget.one_tile && tiles_.size() == 1) return fill_packets(quantiser);
   if (place + 1 < tiles_.size()) begin_aside(place + 1, spent_ + tiles_[place].bytes(planned_));
   return compress(tiles_[place], quantiser);
 }

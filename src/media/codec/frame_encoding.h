@@ -7,9 +7,8 @@
 
 #include "media/codec/frame_planner.h"
 #include "media/codec/side_thread.h"
-#include "media/codec/size_cache.h"
 #include "media/codec/tile_encoder.h"
-#include "media/codec/vp8_codec.h"
+#include "media/vp8/encoder.h"
 
 namespace sidelink::media {
 
@@ -17,7 +16,7 @@ namespace sidelink::media {
 struct EncodingTools {
   int speed = 0;
   // For the tiles at even places, and for those at odd places, so that two threads share none.
-  std::array<SizeCache<Vp8Compressor>, 2> compressors;
+  std::array<vp8::Encoder, 2> encoders;
   FramePlanner planner;
   std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread
 };
@@ -49,8 +48,10 @@ class FrameEncoding {
   void adopt(std::vector<TilePlan> tiles);
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent) const;
-  Result<Try> compress(const TilePlan& tile, int quantiser) const;
+  void draft_sent_tile(size_t side);
+  Result<Try> compress(const TilePlan& tile, int quantiser);
   void begin_aside(size_t place, double spent);
+  Result<Try> fill_packets(int quantiser);
   Result<Try> first_try(size_t place);
   Result<Bytes> fit(size_t place, Try attempt);
 
@@ -62,6 +63,8 @@ class FrameEncoding {
   int area_ = 0;     // of those, in pixels
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
+  // For each encoder, a tile that has been sent, and whose pixels are not in the draft yet.
+  std::array<std::optional<Window>, 2> undrafted_;
   std::shared_future<Result<Try>>
       aside_;  // the first try at an odd place, made by whichever thread first waits for it
 };

@@ -29,8 +29,7 @@ constexpr std::array<Reach, 7> kReaches{
     {{0, 48}, {48, 48}, {48, 144}, {144, 144}, {144, 288}, {288, 288}, {288, 720}}};
 constexpr int kTileHeight = 144;
 constexpr double kFirstTileShare = 0.375;  // of the band
-// With a single row of macroblocks libvpx reads memory that it never wrote, and its bytes differ from run to
-// run.
+// A thinner tile would be all edge, and so be predicted badly.
 constexpr int kLengthMin = 2 * kBlockSide;
 // Cars stand on the road, below the point at which it vanishes. So a window's middle is this much lower.
 constexpr double kDropShare = 0.012;

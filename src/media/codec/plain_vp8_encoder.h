@@ -1,11 +1,12 @@
 // One ordinary VP8 bitstream, for stock players and a car's own decoder, which cannot read tiles. It stays
 // inside the receiving car, so it spends bytes to save time and to keep the picture as it is.
+//
+// An inter frame's macroblocks are predicted only from the frame before, so they can be encoded in any order,
+// as their tiles arrive. Little more than the arithmetic coding is then left for after the last packet.
 #pragma once
 
-#include <functional>
 #include <memory>
 
-#include "base/time.h"
 #include "media/picture/picture.h"
 
 namespace sidelink::media {
@@ -17,14 +18,16 @@ struct PlainVp8Frame {
 
 class PlainVp8Encoder {
  public:
-  // It uses several threads if there are cores for them, and reads the clock only to see whether they stall.
   PlainVp8Encoder();
-  explicit PlainVp8Encoder(int threads, std::function<Instant()> clock = nullptr);  // null: the real one
   ~PlainVp8Encoder();
   PlainVp8Encoder(PlainVp8Encoder&&) noexcept;
   PlainVp8Encoder& operator=(PlainVp8Encoder&&) noexcept;
 
-  // The first frame is a key frame, as is any of a new size, after an error, or on a new number of threads.
+  // Says that the next picture will probably have these pixels in that window. It only saves time later:
+  // whatever turns out otherwise is encoded again.
+  void prepare(const Picture& picture, Window window);
+
+  // The first frame is a key frame, as is any of a new size, or after an error.
   Result<PlainVp8Frame> encode(const Picture& picture, bool key_wanted);
 
  private:

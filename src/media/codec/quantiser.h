@@ -1,4 +1,4 @@
-// libvpx's quantisers, of which 0 is the sharpest, and what they mean.
+// The quantisers that the encoder chooses from, of which 0 is the sharpest. They are half of VP8's.
 #pragma once
 
 #include <algorithm>
@@ -8,7 +8,7 @@ namespace sidelink::media {
 
 inline constexpr int kQuantiserMax = 63;
 
-// The step for the brightness coefficients at each of libvpx's quantisers (RFC 6386, section 14.1).
+// The step for the brightness coefficients at each quantiser (RFC 6386, section 14.1).
 inline constexpr std::array<int, kQuantiserMax + 1> kSteps{
     4,  5,  6,   7,   8,   9,   11,  12,  13,  14,  16,  17,  19,  21,  22,  23,  24,  25,  27,  28, 29, 30,
     31, 32, 33,  34,  35,  37,  39,  41,  43,  45,  47,  49,  51,  53,  55,  57,  60,  64,  68,  72, 78, 84,

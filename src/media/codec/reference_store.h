@@ -2,9 +2,8 @@
 // reference_planner.h, so a decoder holds every frame that it has decoded and that the encoder could still
 // choose.
 //
-//
-// The pictures are ours, and not libvpx's. That is why a tile can be any rectangle in any frame, and why a
-// frame that is never finished spoils nothing.
+// The pictures are kept here, and not in the codec. That is why a tile can be any rectangle in any frame, and
+// why a frame that is never finished spoils nothing.
 #pragma once
 
 #include <optional>

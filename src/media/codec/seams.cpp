@@ -28,12 +28,16 @@ void smooth_edge(uint8_t* first, int length, ptrdiff_t along, ptrdiff_t across) 
 
 }  // namespace
 
-void smooth_seams(Picture& picture, Window tile, Window window) {
+void smooth_seam(Picture& picture, Window a, Window b) {
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     const int shift = plane == 0 ? 0 : 1;
-    uint8_t* const corner = picture.row(plane, tile.y >> shift) + (tile.x >> shift);
-    if (tile.y > window.y) smooth_edge(corner, tile.width >> shift, 1, picture.width(plane));
-    if (tile.x > window.x) smooth_edge(corner, tile.height >> shift, picture.width(plane), 1);
+    const int x = std::max(a.x, b.x) >> shift;
+    const int y = std::max(a.y, b.y) >> shift;
+    const int width = (std::min(a.x + a.width, b.x + b.width) >> shift) - x;
+    const int height = (std::min(a.y + a.height, b.y + b.height) >> shift) - y;
+    if (height == 0 && width > 0) smooth_edge(picture.row(plane, y) + x, width, 1, picture.width(plane));
+    if (width == 0 && height > 2 * kDepth)
+      smooth_edge(picture.row(plane, y + kDepth) + x, height - 2 * kDepth, picture.width(plane), 1);
   }
 }
 

@@ -7,8 +7,8 @@
 
 namespace sidelink::media {
 
-// Turns small steps across the tile's top and left edges into slopes, unless they are edges of the window.
-// Anything as plain as a car's outline is left alone.
-void smooth_seams(Picture& picture, Window tile, Window window);
+// Turns small steps across the edge that two tiles share, if any, into slopes. Anything as plain as a car's
+// outline is left alone. No two seams share a pixel, so they can be smoothed in any order.
+void smooth_seam(Picture& picture, Window a, Window b);
 
 }  // namespace sidelink::media

@@ -14,7 +14,7 @@ struct EncoderSettings {
   // Of the nominal rate. The budget counts on it, so a higher one pays for more repairs in a burst, but more
   // dark pictures are too empty to keep it.
   double floor_share = 0.4;
-  int speed = 14;  // libvpx's, from 4 (slow and sharp) to 16
+  int speed = 14;  // from 4 (slow and sharp) to 16
   // With two, every other tile of a large frame is encoded on another thread, so that the radio need not
   // wait. The bytes are the same.
   int threads = suitable_threads(2);

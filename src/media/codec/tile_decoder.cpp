@@ -10,12 +10,20 @@
 #include "media/codec/seams.h"
 #include "media/codec/settings.h"
 #include "media/codec/side_thread.h"
-#include "media/codec/size_cache.h"
 #include "media/codec/tile_format.h"
-#include "media/codec/vp8_codec.h"
-#include "media/codec/vp8_image.h"
+#include "media/vp8/decoder.h"
 
 namespace sidelink::media {
+
+namespace {
+
+Window window_of(const std::vector<TilePiece>& pieces) {
+  Window window = pieces.front().tile;
+  for (const TilePiece& piece : pieces) window = joined(window, piece.tile);
+  return window;
+}
+
+}  // namespace
 
 double area_of_piece(ByteView piece) {
   double share = 0;
@@ -39,7 +47,7 @@ struct TileDecoder::State {
   int threads = 1;
   std::optional<SideThread> side_thread;  // started when it is first needed
   ReferenceStore references;
-  std::array<SizeCache<Vp8Decompressor>, 2> decompressors;  // for each thread
+  std::array<vp8::Decoder, 2> decoders;  // for each thread
   Picture shown;
   FrameNumber number = 0;  // of the frame in the draft
   std::optional<FrameNumber> reference;
@@ -51,14 +59,11 @@ struct TileDecoder::State {
     reference = new_reference;
   }
 
-  Result<> decompress(Vp8Decompressor& decompressor, const TilePiece& piece, const Picture* basis,
-                      Picture& draft) {
-    if (!key_frame_size(piece.vp8)) {
-      if (basis == nullptr) return fail("frame {} has no reference, but a tile of it needs one", number);
-      if (Result<> set = decompressor.predict_from(*basis, piece.tile); !set) return set;
-    }
-    return decompressor.decompress(piece.vp8, draft, piece.tile).map([&] {
-      copy_image(image_of(draft, piece.tile), shown, piece.tile);
+  Result<> decompress(vp8::Decoder& decoder, const TilePiece& piece, const Picture* basis, Picture& draft) {
+    const vp8::Image image(basis != nullptr ? *basis : draft, piece.tile);
+    return decoder.decode(piece.vp8, size_of(piece.tile), basis != nullptr ? &image : nullptr).map([&] {
+      decoder.canvas().copy_to(draft, piece.tile);
+      decoder.canvas().copy_to(shown, piece.tile);
     });
   }
 
@@ -67,10 +72,7 @@ struct TileDecoder::State {
     std::atomic<size_t> next = 0;
     const auto take_tiles = [&](size_t thread) -> Result<> {
       for (size_t i = next++; i < pieces.size(); i = next++)
-        if (Result<> done =
-                decompress(decompressors[thread].get(size_of(pieces[i].tile)), pieces[i], basis, draft);
-            !done)
-          return done;
+        if (Result<> done = decompress(decoders[thread], pieces[i], basis, draft); !done) return done;
       return {};
     };
     if (threads < 2 || pieces.size() < 2) return take_tiles(0);
@@ -87,16 +89,21 @@ struct TileDecoder::State {
     const Picture* basis = reference ? references.find(*reference) : nullptr;
     if (reference && (basis == nullptr || basis->size() != size))
       return fail("frame {} needs frame {}, which was not decoded", number, *reference);
+    if (shown.size() != size) {
+      shown = Picture(size);
+      decoded.clear();
+    }
     std::erase_if(pieces, [&](const TilePiece& piece) {
       return std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); });
     });
-    if (shown.size() != size) shown = Picture(size);
     if (Result<> done = decompress_all(pieces, basis, references.draft(size)); !done) {
       decoded.clear();
       return done;
     }
-    for (const TilePiece& piece : pieces)
+    for (const TilePiece& piece : pieces) {
+      for (const DecodedTile& earlier : decoded) smooth_seam(shown, earlier.tile, piece.tile);
       decoded.push_back({size, piece.tile, {piece.vp8.begin(), piece.vp8.end()}});
+    }
     return {};
   }
 };
@@ -107,9 +114,12 @@ TileDecoder::~TileDecoder() = default;
 TileDecoder::TileDecoder(TileDecoder&&) noexcept = default;
 TileDecoder& TileDecoder::operator=(TileDecoder&&) noexcept = default;
 
-Result<> TileDecoder::decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece) {
+Result<DecodedFrame> TileDecoder::decode_piece(FrameNumber number, std::optional<FrameNumber> reference,
+                                               ByteView piece) {
   state_->turn_to(number, reference);
-  return read_pieces(piece).and_then([&](const auto& pieces) { return state_->decode(pieces); });
+  return read_pieces(piece).and_then([&](const auto& pieces) {
+    return state_->decode(pieces).map([&] { return DecodedFrame{&state_->shown, window_of(pieces)}; });
+  });
 }
 
 Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<FrameNumber> reference,
@@ -126,11 +136,9 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
   if (Result<> done = state.decode(*pieces); !done) return fail(done.error());
   state.decoded.clear();
 
-  Window window = pieces->front().tile;
-  for (const TilePiece& piece : *pieces) window = joined(window, piece.tile);
+  const Window window = window_of(*pieces);
   state.references.keep(number, reference, window);
   fill_around(state.shown, window, nullptr);
-  for (const TilePiece& piece : *pieces) smooth_seams(state.shown, piece.tile, window);
   return DecodedFrame{&state.shown, window};
 }
 

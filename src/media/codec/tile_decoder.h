@@ -28,8 +28,10 @@ class TileDecoder {
   TileDecoder(TileDecoder&&) noexcept;
   TileDecoder& operator=(TileDecoder&&) noexcept;
 
-  // Does the work for one piece of a frame that may never be whole. It only saves time later.
-  Result<> decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece);
+  // Does the work for one piece of a frame that may never be whole. It only saves time later. In the window
+  // that it gives, the picture has the frame's pixels but for the seams with tiles that are yet to come. It
+  // must not be shown or drawn on.
+  Result<DecodedFrame> decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece);
 
   // Give it every frame that the transport hands over, late ones too. `frame` is all its pieces, one after
   // another, and those that were given before are passed over.

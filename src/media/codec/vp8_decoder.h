@@ -1,12 +1,16 @@
-// Decodes ordinary VP8 frames from a car's own encoder, which come in order but with gaps.
+// Decodes any VP8 with libvpx. It is for a car's own encoder, whose frames come in order but with gaps.
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/result.h"
 #include "media/picture/picture.h"
 
 namespace sidelink::media {
+
+// Nothing if it is not a key frame.
+std::optional<PictureSize> key_frame_size(ByteView vp8);
 
 class Vp8Decoder {
  public:

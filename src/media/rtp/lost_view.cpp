@@ -97,7 +97,7 @@ Bytes in_h264(const Picture& picture, bool odd) {
 Bytes lost_view_frame(Codec codec, bool odd, std::string_view reason) {
   const Picture picture = lost_view(kSize, reason);
   if (codec == Codec::kH264) return in_h264(picture, odd);
-  return PlainVp8Encoder(1).encode(picture, true).value().bytes;
+  return PlainVp8Encoder().encode(picture, true).value().bytes;
 }
 
 }  // namespace sidelink::media

@@ -10,9 +10,11 @@ media::TileDecoder& Renderer::tiles_of(StreamId stream) {
   return tiles_;
 }
 
-void Renderer::decode_piece(const ReceivedPiece& piece) {
+void Renderer::decode_piece(const ReceivedPiece& piece, bool encodes_again) {
   // A piece that fails here is tried again with its whole frame, and the failure is reported then.
-  std::ignore = tiles_of(piece.stream).decode_piece(piece.number, piece.reference, piece.bytes);
+  const Result<media::DecodedFrame> tile =
+      tiles_of(piece.stream).decode_piece(piece.number, piece.reference, piece.bytes);
+  if (tile && encodes_again) encoder_.prepare(*tile->picture, tile->window);
 }
 
 Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, std::string caption,

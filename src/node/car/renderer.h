@@ -13,8 +13,9 @@ constexpr bool is_vp8(Codec codec) { return codec == Codec::kVp8 || codec == Cod
 
 class Renderer {
  public:
-  // Gets ahead with a frame that is not whole yet.
-  void decode_piece(const ReceivedPiece& piece);
+  // Gets ahead with a frame that is not whole yet: with its decoding, and with encode_again() if that will
+  // follow.
+  void decode_piece(const ReceivedPiece& piece, bool encodes_again);
 
   // The picture is valid until the next call.
   Result<const media::Picture*> render(const ReceivedFrame& frame, std::string caption, std::string warning);

@@ -41,7 +41,7 @@ void View::offer(ReceivedPiece piece) {
     const Busy busy("decoding a picture");
     if (display_.tick_before(decode_time_, system_now())) blank();
     if (ours)
-      renderer_.decode_piece(piece);
+      renderer_.decode_piece(piece, screen_.takes() == Screen::Takes::kBitstream);
     else
       screen_.decode_piece(piece);
   });
