@@ -57,3 +57,52 @@ before. That only just meets the target, and a busier machine misses it: before 
 - Another allocator gives 3 to 8%, but it would change every car and relay, and our way of asking for huge pages knows only
   glibc's heaps. These trials needed no change to the code, so they have no commit.
 - What is left: sealing is 10%, key exchange and signatures 7%, libc 14%, and `Budget::room`, which walks 300 cold marks, 3%.
+
+## The fault search: a third faster, where two and a half times was wanted
+
+**Problem.** 200,000 seeds should take half an hour on 32 cores, which is 0.29 CPU-seconds a seed. The search had been seen to
+take 0.67. The same program (5b1f9a0) later took 0.23 on the quiet machine, and 0.36 to 0.40 on the busy one. So every comparison
+below ran its variants at the same time on the same cores.
+
+**Where the time went.** The ledger took 43%: the audit's queries 16, closing days 16, and the replicas 11. Cars and their emulation
+took 36%, public keys 11% (spread over both), and the checker 3%. Setting up a seed, keys included, took about 2%.
+
+**Roofline.** No arrangement of our code can spare the sealing of every datagram, or one pass of each public-key operation. Those
+are 13% of what a seed now takes, so the bound is about eight times away. The rest is the protocol, spread thin: no function of
+ours has over 3.4%, and the largest 110 together have 63%.
+
+Each row is in CPU-seconds for the 160 seeds from 7,700,000, which no change was tuned on.
+
+| step | before | after | kept |
+| --- | --- | --- | --- |
+| the ledger compares keys as words, keeps closed days in a vector, and copies no answers that agree (378bfbc) | 57.5 | 52.2 | yes |
+| each signature is checked, and each secret agreed, once for all parties (f1fe9ad); measured by taking it out of the final program | 46.0 | 43.1 | yes |
+| that, with a car keeping its chances of runs and its list of decoded frames between frames (8f0d824), which by difference is about 3% | 52.2 | 47.7 | yes |
+| keys built inline, no lock for an empty inbox, no copy for a delivery, no writer threads (6c8cda4, a8c6d3a); too small to tell apart | 47.7 | 46.0 | yes |
+| a seed takes its heap at once, and its records are read once (230216b); the second reading had been 1.5% | 45.3 | 43.1 | yes |
+| a fiber in place of the closer's thread (b69a8b6) | 43.1 | 41.3 | no |
+| link-time and profile-guided optimisation together | 47.7 | 44.4 | no |
+
+In all, a seed went from 0.36 to 0.27 CPU-seconds on the busy machine. The step from 46.0 to 45.3 between the fourth and fifth rows
+came with the relay's faster signatures and HMAC. Each kept step left the records, summary and counters of 120 seeds the same, byte for byte.
+Over 500 other seeds, the programs before and after the first four rows found the same 7 failures, with the same records.
+
+- **Link-time and profile-guided optimisation changed the results,** of about half of the seeds. With GCC 12.2, a closer's
+  generator did not advance when `Attempt::run` drew its ballot from it. Valgrind finds nothing in the ordinary build, and we saw
+  nothing undefined in the source, so we suspect the compiler, but did not prove it. Whoever tries these flags again must compare records. They
+  also need a second build and a training run, for 7%.
+- **The fiber** made no difference to how busy the cores were, so the threads had not been waiting for the scheduler, as we had guessed.
+  Its gain is that of a process with one thread. AddressSanitizer warns that it may report falsely with `swapcontext`, so the fiber went.
+- mimalloc, preloaded, gave 2 to 5%. Setting glibc's heap up for one short run gives as much, with no new library.
+- Writing a number with one `insert`, in place of a `push_back` for each byte, took 39 ns for a header where it had taken 25.
+  Reading it with one load took 10 ns in place of 12, which would not show.
+- **Wrong guess:** that three hot instructions in `parse_direct`, `Sealer::seal` and `car_sent_direct`, each a load that spans narrower
+  stores, were costing `street` 6%. Removing them changed nothing. They are probably only where the cache misses of the copy before them come due.
+- **Wrong guess:** that the tick after each packet was a large waste. Without the work that it must do at some time anyway, it is under 4%.
+
+What would still give a large factor is less work for each seed: fewer audits, or fewer days in the seeds that last for weeks. Both
+would weaken the search, so neither was tried.
+
+**`street`** gained little. On one core beside each other, its 120 s took 47.3 CPU-seconds before, 45.0 after, and 38.1 in release 0.2.0.
+Sealing is 10%, and `Budget::room_in_windows` 6%. Half of that is asked for each receiver at the end of each frame, but remembering
+the last answer gave only 1%, so the cost is probably that of fetching 300 cold marks, and not of walking them again.
