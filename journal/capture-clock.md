@@ -85,3 +85,6 @@ These stay as they were:
 | constant from the start, until the first report | Waiting for a report would cost every camera without them 5 s at each start, and every other up to 5 s. The lagging camera is withheld for good after that report, so it is found when it is installed. |
 | creeping at under 0.2%, with no reports | A camera of 29.97 frames a second that stamps them as 30 creeps at 0.1%. A limit of 0.125% would catch the scene's 0.15%, and leave the kind open. |
 | ahead of a server that makes up its reports | Those are the packets of a true slip. The burst at the lag's end would give the server away, but only after the harm. Not built. |
+
+So the `lags` scene still fails. Behind lags of 60 to 300 ms, a camera with reports has one stale frame shown, the one before its first report, where it had two.
+Without reports all its frames are. A creep of 0.15% without reports showed 892 stale frames in a minute, and one of 0.5% showed 14, by at most 2 ms.
