@@ -180,6 +180,18 @@ TEST_F(Sharing, APlaceIsFreeAtOnceWhenItsStreamYieldsThoughOthersStillNameThatSt
   EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
+TEST_F(Sharing, AStreamThatOthersNameBeforeItsFirstFrameDoesNotCountItselfTwice) {
+  channel.note_picture(now, now);
+  channel.note_wanted(now);
+  channel.note_offered(kOwn);
+  hear_offers(1, 20, Standing::kSending);
+  channel.note_offer(CarId{1}, StreamId{1}, {Standing::kSending, {}, kUsualNeed, wire::bit_of(kOwn)}, now,
+                     now);
+  now += kPeriod;
+  channel.note_picture(now, now);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, RoomThatWasOnlyAStallOrDeafnessAdmitsNoStream) {
   const auto full = [&] { hear_offers(1, 21, Standing::kSending, 5s); };
   run(2s, full);

@@ -152,9 +152,9 @@ uint64_t Neighbours::bits_on_air(Instant now) const {
   return bits;
 }
 
-int Neighbours::count_beyond(StreamId own, Instant now) const {
+int Neighbours::count_beyond(uint64_t own_bits, Instant now) const {
   uint64_t theirs = 0;
-  uint64_t known = wire::bit_of(own);
+  uint64_t known = own_bits;
   for (const Neighbour& each : all_) {
     if (each.on_air(now) || each.waits(now)) theirs |= each.neighbours;
     // One that we heard a moment ago is either counted already, or has ended.

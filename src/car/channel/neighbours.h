@@ -69,7 +69,7 @@ class Neighbours {
   uint64_t bits_on_air(Instant now) const;
   // Streams that only our neighbours hear. They are too far away to be decoded, and near enough to collide
   // with.
-  int count_beyond(StreamId own, Instant now) const;
+  int count_beyond(uint64_t own_bits, Instant now) const;
 
  private:
   Neighbour* find(StreamId stream);

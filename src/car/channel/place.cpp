@@ -43,9 +43,14 @@ void Place::become(Standing standing, Instant now) {
   room_since_ = kNever;
 }
 
+// Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
+int Place::count_beyond(Instant now) const {
+  return neighbours_.count_beyond(wire::bit_of(stream_) | wire::bit_of(claimant_.value_or(stream_)), now);
+}
+
 // Negative if the channel is overfull. A stream that is alone always has a place.
 int Place::places_free(const wire::Need& need, Instant now) const {
-  double taken = need.load_least * ((held() ? 1 : 0) + neighbours_.count_beyond(stream_, now));
+  double taken = need.load_least * ((held() ? 1 : 0) + count_beyond(now));
   for (const Neighbour& each : neighbours_.all()) taken += each.on_air(now) ? each.need.load_least : 0;
   const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
   return neighbours_.count_on_air(now) == 0 ? std::max(places, held() ? 0 : 1) : places;
@@ -118,7 +123,7 @@ double Place::fair_load(const wire::Need& need, Instant now) const {
   for (const Neighbour& each : neighbours_.all()) {
     if (each.on_air(now)) needs.push_back(each.need);
   }
-  const double beyond = kBeyondWeight * neighbours_.count_beyond(stream_, now);
+  const double beyond = kBeyondWeight * count_beyond(now);
   const auto fits = [&](double level) {
     double total = beyond * level;
     for (const wire::Need& each : needs) total += std::clamp(level, each.load_least, each.load_most);

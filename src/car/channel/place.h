@@ -25,6 +25,9 @@ class Place {
 
   void note_wanted(const wire::Need& need, Instant now);
   void note_used(StreamId stream, Instant now);
+  void note_offered(StreamId stream) {
+    if (held()) claimant_ = stream;
+  }
   void review(const wire::Need& need, Instant now);  // at each picture
 
   wire::Standing standing() const { return standing_; }
@@ -35,6 +38,7 @@ class Place {
   double fair_load(const wire::Need& need, Instant now) const;
 
  private:
+  int count_beyond(Instant now) const;
   int places_free(const wire::Need& need, Instant now) const;
   void review_wait(const wire::Need& need, Instant now);
   bool must_make_way(const wire::Need& need, Instant now) const;
@@ -42,7 +46,8 @@ class Place {
 
   const Neighbours& neighbours_;
   double share_;
-  StreamId stream_{};  // the last that was sent
+  StreamId stream_{};                 // the last that was sent
+  std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
   Instant since_;
   Instant wanted_at_ = kLongAgo;

@@ -44,6 +44,7 @@ class SharedChannel {
   }
   void note_picture(Instant capture, Instant now);  // each one, sent or not
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
+  void note_offered(StreamId stream) { place_.note_offered(stream); }
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate

@@ -42,6 +42,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
     offer_.claim = claim;
     sign(now);
   }
+  context_.channel.note_offered(offer_.stream);
   context_.output.direct.push_back(datagram_);
   sent_at_ = now;
   quick_left_ = std::max(quick_left_ - 1, 0);
