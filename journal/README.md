@@ -22,6 +22,8 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [A try at a relay is cheap](cheap-tries.md)
 - [Frames in pieces: overlapping the encoder, the radio and the decoder](pieces.md)
 - [The milliseconds that are left](milliseconds-left.md)
+- [How few frames a real car could miss](roofline.md)
+- [Why adaptive streams froze for longer](freezes.md)
 - [Taking turns on a shared channel](taking-turns.md)
 
 ## Ledger

@@ -21,7 +21,7 @@ gap. The other 1.4 ms, worth 0.6 points, are spent on lone missing packets, of w
 
 **Wrong guess.** One receiver leaves 3% of the stream unspent, so asking sooner looked free. It is not, because needless packets raise the
 demand that the market sees, and real losses are then refused. A sender that priced doubts apart might get 0.3 points, but each frame gained
-would cost about 140 kB, where the last that three receivers buy costs about 10. We left the rule alone. It already asks sooner when time is short, which is why
+would cost about 140 kB, where the last that three receivers buy costs about 10. We left the rule alone, until [the roofline](roofline.md) made the cost follow the load. It already asks sooner when time is short, which is why
 5% of repair bytes are spurious here and 2% on the reference street.
 
 ## The clock bound
