@@ -8,6 +8,9 @@
             listed in its credentials.csv, as a fleet's cars usually are, or strangers
   compare   repairs alone, through sidelink, coturn and a bare forwarder in turn
 
+--beside DIR does none of those. It runs this build's relay and another's on one core at once, with 4,000 cars
+each, so that both meet the same noise. DIR holds the other's sidelink and relay_load.
+
 Every line is one run on a fresh relay. It wants about 8 cores: the load and the other relays need some too.
 """
 
@@ -31,6 +34,7 @@ ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "answered-share": 1, "repairs-pe
 CARS_TARGET = 10_000
 CARS_USUAL = 700
 NEWCOMERS = ["listed", "strangers"]
+CARS_BESIDE = 4_000
 COMPARED_CARS = 400
 # A name, packets in each repair, whether they reach the relay's socket as one (GRO), and packets a second.
 COMPARED_LOADS = [
@@ -44,7 +48,7 @@ COMPARED_LOADS = [
 
 def generate(options: argparse.Namespace, kind: str, relay: relays.Relay, site: int,
              settings: dict[str, float]) -> "subprocess.Popen[bytes]":
-    command = [str(relays.LOAD), f"--relay={kind}", f"--fleet={relay.folder}", f"--site={site}",
+    command = [str(relay.load), f"--relay={kind}", f"--fleet={relay.folder}", f"--site={site}",
                f"--port={relay.ports[site]}", f"--pid={relay.pid}"]
     command += [f"--{key}={value}" for key, value in ({"seconds": options.seconds} | settings).items()]
     return subprocess.Popen(command, stdout=subprocess.PIPE)
@@ -138,6 +142,20 @@ def compare(options: argparse.Namespace) -> None:
                       " / ".join(f"{each['repairs']['arrived'] / each['cpu_s']:,.0f}" for each in runs))
 
 
+def run_beside(options: argparse.Namespace) -> None:
+    print_heading("this build's share of the core", "the other's", "ratio", "repairs delivered")
+    builds = [(options.sidelink, relays.LOAD), (options.beside / "sidelink", options.beside / "relay_load")]
+    load = ORDINARY | {"cars": CARS_BESIDE, "threads": options.threads}
+    for _ in range(options.repeats):
+        with ExitStack() as stack:
+            pair = [stack.enter_context(relays.start("sidelink", options.core, *build)) for build in builds]
+            generators = [stack.enter_context(generate(options, "sidelink", each, 0, load)) for each in pair]
+            results = [result_of(each) for each in generators]
+        ours, theirs = (each["cpu_s"] / options.seconds for each in results)
+        print_row(f"{ours:.1%}", f"{theirs:.1%}", f"{ours / theirs:.3f}",
+                  " / ".join(arrived(each["repairs"]) for each in results))
+
+
 PARTS: dict[str, Callable[[argparse.Namespace], None]] = {
     "cars": lambda options: serve(options, [(cars, 1) for cars in options.cars]),
     "flood": lambda options: serve(options, [(CARS_TARGET, times) for times in options.times]),
@@ -161,9 +179,12 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=3, help="of the load generator")
     parser.add_argument("--sidelink", type=lambda path: Path(path).resolve(),
                         default=relays.BUILD / "release/sidelink", help="another build to measure")
+    parser.add_argument("--beside", type=lambda path: Path(path).resolve(), metavar="DIR")
     options = parser.parse_args()
 
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {options.core})
+    if options.beside:
+        return run_beside(options)
     for name in options.only:
         PARTS[name](options)
         print(f"\n{name}: the machine's load average was {os.getloadavg()[0]:.1f}")

@@ -27,6 +27,7 @@ class Relay:
     pid: int
     ports: list[int]  # the first is its own, and the rest are those of the other sites
     folder: Path
+    load: Path  # the generator that speaks its version of the wire
 
     def memory_peak_mb(self) -> float:
         status = Path(f"/proc/{self.pid}/status").read_text()
@@ -72,7 +73,7 @@ def sidelink_commands(program: Path, folder: Path, ports: list[int]) -> list[lis
 
 
 @contextmanager
-def start(kind: str, core: int, sidelink: Path) -> Iterator[Relay]:
+def start(kind: str, core: int, sidelink: Path, load: Path = LOAD) -> Iterator[Relay]:
     """A fresh relay of that kind. sidelink's comes with the other homes of its ledger, on other cores."""
     with ExitStack() as stack:
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
@@ -89,4 +90,4 @@ def start(kind: str, core: int, sidelink: Path) -> Iterator[Relay]:
         for command in commands[1:]:
             stack.enter_context(process(command, folder, os.sched_getaffinity(0)))
         time.sleep(1)
-        yield Relay(pid, ports, folder)
+        yield Relay(pid, ports, folder, load)
