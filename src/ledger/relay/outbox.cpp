@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration kRoundInterval = 100ms;
 
-// Once this many entries wait, a round goes out without waiting for its time.
-constexpr size_t kRoundEntriesFull = 128;
+// Once this many entries wait, a round goes out without waiting for its time. Each round costs every home a
+// sync, and a larger one would hold up repairs.
+constexpr size_t kRoundEntriesFull = 256;
 
 constexpr Duration kKeepAfter = 200ms;
 constexpr Duration kRetryAfter = 500ms;
