@@ -18,6 +18,7 @@
 #include <map>
 #include <sstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -99,12 +100,14 @@ struct Camera {
     return 0;
   }
 
-  // A sensor's noise makes each picture differ from the last. Here it is one bit of the first sample.
+  // A sensor's noise makes each picture differ from the last. Here it is one bit of the first sample. A real
+  // driver fills a buffer before its timestamp, so we copy no more than we must after that.
   void expose(uint32_t buffer) {
-    for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
-      plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
-    if (format != V4L2_PIX_FMT_MJPEG && !is("frozen"))
-      *memory.at(buffer * kPlanesMax) ^= static_cast<char>(sequence % 2);
+    if (std::exchange(exposed[buffer], picture.data()) != picture.data())
+      for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
+        plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
+    const bool flipped = format != V4L2_PIX_FMT_MJPEG && !is("frozen") && sequence % 2 != 0;
+    *memory.at(buffer * kPlanesMax) = static_cast<char>(picture[0] ^ (flipped ? 1 : 0));
   }
 
   // The timer is readable while a filled buffer waits.
@@ -195,7 +198,8 @@ struct Camera {
   std::string folder;
   std::vector<std::string> pictures;
   std::string_view picture;
-  std::map<off64_t, char*> memory;  // of each buffer's planes, by offset
+  std::map<off64_t, char*> memory;          // of each buffer's planes, by offset
+  std::map<uint32_t, const char*> exposed;  // the picture that each buffer holds
   std::deque<uint32_t> queued;
   long began_ns = now_ns();
   long next_ns = 0;
@@ -253,6 +257,7 @@ int mock_ioctl(int descriptor, unsigned long request, void* argument) {
 void* mock_mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) {
   if (!is_camera(descriptor)) return mmap(at, size, protection, flags, descriptor, offset);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  camera().exposed.erase(offset / kPlanesMax);
   camera().memory[offset] = static_cast<char*>(memory);
   return memory;
 }
