@@ -36,6 +36,9 @@ void RtpInput::on_datagram(ByteView datagram, Instant arrived) {
 void RtpInput::tick(Instant now) {
   sequence_.tick(now_ = now);
   if (now >= prove_at_) prove();
+  // A slice is read here, and not as each packet is taken, so that its pieces are on the radio meanwhile.
+  if (frame_.state == State::kArriving && slice_begun_ && depacketiser_.inside_unit())
+    end_finder_.read_ahead(ByteView(frame_.bytes).subspan(frame_.slice_at), sets_);
 }
 
 std::vector<SourceFrame> RtpInput::take_frames() {
@@ -113,9 +116,7 @@ void RtpInput::on_part_of_unit(ByteView so_far) {
   if (frame_.state != State::kArriving) return;
   // Some cameras send several units as one, so the slice ends at a start code or at zeros that may begin one.
   const size_t held = frame_.bytes.size() - frame_.slice_at;
-  const ByteView slice = so_far.first(held + h264::unit_length(so_far.subspan(held)));
-  extend_slice(slice);
-  if (frame_.state == State::kArriving) end_finder_.read_ahead(slice, sets_);
+  extend_slice(so_far.first(held + h264::unit_length(so_far.subspan(held))));
 }
 
 // `start` has at least the slice's header.
