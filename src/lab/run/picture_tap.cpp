@@ -58,7 +58,7 @@ void PictureTap::publish(FrameNumber number, const media::Picture& picture, bool
   std::atomic<uint64_t>& label = header().labels[number % kPicturesKept];
   label = 0;
   std::atomic_thread_fence(std::memory_order_release);
-  std::ranges::copy(picture.bytes(), pixels(number).begin());
+  std::copy_n(picture.bytes().data(), picture.bytes().size(), pixels(number).data());
   header().repaired[number % kPicturesKept] = repaired;
   header().newest = label = label_of(number);
 }

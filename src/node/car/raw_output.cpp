@@ -9,6 +9,7 @@
 #include <bit>
 #include <condition_variable>
 #include <csignal>
+#include <cstring>
 #include <mutex>
 #include <thread>
 
@@ -81,7 +82,7 @@ class RawOutput final : public Screen {
     std::unique_ptr<Pages> pages = std::move(spare_);
     lock.unlock();
     if (!pages) pages = std::make_unique<Pages>(picture.bytes().size());
-    std::ranges::copy(picture.bytes(), pages->bytes().begin());
+    std::memcpy(pages->bytes().data(), picture.bytes().data(), picture.bytes().size());
     return pages;
   }
 
