@@ -51,7 +51,7 @@ struct Samples {
 // With `small_bytes` of 0 frames have the usual size.
 Samples measure(PictureSource& pictures, const EncoderSettings& settings, size_t small_bytes) {
   TiledStream stream(settings, kReceiversMax);
-  PlainVp8Encoder plain;
+  PlainVp8Encoder plain(1);
   TileDecoder early(1);
   Vp8Decoder player;
   SeededEntropy entropy(1);

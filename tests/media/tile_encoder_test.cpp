@@ -385,21 +385,27 @@ TEST(PlainVp8, WhatWasPreparedNeverOutlivesAPictureThatTurnsOutOtherwise) {
   const auto pictures = road({.format = {kSize}});
   const Picture other = lost_view(kSize);
   SeededEntropy entropy(1);
-  PlainVp8Encoder encoder;
+  PlainVp8Encoder one_thread(1), two_threads(2);
+  const auto prepare = [&](const Picture& picture, Window tile) {
+    one_thread.prepare(picture, tile);
+    two_threads.prepare(picture, tile);
+  };
   Vp8Decoder player;
   for (int n = 0; n < 40; ++n) {
     Picture picture = *pictures->read().value();
     std::vector<Window> tiles = cut_into_tiles(whole_of(kSize), kSize, {});
     for (size_t left = tiles.size(); left > n % 2U; --left) {
       std::swap(tiles[entropy.next() % left], tiles[left - 1]);
-      if (entropy.next() % 3 == 0) encoder.prepare(other, tiles[entropy.next() % tiles.size()]);
-      encoder.prepare(picture, tiles[left - 1]);
+      if (entropy.next() % 3 == 0) prepare(other, tiles[entropy.next() % tiles.size()]);
+      prepare(picture, tiles[left - 1]);
     }
     if (n % 7 == 6) continue;  // the frame is never whole
     const Window spot{static_cast<uint16_t>(8 * n), static_cast<uint16_t>(24 + 4 * n), 2, 2};
     fill(picture, {spot.x, spot.y, 8, 8}, {kWhite});
     draw_overlay(picture, {.caption = fmt::format("car {}", n)});
-    const Picture& played = *player.decode(encoder.encode(picture, n == 20).value().bytes).value();
+    const Bytes bytes = two_threads.encode(picture, n == 22).value().bytes;
+    EXPECT_EQ(one_thread.encode(picture, n == 22).value().bytes, bytes) << n;
+    const Picture& played = *player.decode(bytes).value();
     EXPECT_GT(psnr_db(picture, played), 34) << n;
     EXPECT_GT(psnr_db(picture, played, spot), 24) << n;
   }

@@ -152,12 +152,10 @@ Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int qua
   return Try{quantiser, write_piece({scene_.size, tile.tile, *vp8})};
 }
 
-void FrameEncoding::begin_aside(size_t place, double spent) {
-  const int quantiser = first_quantiser(place, spent);
-  aside_ = std::async(std::launch::deferred,
-                      [this, place, quantiser] { return compress(tiles_[place], quantiser); });
-  const bool slow = limits_.area_max < 1 || area_ >= kTwoThreadsAreaMin;
-  if (slow && tools_.side_thread) tools_.side_thread->offer([aside = aside_] { aside.wait(); });
+FrameEncoding::LaterTry FrameEncoding::try_later(size_t place, double spent) {
+  return std::async(std::launch::deferred, [this, place, quantiser = first_quantiser(place, spent)] {
+    return compress(tiles_[place], quantiser);
+  });
 }
 
 // A frame of a few packets is quick to encode again, and its size is hardest to foresee, since its reference
@@ -174,10 +172,17 @@ Result<FrameEncoding::Try> FrameEncoding::fill_packets(int quantiser) {
 
 Result<FrameEncoding::Try> FrameEncoding::first_try(size_t place) {
   if (place % 2 != 0) return aside_.get();
-  const int quantiser = first_quantiser(place, spent_);
-  if (limits_.budget.one_tile && tiles_.size() == 1) return fill_packets(quantiser);
-  if (place + 1 < tiles_.size()) begin_aside(place + 1, spent_ + tiles_[place].bytes(planned_));
-  return compress(tiles_[place], quantiser);
+  if (limits_.budget.one_tile && tiles_.size() == 1) return fill_packets(first_quantiser(place, spent_));
+  const LaterTry first = try_later(place, spent_);
+  if (place + 1 == tiles_.size()) return first.get();
+  aside_ = try_later(place + 1, spent_ + tiles_[place].bytes(planned_));
+  const bool slow = limits_.area_max < 1 || area_ >= kTwoThreadsAreaMin;
+  if (slow && tools_.side_thread) {
+    // The radio waits for both ends of the band. So this thread, which is awake already, takes the larger.
+    tools_.side_thread->offer([other = place == 0 ? first : aside_] { other.wait(); });
+    if (place == 0) aside_.wait();
+  }
+  return first.get();
 }
 
 // Tries again until the frame can end between its floor and its limit, or this tile can do no more about

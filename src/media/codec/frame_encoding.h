@@ -45,12 +45,14 @@ class FrameEncoding {
     Bytes piece;
   };
 
+  using LaterTry = std::shared_future<Result<Try>>;  // made by whichever thread first waits for it
+
   void adopt(std::vector<TilePlan> tiles);
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent) const;
   void draft_sent_tile(size_t side);
   Result<Try> compress(const TilePlan& tile, int quantiser);
-  void begin_aside(size_t place, double spent);
+  LaterTry try_later(size_t place, double spent);
   Result<Try> fill_packets(int quantiser);
   Result<Try> first_try(size_t place);
   Result<Bytes> fit(size_t place, Try attempt);
@@ -65,8 +67,7 @@ class FrameEncoding {
   double spent_ = 0;
   // For each encoder, a tile that has been sent, and whose pixels are not in the draft yet.
   std::array<std::optional<Window>, 2> undrafted_;
-  std::shared_future<Result<Try>>
-      aside_;  // the first try at an odd place, made by whichever thread first waits for it
+  LaterTry aside_;  // the first try at an odd place
 };
 
 }  // namespace sidelink::media

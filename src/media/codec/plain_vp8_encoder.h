@@ -18,7 +18,8 @@ struct PlainVp8Frame {
 
 class PlainVp8Encoder {
  public:
-  PlainVp8Encoder();
+  PlainVp8Encoder();                      // with two threads, if there are cores for them
+  explicit PlainVp8Encoder(int threads);  // the bytes are the same
   ~PlainVp8Encoder();
   PlainVp8Encoder(PlainVp8Encoder&&) noexcept;
   PlainVp8Encoder& operator=(PlainVp8Encoder&&) noexcept;
