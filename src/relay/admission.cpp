@@ -180,8 +180,17 @@ void Admission::admit_next(Instant now) {
     attach({from, datagram, parsed, {arrived, now}}, *wire::parse_attach(parsed.body));
     attaches_.pop_front();
   } else {
-    seat(invitations_.extract(invitations_order_.front()).mapped(), now);
+    invite_next(now);
+  }
+}
+
+// A sender that still wanted the seat would have repeated its invitation.
+void Admission::invite_next(Instant now) {
+  while (!invitations_order_.empty()) {
+    const WaitingInvitation waiting = invitations_.extract(invitations_order_.front()).mapped();
     invitations_order_.pop_front();
+    if (now - waiting.arrived <= kProbeLife) return static_cast<void>(seat(waiting, now));
+    context_.counters.add(Counter::kAttachesShed);
   }
 }
 

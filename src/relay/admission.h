@@ -51,6 +51,7 @@ class Admission {
 
   void attach(const Uplink& uplink, const wire::Attach& attach);
   void admit_next(Instant now);
+  void invite_next(Instant now);
   void prepare_next();
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);

@@ -145,6 +145,18 @@ TEST_F(Crowd, AnInvitationThatIsRepeatedWhileItQueuesNeedsNoCredential) {
   EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
 }
 
+TEST_F(Crowd, InvitationsThatTheirSendersHaveGivenUpHoldUpNoOne) {
+  Sender sender = attach(car(1));
+  const Identity receiver = car(2);
+  for (uint32_t id = 100; id < 110; ++id) invite(sender, car(id));
+  now += 3s;
+  invite(sender, receiver);
+  relay.tick(now);
+  take_sends();
+  EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
+  EXPECT_EQ(relay.counters()[Counter::kAttachesShed], 10);
+}
+
 TEST_F(Crowd, ListedCarsNeverQueue) {
   std::vector<Identity> cars;
   std::vector<wire::Credential> credentials{identity.credential,
