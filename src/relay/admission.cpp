@@ -90,6 +90,7 @@ bool Admission::on_invitation(const Session& sender, const wire::Invitation& inv
   if (invitations_.size() < kInvitationsMax) {
     invitations_.emplace(key, waiting);
     invitations_order_.push_back(key);
+    waiting_room_.make_room_for(invitations_.size());
   } else {
     context_.counters.add(Counter::kAttachesShed);
   }

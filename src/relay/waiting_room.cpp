@@ -6,9 +6,7 @@
 namespace sidelink::relay {
 
 WaitingRoom::Shelf& WaitingRoom::shelf_for(StreamId stream, CarId car) {
-  std::unique_ptr<Shelf>& shelf = shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
-  if (!shelf) shelf = std::make_unique<Shelf>();
-  return *shelf;
+  return shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
 }
 
 void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from,
@@ -24,6 +22,17 @@ void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, 
   if (place == shelf.end()) place = std::ranges::min_element(shelf, {}, &Try::arrived);
   *place = {parsed.stream, parsed.car, from, arrived, static_cast<uint8_t>(datagram.size())};
   std::ranges::copy(datagram, place->buffer.begin());
+}
+
+// When the shelves double, each one's tries go to two new ones, so all of them fit.
+void WaitingRoom::make_room_for(size_t tries) {
+  while (tries > shelves_.size() * std::tuple_size_v<Shelf> / 2) {
+    for (const Shelf& old : std::exchange(shelves_, std::vector<Shelf>(2 * shelves_.size()))) {
+      for (const Try& each : old) {
+        if (each.size > 0) *std::ranges::find(shelf_for(each.stream, each.car), 0, &Try::size) = each;
+      }
+    }
+  }
 }
 
 std::vector<WaitingRoom::Try> WaitingRoom::take(StreamId stream, CarId car, Instant now) {

@@ -1,11 +1,10 @@
 // Receivers' tries that came before their sender's invitation, and so could not be checked. Keeping them lets
 // a receiver and its sender meet at a relay whichever of them gets there first.
 //
-// Anyone can fill it, so it has a fixed bound. A try that is pushed out only costs its receiver another.
+// Anyone can fill it, so no try makes it grow. A try that is pushed out only costs its receiver another.
 #pragma once
 
 #include <array>
-#include <memory>
 #include <vector>
 
 #include "base/address.h"
@@ -34,14 +33,16 @@ class WaitingRoom {
   void keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from, Instant arrived);
   std::vector<Try> take(StreamId stream, CarId car, Instant now);  // the newest first
 
+  // Grows until that many tries would hardly ever push one another out. The caller must bound the number.
+  void make_room_for(size_t tries);
+
  private:
   using Shelf = std::array<Try, 8>;
 
   Shelf& shelf_for(StreamId stream, CarId car);
 
   uint64_t key_;
-  // Enough for all the receivers of a dead relay. Each is made when it is first used.
-  std::vector<std::unique_ptr<Shelf>> shelves_ = std::vector<std::unique_ptr<Shelf>>(4096);
+  std::vector<Shelf> shelves_ = std::vector<Shelf>(512);
 };
 
 }  // namespace sidelink::relay
