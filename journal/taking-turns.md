@@ -58,9 +58,52 @@ smaller than was counted on. One packet a frame does not pay for a failover with
 - Pushing foreseen turns back behind one that runs late, forbidding a frame to use a gap ahead of an older one, and always yielding to hidden
   streams each changed nothing beyond the noise.
 - Capping a stream at 1.1 or 1.25 times its neighbours' own shares left fairness as it was.
-- **Holding a lone stream's requests until its frame ends.** On a channel with contention and fades, that took one stream from 9.9 to 4.8% missed,
-  because a request in the middle of a frame collides with it. But on the lab's private radios, which are full duplex, it cost 0.5 to 0.8 points.
-  So it is done only among other streams. Real radios are half duplex, and this is the largest gain that we left.
+
+## A lone stream's own receivers
+
+With the street's losses, a lone stream with three receivers missed 12% on the shared channel, and 4% on a private radio. A datagram that is sent into a
+frame can draw the same backoff as the next packet, and then every receiver loses that packet. Receivers that report each reordered packet do so
+nearly once a frame, and 24% of frames were damaged, where 16.5% are when nobody asks for anything. Holding requests until the frame ends had been tried, and dropped because it cost 0.5 to 0.8
+points on the lab's private radios.
+
+These are twelve streams of each kind for 30 s, on seeds 101 and 102. The real delays are those of `real-street`. The trials were switches in a scratch build.
+
+| what waits for the frame's end | three receivers | one | three, real delays | one, real delays |
+| --- | --- | --- | --- | --- |
+| nothing | 12.5 | 2.9 | 14.9 | 5.7 |
+| everything, in the queue and under its rations | 6.6 | 3.4 | 9.3 | 6.3 |
+| everything, in the queue, with no rations | 6.8 | 2.8 | 9.6 | 5.9 |
+| only doubts, in the detector | 8.3 | 2.9 | 10.5 | 5.7 |
+| doubts and requests, in the detector | 7.1 | 2.9 | 9.5 | 5.9 |
+| **those if there are several receivers, and all feedback** | 6.6 | 2.7 | 9.0 | 5.4 |
+
+A request that waits in the detector is written afterwards, so doubts that have been settled meanwhile are never sent. That also helps among other streams: two
+with the street's losses went from 9.6 to 8.6%. A single receiver gains nothing by holding its requests, so it does not. 932a431 has the rule for requests.
+
+The lab could have told cars that its private radios are full duplex, but a real car on a cable would then have paid for nothing. So a car goes by the
+packets' pace. At 24 Mbps they are 0.70 ms apart with carrier sense and 0.41 ms without, and the line is drawn halfway. A radio that is much slower than its car was told is taken for a contended one.
+
+On fresh seeds, 72001 and 72002, three receivers went from 12.1 to 6.2% by holding requests, and to 5.8% by holding feedback too. The rest of the distance to a private radio is
+the frame's 10 ms on the air, in which it meets more fades than in 6.
+
+## When feedback is stamped
+
+A feedback's stamp bounds the two cars' clocks. It was stamped and then queued, so on a busy channel the bound went stale, and the fault search found whole frames withheld
+with 2.6 ms to spare. 3dca949 let one feedback in 600 ms pass the queue. The other rule is to write feedback only once its gap has come, and never to queue it.
+
+| streams, on seeds 101 and 102 | 2 | 3 | 6 | 10 |
+| --- | --- | --- | --- | --- |
+| one in 600 ms passes the queue | 0.31 | 0.35 | 0.35 | 0.92 |
+| none is queued, and it leaves in the gap that was first foreseen | 0.48 | 0.48 | 0.37 | 1.15 |
+| **none is queued, and the gap is checked again before it is written** | 0.27 | 0.22 | 0.25 | 0.97 |
+
+The last row also holds requests, which by itself gave 0.29, 0.30, 0.27 and 0.96. It misses no more, every stamp is fresh, and there is no special case. The roads differ by less than their noise.
+
+## Two rare failures of the fault search
+
+A receiver had no frame for 2 s, because a burst was followed by two lost offers, 480 ms apart. A stream on the air with a free seat is now offered four times a second (83b0707).
+
+A stream gave the last free place up before its first frame. A neighbour's offer already named it, and its own car, which did not yet know the name, counted it as a hidden stream.
 
 ## Offers
 

@@ -46,7 +46,7 @@ class SidelinkConvoy final : public Convoy {
 
   void keep_connecting() override {
     for (size_t car = 0; car < (cars_[kSender].bound ? kConvoyCars : 1); ++car) receive(car);
-    const Instant due = std::min(car::repeat_at(tried_, trying_since_), tried_ + car::kProbeGap);
+    const Instant due = std::min(car::repeat_at(tried_, trying_since_), tried_ + car::kRoundGap);
     if (!connected() && node::system_now() >= due) connect();
   }
 
@@ -96,8 +96,8 @@ class SidelinkConvoy final : public Convoy {
 
   void ask(size_t receiver, bool answered) override {
     const Instant now = node::system_now();
-    post(receiver, {.probe = wire::Probe{.answer_wanted = answered, .feedback = stamped(now), .paid = true}},
-         now);
+    post(receiver,
+         {.probe = wire::Probe{.answer_wanted = answered, .feedback = stamped(now), .urgent = true}}, now);
     expect(kSender, now);
     meter().sent(Message::kCarried, now);
   }
@@ -140,7 +140,7 @@ class SidelinkConvoy final : public Convoy {
       send(kSender, datagram, now);
       return flush(kSender);
     }
-    wire::UpMessage call;
+    wire::UpMessage call{{.reply_wanted = true}};
     for (size_t position = 1; position < kConvoyCars; ++position) {
       Car& car = cars_[position];
       if (car.bound) continue;
@@ -170,15 +170,19 @@ class SidelinkConvoy final : public Convoy {
     flush(position);
   }
 
-  void answer(const wire::Probe& probe) {
+  void answer(const wire::Probes& probes) {
     const Instant now = node::system_now();
-    const wire::Answer answer{.car = probe.car,
-                              .echo = static_cast<uint16_t>(probe.counter),
-                              .greeted = probe.trying.has_value(),
-                              .notice = probe.trying ? ByteView{} : stamped(now)};
-    post(kSender, {.answer = answer}, now);
-    expect(raw(probe.car) - number_of(kSender), now);
-    if (!probe.trying) meter().sent(Message::kCarried, now);
+    wire::UpMessage message;
+    for (const wire::Probe& probe : probes) {
+      if (!probe.answer_wanted) continue;
+      message.answers.push_back({.car = probe.car,
+                                 .echo = static_cast<uint16_t>(probe.counter),
+                                 .greeted = probe.trying.has_value(),
+                                 .notice = probe.trying ? ByteView{} : stamped(now)});
+      expect(raw(probe.car) - number_of(kSender), now);
+      if (!probe.trying) meter().sent(Message::kCarried, now);
+    }
+    if (!message.answers.empty()) post(kSender, message, now);
   }
 
   void on_datagram(size_t position, const node::Arrival& arrival) override {
@@ -187,7 +191,7 @@ class SidelinkConvoy final : public Convoy {
     SIDELINK_ASSERT(datagram.has_value());
     car.bytes_down += arrival.bytes.size();
     if (datagram->kind == Kind::kAttached) return on_attached(arrival.bytes);
-    const auto [reply, probe, answered] =
+    const auto [reply, probes, answered] =
         datagram->kind == Kind::kRepair ? wire::DownMessage{} : wire::parse_down_message(*datagram).value();
     if (reply.greeting && !car.bound) connected_at_ = std::max(connected_at_, arrival.at);
     if (reply.greeting && !std::exchange(car.bound, true))
@@ -201,9 +205,9 @@ class SidelinkConvoy final : public Convoy {
       meter().arrived(Message::kReport, car.reports.take(*reply.saved_report), arrival.at);
     if (datagram->kind == Kind::kReply)
       return meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrival.at);
-    const ByteView carried = probe ? probe->feedback : answered->notice;
+    const ByteView carried = answered ? answered->notice : probes.front().feedback;
     if (!carried.empty()) meter().arrived(Message::kCarried, payload_stamp(carried), arrival.at);
-    if (probe && probe->answer_wanted) answer(*probe);
+    answer(probes);
   }
 
   void on_attached(ByteView datagram) {

@@ -14,6 +14,10 @@ constexpr Duration kBusyGap = 2ms;
 constexpr Duration kPreparingGap = 200us;
 constexpr int kListedPerTick = 64;
 
+// The reply to a call waits this long for its receivers to be seated. A sender would take a longer silence
+// for a failure.
+constexpr Duration kReplyWaitMax = 15ms;
+
 std::optional<wire::Probe> try_in(const wire::CellularDatagram& parsed) {
   const std::optional<wire::UpMessage> message = wire::parse_up_message(parsed);
   return message && message->probe->trying ? message->probe : std::nullopt;
@@ -37,6 +41,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const Instant now = uplink.moment.now;
   const uint64_t name = wire::attach_name(uplink.bytes);
   const bool fresh = parsed.site == context_.config.site && !answered_.contains(name);
+  const bool stranger = known_cars_.find(attach.car) == nullptr;
   const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
   Session* session = sessions_.add({.car = attach.car,
@@ -57,6 +62,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
 
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
+  reply.strangers = stranger;
   Bytes datagram = wire::begin_cellular(
       {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = parsed.site, .day = session->day});
   session->channel = proof->secret.write_attached(name, reply, datagram);
@@ -75,6 +81,26 @@ void Admission::remember(uint64_t name) {
   answered_order_.push_back(name);
 }
 
+void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment) {
+  OwedReply owed{.session = sender.id, .arrived = moment.arrived};
+  for (const wire::Invitation& invitation : invitations) {
+    owed.strangers = !on_invitation(sender, invitation, moment) || owed.strangers;
+    const SeatKey key{sender.stream, sender.car, invitation.car};
+    if (invitations_.contains(key)) owed.awaits = key;
+  }
+  if (!owed.awaits) return reply(owed, moment.now);
+  replies_.push_back(owed);
+}
+
+void Admission::reply(const OwedReply& owed, Instant now) {
+  Session* sender = sessions_.find(owed.session);
+  if (sender == nullptr) return;
+  wire::Reply reply = sessions_.take_reply(*sender, now);
+  reply.strangers = owed.strangers;
+  forwarder_.reply(*sender, reply, {owed.arrived, now});
+}
+
+// False if the relay does not know the car, and the invitation has no credential.
 bool Admission::on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment) {
   WaitingInvitation waiting{sender.stream, sender.car, invitation, moment.arrived};
   if (invitation.car == sender.car) return true;
@@ -129,10 +155,11 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   for (const WaitingRoom::Try& each : waiting_room_.take(waiting.stream, invitation.car, now)) {
     const wire::CellularDatagram parsed = *wire::parse_cellular(each.bytes());
     if (!open_with_new_keys(*seat, {each.from, each.bytes(), parsed, {each.arrived, now}})) continue;
-    forwarder_.hold(*seat, *try_in(parsed), each.arrived);
+    seat->echo = static_cast<uint16_t>(parsed.counter);
+    seat->echo_arrived = each.arrived;
+    forwarder_.on_probe(*seat, *try_in(parsed), {each.arrived, now});
     break;
   }
-  forwarder_.note_prepaid(*seat, {waiting.arrived, now});
   return true;
 }
 
@@ -211,10 +238,15 @@ void Admission::prepare_next() {
 void Admission::tick(Instant now) {
   for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; attaches_.pop_front())
     context_.counters.add(Counter::kAttachesShed);
-  if (context_.backlog.take_behind() && now < worked_at_ + kBusyGap) return;
-  if (now < next_wakeup()) return;
-  worked_at_ = now;
-  attaches_.empty() && invitations_.empty() ? prepare_next() : admit_next(now);
+  const bool busy = context_.backlog.take_behind() && now < worked_at_ + kBusyGap;
+  if (!busy && now >= next_wakeup()) {
+    worked_at_ = now;
+    attaches_.empty() && invitations_.empty() ? prepare_next() : admit_next(now);
+  }
+  const auto ready = [&](const OwedReply& owed) {
+    return !invitations_.contains(*owed.awaits) || now - owed.arrived >= kReplyWaitMax;
+  };
+  for (; !replies_.empty() && ready(replies_.front()); replies_.pop_front()) reply(replies_.front(), now);
 }
 
 Instant Admission::next_wakeup() const {

@@ -20,8 +20,8 @@ class Admission {
 
   void on_attach(const Uplink& uplink);
 
-  // False if the relay does not know the car, and the invitation has no credential.
-  bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
+  // Seats those cars, and then replies, so that the reply can bring their tries.
+  void on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment);
 
   // For a probe that no session could open. If it is a try for a seat, the seat gets new keys and is given
   // back. Any other try waits for an invitation.
@@ -49,6 +49,15 @@ class Admission {
 
   using SeatKey = std::tuple<StreamId, CarId, CarId>;  // the stream, its sender and the receiver
 
+  struct OwedReply {
+    uint32_t session = 0;
+    Instant arrived;
+    std::optional<SeatKey> awaits;  // the last of its call's invitations that has to queue
+    bool strangers = false;
+  };
+
+  bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
+  void reply(const OwedReply& owed, Instant now);
   void attach(const Uplink& uplink, const wire::Attach& attach);
   void admit_next(Instant now);
   void invite_next(Instant now);
@@ -68,6 +77,7 @@ class Admission {
   std::deque<WaitingAttach> attaches_;
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
+  std::deque<OwedReply> replies_;
   bool attach_was_last_ = false;
   std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared
   Instant worked_at_ = kLongAgo;

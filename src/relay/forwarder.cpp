@@ -1,11 +1,6 @@
 #include "relay/forwarder.h"
 
 namespace sidelink::relay {
-namespace {
-
-constexpr Duration kCrossingMax = 40ms;  // the usual round trip to a car is shorter
-
-}  // namespace
 
 bool Forwarder::on_upload(Session& from, ByteView body, Moment moment) {
   const std::optional<wire::Upload> upload = wire::parse_upload(body);
@@ -52,46 +47,42 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
 }
 
 void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
-  // A try makes the seat usable again, since its car may have left the stream and come back.
-  if (probe.trying) seat.routed = true;
-  // An answer will do for a try that was made while it was on its way.
-  if (probe.trying && moment.arrived - seat.answered_at < kCrossingMax) return;
-  if (probe.paid) return pass_on(seat, probe, moment);
-  if (!probe.answer_wanted || !probe.feedback.empty() || probe.counter != seat.channel->newest()) return;
-  hold(seat, probe, moment.arrived);
-  pass_on_held(seat, moment);
+  if (probe.trying) {
+    seat.routed = true;  // its car may have left the stream and come back
+    seat.revocation_version = probe.trying->revocation_version;
+  }
+  if (probe.urgent) {
+    Session* sender = route(seat, seat.sender);
+    if (sender == nullptr) return;
+    sessions_.send(*sender, {sessions_.take_reply(*sender, moment.now), {probe}},
+                   {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+  } else if (probe.answer_wanted && (!seat.held || probe.counter > seat.held->counter)) {
+    const ByteView feedback =
+        probe.trying || probe.feedback.size() > wire::kHeldFeedbackBytesMax ? ByteView{} : probe.feedback;
+    seat.held = {moment.arrived, probe.counter, probe.trying, probe.credit_wanted,
+                 Bytes(feedback.begin(), feedback.end())};
+  }
 }
 
-void Forwarder::hold(Session& seat, const wire::Probe& probe, Instant arrived) const {
-  seat.held = probe;
-  seat.held->feedback = {};
-  seat.held_until = kLongAgo;
-  seat.echo = static_cast<uint16_t>(probe.counter);
-  seat.echo_arrived = arrived;
-  if (probe.trying) seat.revocation_version = probe.trying->revocation_version;
-}
-
-void Forwarder::note_prepaid(Session& seat, Moment moment) {
-  seat.paid_until = moment.arrived + kProbeLife;
-  pass_on_held(seat, moment);
-}
-
-// Sends the receiver's held probe on to its sender, if the sender has paid for that leg. The probe is kept
-// until it is answered, so that if it is lost on the way, the sender can pay to have it sent again.
-void Forwarder::pass_on_held(Session& seat, Moment moment) {
-  if (!seat.held || moment.now < seat.held_until || moment.now > seat.paid_until ||
-      moment.now - seat.echo_arrived > kProbeLife)
-    return;
-  seat.paid_until = kLongAgo;
-  seat.held_until = moment.now + 3 * kCrossingMax;
-  pass_on(seat, *seat.held, moment);
-}
-
-void Forwarder::pass_on(const Session& seat, const wire::Probe& probe, Moment moment) {
-  Session* sender = route(seat, seat.sender);
-  if (sender == nullptr) return;
-  sessions_.send(*sender, {.reply = sessions_.take_reply(*sender, moment.now), .probe = probe},
-                 {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+// A probe is kept until it is answered, in case this reply is lost. Its feedback was paid for only once.
+void Forwarder::reply(Session& to, const wire::Reply& reply, Moment moment) {
+  wire::DownMessage message{reply};
+  std::array<Bytes, kReceiversMax> feedbacks;
+  for (const Sessions::Member& member :
+       to.is_seat() ? std::span<const Sessions::Member>{} : sessions_.members(to.stream)) {
+    if (member.sender != to.car || member.car == to.car || message.probes.size() == kReceiversMax) continue;
+    std::optional<HeldProbe>& held = member.session->held;
+    if (!held || !member.session->routed || moment.now - held->arrived > kProbeLife) continue;
+    const Bytes& feedback = feedbacks[message.probes.size()] = std::exchange(held->feedback, {});
+    message.probes.push_back({.answer_wanted = true,
+                              .trying = held->trying,
+                              .feedback = feedback,
+                              .car = member.car,
+                              .counter = held->counter,
+                              .credit_wanted = held->credit_wanted,
+                              .held = moment.now - held->arrived});
+  }
+  sessions_.send(to, message, {.arrived = moment.arrived}, moment.now);
 }
 
 void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Moment moment) {
@@ -101,11 +92,7 @@ void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Momen
   if (answer.greeted) reply.greeting = {seat->name, context_.wall};
   sessions_.send(*seat, {.reply = reply, .answer = answer},
                  {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
-  if (answer.echo) {
-    seat->held.reset();
-    seat->answered_at = moment.now;
-  }
-  if (answer.prepaid) note_prepaid(*seat, moment);
+  if (seat->held && answer.echo == static_cast<uint16_t>(seat->held->counter)) seat->held.reset();
 }
 
 Session* Forwarder::route(const Session& from, CarId to) {

@@ -3,8 +3,8 @@
 // A grant is honoured at most once because it is never copied: both legs have a replay window, and keys that
 // die with the process.
 //
-// A receiver pays only for a probe's way up, which is what makes a try cheap. The sender pays ahead for the
-// way down, one probe at a time, and a probe that it has not paid for waits here until it has.
+// A receiver pays only for a probe's way up, which is what makes a try cheap. The probe waits here until the
+// sender calls, and then one reply, which the sender has paid for, brings it the probes of all its receivers.
 #pragma once
 
 #include "relay/cache.h"
@@ -23,18 +23,14 @@ class Forwarder {
   void on_probe(Session& seat, const wire::Probe& probe, Moment moment);
   void on_answer(const Session& from, const wire::Answer& answer, Moment moment);
 
-  // Keeps the probe until the sender has paid for it. Any feedback is dropped, because that points into a
-  // datagram which does not last, and the sender's payment does not cover it.
-  void hold(Session& seat, const wire::Probe& probe, Instant arrived) const;
-  void note_prepaid(Session& seat, Moment moment);
+  // Sends the reply, and if it is to a sender, the probes that its receivers have left.
+  void reply(Session& to, const wire::Reply& reply, Moment moment);
 
   void tick(Instant now) { cache_.expire(now); }
   size_t cache_bytes() const { return cache_.bytes(); }
 
  private:
   Session* route(const Session& from, CarId to);
-  void pass_on_held(Session& seat, Moment moment);
-  void pass_on(const Session& seat, const wire::Probe& probe, Moment moment);
   void repair(const Session& from, const Cache::Claim& claim, ByteView packet, Moment moment);
 
   Context& context_;

@@ -15,7 +15,8 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
   } else if (datagram.kind == wire::Kind::kUpload) {
     if (const auto upload = wire::parse_upload(datagram.body)) way.receivers = upload->grant.receivers;
   } else if (datagram.kind == wire::Kind::kAnswerUp) {
-    if (const auto message = wire::parse_up_message(datagram)) way.receivers = {message->answer->car};
+    if (const auto message = wire::parse_up_message(datagram))
+      for (const wire::Answer& answer : message->answers) way.receivers.push_back(answer.car);
   }
 }
 

@@ -98,8 +98,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.report) {
-    const auto closing_echo =
-        heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
+    const auto closing_echo = heartbeat.closing ? std::optional(session.echo) : std::nullopt;
     accounts.submit_report(session.payer(), session.writer, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);
@@ -109,12 +108,12 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
 
   if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;
   if (message->probe) forwarder.on_probe(session, *message->probe, moment);
-  if (message->answer) forwarder.on_answer(session, *message->answer, moment);
-  bool strangers = false;
-  for (const wire::Invitation& invitation : message->invitations)
-    strangers = !admission.on_invitation(session, invitation, moment) || strangers;
-  // What was paid for passing on a stranger's probe pays for the reply that says so.
-  if (!heartbeat.reply_wanted && !strangers) return true;
+  for (const wire::Answer& answer : message->answers) forwarder.on_answer(session, answer, moment);
+  if (!message->invitations.empty()) {
+    admission.on_invitations(session, message->invitations, moment);
+    return true;
+  }
+  if (!heartbeat.reply_wanted) return true;
 
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
@@ -124,11 +123,10 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (heartbeat.revocations_after && !record)
     renewal = take_renewal(session, heartbeat.expiry_held, admission.known_cars(), context);
   wire::Reply reply = sessions.take_reply(session, moment.now);
-  reply.strangers = strangers;
   reply.renewal = renewal;
   if (message->probe && message->probe->trying) reply.greeting = {session.name, context.wall};
   if (record) reply.revocations = *record;
-  sessions.send(session, {reply}, {.arrived = moment.arrived}, moment.now);
+  forwarder.reply(session, reply, moment);
   return true;
 }
 

@@ -29,6 +29,14 @@ struct Uplink {
   Moment moment;
 };
 
+struct HeldProbe {
+  Instant arrived;
+  uint32_t counter = 0;
+  std::optional<wire::Probe::Try> trying;
+  bool credit_wanted = false;
+  Bytes feedback;
+};
+
 struct Session {
   uint32_t id = 0;
   CarId car{};
@@ -51,10 +59,7 @@ struct Session {
 
   // Of a seat.
   uint32_t counter_min = 0;       // older probes are replays
-  Instant paid_until = kLongAgo;  // the sender has paid for passing on one probe before then
-  Instant answered_at = kLongAgo;
-  std::optional<wire::Probe> held;  // the newest probe, until it is answered
-  Instant held_until = kLongAgo;    // it has been passed on, and is not again before then
+  std::optional<HeldProbe> held;  // the newest that wants an answer, until it has one
 
   bool proved = false;
   WriterId writer{};

@@ -13,7 +13,7 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
                   kTagBytes <=
               kDatagramBytesMax);
 
-constexpr Duration kProbeGapUnit = 8ms;
+constexpr Duration kSpanUnit = 8ms;
 
 // Going up, an option asks for something. Coming down, the option of the same type brings it.
 enum class Option : uint8_t { kRevocations = 1, kRenewal = 2 };
@@ -62,38 +62,47 @@ void put_grant(ByteWriter& out, const Grant& grant) {
   put_receivers(out, grant.receivers);
 }
 
-Invitations get_invitations(ByteReader& in) {
-  Invitations invitations;
+// One for each of up to three receivers.
+template <typename List>
+void get_each(ByteReader& in, List& list, size_t least, auto get_one) {
   const auto count = in.get<uint8_t>();
-  if (count > kReceiversMax) in.reject();
-  for (int i = 0; i < count && in.ok(); ++i) {
-    Invitation& invitation =
-        invitations.emplace_back(Invitation{in.get<CarId>(), in.get<WriterId>(), get_small_varint(in)});
-    bool has_credential = false;
-    get_flags(in, has_credential);
-    if (has_credential) invitation.credential = get_credential(in);
-  }
-  return invitations;
+  if (count < least || count > kReceiversMax) in.reject();
+  for (int i = 0; i < count && in.ok(); ++i) list.push_back(get_one());
 }
 
-void put_invitations(ByteWriter& out, const Invitations& invitations) {
-  out.put(static_cast<uint8_t>(invitations.size()));
-  for (const Invitation& invitation : invitations) {
-    out.put(invitation.car);
-    out.put(invitation.writer);
-    out.put_varint(invitation.counter_min);
-    put_flags(out, invitation.credential.has_value());
-    if (invitation.credential) put_credential(out, *invitation.credential);
-  }
+void put_each(ByteWriter& out, const auto& list, auto put_one) {
+  out.put(static_cast<uint8_t>(list.size()));
+  for (const auto& each : list) put_one(each);
+}
+
+Invitation get_invitation(ByteReader& in) {
+  Invitation invitation{in.get<CarId>(), in.get<WriterId>(), get_small_varint(in)};
+  bool has_credential = false;
+  get_flags(in, has_credential);
+  if (has_credential) invitation.credential = get_credential(in);
+  return invitation;
+}
+
+void put_invitation(ByteWriter& out, const Invitation& invitation) {
+  out.put(invitation.car);
+  out.put(invitation.writer);
+  out.put_varint(invitation.counter_min);
+  put_flags(out, invitation.credential.has_value());
+  if (invitation.credential) put_credential(out, *invitation.credential);
+}
+
+void put_span(ByteWriter& out, Duration span) {
+  out.put(static_cast<uint8_t>(std::clamp<int64_t>(span / kSpanUnit, 0, UINT8_MAX)));
 }
 
 Probe get_probe(ByteReader& in, const CellularDatagram& datagram) {
   const bool up = datagram.kind == Kind::kProbeUp;
   Probe probe{.car = up ? datagram.car : in.get<CarId>(),
               .counter = up ? datagram.counter : get_small_varint(in)};
+  if (!up) probe.held = in.get<uint8_t>() * kSpanUnit;
   bool is_try = false;
   bool has_feedback = false;
-  get_flags(in, probe.answer_wanted, is_try, has_feedback, probe.paid, probe.credit_wanted);
+  get_flags(in, probe.answer_wanted, is_try, has_feedback, probe.urgent, probe.credit_wanted);
   if (is_try) probe.trying = {get_small_varint(in), in.get<SiteId>(), up ? get_small_varint(in) : 0};
   if (has_feedback) probe.feedback = get_sealed(in);
   return probe;
@@ -103,8 +112,9 @@ void put_probe(ByteWriter& out, const Probe& probe, bool up) {
   if (!up) {
     out.put(probe.car);
     out.put_varint(probe.counter);
+    put_span(out, probe.held + kSpanUnit - 1us);
   }
-  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty(), probe.paid,
+  put_flags(out, probe.answer_wanted, probe.trying.has_value(), !probe.feedback.empty(), probe.urgent,
             probe.credit_wanted);
   if (probe.trying) {
     out.put_varint(probe.trying->spent);
@@ -119,10 +129,10 @@ Answer get_answer(ByteReader& in, bool up) {
   bool has_echo = false;
   bool is_elsewhere = false;
   bool has_notice = false;
-  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted, answer.prepaid);
+  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted);
   if (has_echo) {
     answer.echo = in.get<uint16_t>();
-    answer.probe_gap = in.get<uint8_t>() * kProbeGapUnit;
+    answer.probe_gap = in.get<uint8_t>() * kSpanUnit;
   }
   if (is_elsewhere) answer.elsewhere = in.get<SiteId>();
   if (has_notice) answer.notice = get_sealed(in);
@@ -131,11 +141,11 @@ Answer get_answer(ByteReader& in, bool up) {
 
 void put_answer(ByteWriter& out, const Answer& answer, bool up) {
   if (up) out.put(answer.car);
-  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(), answer.greeted,
-            answer.prepaid);
+  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(),
+            answer.greeted);
   if (answer.echo) {
     out.put(*answer.echo);
-    out.put(static_cast<uint8_t>(std::clamp<int64_t>(answer.probe_gap / kProbeGapUnit, 0, UINT8_MAX)));
+    put_span(out, answer.probe_gap);
   }
   if (answer.elsewhere != kNoSite) out.put(answer.elsewhere);
   if (!answer.notice.empty()) put_sized(out, answer.notice);
@@ -216,11 +226,13 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   UpMessage& message = *parsed;
   Heartbeat& heartbeat = message.heartbeat;
   bool has_report = false;
-  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report, heartbeat.receipt_wanted);
+  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report);
   if (has_report) heartbeat.report = get_usage_report(in, datagram.stream_on_day());
-  if (datagram.kind == Kind::kHeartbeat) message.invitations = get_invitations(in);
+  if (datagram.kind == Kind::kHeartbeat)
+    get_each(in, message.invitations, 0, [&] { return get_invitation(in); });
   if (datagram.kind == Kind::kProbeUp) message.probe = get_probe(in, datagram);
-  if (datagram.kind == Kind::kAnswerUp) message.answer = get_answer(in, true);
+  if (datagram.kind == Kind::kAnswerUp)
+    get_each(in, message.answers, 1, [&] { return get_answer(in, true); });
   get_options(in, [&](Option type, ByteView value) {
     if (type != Option::kRevocations) return;
     ByteReader held(value);
@@ -233,12 +245,13 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
 
 void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message) {
   const Heartbeat& heartbeat = message.heartbeat;
-  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value(),
-            heartbeat.receipt_wanted);
+  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value());
   if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream_on_day);
-  if (message.kind() == Kind::kHeartbeat) put_invitations(out, message.invitations);
+  if (message.kind() == Kind::kHeartbeat)
+    put_each(out, message.invitations, [&](const Invitation& each) { put_invitation(out, each); });
   if (message.probe) put_probe(out, *message.probe, true);
-  if (message.answer) put_answer(out, *message.answer, true);
+  if (message.kind() == Kind::kAnswerUp)
+    put_each(out, message.answers, [&](const Answer& each) { put_answer(out, each, true); });
   if (heartbeat.revocations_after) {
     Bytes held;
     ByteWriter value(held);
@@ -251,7 +264,8 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
 std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) {
   ByteReader in(datagram.body);
   DownMessage message{get_reply(in)};
-  if (datagram.kind == Kind::kProbeDown) message.probe = get_probe(in, datagram);
+  if (datagram.kind == Kind::kProbeDown)
+    get_each(in, message.probes, 1, [&] { return get_probe(in, datagram); });
   if (datagram.kind == Kind::kAnswerDown) message.answer = get_answer(in, false);
   get_options(in, [&](Option type, ByteView value) {
     if (type == Option::kRevocations) message.reply.revocations = value;
@@ -262,7 +276,8 @@ std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) 
 
 void put_message(ByteWriter& out, const DownMessage& message) {
   put_reply(out, message.reply);
-  if (message.probe) put_probe(out, *message.probe, false);
+  if (message.kind() == Kind::kProbeDown)
+    put_each(out, message.probes, [&](const Probe& each) { put_probe(out, each, false); });
   if (message.answer) put_answer(out, *message.answer, false);
   if (!message.reply.revocations.empty()) put_option(out, Option::kRevocations, message.reply.revocations);
   if (!message.reply.renewal.empty()) put_option(out, Option::kRenewal, message.reply.renewal);

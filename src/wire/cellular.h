@@ -41,17 +41,16 @@ inline constexpr uint32_t kCounterWorn = 1 << 20;
 inline constexpr size_t kUplinkWrapBytes = 24;
 inline constexpr size_t kDownlinkWrapBytes = 26;
 
-// What any car tells a relay. It stands in front of a probe, an answer or invitations.
+// What any car tells a relay. It stands in front of a probe, answers or invitations.
 struct Heartbeat {
-  bool reply_wanted = false;  // and paid for
+  bool reply_wanted = false;  // and paid for. A sender's reply brings the probes that the relay holds
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
   std::optional<UsageReport> report;
-  WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
-  bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
+  WallTime expiry_held{};  // with `revocations_after`: of the best credential that the car has
 };
 
-// A sender's word that a car is its receiver. It gives that car a seat, and pays for passing on one probe.
+// A sender's word that a car is its receiver. It gives that car a seat.
 struct Invitation {
   CarId car{};
   WriterId writer{};                     // the receiver's run, which makes its keys fresh
@@ -60,8 +59,8 @@ struct Invitation {
 };
 using Invitations = absl::InlinedVector<Invitation, 1>;
 
-// The only message that a receiver sends to a relay. The relay passes it on to the sender if it wants an
-// answer or has feedback.
+// The only message that a receiver sends to a relay. If it wants an answer, the relay holds it until the
+// sender calls.
 struct Probe {
   // A probe with this part is a try: its receiver has no path through that relay, or doubts it.
   struct Try {
@@ -76,9 +75,14 @@ struct Probe {
   // Going up, these two are in the header.
   CarId car{};
   uint32_t counter = 0;
-  bool paid = false;           // the receiver has paid for its way down too, as it must for one with feedback
+  bool urgent = false;         // the relay passes it on at once, and the receiver has paid for that
   bool credit_wanted = false;  // it has only a few tries left
+  Duration held{};             // coming down: how long the relay has had it, rounded up, and at most 2 s
 };
+using Probes = absl::InlinedVector<Probe, kReceiversMax>;
+
+// The relay drops longer feedback from a probe that it holds, and any from a try.
+inline constexpr size_t kHeldFeedbackBytesMax = 96;
 
 // A sender's message to one receiver. Without `echo` it answers no probe, and calls for one.
 struct Answer {
@@ -87,9 +91,9 @@ struct Answer {
   Duration probe_gap{};          // until the next probe, up to 2 s
   SiteId elsewhere = kNoSite;    // the stream's relay, if it is another than this
   bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
-  bool prepaid = false;          // it pays for passing on the next probe
   ByteView notice;               // sealed, or empty
 };
+using Answers = absl::InlinedVector<Answer, kReceiversMax>;
 
 // How much more the relay's cell can take. Its upper half thins out the repairs of collision bursts, which
 // are large and come from many cars at once. Only its lower half limits everyday ones, largest first.
@@ -99,7 +103,7 @@ inline constexpr CellRoom kRoomHalf = 128;
 double burst_share(CellRoom room);
 double uploads_max(CellRoom room);  // packets for one frame, for each receiver helped
 
-// What a relay tells any car. It travels alone, or in front of a probe or an answer.
+// What a relay tells any car. It travels alone, or in front of probes or an answer.
 struct Reply {
   // What a car needs to begin with. The salt is in the keys, so no restart of the relay brings old ones back.
   struct Greeting {
@@ -114,9 +118,9 @@ struct Reply {
 
   bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
   bool more_revocations = false;  // than the car last said that it has; or a renewal waits for it
-  bool strangers = false;         // an invitation named a car whose credential the relay lacks
-  uint16_t echo = 0;              // the low bits of the counter of the car's newest heartbeat
-  Duration held{};                // since that arrived, rounded down, and at most kHeldMax
+  bool strangers = false;  // it lacks an invited car's credential, or until this attach lacked the sender's
+  uint16_t echo = 0;       // the low bits of the counter of the car's newest heartbeat
+  Duration held{};         // since that arrived, rounded down, and at most kHeldMax
   std::optional<Greeting> greeting;
   std::optional<Status> status;
   std::optional<ReportNumber> saved_report;  // that report of this session is in the ledger
@@ -135,7 +139,7 @@ inline constexpr size_t kReplyBytesMax = 11;  // without any of the next three
 inline constexpr size_t kGreetingBytes = 12;
 inline constexpr size_t kStatusBytes = 5;
 inline constexpr size_t kRevocationOptionBytesMax = 3 + kRevocationBytesMax;
-inline constexpr size_t kBareProbeBytesMax = 10;  // coming down, with neither a try nor feedback
+inline constexpr size_t kBareProbeBytesMax = 12;  // coming down, with neither a try nor feedback
 inline constexpr size_t kTryBytesMax = 7;
 inline constexpr size_t kBareAnswerBytesMax = 6;  // coming down, without a notice
 inline constexpr size_t kSealedLengthBytes = 2;
@@ -150,16 +154,16 @@ struct UpMessage {
   Heartbeat heartbeat;
   Invitations invitations;  // in a kHeartbeat
   std::optional<Probe> probe;
-  std::optional<Answer> answer;
+  Answers answers;
 
-  Kind kind() const { return probe ? Kind::kProbeUp : answer ? Kind::kAnswerUp : Kind::kHeartbeat; }
+  Kind kind() const { return probe ? Kind::kProbeUp : answers.empty() ? Kind::kHeartbeat : Kind::kAnswerUp; }
 };
 struct DownMessage {
   Reply reply;
-  std::optional<Probe> probe;
+  Probes probes;
   std::optional<Answer> answer;
 
-  Kind kind() const { return probe ? Kind::kProbeDown : answer ? Kind::kAnswerDown : Kind::kReply; }
+  Kind kind() const { return answer ? Kind::kAnswerDown : probes.empty() ? Kind::kReply : Kind::kProbeDown; }
 };
 std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram);
 std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram);

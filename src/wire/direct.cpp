@@ -32,6 +32,7 @@ Request get_request(ByteReader& in) {
 }
 
 void put_requests(ByteWriter& out, const Feedback& feedback) {
+  out.put(feedback.rescues);
   put_span(out, feedback.decode_time, kDecodeTimeUnit);
   put_span(out, feedback.since_shown, kSinceShownUnit);
   out.put(static_cast<uint8_t>(feedback.requests.size()));
@@ -105,12 +106,14 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
             feedback.notice_wanted, has_decoded, has_requests, has_delivered);
   feedback.sent = in.get<Stamp>();
   feedback.spent = in.get_varint();
+  feedback.returned = in.get_varint();
   feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
   feedback.site = in.get<SiteId>();
   feedback.repaired = in.get<uint16_t>();
   if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
   if (has_delivered) feedback.delivered = get_delivered(in);
   if (has_requests) {
+    feedback.rescues = in.get<uint8_t>();
     feedback.decode_time = in.get<uint8_t>() * kDecodeTimeUnit;
     feedback.since_shown = in.get<uint8_t>() * kSinceShownUnit;
     const auto count = in.get<uint8_t>();
@@ -130,6 +133,7 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
             feedback.delivered.has_value());
   out.put(feedback.sent);
   out.put_varint(feedback.spent);
+  out.put_varint(feedback.returned);
   out.put(static_cast<uint8_t>(std::clamp(feedback.burst_loss, 0.0, 1.0) * UINT8_MAX));
   out.put(feedback.site);
   out.put(feedback.repaired);
@@ -147,12 +151,17 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   ByteReader in = read_sealed(sealed);
   Notice notice{.counter = in.get<uint32_t>()};
   bool has_timing = false;
+  bool has_summons = false;
   bool second = false;
   bool third = false;
-  get_flags(in, notice.called, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
+  bool recalls = false;
+  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third,
+            recalls);
   notice.receivers = third ? 3 : second ? 2 : 1;
   notice.credit = in.get_varint();
+  if (recalls) notice.credit_kept = in.get_varint();
   notice.site = in.get<SiteId>();
+  if (has_summons) notice.summons = in.get<uint8_t>();
   if (has_timing) notice.timing = get_timing(in);
   if (in.remaining() > 0) notice.trouble = in.get<SenderTrouble>();
   if (in.remaining() > 0) notice.refusal = in.get<MissCause>();
@@ -162,10 +171,12 @@ std::optional<Notice> parse_notice(ByteView sealed) {
 
 void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.counter);
-  put_flags(out, notice.called, notice.ended, notice.large_refused, notice.timing.has_value(), notice.rejoin,
-            notice.receivers > 1, notice.receivers > 2);
+  put_flags(out, notice.summons.has_value(), notice.ended, notice.large_refused, notice.timing.has_value(),
+            notice.rejoin, notice.receivers > 1, notice.receivers > 2, notice.credit_kept.has_value());
   out.put_varint(notice.credit);
+  if (notice.credit_kept) out.put_varint(*notice.credit_kept);
   out.put(notice.site);
+  if (notice.summons) out.put(*notice.summons);
   if (notice.timing) put_timing(out, *notice.timing);
   const bool refused = notice.refusal != MissCause::kNone;
   if (refused || notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);

@@ -55,7 +55,8 @@ struct Feedback {
 
   uint32_t counter = 0;
   Stamp sent{};
-  uint64_t spent = 0;  // of its credit, in all
+  uint64_t spent = 0;     // of its credit, in all
+  uint64_t returned = 0;  // and handed back
   bool leaving = false;
   bool key_wanted = false;
   bool unreachable = false;    // a repair would not reach it now: no relay, no modem, or a spike
@@ -67,7 +68,8 @@ struct Feedback {
   std::optional<Decoded> decoded;
   std::optional<Delivered> delivered;
 
-  // These two travel only with requests.
+  // These three travel only with requests.
+  uint8_t rescues = 0;  // the low bits of how many frames repairs have saved it
   Duration decode_time{};
   Duration since_shown{};  // from the capture of its last whole frame, up to 2 s
   std::vector<Request> requests;
@@ -87,12 +89,13 @@ struct Notice {
   };
 
   uint32_t counter = 0;
-  uint64_t credit = 0;         // what the receiver may spend in all
-  bool called = false;         // the sender misses its probe at `site`, where it has a seat
-  bool ended = false;          // the stream is over
-  bool rejoin = false;         // the stream has a new key
-  bool large_refused = false;  // no large request would be granted now, so none is worth paying for
-  SiteId site = kNoSite;       // the relay that the receiver should be at; none while the sender searches
+  uint64_t credit = 0;                  // what the receiver may spend in all
+  std::optional<uint64_t> credit_kept;  // it should hand back what it holds beyond this
+  std::optional<uint8_t> summons;       // the sender wants a try at `site`: one for each new number
+  bool ended = false;                   // the stream is over
+  bool rejoin = false;                  // the stream has a new key
+  bool large_refused = false;           // no large request would be granted now, so none is worth paying for
+  SiteId site = kNoSite;  // the relay that the receiver should be at; none while the sender searches
   uint8_t receivers = 0;
   std::optional<Timing> timing;
   SenderTrouble trouble{};  // only on the direct link

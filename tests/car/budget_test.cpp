@@ -31,6 +31,7 @@ class GreedySpender : public testing::TestWithParam<uint64_t> {
   // `shrinks`, then for spells its frames are next to nothing whenever the budget allows.
   void stream(double floor, Duration span, bool shrinks) {
     Budget budget(kShare, floor);
+    budget.set_upkeep(1000, 3500);
     const Duration period = GetParam() % 6 == 0 ? 12ms : 20ms + up_to(130ms);
     double excess = 0;
     int64_t lent = 0;

@@ -18,6 +18,7 @@ struct BuyerTest : testing::Test {
 
   // Ten seconds of video, and of its income this share spent.
   void stream(double spent) {
+    budget.set_upkeep(0, 3000);
     for (int frame = 0; frame < 250; ++frame) {
       now += 40ms;
       budget.on_frame(now, 20'000, now);

@@ -75,7 +75,7 @@ TEST_F(Failover, AReceiverThatHeardOnlyARepeatedWelcomeHasWhatWasLentSince) {
   EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
 }
 
-TEST_F(Failover, ABlindReceiverTriesTheRelayThatIgnoredItAfterTheOthers) {
+TEST_F(Failover, ABlindReceiverTriesTheRelayThatIgnoredItSecondAndThenAllTheOthers) {
   Plan plan = Trip::plan();
   plan.relays = 5;
   begin(plan);
@@ -89,7 +89,9 @@ TEST_F(Failover, ABlindReceiverTriesTheRelayThatIgnoredItAfterTheOthers) {
   };
   trip->run(1500ms);
   ASSERT_GT(tried.size(), kNeighbours.size());
-  EXPECT_EQ(std::ranges::find(tried, Street::address_of(SiteId{0})) - tried.begin(), kNeighbours.size());
+  EXPECT_EQ(std::ranges::find(tried, Street::address_of(SiteId{0})) - tried.begin(), 1);
+  for (const SiteId site : kNeighbours)
+    EXPECT_THAT(std::span(tried).first(1 + kNeighbours.size()), testing::Contains(Street::address_of(site)));
 }
 
 TEST_F(Failover, ReportsThatWentUnacknowledgedAreRepeatedWithTheFirstProbeFromANewSeat) {
@@ -343,6 +345,25 @@ TEST_F(Failover, ABlindReceiverSoonFindsTheOnlyRelayLeft) {
     }
     EXPECT_THAT(answered_within(1500ms), ElementsAre(kNear, kFar)) << "relay " << raw(left);
   }
+}
+
+// Its receivers hold most of its savings, and it cannot earn a failover as quickly as it should make one.
+TEST_F(Failover, AThinStreamsSenderTakesCreditBackToPayForAFailover) {
+  Plan plan = thin_stream();
+  plan.camera.bytes = [](FrameNumber) { return 1'050; };
+  plan.camera.floor_bytes_per_s = 0.9 * 1'050 / 0.033;
+  trip.emplace(plan);
+  trip->run(1s);
+  uint64_t returned = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() == Kind::kFeedback)
+      returned = std::max(
+          returned, wire::parse_feedback(wire::parse_direct(datagram.bytes).value().body).value().returned);
+    return false;
+  };
+  for (const SiteId site : {SiteId{0}, SiteId{1}, SiteId{3}}) trip->stop_relay(site);
+  EXPECT_THAT(answered_within(2s), ElementsAre(kNear, kFar));
+  EXPECT_GT(returned, 0);
 }
 
 struct SlowRelays : Failover {

@@ -83,18 +83,50 @@ TEST_F(Seats, RecordedProbesRedirectNothingAtARestartedRelay) {
   EXPECT_EQ(trip->run_counting_missed(1s), 0);
 }
 
-TEST_F(Seats, ARelayPassesOnNoMoreProbesThanWerePaidFor) {
+TEST_F(Seats, ARelayPassesOnNoProbeThatWasNotPaidFor) {
   begin_with_one_relay();
-  size_t unpaid_passed_on = 0;
-  trip->drops = [&](const Datagram& datagram) {
-    if (datagram.kind() == Kind::kProbeDown) {
-      const auto message = wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value();
-      unpaid_passed_on += message.probe.value().paid ? 0 : 1;
-    }
-    return is_from(kSender, datagram) || is_direct(datagram);
+  trip->drops = [](const Datagram& datagram) { return is_from(kSender, datagram) || is_direct(datagram); };
+  trip->run(20ms);
+  size_t unpaid = 0;
+  trip->after_delivery = [&](const Datagram& datagram) {
+    if (datagram.kind() != Kind::kProbeDown) return;
+    const auto message = wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value();
+    unpaid += std::ranges::count(message.probes, false, &wire::Probe::urgent);
   };
+  const size_t probes = trip->sent[Kind::kProbeUp];
   trip->run(8s);
-  EXPECT_THAT(unpaid_passed_on, testing::AnyOf(1, 2)) << "at most one for each receiver";
+  EXPECT_GT(trip->sent[Kind::kProbeUp], probes + 10);
+  EXPECT_EQ(unpaid, 0);
+}
+
+TEST_F(Seats, OneCallCollectsAllProbesAndOneMessageAnswersThem) {
+  begin();
+  trip->sent = {};
+  trip->run(10s);
+  const size_t rounds = trip->sent[Kind::kHeartbeat];
+  EXPECT_THAT(rounds, testing::AnyOf(14, 15));
+  for (const Kind kind : {Kind::kProbeDown, Kind::kAnswerUp}) EXPECT_NEAR(trip->sent[kind], rounds, 1);
+  for (const Kind kind : {Kind::kProbeUp, Kind::kAnswerDown}) EXPECT_NEAR(trip->sent[kind], 2 * rounds, 2);
+  EXPECT_EQ(trip->sent[Kind::kReply], 0);
+}
+
+TEST_F(Seats, WhicheverMessageOfARoundIsLostTheRoundIsSoonMadeGood) {
+  for (const Kind lost :
+       {Kind::kProbeUp, Kind::kHeartbeat, Kind::kProbeDown, Kind::kAnswerUp, Kind::kAnswerDown}) {
+    begin();
+    bool dropped = false;
+    trip->drops = [&](const Datagram& datagram) {
+      return datagram.kind() == lost && !std::exchange(dropped, true);
+    };
+    while (!dropped) trip->run(1ms);
+    std::set<CarId> answered;
+    trip->after_delivery = [&](const Datagram& datagram) {
+      if (datagram.kind() == Kind::kAnswerDown) answered.insert(Street::car_at(datagram.to));
+    };
+    trip->run(400ms);
+    EXPECT_THAT(answered, ElementsAre(kNear, kFar)) << "kind " << int{raw(lost)};
+    EXPECT_EQ(trip->car(kSender).relay(), kFirst) << "kind " << int{raw(lost)};
+  }
 }
 
 TEST_F(Seats, AnAbsentReceiverDoesNotHideARelayThatLosesRepairs) {

@@ -290,16 +290,18 @@ TEST_F(Sharing, RequestsWaitForAGapAndAStormOfThemIsRationed) {
   EXPECT_GT(channel.status(now).datagrams_dropped, 900);
 }
 
-TEST_F(Sharing, SomeFeedbackGoesAtOnceSoThatItsStampBoundsTheClocks) {
+TEST_F(Sharing, FeedbackIsRationedButNeverHeldSoThatItsStampBoundsTheClocks) {
   Bytes feedback = wire::begin_direct(wire::Kind::kFeedback, StreamId{1}, CarId{99});
   ByteWriter out(feedback);
   wire::put_feedback(out, {});
   out.put_bytes(Bytes(wire::kTagBytes));
   hear_offers(1, 10, Standing::kSending);
   hear_video(StreamId{2}, {.left = 3ms});
-  std::vector<Bytes> sent(2, feedback);
+  std::vector<Bytes> sent(20, feedback);
   channel.pass(sent, 0, now);
-  EXPECT_EQ(sent.size(), 1);
+  EXPECT_EQ(sent.size(), 6);
+  EXPECT_EQ(channel.status(now).datagrams_dropped, 14);
+  EXPECT_EQ(channel.next_wakeup(), kNever);
 }
 
 TEST_F(Sharing, ALoneStreamIsOnlyMindedIfItsPacketsWaitForAccess) {

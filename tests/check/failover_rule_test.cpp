@@ -77,6 +77,32 @@ TEST(FailoverRule, TheAnswerMustBeToThatMessage) {
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
 }
 
+TEST(FailoverRule, AMessageThatIsPassedOnTwiceCountsFromItsFirstArrival) {
+  for (const Duration delay : {0ms, 1ms}) {
+    Drive drive = drive_with(kKill);
+    drive.round_trip(at(2500ms));
+    MeteredDatagram copy = drive.all<MeteredDatagram>()[1];
+    drive.all<MeteredDatagram>()[1].arrival += 100ms;
+    copy.at += 1ms;
+    copy.arrival += delay;
+    drive.all<MeteredDatagram>().insert(drive.all<MeteredDatagram>().begin() + 2, copy);
+    EXPECT_EQ(drive.broken().empty(), delay == 0ms);
+  }
+}
+
+TEST(FailoverRule, OneDatagramCanCarryTheMessagesOfSeveralReceivers) {
+  for (const uint16_t ours : {0, 9}) {
+    Drive drive = drive_with(kKill);
+    drive.round_trip(at(2500ms));
+    for (const size_t leg : {1, 2}) {
+      MeteredDatagram& datagram = drive.all<MeteredDatagram>()[leg];
+      datagram.receivers.insert(datagram.receivers.begin(), CarId{77});
+      datagram.further_exchanges = {ours};
+    }
+    EXPECT_EQ(drive.broken().empty(), ours == 0);
+  }
+}
+
 TEST(FailoverRule, TheTimeRunsFromWhenAPathFirstExists) {
   const SiteFault neighbour_too{at(2s), kNeighbour, SiteTrouble::kKilled, at(6s)};
   const SiteFault outage{at(1s), kHome, SiteTrouble::kCellOutage, at(6s)};

@@ -122,14 +122,17 @@ TEST_F(RecorderTest, RequestsAreReadOnBothLinks) {
   broadcast(at(0s), feedback(wire::begin_direct(Kind::kFeedback, kStream, kReceiver)), at(2ms));
   carry(Kind::kProbeDown, [](ByteWriter& out) {
     const Bytes sealed = feedback();
-    wire::put_message(out, {.probe = wire::Probe{.feedback = sealed, .car = kReceiver, .counter = 5}});
+    wire::put_message(out, {.probes = {{.feedback = sealed, .car = kReceiver, .counter = 5},
+                                       {.car = CarId{77}, .counter = 8}}});
   });
   const ConvoyRecords records = read().value();
   EXPECT_EQ(rows(records.all<DirectMessage>().at(0).packets), rows(kRequested));
   const MeteredDatagram& carried = records.all<MeteredDatagram>().at(0);
   EXPECT_EQ(rows(carried.packets), rows(kRequested));
-  EXPECT_EQ(carried.receivers, std::vector{kReceiver});
-  EXPECT_EQ(carried.exchange, 5);
+  EXPECT_EQ(carried.receivers, (std::vector{kReceiver, CarId{77}}));
+  EXPECT_EQ(carried.exchange_of(kReceiver), 5);
+  EXPECT_EQ(carried.exchange_of(CarId{77}), 8);
+  EXPECT_EQ(carried.exchange_of(CarId{78}), std::nullopt);
 }
 
 TEST_F(RecorderTest, GrantsAndRepairsNameTheirPackets) {

@@ -58,7 +58,7 @@ struct Crowd : testing::Test {
 
   bool is_answered_at_once(const Bytes& datagram) {
     feed(datagram);
-    return !take_sends().empty();
+    return !take(wire::Kind::kAttached).empty();
   }
 
   Sender attach(const Identity& from) {
@@ -69,7 +69,8 @@ struct Crowd : testing::Test {
             secret_of(from).read_attached(wire::attach_name(datagram), take_sends().at(0).bytes).value()};
   }
 
-  wire::Reply invite(Sender& sender, const Identity& receiver, bool with_credential = true) {
+  // Gives the reply, unless that waits for the receiver to be seated.
+  std::optional<wire::Reply> invite(Sender& sender, const Identity& receiver, bool with_credential = true) {
     const wire::UpMessage message{
         {.reply_wanted = true},
         {{.car = CarId{receiver.credential.id},
@@ -80,8 +81,17 @@ struct Crowd : testing::Test {
     wire::put_message(out, on_day(sender.stream, day_of(kWall)), message);
     sender.channel.seal(datagram);
     feed(datagram);
-    const Bytes reply = take_sends().at(0).bytes;
-    return wire::parse_down_message(wire::parse_cellular(reply).value()).value().reply;
+    const std::vector<wire::Reply> replies = take(wire::Kind::kReply);
+    return replies.empty() ? std::nullopt : std::optional(replies.front());
+  }
+
+  std::vector<wire::Reply> take(wire::Kind kind) {
+    std::vector<wire::Reply> replies;
+    for (const Send& send : take_sends()) {
+      const wire::CellularDatagram datagram = wire::parse_cellular(send.bytes).value();
+      if (datagram.kind == kind) replies.push_back(wire::parse_down_message(datagram).value().reply);
+    }
+    return replies;
   }
 
   SeededEntropy entropy{1};
@@ -131,16 +141,18 @@ TEST_F(Crowd, InvitationsThatQueueDoNotStarveAnAttach) {
   for (uint32_t id = 100; id < 200; ++id) invite(sender, car(id));
   feed(attach_of(car(2)));
   run(200us);
-  EXPECT_EQ(take_sends().size(), 1);
+  EXPECT_EQ(take(wire::Kind::kAttached).size(), 1);
 }
 
 TEST_F(Crowd, AnInvitationThatIsRepeatedWhileItQueuesNeedsNoCredential) {
   Sender sender = attach(car(1));
   const Identity receiver = car(2);
-  EXPECT_TRUE(invite(sender, receiver, false).strangers);
-  EXPECT_FALSE(invite(sender, receiver).strangers);
-  EXPECT_FALSE(invite(sender, receiver, false).strangers);
+  EXPECT_TRUE(invite(sender, receiver, false).value().strangers);
+  EXPECT_FALSE(invite(sender, receiver));
+  EXPECT_FALSE(invite(sender, receiver, false));
   relay.tick(now);
+  const std::vector<wire::Reply> replies = take(wire::Kind::kReply);
+  EXPECT_EQ(std::ranges::count(replies, false, &wire::Reply::strangers), 2);
   EXPECT_GT(relay.next_wakeup(), now);
   EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
 }
@@ -155,6 +167,23 @@ TEST_F(Crowd, InvitationsThatTheirSendersHaveGivenUpHoldUpNoOne) {
   take_sends();
   EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
   EXPECT_EQ(relay.counters()[Counter::kAttachesShed], 10);
+}
+
+TEST_F(Crowd, ACallIsRepliedToSoonThoughItsInvitationsQueueForLong) {
+  Sender sender = attach(car(1));
+  for (uint32_t id = 100; id < 400; ++id) invite(sender, car(id));
+  run(16ms);
+  EXPECT_EQ(take(wire::Kind::kReply).size(), 300);
+  EXPECT_LE(relay.next_wakeup(), now);
+}
+
+TEST_F(Crowd, AnAttachedSenderIsToldWhetherTheRelayKnewIt) {
+  const Identity sender = car(1);
+  for (const bool stranger : {true, false}) {
+    feed(attach_of(sender));
+    relay.tick(now);
+    EXPECT_EQ(take(wire::Kind::kAttached).at(0).strangers, stranger);
+  }
 }
 
 TEST_F(Crowd, ListedCarsNeverQueue) {
@@ -205,7 +234,9 @@ TEST_F(Crowd, ACarThatHoldsAnOlderCredentialThanTheListedOneIsOfferedTheRenewal)
   const Identity old = car(1);
   list({fleet.renew(old.credential, kWall + 1000h)});
   Sender sender = attach(old);
-  EXPECT_TRUE(invite(sender, car(2)).more_revocations);
+  invite(sender, car(2));
+  relay.tick(now);
+  EXPECT_TRUE(take(wire::Kind::kReply).at(0).more_revocations);
 }
 
 }  // namespace

@@ -190,7 +190,8 @@ TEST_F(Member, ATryThatWaitedForItsInvitationIsPassedOnWithoutItsUnpaidFeedback)
   });
   ASSERT_EQ(answers.size(), 1);
   const auto passed_on = wire::parse_down_message(wire::parse_cellular(answers[0].bytes).value()).value();
-  EXPECT_TRUE(passed_on.probe.value().feedback.empty());
+  ASSERT_EQ(passed_on.probes.size(), 1);
+  EXPECT_TRUE(passed_on.probes.front().feedback.empty());
 }
 
 TEST_F(Member, OnlyTheSenderCanGrantRepairs) {

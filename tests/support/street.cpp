@@ -40,7 +40,10 @@ void tick_until_idle(Party& party, Instant now) {
 Street::Street(const Plan& plan)
     : entropy(plan.seed * 1000), camera(plan.camera), plan_(plan), relays_(plan.relays) {
   route = [this](const Datagram& datagram) {
-    return is_lost(datagram) ? std::nullopt : std::optional(plan_.step);
+    // With the first tries lost, the first call finds nothing, so that every kind of datagram is sent.
+    const bool first_try =
+        datagram.kind() == wire::Kind::kProbeUp && tried_.insert(car_at(datagram.from)).second;
+    return first_try || is_lost(datagram) ? std::nullopt : std::optional(plan_.step);
   };
   city = {1, wire::grid_sites(relays_.size()), fleet.trust()};
   for (wire::Site& site : city.sites) {

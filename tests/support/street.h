@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "car/car.h"
 #include "ledger/memory_store.h"
@@ -170,6 +171,7 @@ class Street {
   Entropy& new_entropy() { return entropies_.emplace_back(plan_.seed * 1000 + entropies_.size() + 1); }
 
   Plan plan_;
+  std::set<CarId> tried_;
   Instant now_ = plan_.start;
   std::deque<SeededEntropy> entropies_;
   std::shared_ptr<const wire::City> cars_city_;

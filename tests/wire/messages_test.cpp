@@ -169,7 +169,7 @@ TEST(Layout, Piece) {
 
 TEST(Layout, Feedback) {
   expect_layout(Feedback{.counter = 7, .sent = kSent, .leaving = true, .searching = true},
-                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00 ffff 0000") + tag());
+                tagged(put_feedback), parse_feedback, hex("00000007 09 21222324 00 00 00 ffff 0000") + tag());
   const Feedback full{
       .counter = 7,
       .sent = kSent,
@@ -185,11 +185,12 @@ TEST(Layout, Feedback) {
       .decode_time = 2ms,
       .since_shown = 40ms,
       .requests = {{.frame = 1, .whole = true}, {.frame = 2, .packets = {3, 4, 12}, .doubtful = {12}}}};
-  expect_layout(full, tagged(put_feedback), parse_feedback,
-                hex("00000007 f6 21222324 ac02 ff 0e0f 0003 41424344 0000000d 01 0506 21222324 14  0a 05 02  "
-                    "00000001 00 00  "
-                    "00000002 01 02030302 010c01") +
-                    tag());
+  expect_layout(
+      full, tagged(put_feedback), parse_feedback,
+      hex("00000007 f6 21222324 ac02 00 ff 0e0f 0003 41424344 0000000d 01 0506 21222324 14  00 0a 05 02  "
+          "00000001 00 00  "
+          "00000002 01 02030302 010c01") +
+          tag());
 }
 
 TEST(Layout, Notice) {
@@ -197,13 +198,14 @@ TEST(Layout, Notice) {
                 parse_notice, hex("00000007 32 00 ffff") + tag());
   const Notice full{.counter = 7,
                     .credit = 300,
-                    .called = true,
+                    .credit_kept = 9,
+                    .summons = 4,
                     .large_refused = true,
                     .site = kSite,
                     .receivers = 3,
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
-                hex("00000007 6d ac02 0e0f 21222324 31323334 41424344 00000005") + tag());
+                hex("00000007 ed ac02 09 0e0f 04 21222324 31323334 41424344 00000005") + tag());
 }
 
 TEST(Layout, HandshakePayloads) {
@@ -297,20 +299,20 @@ TEST(Layout, Grants) {
 TEST(Layout, Probe) {
   const Bytes sealed = hex("9998");
   expect_layout(UpMessage{.probe = Probe{true}}, kWrite, up(Kind::kProbeUp), hex("00 01"));
-  const Probe full{true, Probe::Try{300, kSite, 6}, sealed, kCar, 5, true};
+  const Probe full{true, Probe::Try{300, kSite, 6}, sealed, kCar, 5, true, false, 16ms};
   expect_layout(UpMessage{.probe = full}, kWrite, up(Kind::kProbeUp), hex("00 0f ac02 0e0f 06 02 9998"));
-  expect_layout(DownMessage{.probe = full}, kWrite, down(Kind::kProbeDown),
-                hex("00 0000 0000  0a0b0c0d 05 0f ac02 0e0f 02 9998"));
+  expect_layout(DownMessage{.probes = {full, {.car = CarId{2}}}}, kWrite, down(Kind::kProbeDown),
+                hex("00 0000 0000  02  0a0b0c0d 05 02 0f ac02 0e0f 02 9998  00000002 00 00 00"));
 }
 
 TEST(Layout, Answer) {
   const Bytes sealed = hex("9998");
-  const Answer full{kCar, 9, 800ms, kSite, true, true, sealed};
-  expect_layout(UpMessage{.answer = Answer{kCar}}, kWrite, up(Kind::kAnswerUp), hex("00 0a0b0c0d 00"));
-  expect_layout(UpMessage{.answer = full}, kWrite, up(Kind::kAnswerUp),
-                hex("00 0a0b0c0d 1f 0009 64 0e0f 02 9998"));
+  const Answer full{kCar, 9, 800ms, kSite, true, sealed};
+  expect_layout(UpMessage{.answers = {{kCar}}}, kWrite, up(Kind::kAnswerUp), hex("00 01 0a0b0c0d 00"));
+  expect_layout(UpMessage{.answers = {full, {CarId{2}}}}, kWrite, up(Kind::kAnswerUp),
+                hex("00 02  0a0b0c0d 0f 0009 64 0e0f 02 9998  00000002 00"));
   expect_layout(DownMessage{.answer = full}, kWrite, down(Kind::kAnswerDown),
-                hex("00 0000 0000  1f 0009 64 0e0f 02 9998"));
+                hex("00 0000 0000  0f 0009 64 0e0f 02 9998"));
 }
 
 TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
@@ -324,9 +326,9 @@ TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
   EXPECT_EQ(added({{.greeting = Reply::Greeting{}}}), kGreetingBytes);
   EXPECT_EQ(added({{.status = Reply::Status{}}}), kStatusBytes);
   EXPECT_EQ(added({{.revocations = record}}), kRevocationOptionBytesMax);
-  EXPECT_EQ(added({.probe = probe}), kBareProbeBytesMax);
-  EXPECT_EQ(added({.probe = Probe{.trying = Probe::Try{UINT32_MAX}}}),
-            added({.probe = Probe{}}) + kTryBytesMax);
+  EXPECT_EQ(added({.probes = {probe}}), kBareProbeBytesMax);
+  EXPECT_EQ(added({.probes = {Probe{.trying = Probe::Try{UINT32_MAX}}}}),
+            added({.probes = {Probe{}}}) + kTryBytesMax);
   EXPECT_EQ(added({.answer = Answer{.echo = 1, .elsewhere = kSite}}), kBareAnswerBytesMax);
 }
 
@@ -336,11 +338,12 @@ TEST(Layout, BetweenRelays) {
 }
 
 TEST(Compatibility, UnknownFlagsAndTrailingBytesAreIgnored) {
-  EXPECT_EQ(parse_feedback(hex("00000007 80 21222324 05 00 ffff 0000 fe 0000 21222324 00 00 00 9999") + tag())
-                .value()
-                .spent,
-            5);
-  EXPECT_EQ(parse_notice(hex("00000007 80 05 ffff 9999") + tag()).value().credit, 5);
+  EXPECT_EQ(
+      parse_feedback(hex("00000007 80 21222324 05 00 00 ffff 0000 fe 0000 21222324 00 00 00 9999") + tag())
+          .value()
+          .spent,
+      5);
+  EXPECT_EQ(parse_notice(hex("00000007 00 05 ffff 9999") + tag()).value().credit, 5);
   EXPECT_TRUE(read_heartbeat(hex("c2 00  7f 02 9999")).value().closing);
   const Bytes with_options = hex("80 0009 0000  7f 02 9999  01 01 98");
   EXPECT_EQ(parse_reply(with_options).value().revocations.size(), 1);

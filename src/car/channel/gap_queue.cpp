@@ -28,10 +28,6 @@ constexpr size_t kCheapPacketsMax = 2;
 
 constexpr size_t kHeldMax = 64;
 
-// Feedback is stamped before it waits, so only one that did not wait keeps the two cars' clocks closely
-// bound. At least one in this time goes at once, gap or no gap.
-constexpr Duration kPromptFeedbackGap = 600ms;
-
 // A request that only repeats the last, only has doubts, or is large, is less likely to rescue a frame. It
 // leaves half of what has been saved to the others.
 bool is_lesser(const wire::Request& request, const wire::Request& last) {
@@ -75,11 +71,13 @@ bool GapQueue::keep(const Bytes& datagram, size_t streams, Instant now) {
   // A join's stamp bounds the two cars' clocks, so a wait would cost the frames that follow as much.
   if (parsed.kind == Kind::kVideo || parsed.kind == Kind::kJoin || held_.size() == kHeldMax) return false;
   const Sort sort = sort_of(parsed);
-  if (sort == Sort::kFeedback && now - prompt_feedback_at_ > kPromptFeedbackGap) {
-    prompt_feedback_at_ = now;
-    return false;
+  // So does the stamp of plain feedback, which is why a receiver finds its gap first and composes it there.
+  if (sort == Sort::kFeedback) {
+    const bool dropped = !is_within_rate(sort, kSaved, streams, now);
+    dropped_ += dropped ? 1 : 0;
+    return dropped;
   }
-  // Feedback and notices restate all that the last one to the same car said.
+  // Requests and notices restate all that the last one to the same car said.
   const ByteView same = sort < Sort::kResend ? parsed.header : ByteView(datagram);
   const auto earlier = std::ranges::find_if(
       held_, [&](const Held& each) { return each.sort == sort && begins_with(each.datagram, same); });
@@ -101,11 +99,8 @@ bool GapQueue::keep(const Bytes& datagram, size_t streams, Instant now) {
 
 Instant GapQueue::latest() const { return std::ranges::min_element(held_, {}, &Held::latest)->latest; }
 
-void GapQueue::release(std::vector<Bytes>& datagrams, Instant now) {
-  for (Held& each : std::exchange(held_, {})) {
-    if (each.sort == Sort::kFeedback && each.latest == now + kRoutineWaitMax) prompt_feedback_at_ = now;
-    datagrams.push_back(std::move(each.datagram));
-  }
+void GapQueue::release(std::vector<Bytes>& datagrams) {
+  for (Held& each : std::exchange(held_, {})) datagrams.push_back(std::move(each.datagram));
 }
 
 }  // namespace sidelink::car

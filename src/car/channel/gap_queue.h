@@ -21,7 +21,7 @@ class GapQueue {
 
   bool empty() const { return held_.empty(); }
   Instant latest() const;  // by which they must go, gap or no gap
-  void release(std::vector<Bytes>& datagrams, Instant now);
+  void release(std::vector<Bytes>& datagrams);
   uint64_t dropped() const { return dropped_; }
 
  private:
@@ -38,7 +38,6 @@ class GapQueue {
   std::vector<Held> held_;
   std::array<Instant, raw(Sort::kOther)> paid_until_{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
   wire::Request requested_;  // the newest in the last feedback that was kept
-  Instant prompt_feedback_at_ = kLongAgo;
   uint64_t dropped_ = 0;
 };
 

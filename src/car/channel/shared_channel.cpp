@@ -199,7 +199,7 @@ void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant no
   // What follows our own frame into the radio's queue is part of its turn.
   gap_at_ = !settings_.turns || now < own_.turn().end ? now : gap_within(now, std::max(now, queue_.latest()));
   if (gap_at_ > now) return;
-  queue_.release(datagrams, now);
+  queue_.release(datagrams);
   gap_at_ = kNever;
 }
 

@@ -31,16 +31,22 @@ class Allowance {
   virtual int64_t available(Instant now) const = 0;
   virtual void spend(int64_t bytes) = 0;
 
-  // Spends nothing unless `kept` would be left.
+  // As much of that as can go without starving the upkeep of the coming seconds.
+  virtual int64_t spare(Instant now) const { return available(now); }
+
+  // What must leave `kept` is not urgent, and so takes only what is spare.
+  bool covers(int64_t bytes, Instant now, int64_t kept = 0) const {
+    return bytes + kept <= (kept > 0 ? spare(now) : available(now));
+  }
   bool try_spend(size_t bytes, Instant now, int64_t kept = 0) {
     const auto amount = static_cast<int64_t>(bytes);
-    if (amount + kept > available(now)) return false;
+    if (!covers(amount, now, kept)) return false;
     spend(amount);
     return true;
   }
 };
 
-// A receiver's allowance. Both totals only grow, so a notice that is lost, repeated or overtaken does no
+// A receiver's allowance. All totals only grow, so a notice that is lost, repeated or overtaken does no
 // harm.
 class Credit final : public Allowance {
  public:
@@ -50,14 +56,23 @@ class Credit final : public Allowance {
   }
 
   int64_t available(Instant now) const override {
-    return now - heard_ < kCreditLease ? granted_ - spent_ : 0;
+    return now - heard_ < kCreditLease ? granted_ - spent_ - returned_ : 0;
   }
   void spend(int64_t bytes) override { spent_ += bytes; }
   int64_t spent() const { return spent_; }
 
+  // Hands back what it holds beyond `kept`. False if there is none.
+  bool hand_back(int64_t kept) {
+    const int64_t excess = std::max<int64_t>(granted_ - spent_ - returned_ - kept, 0);
+    returned_ += excess;
+    return excess > 0;
+  }
+  int64_t returned() const { return returned_; }
+
  private:
   int64_t granted_ = 0;
   int64_t spent_ = 0;
+  int64_t returned_ = 0;
   Instant heard_ = kLongAgo;
 };
 

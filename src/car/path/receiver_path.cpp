@@ -1,17 +1,24 @@
 #include "car/path/receiver_path.h"
 
 namespace sidelink::car {
+namespace {
 
 using enum PathState;
+
+// A search is slow enough for an answer to end it early. It comes back to each relay ever less often.
+constexpr Duration kSearchStep = 90ms;
+constexpr Duration kSearchGapMin = 400ms;
+constexpr Duration kSearchGapMax = kFailoverMax / 2;
+
+}  // namespace
 
 void ReceiverPath::begin(bool sender_repairs, Instant now) {
   if (!context_.policy().repair) return;
   rest_state_ = sender_repairs ? kWorking : kOff;
   if (!sender_repairs) return;
-  link_.enter(stream_, now);
+  link_.enter(stream_);
   address_changes_ = link_.address_changes();
-  unanswered_since_ = now - trip_wait();
-  last_notice_ = wakeup_ = now;
+  overdue_at_ = last_notice_ = wakeup_ = now;
 }
 
 void ReceiverPath::end(Instant now) {
@@ -19,12 +26,12 @@ void ReceiverPath::end(Instant now) {
 }
 
 bool ReceiverPath::usable(Instant now) const {
-  return rest_state_ == kWorking && link_.online() && now - unanswered_since_ < 2 * trip_wait() &&
+  return rest_state_ == kWorking && link_.online() && now - kRepeatGap < overdue_at_ &&
          link_.sessions().find(place(relay_)) != nullptr;
 }
 
 bool ReceiverPath::searching(Instant now) const {
-  return rest_state_ == kWorking && link_.online() && (!usable(now) || now - search_begins() >= trip_wait());
+  return rest_state_ == kWorking && link_.online() && (now >= overdue_at_ || !usable(now));
 }
 
 PathStatus ReceiverPath::status(Instant now) const {
@@ -32,61 +39,32 @@ PathStatus ReceiverPath::status(Instant now) const {
   if (!link_.online()) return {kOffline};
   if (!usable(now)) return {now < relay_silent_from_ ? kWaiting : kSearching};
   if (round_trip().too_slow()) return {kSlow, relay_};
-  return {now - unanswered_since_ < trip_wait() ? kWorking : kChecking, relay_};
-}
-
-void ReceiverPath::follow(SiteId site, Instant now) {
-  named_ = site;
-  named_since_ = wakeup_ = now;
-  called_since_ = kNever;
-}
-
-void ReceiverPath::note_reply(Instant now) {
-  relay_silent_from_ = kNever;
-  wakeup_ = now;
+  return {now < overdue_at_ ? kWorking : kChecking, relay_};
 }
 
 void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
   last_notice_ = now;
-  if (told_to_wait_ && !notice.called) quiet_until_ = now + trip_wait();  // its answer may be on the way
-  const bool found = std::exchange(told_to_wait_, notice.site == kNoSite) && notice.called;
-  if (notice.site != kNoSite && (notice.site != named_ || found)) follow(notice.site, now);
-  if (awaits_answer()) wakeup_ = now;
-  called_since_ = notice.called ? std::min(called_since_, now) : kNever;
-  if (!notice.called || awaits_answer()) return;
-  // The call may have crossed our last probe.
-  probe_at_ = std::min(probe_at_, std::max(now, tried(relay_) + kRepeatGap));
-  wakeup_ = std::min(wakeup_, probe_at_);
-}
-
-void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
-  if (answer.elsewhere != kNoSite && answer.elsewhere != named_) follow(answer.elsewhere, now);
-  if (answer.elsewhere != kNoSite || !answer.echo) return;
-  if (relay_ != kNoSite && via != relay_)
-    context_.counters.add(awaits_answer() ? Counter::kFailovers : Counter::kHandoffs);
-  relay_ = named_ = via;
-  pays_next_ = !answer.prepaid;
-  unanswered_since_ = called_since_ = relay_silent_from_ = kNever;
-  // An answer that was long in coming proves only that there was a path when its probe left.
-  const Instant sent = sent_at_[*answer.echo % sent_at_.size()];
-  probe_at_ = std::min(now + answer.probe_gap, sent + kProbeGapMax + kAnswerWait);
+  if (notice.site != kNoSite) named_ = notice.site;
+  if (!notice.summons) summoned_ = false;
+  if (!notice.summons || std::exchange(summons_, notice.summons) == notice.summons) return;
+  summoned_ = true;
   wakeup_ = now;
 }
 
-Instant ReceiverPath::tried(SiteId site) const {
-  const auto found = tried_.find(site);
-  return found == tried_.end() ? kLongAgo : found->second;
-}
-
-// A receiver that has just lost the direct link does not wait out a long gap, since it must now search alone.
-Instant ReceiverPath::probe_due() const {
-  const Instant last = tried(relay_);
-  if (awaits_answer() || last_notice_ + kProbeGap < last) return probe_at_;
-  return std::min(probe_at_, std::max(last, last_notice_) + kProbeGap);
-}
-
-Instant ReceiverPath::search_begins() const {
-  return std::min(unanswered_since_ + trip_wait(), named_ == relay_ ? kNever : named_since_);
+void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
+  wakeup_ = now;
+  if (answer.elsewhere != kNoSite) {
+    named_ = answer.elsewhere;
+    summoned_ = true;
+  } else if (answer.echo) {
+    if (relay_ != kNoSite && via != relay_)
+      context_.counters.add(now < relay_silent_from_ && now < overdue_at_ ? Counter::kHandoffs
+                                                                          : Counter::kFailovers);
+    relay_ = named_ = via;
+    overdue_at_ = relay_silent_from_ = kNever;
+    // The answer has come down, and the probe must go up, before the sender calls.
+    probe_at_ = now + answer.probe_gap - round_trip().mean();
+  }
 }
 
 Instant ReceiverPath::next_wakeup() const {
@@ -101,92 +79,87 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
   wakeup_ = kNever;
   if (!link_.online()) return;
   if (new_address) {
-    // Whatever was tried from the old address can no longer be answered.
+    // The relay must hear from the new address before anything can come down.
     tried_.clear();
-    if (awaits_answer() || !link_.in_reach(link_.home(), relay_)) probe_at_ = now;
+    if (!link_.in_reach(link_.home(), relay_)) overdue_at_ = std::min(overdue_at_, now);
     if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   }
-  if (now < search_begins() && now >= probe_due()) {
+  if (summoned_) summoned_ = !send_try(named_, false, now) && link_.sessions().trusts(named_);
+  if (now >= probe_at_) {
+    probe_at_ = kNever;
     const Bytes carried = feedback();
     // Feedback must leave something for a search. A bare probe need not, or it could never afford a report.
     const int64_t kept = carried.empty() ? 0 : context_.for_headers(kCreditKept) / 4;
-    const bool paid = post(relay_, {.answer_wanted = true, .feedback = carried}, kept, now) ||
-                      post(relay_, {.answer_wanted = true}, 0, now);
-    if (!paid) unanswered_since_ = std::min(unanswered_since_, now);
-    probe_at_ = kNever;
+    if (!post(relay_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now) &&
+        !post(relay_, {.probe = {{.answer_wanted = true}}}, 0, now))
+      overdue_at_ = std::min(overdue_at_, now);
   }
-  wakeup_ = now >= search_begins() ? search(now) : std::min(probe_due(), search_begins());
+  wakeup_ = std::min(
+      {probe_at_, now >= overdue_at_ ? search(now) : overdue_at_, summoned_ ? now + kTryGap / 2 : kNever});
   link_.fetch_revocations({place(relay_), credit_, credit_.available(now) / 2}, now);
 }
 
-// A receiver that hears its sender leaves the search to it, unless it cannot get through to the named relay.
+// The last of the credit is spread as thinly as the promise allows.
 Instant ReceiverPath::due(SiteId site, Instant now) const {
-  const Instant last = tried(site);
-  // While video still comes, a notice is likely to, once the sender has heard of the trouble.
-  const bool expects_notice = !has_spare_credit(now) && now - last_video_ < kBlindAfter;
-  const Instant unheard_from =
-      std::max(last_notice_ + kMoveWait, expects_notice ? search_begins() + kRepeatGap : kLongAgo);
-  const Instant alone_from = std::min(unheard_from, called_since_ + kProbeGap);
-  if (site != named_) return std::max({repeat_at(last, search_begins(), kProbeGap), alone_from, try_at_});
-  const bool sparing = now < alone_from && !has_spare_credit(now);
-  if (last < named_since_ && !(sparing && told_to_wait_)) return named_since_;
-  const Instant since = std::max(search_begins(), named_since_);
-  const bool called = called_since_ != kNever && last_notice_ > last;
-  if (called) return std::min(repeat_at(last, since), last + kMoveWait);
-  // A sender that is heard will call when a try can help. Until then, only spare credit goes on one.
-  if (sparing) return alone_from;
-  if (now < alone_from && told_to_wait_) return std::min(last + kProbeGap, alone_from);
-  if (now < alone_from) return std::max(repeat_at(last, since), quiet_until_);
-  // A relay that has just ignored a probe is the least likely to answer, so it takes the last turn.
-  return std::max({repeat_at(last, since, kProbeGap), alone_from, try_at_}) + 1us;
-}
-
-bool ReceiverPath::has_spare_credit(Instant now) const {
-  return credit_.available(now) > context_.for_headers(kCreditKept) / 2;
+  const auto tried = tried_.find(site);
+  const bool sparing = credit_.available(now) < context_.for_headers(kCreditKept) / 4;
+  return repeat_at(tried == tried_.end() ? kLongAgo : tried->second, overdue_at_,
+                   sparing ? kSearchGapMax : kSearchGapMin, kSearchGapMax);
 }
 
 // Gives when it is next due.
 Instant ReceiverPath::search(Instant now) {
+  const Instant alone_from = std::max(last_notice_ + kBlindAfter, overdue_at_ + kAnswerWait / 2);
+  if (now < try_at_) return try_at_;
+  if (now < alone_from) {
+    if (now >= last_notice_ + kBlindAfter) return alone_from;
+    // Only the relay's own reply can tell whose trouble it is, or that the sender has been revoked.
+    if (now < due(relay_, now)) return std::min(due(relay_, now), alone_from);
+    send_try(relay_, true, now);
+    return alone_from;
+  }
   std::vector<SiteId> sites = link_.candidates(stream_);
-  std::erase(sites, named_);
-  if (link_.sessions().trusts(named_)) sites.insert(sites.begin(), named_);
-  if (sites.empty()) return now + kProbeGap;
-  const auto first_due = [&] {
-    return *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each, now); });
-  };
-  const SiteId site = first_due();
+  if (sites.empty()) return now + kSearchGapMax;
+  // A relay that has ignored a probe may only have restarted, so it takes the second turn, as with the
+  // sender.
+  if (std::erase(sites, relay_) > 0) sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
+  if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
+  const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each, now); });
   if (now < due(site, now)) return due(site, now);
-  const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
-                                link_.home(), context_.trust.revocation_version()};
-  if (!post(site, {.answer_wanted = true, .trying = trying}, 0, now)) return now + kTryGap / 2;
-  try_at_ = now + kTryGap;
-  return due(first_due(), now);
+  const bool sent = (site == relay_ && send_try(site, true, now)) || send_try(site, false, now);
+  return sent ? try_at_ : now + kTryGap / 2;
 }
 
-bool ReceiverPath::post(SiteId site, wire::Probe probe, int64_t kept, Instant now) {
-  const uint32_t counter = link_.sessions().probe_counter();
-  // When the relay in use has not answered, the sender's payment may have been lost. Or the sender has been
-  // revoked, which only the relay's own reply can tell. A try that can afford it pays for both.
-  const bool asks_relay = probe.trying && site == relay_ && has_spare_credit(now);
-  // The direct link brings credit for nothing.
-  probe.credit_wanted = now - last_notice_ > kMoveWait &&
-                        credit_.available(now) < context_.for_headers(kCreditKept) / (probe.trying ? 8 : 6);
-  probe.paid = asks_relay || !probe.feedback.empty() || (probe.answer_wanted && !probe.trying && pays_next_);
-  if (!link_.post({place(site), credit_, kept}, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe},
-                  now))
+bool ReceiverPath::send_try(SiteId site, bool asks_relay, Instant now) {
+  const int64_t kept = asks_relay ? context_.for_headers(kCreditKept) * 3 / 4 : 0;
+  const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
+                                link_.home(), context_.trust.revocation_version()};
+  if (!post(site, {{.reply_wanted = asks_relay}, {}, {{.answer_wanted = true, .trying = trying}}}, kept, now))
     return false;
-  if (!probe.answer_wanted) return true;
-  if (site == relay_ && probe.trying) relay_silent_from_ = std::min(relay_silent_from_, now + trip_wait());
-  tried_[site] = sent_at_[counter % sent_at_.size()] = now;
-  if (site == relay_) unanswered_since_ = std::min(unanswered_since_, now);
+  tried_[site] = now;
+  try_at_ = now + kSearchStep;
+  if (asks_relay) relay_silent_from_ = std::min(relay_silent_from_, now + round_trip().wait());
+  return true;
+}
+
+bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Instant now) {
+  wire::Probe& probe = message.probe ? *message.probe : message.probe.emplace();
+  // The direct link brings credit for nothing.
+  probe.credit_wanted =
+      now - last_notice_ > kMoveWait && credit_.available(now) < context_.for_headers(kCreditKept) / 6;
+  if (!link_.post({place(site), credit_, kept}, message, now)) return false;
+  // The probe waits at the relay for the sender's call, and then three more legs follow.
+  if (probe.answer_wanted) overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
   return true;
 }
 
 bool ReceiverPath::request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now) {
   // While it searches, the credit is better kept for finding the sender.
-  if (!usable(now) || now - unanswered_since_ >= trip_wait()) return false;
-  wakeup_ = std::min(wakeup_, now + trip_wait());
-  return post(relay_, {.answer_wanted = answer_wanted, .feedback = feedback}, kept, now);
+  if (!usable(now) || searching(now)) return false;
+  const bool sent = post(
+      relay_, {.probe = {{.answer_wanted = answer_wanted, .feedback = feedback, .urgent = true}}}, kept, now);
+  wakeup_ = std::min(wakeup_, overdue_at_);
+  return sent;
 }
 
 }  // namespace sidelink::car

@@ -1,7 +1,9 @@
-// A receiver's end of a repair path. It proves the path with a probe, which its sender answers through the
-// same relay. When a probe goes unanswered, or the sender names another relay, it searches: it tries the
-// named relay again and again, and the others in turn, until the sender answers through the one that it
-// names.
+// A receiver's end of a repair path. It leaves a probe at the relay when its sender's last answer said to,
+// and the sender collects and answers it.
+//
+// If that fails, a receiver that hears its sender leaves the search to it, and sends one try for each
+// summons. One that does not hear it tries every relay in reach, in turn, until the sender answers through
+// one.
 #pragma once
 
 #include <functional>
@@ -20,8 +22,7 @@ class ReceiverPath {
   void end(Instant now);
 
   void on_direct_notice(const wire::Notice& notice, Instant now);
-  void note_video(Instant now) { last_video_ = now; }  // on the direct link
-  void note_reply(Instant now);                        // the relay's own
+  void note_reply() { relay_silent_from_ = kNever; }  // the relay's own
   void on_answer(SiteId via, const wire::Answer& answer, Instant now);
 
   // `feedback` gives what a probe should carry, which is nothing while the direct link carries it for free.
@@ -33,22 +34,18 @@ class ReceiverPath {
 
   PathStatus status(Instant now) const;
   bool usable(Instant now) const;     // a repair has a fair chance of reaching us
-  bool searching(Instant now) const;  // and has been for longer than a trip takes
-  bool awaits_answer() const { return unanswered_since_ != kNever; }
+  bool searching(Instant now) const;  // an answer is overdue
+  bool awaits_answer() const { return overdue_at_ != kNever; }
+  int64_t last_report_bytes() const { return link_.last_report_bytes(); }
   SiteId home() const { return link_.home(); }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
  private:
   StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
-  Duration trip_wait() const { return 3 * round_trip().wait() / 2; }
-  Instant probe_due() const;
-  Instant search_begins() const;
-  void follow(SiteId site, Instant now);
   Instant search(Instant now);
-  Instant tried(SiteId site) const;
   Instant due(SiteId site, Instant now) const;
-  bool has_spare_credit(Instant now) const;
-  bool post(SiteId site, wire::Probe probe, int64_t kept, Instant now);
+  bool send_try(SiteId site, bool asks_relay, Instant now);
+  bool post(SiteId site, wire::UpMessage message, int64_t kept, Instant now);
 
   Context& context_;
   RelayLink& link_;
@@ -57,20 +54,15 @@ class ReceiverPath {
   Credit& credit_;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end()
   SiteId relay_ = kNoSite;                   // where the last answer came from
-  SiteId named_ = kNoSite;
-  bool told_to_wait_ = false;             // the sender has no relay, or cannot yet pay for its part
-  bool pays_next_ = false;                // the sender has not paid for passing on the next probe
+  SiteId named_ = kNoSite;                   // where the sender last said to be
+  bool summoned_ = false;                    // a try is owed there
+  std::optional<uint8_t> summons_;           // the last that was heard
   Instant relay_silent_from_ = kLongAgo;  // until then, its own replies show that the relay in use is there
-  Instant named_since_ = kLongAgo;        // the search at the named relay begins anew from here
-  Instant called_since_ = kNever;         // the sender has been saying that it misses us there
-  Instant quiet_until_ = kLongAgo;
   Instant last_notice_ = kLongAgo;
-  Instant last_video_ = kLongAgo;
-  Instant unanswered_since_ = kNever;
+  Instant overdue_at_ = kNever;  // the answer to the oldest probe that has had none
   Instant probe_at_ = kNever;
-  Instant try_at_ = kLongAgo;  // no relay but the named one is tried before
+  Instant try_at_ = kLongAgo;  // the search pauses until then
   std::map<SiteId, Instant> tried_;
-  std::array<Instant, 32> sent_at_{};  // of the last probes, by their counters
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;
 };

@@ -55,21 +55,23 @@ bool RelayChoice::slow(SiteId site) const {
 
 bool RelayChoice::delay_is_ours(SiteId in_use) const {
   const Contact& ours = contact(in_use);
-  return ours.last.took < 2 * kFrameDeadline && std::ranges::any_of(contacts_, [&](const auto& other) {
-           return other.first != in_use && other.second.last.sent >= ours.slow_since &&
-                  other.second.last.took >= kFrameDeadline;
-         });
+  const auto others = [&](bool slow) {
+    return std::ranges::count_if(contacts_, [&](const auto& other) {
+      return other.first != in_use && other.second.last.sent >= ours.slow_since &&
+             (other.second.last.took >= kFrameDeadline) == slow;
+    });
+  };
+  return ours.last.took < 2 * kFrameDeadline && others(true) > 0 && others(false) == 0;
 }
 
-int RelayChoice::rank(SiteId site) const {
-  const auto reached = std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
-  return 2 * static_cast<int>(reached) + (site == link_.home() ? 1 : 0);
+int64_t RelayChoice::reach(SiteId site) const {
+  return std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
 }
 
 std::vector<SiteId> RelayChoice::candidates(Instant now) const {
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::ranges::stable_sort(sites, {}, [&](SiteId site) {
-    return std::pair(std::max(contact(site).shunned_until, now), -rank(site));
+    return std::pair(-reach(site), std::max(contact(site).shunned_until, now));
   });
   return sites;
 }
@@ -79,15 +81,16 @@ bool RelayChoice::must_leave(SiteId in_use, Instant now) const {
 }
 
 bool RelayChoice::is_best(SiteId in_use, Instant now) const {
-  return !must_leave(in_use, now) && rank(in_use) == 2 * std::ssize(homes_) + 1;
+  return !must_leave(in_use, now) && !leaves_someone_out(in_use) && in_use == link_.home();
 }
 
 // Of two relays that have failed, the one that failed earlier is likelier to have mended.
 bool RelayChoice::prefers(SiteId site, SiteId in_use, Instant now) const {
   if (!link_.in_reach(link_.home(), in_use)) return true;
+  if (reach(site) != reach(in_use)) return reach(site) > reach(in_use);
   const Instant shunned_until = contact(site).shunned_until;
-  if (now < shunned_until) return shunned_until + kProbeGap < contact(in_use).shunned_until;
-  return must_leave(in_use, now) || rank(site) > rank(in_use);
+  if (now < shunned_until) return shunned_until + kRoundGap < contact(in_use).shunned_until;
+  return must_leave(in_use, now) || site == link_.home();
 }
 
 Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, bool has_savings,
@@ -95,16 +98,16 @@ Instant RelayChoice::try_due(SiteId site, SiteId in_use, Trouble trouble, bool h
   const Contact& relay = contact(site);
   if (trouble.kind == Trouble::kNone) {
     if (!prefers(site, in_use, now)) return kNever;
-    return relay.tried + (must_leave(in_use, now) ? kProbeGap : kProbeGapMax);
+    return relay.tried + (must_leave(in_use, now) || leaves_someone_out(in_use) ? kRoundGap : kRoundGapMax);
   }
   if (relay.tried < trouble.since) return kLongAgo;
   if (trouble.kind == Trouble::kSilent) {
     const bool again_soon = has_savings && relay.asked <= relay.tried;  // the try may only have been lost
-    return std::min(relay.tried + kProbeGap, again_soon ? repeat_at(relay.tried, relay.asked) : kNever);
+    return std::min(relay.tried + kRoundGap, again_soon ? repeat_at(relay.tried, relay.asked) : kNever);
   }
   // A try that was lost must not keep the stream on a slow relay for a whole round.
   const bool lost = trouble.kind == Trouble::kSlow && relay.asked != kNever;
-  return repeat_at(relay.tried, trouble.since, lost ? kRepeatGap : kProbeGap);
+  return repeat_at(relay.tried, trouble.since, lost ? kRepeatGap : kRoundGap);
 }
 
 std::pair<SiteId, Instant> RelayChoice::next_try(SiteId in_use, Trouble trouble, bool has_savings,
@@ -129,7 +132,7 @@ SiteId RelayChoice::winner(SiteId in_use, bool seated, Instant now, Instant& ver
     return kNoSite;
   for (const SiteId site : candidates(now)) {
     const Contact& rival = contact(site);
-    if (site == in_use || rival.asked != kNever || now - (rival.last.sent + rival.last.took) > kRepeatGap ||
+    if (site == in_use || rival.asked != kNever || now - (rival.last.sent + rival.last.took) > kMoveWait ||
         rival.last.sent < rival.tried)
       continue;
     if (in_use == kNoSite) return site;
@@ -137,6 +140,7 @@ SiteId RelayChoice::winner(SiteId in_use, bool seated, Instant now, Instant& ver
     const bool quick = rival.last.took < kFrameDeadline ||
                        (must_leave(in_use, now) && rival.last.took < ours.last.took + kClearlySooner);
     if (quick && prefers(site, in_use, now)) return site;
+    if (reach(site) < reach(in_use) && ours.asked == kNever && !slow(in_use)) continue;
     // Only round trips that began together can be compared.
     if (ours.asked <= rival.last.sent) {
       const Instant due = rival.last.sent + to_beat;

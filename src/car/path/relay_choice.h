@@ -50,7 +50,7 @@ class RelayChoice {
   bool delay_is_ours(SiteId in_use) const;  // it is only just too slow, and so was another relay
 
   bool must_leave(SiteId in_use, Instant now) const;  // it is shunned, or out of reach
-  bool leaves_someone_out(SiteId site) const { return rank(site) < 2 * std::ssize(homes_); }
+  bool leaves_someone_out(SiteId site) const { return reach(site) < std::ssize(homes_); }
   bool is_best(SiteId in_use, Instant now) const;  // none can be preferred to it
 
   // Which relay to try next, and when. It is kNever if there is no reason to try any.
@@ -61,7 +61,7 @@ class RelayChoice {
   SiteId winner(SiteId in_use, bool seated, Instant now, Instant& verdict_due) const;
 
  private:
-  int rank(SiteId site) const;
+  int64_t reach(SiteId site) const;                             // how many of the receivers can reach it
   std::vector<SiteId> candidates(Instant now) const;            // best first
   bool prefers(SiteId site, SiteId in_use, Instant now) const;  // if both answered alike
   Instant try_due(SiteId site, SiteId in_use, Trouble trouble, bool has_savings, Instant now) const;

@@ -5,10 +5,10 @@
 namespace sidelink::car {
 namespace {
 
-// This is a little over the gap between probes, so a receiver's report rides on every second probe.
-constexpr Duration kReportGap = 9 * kProbeGap / 8;
+// A car's report rides on every second round, unless it has gone unacknowledged.
+constexpr Duration kReportGap = (kRoundGapMax + 2 * kRoundGap) / 2;
+static_assert(kRoundGapMax < kReportGap && kReportGap < 2 * kRoundGap);
 
-constexpr Duration kReceiptGapMax = 3 * kProbeGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;
 constexpr Duration kLastReportGap = 600ms;
@@ -43,38 +43,34 @@ bool RelayLink::attach(const Route& route, bool with_credential, Instant now) {
 
 bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
-  // An acknowledgement rides on a later downlink of the same session, which a car that keeps moving on may
-  // never stay for. Such a car pays for one of its own.
-  const bool outrunning =
-      session != nullptr && session->name != saved_in_ && now - saved_at_ > kReceiptGapMax;
+  // An acknowledgement rides on the session's next downlink. A call's reply comes too soon for that, so a
+  // call has a report only when answers have had none for long.
   const bool is_try = message.probe && message.probe->trying;
-  const bool reports =
-      session != nullptr && !is_try && now - reported_at_ >= (outrunning ? kRepeatGap : kReportGap);
-  message.heartbeat.receipt_wanted = outrunning;
+  const bool is_call = message.kind() == wire::Kind::kHeartbeat;
+  const bool passed_over = session != nullptr && !saved_ && session->last_heard > reported_at_;
+  const Duration gap = is_call ? 2 * kReportGap : passed_over ? kRepeatGap : kReportGap;
+  const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
   // A long report must not take what a search for a relay needs.
   const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
   if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
-  message.heartbeat.receipt_wanted = false;
   return send(route, message, 0, now);
 }
 
 // The most that the downlinks which a message causes can be billed.
 size_t RelayLink::caused_bytes(const wire::UpMessage& message) const {
   const size_t reply = context_.billed_down(wire::kReplyBytesMax);
-  const size_t bare_probe = reply + wire::kStatusBytes + wire::kBareProbeBytesMax;
-  size_t bytes = message.invitations.size() * (bare_probe + wire::kTryBytesMax);
+  const size_t probe_bytes = wire::kBareProbeBytesMax + wire::kTryBytesMax;
+  size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * probe_bytes : 0;
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
-  if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
-  if (const auto& probe = message.probe; probe && probe->paid)
-    bytes +=
-        bare_probe + (probe->trying ? wire::kTryBytesMax : wire::kSealedLengthBytes + probe->feedback.size());
-  if (const auto& answer = message.answer) {
-    bytes += reply + wire::kBareAnswerBytesMax + (answer->greeted ? wire::kGreetingBytes : 0);
-    if (!answer->notice.empty()) bytes += wire::kSealedLengthBytes + answer->notice.size();
-    if (answer->prepaid) bytes += bare_probe + wire::kTryBytesMax;
+  if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + probe_bytes;
+  if (message.probe && !message.probe->feedback.empty())
+    bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
+  for (const wire::Answer& answer : message.answers) {
+    bytes += reply + wire::kBareAnswerBytesMax + (answer.greeted ? wire::kGreetingBytes : 0);
+    if (!answer.notice.empty()) bytes += wire::kSealedLengthBytes + answer.notice.size();
   }
   return bytes;
 }
@@ -106,6 +102,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
     reported_at_ = now;
+    saved_ = false;
   }
   sessions_.send(place, std::move(*datagram), now);
   return true;
@@ -121,19 +118,21 @@ void RelayLink::fetch_revocations(const Route& route, Instant now) {
     fetched_ = {version, now};
 }
 
-void RelayLink::enter(StreamId stream, Instant now) {
-  if (streams_.empty()) saved_at_ = now;
+void RelayLink::enter(StreamId stream) {
   std::erase_if(last_reports_, [&](const LastReport& report) { return report.place.stream == stream; });
   streams_.push_back(stream);
+}
+
+int64_t RelayLink::last_report_bytes() const {
+  const size_t try_bytes =
+      context_.billed_up(kSmallBodyBytes) + caused_bytes({.heartbeat = {.closing = true}});
+  return static_cast<int64_t>(kLastReportTries * try_bytes);
 }
 
 void RelayLink::leave(const Route& route, Instant now) {
   std::erase(streams_, route.place.stream);
   usage_.trim(streams_);
-  const size_t try_bytes =
-      context_.billed_up(kSmallBodyBytes) + caused_bytes({.heartbeat = {.closing = true}});
-  const int64_t fund =
-      std::min(static_cast<int64_t>(kLastReportTries * try_bytes), route.allowance.available(now));
+  const int64_t fund = std::min(last_report_bytes(), route.allowance.available(now));
   if (fund <= 0 || sessions_.find(route.place) == nullptr) return;
   route.allowance.spend(fund);
   last_reports_.push_back({route.place, {}, now, now});
@@ -152,8 +151,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   }
   if (!reply.saved_report) return delivery;
   usage_.note_saved(*reply.saved_report);
-  saved_in_ = sessions_.find(delivery->place)->name;
-  saved_at_ = arrived;
+  saved_ = true;
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;
   });

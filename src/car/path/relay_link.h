@@ -42,8 +42,9 @@ class RelayLink {
   void fetch_revocations(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
-  void enter(StreamId stream, Instant now);
+  void enter(StreamId stream);
   void leave(const Route& route, Instant now);
+  int64_t last_report_bytes() const;
   bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
   std::optional<Delivery> on_datagram(ByteView datagram, Instant arrived);
@@ -72,9 +73,8 @@ class RelayLink {
   uint32_t address_changes_ = 0;
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
-  WriterId saved_in_{};  // the session of the last acknowledgement
-  Instant saved_at_;
   Instant reported_at_ = kLongAgo;
+  bool saved_ = true;                                  // an acknowledgement has come since
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };
 

@@ -5,27 +5,27 @@ namespace {
 
 using enum PathState;
 
-// The gap between probes stretches, as far as it may, to keep them within this share of the stream's income.
-constexpr double kProbeShare = 0.04;
+// Between the summonses of a receiver that is missed.
+constexpr Duration kSummonsGapMin = 3 * kAnswerWait / 2;
+constexpr Duration kSummonsGapMax = 600ms;
 
-// A receiver that cannot hear the direct link gets a larger share, since only its own probes can tell it that
-// the relay has failed.
-constexpr double kBlindProbeShare = 0.3;
+// A relay that has lost a repair is left this long after the grant, unless a later one has come through.
+constexpr Duration kRepairWait = 700ms;
 
-// The four legs of a probe and its answer, without their IP and UDP headers.
-constexpr int64_t kTripBytes = 170;
+// A stream with no savings waits out a spike before it pays for leaving a silent relay.
+constexpr Duration kSpikeWait = 120ms;
 
-// A trip that takes this much longer than the last may have met a relay that lags.
-constexpr Duration kClearlySlower = 2 * kFrameDeadline / 3;
+// From a summons until its answers are paid for, usually.
+constexpr Duration kTripTime = 130ms;
 
-// A relay is left if a receiver has had no repair for this long since one was granted.
-constexpr Duration kRepairWait = kFailoverMax / 2;
+// A move that is only for the better must cost no more than the income of this long.
+constexpr Duration kMoveWorth = 400ms;
 
 }  // namespace
 
 void SenderPath::begin(Instant now) {
   if (!context_.policy().repair || std::exchange(begun_, true)) return;
-  link_.enter(stream_, now);
+  link_.enter(stream_);
   address_changes_ = link_.address_changes();
   named_since_ = wakeup_ = now;
 }
@@ -50,50 +50,61 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
   absl::InlinedVector<SiteId, kReceiversMax> homes;
   for (const ReceiverNews& news : receivers) {
     Peer* peer = find(news.car);
-    if (peer == nullptr) peer = &peers_.emplace_back(Peer{.overdue_at = now});
+    if (peer == nullptr) peer = &peers_.emplace_back(Peer{.missed_since = now});
     const ReceiverNews old = peer->news;
+    const bool back = !news.offline && !news.blind && (old.offline || old.blind);
+    // What a receiver says once our answer should have come shows whether it has.
+    if (!peer->unanswered && peer->answered != kLongAgo && now < peer->due &&
+        news.said_at > peer->answered + round_trip().wait()) {
+      if (news.searching && !peer->missed()) wakeup_ = now;
+      peer->missed_since = news.searching ? std::min(peer->missed_since, now) : kNever;
+    }
+    if (back && peer->missed_since != kNever) peer->missed_since = now;
     if (old.credential == nullptr || old.offline != news.offline || old.blind != news.blind ||
         (news.home != kNoSite && news.home != old.home))
       wakeup_ = now;
-    // A receiver that is still searching when our answer should have come has not had it.
-    if (!peer->owed && news.searching_at > peer->answered + round_trip().trip_max() && now < peer->overdue_at)
-      peer->overdue_at = wakeup_ = now;
+    if (peer->missed() && news.home != kNoSite && news.home != old.home) peer->missed_since = now;
     peer->news = news;
     peer->credential = *news.credential;
     if (news.home == kNoSite) peer->news.home = old.home;
     homes.push_back(peer->news.home);
   }
   choice_.set_homes(std::move(homes));
+  upkeep_.receivers = std::ssize(peers_);
+  upkeep_.header_bytes = static_cast<int64_t>(context_.header_bytes());
 }
 
 bool SenderPath::usable() const {
   return begun_ && answering_ && link_.online() && link_.sessions().find(place(relay_)) != nullptr;
 }
 
-bool SenderPath::misses(CarId car, Instant now) const {
+std::optional<SenderPath::Summons> SenderPath::summons(CarId car) const {
   const Peer* peer = find(car);
-  return usable() && peer != nullptr && peer->missed(now) && peer->seats.contains(named_) &&
-         peer->seats.at(named_).invited >= named_since_;
+  return peer != nullptr && peer->missed() && peer->summons.site != kNoSite ? std::optional(peer->summons)
+                                                                            : std::nullopt;
 }
 
-// A receiver that is owed a call or an answer would only spend its credit on tries. So would one that is sent
-// to a dead relay, which a stream with no savings cannot risk before the relay has replied.
-SiteId SenderPath::named_for(CarId car, Instant now) const {
-  const Peer* peer = find(car);
-  if (peer == nullptr || peer->owed) return kNoSite;
-  if (!peer->missed(now)) return named();
-  const bool in_doubt = choice_.contact(named_).asked != kNever && !covers_a_failover(now);
-  return unpaid_ || in_doubt || !misses(car, now) ? kNoSite : named();
+bool SenderPath::awaited_at(const Peer& peer, SiteId site) const {
+  return peer.missed() && (peer.news.blind || link_.in_reach(peer.news.home, site));
 }
 
-bool SenderPath::recovering(Instant now) const {
+bool SenderPath::troubled(CarId car) const {
+  const Peer* peer = find(car);
+  return begun_ && peer != nullptr && (peer->missed() || in_debt() || !usable());
+}
+
+bool SenderPath::owes_answers() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) { return peer.unanswered.has_value(); });
+}
+
+bool SenderPath::recovering() const {
   return in_debt() || !usable() ||
-         std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now) && !peer.news.blind; });
+         std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed() && !peer.news.blind; });
 }
 
 bool SenderPath::reaches(CarId car, Instant now) const {
   const Peer* peer = find(car);
-  return peer != nullptr && now - peer->heard(relay_) < kProbeGapMax + kMoveWait;
+  return peer != nullptr && now - peer->heard(relay_) < kRoundGapMax + kMoveWait;
 }
 
 PathStatus SenderPath::status(Instant now) const {
@@ -103,144 +114,129 @@ PathStatus SenderPath::status(Instant now) const {
   const auto reached = [&](const Peer& peer) { return reaches(peer.news.car, now); };
   if (!std::ranges::all_of(peers_, reached)) return {kWaiting, relay_};
   if (choice_.slow(relay_)) return {kSlow, relay_};
-  const bool overdue = std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now); });
-  return {overdue && named_ == relay_ ? kChecking : kWorking, relay_};
+  return {std::ranges::any_of(peers_, &Peer::missed) && named_ == relay_ ? kChecking : kWorking, relay_};
 }
 
+// The sender's part of a trip for those who are missed.
 int64_t SenderPath::trip_bytes() const {
-  return kTripBytes + 4 * static_cast<int64_t>(context_.header_bytes());
-}
-
-// Two attaches, and an invitation and a trip for each receiver.
-int64_t SenderPath::failover_bytes() const {
-  return (1 + std::ssize(peers_)) * (trip_bytes() + static_cast<int64_t>(wire::kCredentialBytes));
-}
-
-Duration SenderPath::probe_gap(bool blind) const {
-  const Duration least = blind ? 3 * kProbeGap / 4 : kProbeGap;
-  const auto bytes = static_cast<double>(std::ssize(peers_) * trip_bytes());
-  return std::clamp(
-      from_seconds(bytes / std::max((blind ? kBlindProbeShare : kProbeShare) * income_per_s_, 1.0)), least,
-      peers_.size() < 2 ? kProbeGap : kProbeGapMax);
-}
-
-// A receiver that is missed costs calls, which come to about three times as much as its probes did.
-double SenderPath::upkeep_bytes_per_s() const {
-  return static_cast<double>((std::ssize(peers_) + 2 * astray_count_) * trip_bytes()) /
-         to_seconds(probe_gap(false));
-}
-
-// Receivers are kept out of step, so that the sender soon notices when its relay falls silent.
-Duration SenderPath::plan_probe(const Peer& peer, Instant now) const {
-  const Duration gap = probe_gap(peer.news.blind);
-  if (in_debt() || budget_.available(now) < 3 * trip_bytes()) return gap;
-  if (peer.missed(now)) return kRepeatGap;
-  const Duration spacing = gap / (std::ssize(peers_) + 1);
-  Instant overdue_at = now + gap + round_trip().trip_max();
-  for (size_t pass = 1; pass < peers_.size(); ++pass) {
-    for (const Peer& other : peers_) {
-      if (&other != &peer && std::chrono::abs(overdue_at - other.overdue_at) < spacing)
-        overdue_at = other.overdue_at - spacing;
-    }
+  int64_t bytes = 3 * upkeep_.message_bytes();
+  for (const Peer& peer : peers_) {
+    const bool introduced = peer.seats.contains(named_) && peer.seats.at(named_).introduced;
+    if (awaited_at(peer, named_))
+      bytes += upkeep_.message_bytes() + (introduced ? 0 : Upkeep::kCredentialBytes);
   }
-  return std::max(overdue_at - round_trip().trip_max() - now, kRepeatGap);
+  return bytes;
 }
 
-bool SenderPath::answer(SiteId via, const wire::Probe& probe, bool prepaid, ByteView notice, Instant now) {
-  Peer* peer = find(probe.car);
-  // The direct link can say for nothing that the stream is elsewhere.
-  if (peer == nullptr || (via != named_ && !peer->news.blind && !covers_a_failover(now))) return true;
-  const wire::Answer answer{.car = probe.car,
-                            .echo = static_cast<uint16_t>(probe.counter),
-                            .probe_gap = plan_probe(*peer, now),
-                            .elsewhere = via == named_ ? kNoSite : named_,
-                            .greeted = probe.trying.has_value(),
-                            .prepaid = prepaid && via == named_ && (!probe.trying || covers_a_failover(now)),
-                            .notice = notice};
-  peer->owed = !link_.post({place(via), budget_}, {.answer = answer}, now);
-  if (peer->owed) return false;
-  peer->answered = now;
-  peer->probe_leaves = now + answer.probe_gap;
-  if (via != named_ || (peer->missed(now) && answer.probe_gap == kRepeatGap)) return true;
-  peer->overdue_at = now + answer.probe_gap + round_trip().trip_max();
-  wakeup_ = std::min(wakeup_, peer->overdue_at);
+// A trip proves only that there was a path when its probe left, so the gap counts from then. Receivers that
+// have fallen out of step join the others' round.
+Instant SenderPath::next_round(Instant now) const {
+  Instant next = kNever;
+  for (const Peer& peer : peers_) {
+    if (peer.unanswered)
+      next = std::min(next, peer.unanswered->left + upkeep_.round_gap() + gathering_time());
+    if (!peer.unanswered && peer.missed_since == kNever && peer.due > now + kRepeatGap)
+      next = std::min(next, peer.due);
+  }
+  return std::max(next, now + round_trip().wait() + gathering_time());
+}
+
+wire::Answers SenderPath::answers_owed(Instant now) const {
+  wire::Answers answers;
+  for (const Peer& peer : peers_) {
+    if (!peer.unanswered || answers.size() == kReceiversMax) continue;
+    answers.push_back({.car = peer.news.car,
+                       .echo = static_cast<uint16_t>(peer.unanswered->counter),
+                       .probe_gap = next_round(now) - gathering_time() - now,
+                       .greeted = peer.trying});
+  }
+  return answers;
+}
+
+bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
+  if (!link_.post({place(named_), budget_}, {.answers = answers}, now)) return false;
+  for (const wire::Answer& answer : answers) {
+    Peer& peer = *find(answer.car);
+    peer.unanswered.reset();
+    peer.answered = now;
+    peer.due = now + answer.probe_gap + gathering_time();
+  }
+  wakeup_ = now;
   return true;
 }
 
-bool SenderPath::tell(CarId car, ByteView notice, Instant now) {
+void SenderPath::tell(CarId car, ByteView notice, Instant now) {
   const wire::Answer answer{.car = car, .elsewhere = named_ == relay_ ? kNoSite : named_, .notice = notice};
-  return usable() && reaches(car, now) && link_.post({place(relay_), budget_}, {.answer = answer}, now);
+  if (usable() && reaches(car, now) && (answer.elsewhere != kNoSite || !notice.empty()))
+    link_.post({place(relay_), budget_}, {.answers = {answer}}, now);
 }
 
 void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
-  const bool was_silent = choice_.silent(site, now);
+  const Instant asked = choice_.contact(site).asked;
   choice_.note_reply(delivery, now);
   wakeup_ = now;
   // Repairs that the relay refused as late were not lost. Whose delay that was is for round trips to show.
   if (delivery.message.reply.refused_late && site == relay_) {
-    for (Peer& peer : peers_)
-      std::erase_if(peer.unconfirmed, [&](const auto& grant) { return now - grant.second > kFrameDeadline; });
+    for (Peer& peer : peers_) peer.repairs.forget_before(now - kFrameDeadline);
   }
-  // A relay that was silent may have restarted.
   const bool attached = delivery.kind == wire::Kind::kAttached;
-  if (delivery.message.reply.strangers || (attached && was_silent)) {
-    for (Peer& peer : peers_) {
-      Seat& seat = peer.seats[site];
-      if (std::exchange(seat.introduced, false) || attached) seat.invited = kLongAgo;
-    }
+  if (delivery.message.reply.strangers) {
+    for (Peer& peer : peers_) peer.seats[site].introduced = false;
+    if (site == named_ && !attached) call_at_ = now;
   }
   if (attached && site == named_) {
     name(site, now);
-    // A call proves the new session to the relay, which routes nothing to it until then.
-    check_at_ = now;
-  } else if (attached &&
-             std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.missed(now - kMoveWait); })) {
-    call(site, true, failover_bytes(), now);
+  } else if (attached && find_trouble(now).kind == Trouble::kAstray) {
+    summon(site, now);
   }
   const RelayChoice::Contact& relay = choice_.contact(relay_);
-  if (site == relay_ && relay.slow_since != kNever && !choice_.slow(relay_))
-    check_at_ = std::min(check_at_, relay.slow_since + kRepeatGap - relay.last.took);
-  if (delivery.message.probe) on_probe(site, *delivery.message.probe, now);
+  if (site == relay_ && named_ == relay_ && relay.slow_since != kNever && !choice_.slow(relay_))
+    call_at_ = std::min(call_at_, relay.slow_since + kRepeatGap - relay.last.took);
+  for (const wire::Probe& probe : delivery.message.probes) on_probe(delivery, probe, now);
+  if (site != named_ || delivery.asked < asked) return;
+  for (Peer& peer : peers_) {
+    if (!peer.unanswered && peer.due <= delivery.asked) peer.missed_since = std::min(peer.missed_since, now);
+  }
 }
 
-bool SenderPath::Peer::note_trip(Instant now) {
-  if (now < probe_leaves) return false;
-  const Duration took = now - std::exchange(probe_leaves, kNever);
-  return took - std::exchange(trip, took) > kClearlySlower;
-}
-
-void SenderPath::on_probe(SiteId via, const wire::Probe& probe, Instant now) {
+void SenderPath::on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now) {
   Peer* peer = find(probe.car);
   if (peer == nullptr) return;
+  const SiteId via = delivery.place.site;
   Seat& seat = peer->seats[via];
+  const bool repeated = probe.counter < seat.counter_min;
   seat.heard = now;
   seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
   if (probe.trying) peer->news.home = probe.trying->home;
-  if (via != named_) {
-    // A receiver that is heard only elsewhere cannot reach our relay, whatever the city file says.
-    if (!peer->missed(now - kMoveWait) || named_ != relay_ || choice_.must_leave(via, now)) return;
+  // A receiver that is heard only elsewhere cannot reach our relay, whatever the city file says.
+  if (via != named_ && named_ == relay_ && peer->missed_since < now - kMoveWait &&
+      !choice_.must_leave(via, now)) {
     choice_.shun(relay_, now + kShunTimeMax);
     if (choice_.contact(via).slow_since == kNever) name(via, now);
-  } else if (probe.answer_wanted) {
-    // A probe that is late may have been held up by the relay, which only a round trip of our own can show.
-    const bool overdue = now > peer->overdue_at && seat.invited < peer->overdue_at;
-    const bool slower = !probe.trying && peer->note_trip(now) && covers_a_failover(now);
-    if (overdue || slower) check_at_ = std::min(check_at_, now);
-    // A receiver that sends a second try in a row has not had our answer to the first.
-    const bool deaf = std::exchange(peer->trying, probe.trying.has_value()) && probe.trying;
-    peer->overdue_at = deaf ? std::min(peer->overdue_at, now) : now + kProbeGapMax;
   }
+  // A probe comes again until its answer has reached the relay.
+  if (via != named_ || !probe.answer_wanted || (repeated && delivery.asked <= peer->answered)) return;
+  const Instant left = delivery.arrived - probe.held - delivery.round_trip.value_or(round_trip().mean()) / 2;
+  const bool trying = probe.trying || (peer->unanswered && peer->trying);
+  peer->unanswered = {probe.counter, left};
+  // A receiver that sends a second try in a row may not hear our answers, so it is missed until it says that
+  // it has.
+  if (!std::exchange(peer->trying, trying) || !trying) peer->missed_since = kNever;
+  peer->summons = {};
 }
 
 void SenderPath::name(SiteId site, Instant now) {
   named_ = site;
   named_since_ = now;
+  summoned_at_ = kLongAgo;
+  call_at_ = kNever;
   for (Peer& peer : peers_) {
-    // A blind receiver will not know of the change before its next probe has failed.
-    peer.astray_from = peer.news.blind ? std::min(peer.overdue_at, now + kProbeGapMax) + kMoveWait : now;
-    peer.overdue_at = now;
-    peer.trying = peer.owed = false;
+    peer.missed_since = now;
+    peer.unanswered.reset();
+    peer.answered = kLongAgo;
+    peer.trying = false;
+    if (peer.news.blind) tell(peer.news.car, {}, now);
   }
 }
 
@@ -256,8 +252,7 @@ void SenderPath::settle_move(Instant now) {
     if (relay_ != kNoSite) context_.counters.add(shunned ? Counter::kFailovers : Counter::kHandoffs);
     relay_ = named_;
     answering_ = true;
-    check_at_ = choice_.contact(relay_).slow_since == kNever ? kNever : now;
-    for (Peer& peer : peers_) peer.unconfirmed.clear();
+    for (Peer& peer : peers_) peer.repairs = {};
   } else if (over) {
     choice_.shun(named_, now + kShunTime);
     name(relay_, now);
@@ -265,32 +260,27 @@ void SenderPath::settle_move(Instant now) {
 }
 
 void SenderPath::note_granted(CarId car, FrameNumber frame, Instant now) {
-  Peer* peer = find(car);
-  if (peer == nullptr) return;
-  peer->unconfirmed.emplace_back(static_cast<uint16_t>(frame), now);
-  wakeup_ = std::min(wakeup_, now + kRepairWait);
+  if (Peer* peer = find(car)) peer->repairs.note_granted(frame, now);
 }
 
-void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant now) {
+void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now) {
   Peer* peer = find(car);
   if (peer == nullptr) return;
-  std::erase_if(peer->unconfirmed, [&](const auto& grant) {
-    return static_cast<uint16_t>(newest_frame - grant.first) < UINT8_MAX;
-  });
-  // Feedback that has overtaken a repair is the first sign of a dead relay, unless that has been heard since.
+  peer->repairs.note_feedback(newest_frame, as_of - round_trip().trip_max() / 2 - 10ms);
+  wakeup_ = std::min(wakeup_, peer->repairs.first_lost() + kRepairWait);
+  // A lost repair is the first sign of a dead relay, unless that has been heard since.
   const Instant known_until = std::max(choice_.contact(relay_).heard, doubted_at_);
-  const auto overtaken = [&](const auto& grant) {
-    return grant.second > known_until && now - grant.second > round_trip().trip_max() / 2 + 10ms;
-  };
-  if (std::ranges::any_of(peer->unconfirmed, overtaken)) doubted_at_ = check_at_ = wakeup_ = now;
+  if (named_ == relay_ && peer->repairs.first_lost(known_until) != kNever)
+    doubted_at_ = call_at_ = wakeup_ = now;
 }
 
-// Probes are small, and can pass where repairs do not. The more were lost, the longer the relay is shunned.
+// Probes are small, and can pass where repairs do not. Only using the relay again can show that it has
+// mended.
 void SenderPath::judge_repairs(Instant now) {
   for (Peer& peer : peers_) {
-    if (peer.unconfirmed.empty() || !is_due(peer.unconfirmed.front().second + kRepairWait, now)) continue;
-    choice_.shun(relay_, now + std::min(kShunTime * std::ssize(peer.unconfirmed), kShunTimeMax));
-    peer.unconfirmed.clear();
+    if (!is_due(peer.repairs.first_lost() + kRepairWait, now)) continue;
+    choice_.shun(relay_, now + kShunTimeMax);
+    peer.repairs = {};
   }
 }
 
@@ -308,7 +298,7 @@ void SenderPath::tick(Instant now) {
   if (now < next_wakeup()) return;
   const bool new_address =
       std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
-  wakeup_ = now + kProbeGap;
+  wakeup_ = now + kRoundGap;
   if (!link_.online()) {
     if (answering_) choice_.forget_questions();
     return;
@@ -319,7 +309,7 @@ void SenderPath::tick(Instant now) {
   judge_repairs(now);
   if (named_ == relay_) {
     const bool seated =
-        std::ranges::any_of(peers_, [&](Peer& peer) { return peer.seats[relay_].invited >= named_since_; });
+        std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.heard(relay_) >= named_since_; });
     const SiteId winner = choice_.winner(session == nullptr ? kNoSite : relay_, seated, now, wakeup_);
     if (winner != kNoSite && link_.sessions().find(place(winner)) != nullptr) name(winner, now);
   }
@@ -327,43 +317,64 @@ void SenderPath::tick(Instant now) {
 
   // The relay must hear from the car's new address before it sends anything more to the old one.
   if (new_address && answering_) {
-    if (!link_.in_reach(link_.home(), relay_)) check_at_ = now;
+    if (!link_.in_reach(link_.home(), relay_)) call_at_ = now;
     link_.post({place(relay_), budget_}, {}, now);
   }
   unpaid_ = false;
-  if (answering_) call_relay(now);
+  if (answering_) run_round(now);
+  if (is_due(visit_.second, now)) call(std::exchange(visit_, {kNoSite, kNever}).first, true, 0, now);
   if (named_ == relay_) try_others(now);
-  if (answering_) link_.fetch_revocations({place(relay_), budget_, failover_bytes()}, now);
+  if (answering_) link_.fetch_revocations({place(relay_), budget_, upkeep_.failover_bytes()}, now);
 }
 
-void SenderPath::call_relay(Instant now) {
+void SenderPath::run_round(Instant now) {
   // More calls would be wasted on a relay that has died, so each waits for the reply to the last.
   if (named_ == relay_ && choice_.contact(relay_).asked != kNever) return;
-  const Duration gap_min = covers_a_failover(now) ? kRepeatGap : kProbeGap;
-  bool inviting = false;
+  Instant call_at = kNever;
+  Instant summon_at = kNever;
+  for (const Peer& peer : peers_) {
+    if (peer.unanswered) continue;
+    if (awaited_at(peer, named_)) {
+      // A blind receiver begins to search only when its next probe has failed.
+      const Instant since = is_due(peer.due, now) ? std::max(peer.missed_since, peer.due) : peer.missed_since;
+      summon_at =
+          std::min(summon_at, repeat_at(std::max(summoned_at_, peer.trying ? peer.answered : kLongAgo), since,
+                                        kSummonsGapMin, kSummonsGapMax));
+    } else if (peer.missed_since == kNever) {
+      call_at = std::min(call_at, peer.due);
+    }
+  }
+  if (call_at_ == kNever && is_due(summon_at, now)) {
+    // A try that waits long for its answer proves little, so the summons waits until the rest can be paid
+    // for.
+    unpaid_ = !budget_.covers(trip_bytes() - upkeep_.earned_in(kTripTime), now);
+    if (!unpaid_) summon(named_, now);
+  }
+  if (unpaid_) is_due(now + kTryGap / 2, now);
+  if (!is_due(std::min(call_at, call_at_), now)) return;
+  const bool paid = call(named_, true, 0, now);
+  if (paid) call_at_ = kNever;
+  unpaid_ = unpaid_ || !paid;
+  is_due(!paid ? now + kTryGap / 2 : std::min(choice_.silent_from(named_), now + kSummonsGapMin), now);
+}
+
+void SenderPath::summon(SiteId site, Instant now) {
+  ++summons_count_;
   for (Peer& peer : peers_) {
-    if (peer.news.offline && !peer.news.blind) continue;
-    inviting = is_due(repeat_at(peer.seats[named_].invited, peer.overdue_at, gap_min), now) || inviting;
+    if (awaited_at(peer, site)) peer.summons = {site, summons_count_};
   }
-  const bool checking = is_due(check_at_, now) && named_ == relay_;
-  unpaid_ = (inviting || checking) && !call(named_, inviting, 0, now);
-  if (!inviting && !checking) return;
-  if (!unpaid_) {
-    check_at_ = kNever;
-    is_due(std::min(choice_.silent_from(named_), now + kRepeatGap), now);
-  } else {
-    is_due(now + kTryGap / 2, now);
-  }
+  if (site == named_) summoned_at_ = now;
+  (site == named_ ? call_at_ : visit_.second) = now + gathering_time();
+  if (site != named_) visit_.first = site;
+  is_due(now + gathering_time(), now);
 }
 
 RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
   Instant astray_since = kNever;
-  astray_count_ = 0;
   for (const Peer& peer : peers_) {
-    const Instant since = std::max(peer.overdue_at, peer.astray_from);
-    if (!peer.missed(now) || !is_due(since + kMoveWait, now)) continue;
-    astray_since = std::min(astray_since, since);
-    ++astray_count_;
+    const Instant since =
+        peer.news.blind ? std::max(peer.missed_since, peer.due) + kMoveWait : peer.missed_since;
+    if (peer.missed() && is_due(since + kMoveWait, now)) astray_since = std::min(astray_since, since);
   }
   const RelayChoice::Contact& ours = choice_.contact(relay_);
   if (!answering_) return {Trouble::kSilent, std::min(ours.asked, std::max(named_since_, ours.heard))};
@@ -374,35 +385,49 @@ RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
 
 void SenderPath::try_others(Instant now) {
   const Trouble trouble = find_trouble(now);
-  const auto [site, due] = choice_.next_try(relay_, trouble, covers_a_failover(now), now);
-  if (!is_due(std::max(due, try_at_), now)) return;
+  const bool savings = covers_a_failover(now);
+  const auto [site, due] = choice_.next_try(relay_, trouble, savings, now);
+  const RelayChoice::Contact& rival = choice_.contact(site);
+  const bool ignored = rival.asked != kNever && now - rival.tried < kShunTime;
+  const bool may_be_spike = !answering_ && !savings && choice_.contact(relay_).asked != kNever;
+  const Instant spike_ends = may_be_spike ? choice_.silent_from(relay_) + kSpikeWait : kLongAgo;
+  if (!is_due(std::max({due, try_at_, ignored ? retry_at_ : kLongAgo, spike_ends}), now)) return;
 
   // A try that only might help must leave enough for a failover. One that is only for the better leads to a
   // move, which costs as much as a failover itself.
-  const bool broken = trouble.kind >= Trouble::kSlow && !(answering_ && choice_.delay_is_ours(relay_));
-  const bool needed = broken || choice_.must_leave(relay_, now) ||
-                      (trouble.kind == Trouble::kNone && choice_.leaves_someone_out(relay_));
-  const int64_t kept = needed ? 0 : (trouble.kind == Trouble::kNone ? 3 : 1) * failover_bytes();
-  const bool paid = reach(site, trouble.kind, kept, now);
+  const int64_t failover = upkeep_.failover_bytes();
+  const bool leaving = !answering_ || choice_.must_leave(relay_, now);
+  const bool needed = leaving || choice_.leaves_someone_out(relay_) ||
+                      (trouble.kind == Trouble::kSlow && !choice_.delay_is_ours(relay_));
+  const bool for_the_better = !needed && trouble.kind == Trouble::kNone;
+  if ((!leaving && in_debt()) || (for_the_better && failover > upkeep_.earned_in(kMoveWorth))) return;
+  const int64_t before = budget_.available(now);
+  const bool paid = reach(site, trouble.kind, needed ? 0 : (for_the_better ? 3 : 1) * failover, now);
   try_at_ = now + (paid ? kTryGap : kTryGap / 2);
   is_due(try_at_, now);
   unpaid_ = unpaid_ || (needed && !paid);
   if (!paid) return;
+  // While every relay is down, the search leaves a third of the income for the failover that will follow.
+  retry_at_ = now + 3 * upkeep_.time_to_earn(before - budget_.available(now)) / 2;
   choice_.note_tried(site, now);
   // The relay in use is asked at the same moment, so that the two can be compared.
   if (site != relay_ && trouble.kind >= Trouble::kSlow && choice_.contact(relay_).asked != now)
-    call(relay_, false, trouble.kind == Trouble::kSlow ? 0 : failover_bytes(), now);
+    call(relay_, false, trouble.kind == Trouble::kSlow ? 0 : failover, now);
 }
 
 // A session that has been ignored, or long quiet, may be gone at the relay.
 bool SenderPath::reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant now) {
   const RelaySession* session = link_.sessions().find(place(site));
   const bool ignored = choice_.contact(site).asked != kNever;
-  if (site != relay_ && session != nullptr && !ignored && now - session->last_heard < 2 * kProbeGap)
-    return call(site, trouble == Trouble::kAstray, kept, now);
+  if (site != relay_ && session != nullptr && !ignored && now - session->last_heard < 2 * kRoundGap) {
+    if (trouble != Trouble::kAstray) return call(site, false, kept, now);
+    if (!budget_.covers(0, now, kept)) return false;
+    summon(site, now);
+    return true;
+  }
   // The credential is half of an attach's bytes. It is left out only if the relay should know it, and there
   // is no trouble that a failed attach would prolong.
-  const bool known = kept > 0 && trouble == Trouble::kNone && link_.sessions().known_at(site);
+  const bool known = kept > 0 && trouble == Trouble::kNone && !ignored && link_.sessions().known_at(site);
   if (!link_.attach({place(site), budget_, kept}, !known, now)) return false;
   choice_.note_asked(site, now);
   return true;
@@ -411,19 +436,15 @@ bool SenderPath::reach(SiteId site, Trouble::Kind trouble, int64_t kept, Instant
 bool SenderPath::call(SiteId site, bool inviting, int64_t kept, Instant now) {
   wire::UpMessage message{{.reply_wanted = true}};
   for (Peer& peer : peers_) {
-    if (!inviting || !peer.missed(now) || message.invitations.size() == kReceiversMax) continue;
+    if (!inviting || !awaited_at(peer, site) || message.invitations.size() == kReceiversMax) continue;
     const Seat& seat = peer.seats[site];
     message.invitations.push_back({peer.news.car, peer.news.writer, seat.counter_min,
                                    seat.introduced ? std::nullopt : std::optional(peer.credential)});
   }
   if (!link_.post({place(site), budget_, kept}, message, now)) return false;
   choice_.note_asked(site, now);
-  for (const wire::Invitation& invitation : message.invitations) {
-    Seat& seat = find(invitation.car)->seats[site];
-    seat.invited = now;
-    seat.introduced = true;
-    find(invitation.car)->owed = false;
-  }
+  for (const wire::Invitation& invitation : message.invitations)
+    find(invitation.car)->seats[site].introduced = true;
   return true;
 }
 

@@ -83,10 +83,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
   if (frame_clock_.observe_capture(header->frame, header->capture))
     assembler_.forget_guesses_after(header->frame);
-  if (kind != wire::Kind::kRepair) {
-    last_direct_ = arrived;
-    path_.note_video(arrived);
-  }
+  if (kind != wire::Kind::kRepair) last_direct_ = arrived;
   frame_clock_.observe_size(*header);
   if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
   wakeup_ = kLongAgo;
@@ -94,7 +91,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.place.stream != stream_ || delivery.place.sender != sender_) return;
-  if (delivery.kind == wire::Kind::kReply) path_.note_reply(now);
+  if (delivery.kind == wire::Kind::kReply) path_.note_reply();
   if (delivery.message.answer) on_answer(delivery, now);
   if (delivery.kind == wire::Kind::kRepair) on_packet(delivery.kind, delivery.packet, delivery.arrived);
 }
@@ -145,6 +142,9 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
     }
   }
   if (notice->counter != channel_.newest()) return;
+  if (notice->credit_kept &&
+      credit_.hand_back(static_cast<int64_t>(std::min<uint64_t>(*notice->credit_kept, INT32_MAX))))
+    feedback_at_ = now;
   large_refused_ = notice->large_refused;
   refusal_ = notice->refusal;
   if (direct) sender_trouble_ = notice->trouble;
@@ -169,7 +169,10 @@ void Receiver::note_decode_failed() {
 
 void Receiver::tick(Instant now) {
   if (now < next_wakeup()) return;
+  const size_t before = context_.output.frames.size();
   const Instant deliver_at = assembler_.deliver(decode_time_, frame_clock_.interval(), now);
+  for (const ReceivedFrame& frame : std::span(context_.output.frames).subspan(before))
+    rescues_ += frame.repaired && now + decode_time_ <= frame.deadline ? 1 : 0;
   if (ended()) {
     wakeup_ = std::min(deliver_at, over_at_);
     return;
@@ -194,11 +197,16 @@ void Receiver::keep_sender_told(Instant now) {
   const bool news = std::exchange(searching_told_, searching) != searching || acknowledges ||
                     (assembler_.key_wanted() && !key_wanted_told_);
   key_wanted_told_ = assembler_.key_wanted();
-  // A stream that is alone has its news at once, and only the routine keeps out of its frames.
+  // A stream that is alone has its news in the first gap, with no pause to spread its receivers out.
   if (news && every == 1) gap_at_ = now;
   if (gap_at_ == kNever && (news || now >= feedback_at_)) gap_at_ = context_.channel.next_gap(now);
+  // Feedback is composed only once it can leave, since its stamp bounds the two cars' clocks.
+  if (now >= gap_at_ && detector_.could_collide(now)) {
+    gap_latest_ = std::min(gap_latest_, now + kRoutineWaitMax);
+    gap_at_ = context_.channel.gap_within(now, std::max(now, gap_latest_));
+  }
   if (now >= gap_at_) {
-    gap_at_ = kNever;
+    gap_at_ = gap_latest_ = kNever;
     acknowledged_ = decoded;
     // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
     if (every > 1) feedback_at_ = now;
@@ -211,7 +219,7 @@ void Receiver::keep_sender_told(Instant now) {
 
 // While the direct link works, it carries all feedback for nothing.
 Bytes Receiver::feedback_for_probe(Instant now) {
-  const bool blind = now - last_direct_notice_ > kProbeGap;
+  const bool blind = now - last_direct_notice_ > kRoundGap;
   if (!blind && !notices_by_cellular_) return {};
   wire::Feedback feedback = compose(now);
   feedback.notice_wanted = blind;
@@ -235,6 +243,7 @@ void Receiver::ask(bool fresh, Instant now) {
       policy.direct_resend || !path_.round_trip().known() ? 4ms : path_.round_trip().mean() / 2;
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   if (feedback.requests.empty()) return;
+  feedback.rescues = rescues_;
   feedback.decode_time = decode_time_;
   feedback.delivered = cellular_arrivals_.newest();
   const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
@@ -297,6 +306,7 @@ Bytes Receiver::seal(wire::Feedback feedback, Bytes datagram) {
   feedback.counter = channel_.counter();
   if (const Troubles::Watched* watched = context_.troubles.find(sender_)) feedback.trouble = watched->view;
   feedback.spent = credit_.spent();
+  feedback.returned = credit_.returned();
   const size_t start = datagram.size();
   ByteWriter out(datagram);
   wire::put_feedback(out, feedback);
@@ -308,6 +318,7 @@ void Receiver::leave(Instant now) {
   if (context_.streams_left.size() == kStreamsLeftKept)
     context_.streams_left.erase(context_.streams_left.begin());
   context_.streams_left.emplace_back(stream_, assembler_.next());
+  credit_.hand_back(path_.last_report_bytes());
   if (!ended()) {
     wire::Feedback farewell = compose(now);
     farewell.leaving = true;

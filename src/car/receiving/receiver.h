@@ -69,6 +69,7 @@ class Receiver {
   CellularArrivals cellular_arrivals_;
 
   Instant over_at_ = kNever;
+  uint8_t rescues_ = 0;
   bool large_refused_ = false;
   SenderTrouble sender_trouble_{};
   MissCause refusal_{};
@@ -83,7 +84,8 @@ class Receiver {
   Instant last_notice_;
   Instant last_direct_notice_;
   Instant feedback_at_;
-  Instant gap_at_ = kNever;  // on a shared channel, when the feedback that is due can go
+  Instant gap_at_ = kNever;      // on a shared channel, when the feedback that is due can go
+  Instant gap_latest_ = kNever;  // by when it goes, if it finds that gap taken
   FrameNumber acknowledged_ = 0;
   Instant wakeup_ = kLongAgo;
 };

@@ -21,15 +21,15 @@ constexpr Duration kLeavingLease = 3s;
 
 // Credit is what the sender lends a receiver for its cellular messages. All that receivers hold for a search
 // is at most the stream's income of this long, since it counts against every window of the cap.
-constexpr Duration kCreditIncome = 1100ms;
-constexpr Duration kAllCreditIncome = 3 * kCreditIncome / 2;  // with what they hold for requests
+constexpr Duration kCreditIncome = 700ms;
+constexpr Duration kAllCreditIncome = 1100ms;  // with what they hold for requests
 
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
-constexpr int64_t kTriesLeast = 3;
-constexpr int64_t kTriesFirst = 9;
-constexpr size_t kTryBodyBytes = 10;
+// A receiver always holds enough for a message with a body of this size, which is a probe with a ledger
+// report.
+constexpr size_t kProbeBodyBytes = 64;
 
 // Each receiver may be lent this share of the stream's income for its requests.
 constexpr double kRequestShare = 0.16;
@@ -196,6 +196,9 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
   watcher.last_heard = std::max(watcher.last_heard, arrived);
   watcher.clock.observe({feedback.sent, wire::stamp(arrived)});
   note_spent(watcher, feedback.spent);
+  const auto returned =
+      static_cast<int64_t>(std::min<uint64_t>(feedback.returned, watcher.credit - watcher.spent));
+  if (returned > watcher.returned) budget_.lend(std::exchange(watcher.returned, returned) - returned);
   if (feedback.counter != watcher.channel.newest()) return;
 
   watcher.state = feedback;
@@ -205,12 +208,13 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
 }
 
 void Audience::note_spent(Watcher& watcher, uint64_t spent) {
-  const auto capped = static_cast<int64_t>(std::min<uint64_t>(spent, watcher.credit));
+  const auto capped = static_cast<int64_t>(std::min<uint64_t>(spent, watcher.credit - watcher.returned));
   if (capped > watcher.spent) budget_.settle(capped - std::exchange(watcher.spent, capped));
 }
 
 void Audience::note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived) {
   if (watcher.proved) watcher.last_heard = std::max(watcher.last_heard, arrived);
+  watcher.wants_notice = watcher.wants_notice || probe.credit_wanted;
   if (probe.trying) note_spent(watcher, probe.trying->spent);
 }
 
@@ -233,24 +237,34 @@ int64_t Audience::search_credit(int64_t seats) const {
   return std::min(search_credit_max(seats), 2 * budget_.earned() / (5 * seats));
 }
 
-// A receiver is lent enough for a few tries even before the sender has filled its own reserve, since it may
-// lose the direct link at any moment. Credit cannot be called back, though, and most of a failover is the
-// sender's to pay. So receivers that it can hear hold no more than it has saved itself, unless it can
-// earn its part as it goes.
-int64_t Audience::first_credit(const Watcher& watcher, Instant now) const {
+int64_t Audience::credit_least() const { return static_cast<int64_t>(context_.billed_up(kProbeBodyBytes)); }
+
+int64_t Audience::credit_max() const {
+  const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kAllCreditIncome));
+  return std::min(context_.for_headers(kCreditKept + kCreditForRequests), income / seats_taken());
+}
+
+// A receiver that hears us needs no credit for a search just now, and a sender that is in debt does.
+std::optional<int64_t> Audience::credit_kept(const Watcher& watcher, Instant now) const {
+  const int64_t kept = path_.in_debt() ? credit_least() : std::max(credit_max(), credit_least());
+  return !watcher.blind(now) && watcher.held() > 5 * kept / 4 ? std::optional(kept) : std::nullopt;
+}
+
+// The next probe is paid for before anything else. Credit for a search waits until
+// the sender can pay for its own part of a round, or of a failover that is under way.
+int64_t Audience::credit_due(const Watcher& watcher, bool likely_heard, Instant now) const {
   if (path_.owes_answers() && !watcher.blind(now)) return 0;
-  const auto try_bytes = static_cast<int64_t>(context_.billed_up(kTryBodyBytes));
-  const int64_t saved = path_.recovering(now) ? 0 : budget_.available(now);
-  const auto coming = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kFailoverMax / 2));
-  const int64_t matched = (saved + std::max<int64_t>(coming - path_.failover_bytes(), 0)) / seats_taken();
-  const int64_t bytes = watcher.blind(now) ? kTriesFirst * try_bytes : matched;
-  return std::min(search_credit(seats_taken()),
-                  std::clamp(bytes, kTriesLeast * try_bytes, kTriesFirst * try_bytes));
+  const Upkeep& upkeep = path_.upkeep();
+  const int64_t available = budget_.available(now);
+  const int64_t needed = path_.recovering() ? upkeep.failover_bytes() : upkeep.round_bytes();
+  const int64_t lendable = available - std::max<int64_t>(needed - upkeep.earned_in(kRepeatGap), 0);
+  const int64_t least = !likely_heard ? 0 : credit_least() * (watcher.blind(now) ? 3 : 1);
+  return std::max(std::min(search_credit(seats_taken()) - watcher.held(), lendable),
+                  std::min(least - watcher.held(), available));
 }
 
 bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
-  return watcher.held() < first_credit(watcher, now) * 5 / 6 ||
-         (watcher.held() < search_credit(seats_taken()) * 3 / 4 && path_.covers_a_failover(now));
+  return credit_due(watcher, true, now) > std::max<int64_t>(watcher.held() / 3, 0);
 }
 
 int64_t Audience::left_for_unproved() const {
@@ -269,14 +283,11 @@ void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
     return bytes;
   };
   const int64_t seats = seats_taken();
-  // Credit that its receiver never hears of would only be lost to the sender's search for a relay.
-  if (likely_heard) lend(std::min(first_credit(watcher, now) - watcher.held(), budget_.available(now)));
-  lend(std::min(search_credit(seats) - watcher.held(), budget_.available(now) - path_.failover_bytes()));
+  lend(credit_due(watcher, likely_heard, now));
   watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 
   // Requests are of no use without the means to repair, and a young stream's repairs need their part too.
-  const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kAllCreditIncome));
-  const int64_t most = std::min(context_.for_headers(kCreditKept + kCreditForRequests), income / seats);
+  const int64_t most = credit_max();
   const double earned = kRequestShare * budget_.income_per_s() * to_seconds(now - watcher.renewed_at);
   watcher.renewable = std::min(static_cast<double>(2 * most), watcher.renewable + earned);
   watcher.renewed_at = now;

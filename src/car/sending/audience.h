@@ -26,6 +26,7 @@ struct Watcher {
   Instant welcomed;
   bool proved = false;
   Instant last_notice = kLongAgo;
+  bool wants_notice = false;  // with its next answer
   wire::Credential credential;
   WriterId writer{};
 
@@ -35,13 +36,14 @@ struct Watcher {
 
   int64_t credit = 0;  // granted in all
   int64_t spent = 0;
+  int64_t returned = 0;
   bool funded = false;  // it has held all that it should for a search
   double renewable =
       0;  // how much more may be lent for requests: a bad link must not drain the others' share
   Instant renewed_at;
 
   bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
-  int64_t held() const { return credit - spent; }
+  int64_t held() const { return credit - spent - returned; }
   bool lacks_first_credit() const { return !funded; }
 };
 
@@ -61,6 +63,8 @@ class Audience {
   void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
 
   bool is_short_of_credit(const Watcher& watcher, Instant now) const;
+  // What it may keep, if it holds more than that and should hand the rest back.
+  std::optional<int64_t> credit_kept(const Watcher& watcher, Instant now) const;
   void renew_credit(Watcher& watcher, bool likely_heard, Instant now);
   void leave(CarId car, Instant now);
   void remove_all(Instant now);
@@ -77,7 +81,7 @@ class Audience {
   std::vector<Watcher*> unproved(Instant now);
   std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
   Vacancy vacancy(Instant now) const;
-  double upkeep_bytes_per_s() const { return path_.upkeep_bytes_per_s(); }
+  double upkeep_bytes_per_s() const { return path_.upkeep().bytes_per_s(); }
 
  private:
   struct Applicant {
@@ -108,7 +112,9 @@ class Audience {
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   int64_t search_credit_max(int64_t seats) const;
   int64_t search_credit(int64_t seats) const;
-  int64_t first_credit(const Watcher& watcher, Instant now) const;
+  int64_t credit_due(const Watcher& watcher, bool likely_heard, Instant now) const;
+  int64_t credit_least() const;
+  int64_t credit_max() const;
   int64_t seats_taken() const;
   void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;

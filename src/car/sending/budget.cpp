@@ -9,11 +9,6 @@ namespace {
 // payment.
 constexpr int64_t kInFlightBytes = 1200;
 
-// A failover costs as much as the upkeep of some seconds.
-int64_t failover_bytes(double upkeep_bytes_per_s) {
-  return std::clamp<int64_t>(static_cast<int64_t>(3.5 * upkeep_bytes_per_s), 3000, 6000);
-}
-
 // The least rate in the range that passes the test, near enough. Higher rates pass if it does.
 template <typename Test>
 double least_rate(double low, double high, Test passes) {
@@ -65,7 +60,7 @@ std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, doubl
   const double wanted = std::min(floor_, bytes_per_s.value_or(floor_));
   const auto keeps_cap = [&](double rate) { return room_in_windows(share_ * rate, now) >= 0; };
   const auto keeps_upkeep = [&](double rate) {
-    return room_in_windows(share_ * rate - upkeep_bytes_per_s, now) >= failover_bytes(upkeep_bytes_per_s);
+    return room_in_windows(share_ * rate - upkeep_bytes_per_s, now) >= failover_bytes_;
   };
   if (!bytes_per_s || marks_.empty() || wanted >= counted_) {
     counted_ = wanted;
@@ -120,25 +115,28 @@ double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) cons
   return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s - surplus);
 }
 
-int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
-  return available_for_guarantee(upkeep_bytes_per_s, now) - failover_bytes(upkeep_bytes_per_s);
+double Budget::expected_income(double upkeep_bytes_per_s) const {
+  return future_income(std::min({expected_, counted_, narrowed_.value_or(counted_)}), upkeep_bytes_per_s);
 }
 
-int64_t Budget::available_for_guarantee(double upkeep_bytes_per_s, Instant now) const {
-  return room(
-      future_income(std::min({expected_, counted_, narrowed_.value_or(counted_)}), upkeep_bytes_per_s), now);
+int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
+  return room(expected_income(upkeep_bytes_per_s), now) - failover_bytes_;
+}
+
+// The receivers' credit pays for the rest of the failover.
+int64_t Budget::spare(Instant now) const {
+  return std::min(room_in_life(),
+                  room_in_windows(expected_income(upkeep_bytes_per_s_), now) - 7 * failover_bytes_ / 10);
 }
 
 int64_t Budget::available_for_shrinking(double upkeep_bytes_per_s, Instant now) const {
-  return room_in_windows(future_income(counted_, upkeep_bytes_per_s), now) -
-         failover_bytes(upkeep_bytes_per_s);
+  return room_in_windows(future_income(counted_, upkeep_bytes_per_s), now) - failover_bytes_;
 }
 
 int64_t Budget::available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const {
   const double coming = share_ * rate_ * to_seconds(horizon);
   const double upkeep = upkeep_bytes_per_s * to_seconds(horizon);
-  return room(share_ * counted_, now + horizon) + static_cast<int64_t>(coming - upkeep) -
-         failover_bytes(upkeep_bytes_per_s);
+  return room(share_ * counted_, now + horizon) + static_cast<int64_t>(coming - upkeep) - failover_bytes_;
 }
 
 }  // namespace sidelink::car

@@ -38,11 +38,16 @@ class Budget final : public Allowance {
   int64_t available(Instant now) const override;
   void spend(int64_t bytes) override { spent_ += bytes; }
 
+  // Less, so that upkeep can go on. A stream earns most of a failover while it makes one, but a window has
+  // counted on those earnings already, so each keeps room for that too.
+  int64_t spare(Instant now) const override;
+  void set_upkeep(double bytes_per_s, int64_t failover_bytes) {
+    upkeep_bytes_per_s_ = bytes_per_s;
+    failover_bytes_ = failover_bytes;
+  }
+
   // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
   int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
-
-  // As available_for_repairs(), with what that keeps back for a failover. The cap holds all the same.
-  int64_t available_for_guarantee(double upkeep_bytes_per_s, Instant now) const;
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
@@ -83,6 +88,7 @@ class Budget final : public Allowance {
   int64_t room_in_windows(double future_bytes_per_s, Instant now, bool excusing = false) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
   double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
+  double expected_income(double upkeep_bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
 
   double share_;
@@ -90,6 +96,8 @@ class Budget final : public Allowance {
   double counted_;  // the floor, or the lower one that the stream keeps while it is narrowed
   double expected_;
   std::optional<double> narrowed_;
+  double upkeep_bytes_per_s_ = 0;
+  int64_t failover_bytes_ = 0;
   double rate_ = 0;
   int64_t streamed_ = 0;
   int64_t spent_ = 0;

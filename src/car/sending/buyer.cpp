@@ -65,13 +65,14 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
       deal.chance += singles[i].chance / std::popcount(set);
     }
     deal.bytes = frame.cost(deal.asks, context_);
-    const bool guaranteed = std::ranges::all_of(deal.asks, &Ask::guaranteed);
-    const double gain =
-        std::max(deal.value * frame_price - static_cast<double>(deal.bytes), guaranteed ? deal.value : 0);
+    const double profit = deal.value * frame_price - static_cast<double>(deal.bytes);
+    const bool claimed =
+        std::ranges::all_of(deal.asks, [&](const Ask* ask) { return ask->claim.has_value(); }) &&
+        std::ranges::any_of(deal.asks,
+                            [&](const Ask* ask) { return deal.bytes + *ask->claim <= budget_.spare(now); });
+    const double gain = std::max(profit, claimed ? deal.value : 0);
     if (gain <= gain_best) continue;
-    const bool starved = std::ranges::all_of(deal.asks, &Ask::starved);
-    const int64_t limit = starved ? budget_.available_for_guarantee(upkeep_bytes_per_s, now) : available;
-    if (const std::optional<Counter> against = objection(frame, deal, limit)) {
+    if (const std::optional<Counter> against = objection(frame, deal, claimed ? deal.bytes : available)) {
       reason = *against;
     } else {
       best = deal;
@@ -129,7 +130,8 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_byte
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {
   if (deal.bytes > available) return Counter::kRefusedBudget;
-  if (deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
+  const bool starving = std::ranges::any_of(deal.asks, [](const Ask* ask) { return ask->claim == 0; });
+  if (!starving && deal.waste() > waste_left_ * std::min(1.0, deal.value / 2)) return Counter::kRefusedLate;
 
   const bool all_in_burst = std::ranges::all_of(deal.asks, &Ask::in_burst);
   const wire::CellRoom room = path_.room();

@@ -9,14 +9,6 @@ constexpr Duration kFirstPacketSeen = 6ms;
 // A receiver that has not been heard for this long cannot ask for a repair either.
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
-// Each receiver's guaranteed share: once it has asked in vain for this long, it gets a cheap repair at any
-// price. After so many frames outside bursts the receiver that has been refused most gets one even from the
-// reserve for a failover. Only repairs show that a path carries them, and in a thin stream upkeep and that
-// reserve can leave nothing else, for good.
-constexpr int kFramesRefusedMax = 4;
-constexpr Duration kWaitMax = 3 * kFailoverMax / 4;
-constexpr size_t kCheapPacketsMax = 2;
-
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
 }
@@ -65,7 +57,7 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   };
   std::erase_if(journeys_, gone);
   std::erase_if(shown_, gone);
-  std::erase_if(waiting_, gone);
+  hunger_.forget_if(gone);
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
   const size_t in_burst = std::ranges::count_if(
@@ -106,6 +98,8 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
 
 void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct) {
   if (feedback.delivered) journeys_[watcher.car].observe(*feedback.delivered, feedback.sent);
+  if (!feedback.requests.empty() && feedback.counter == watcher.channel.newest())
+    hunger_.note_rescues(watcher.car, feedback.rescues, watcher.last_heard);
   for (const wire::Request& request : feedback.requests) {
     const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
     if (frame == frames_.end()) continue;
@@ -141,12 +135,8 @@ void Granter::decide(Instant now) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
         ask.chance = chance(frame, ask, now);
-        Waiting& waiting = waiting_.try_emplace(ask.car, Waiting{now}).first->second;
-        if (!ask.in_burst && std::exchange(waiting.last, frame.number) != frame.number) ++waiting.frames;
-        ask.guaranteed = ask.wanted.size() <= kCheapPacketsMax && now - waiting.since > kWaitMax;
-        const auto hungrier = [&](const auto& other) { return other.second.frames > waiting.frames; };
-        ask.starved = ask.guaranteed && !ask.in_burst && waiting.frames > kFramesRefusedMax &&
-                      !path_.recovering(now) && std::ranges::none_of(waiting_, hungrier);
+        ask.claim =
+            hunger_.claim(ask.car, frame.number, ask.wanted.size(), ask.chance, path_.recovering(), now);
         asks.push_back(&ask);
       }
     }
@@ -235,7 +225,6 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, frame.number, now);
     quota_.note_granted(ask->car, ask->wanted.size(), now);
-    waiting_.erase(ask->car);
     ask->wanted.clear();
   }
 }

@@ -8,6 +8,7 @@
 #include "car/sending/audience.h"
 #include "car/sending/buyer.h"
 #include "car/sending/frame_sizer.h"
+#include "car/sending/hunger.h"
 #include "car/sending/journey_history.h"
 #include "car/sending/recent_refusals.h"
 #include "car/sending/repair_quota.h"
@@ -57,13 +58,6 @@ class Granter {
   bool large_refused(Instant now) const;
 
  private:
-  // A receiver's requests since its last repair.
-  struct Waiting {
-    Instant since;
-    int frames = 0;
-    std::optional<FrameNumber> last;
-  };
-
   Buyer::Links links(Instant now);
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
@@ -78,7 +72,7 @@ class Granter {
   RepairQuota quota_;
   std::map<CarId, JourneyHistory> journeys_;
   std::map<CarId, Instant> shown_;  // the capture of the last frame that each showed, as its requests tell
-  std::map<CarId, Waiting> waiting_;
+  Hunger hunger_;
   Buyer buyer_;
   Resender resender_;
   RecentRefusals refusals_;

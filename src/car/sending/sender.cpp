@@ -155,7 +155,8 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   answer_probes(now);
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car, now))
+    if (audience_.is_short_of_credit(*watcher, now) || audience_.credit_kept(*watcher, now) ||
+        watcher->blind(now) || path_.troubled(watcher->car))
       notify(*watcher, {}, now);
   }
 }
@@ -219,36 +220,32 @@ void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.place.stream != stream_ || delivery.place.sender != context_.id()) return;
   update_path(now);
   path_.on_delivery(delivery, now);
-  if (delivery.message.probe) on_probe(delivery.place.site, *delivery.message.probe, delivery.arrived, now);
-}
-
-void Sender::on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant now) {
-  const ByteView feedback = std::exchange(probe.feedback, {});
-  const bool notice_wanted = !feedback.empty() && on_feedback(probe.car, feedback, false, arrived, now);
-  if (!probe.answer_wanted) return;
-  std::erase_if(probes_,
-                [&](const Unanswered& each) { return each.probe.car == probe.car && each.via == via; });
-  probes_.push_back({via, probe, feedback.empty(), notice_wanted, arrived});
+  for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);
+  update_path(now);
   answer_probes(now);
 }
 
-bool Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now) {
+void Sender::on_probe(const wire::Probe& probe, Instant arrived, Instant now) {
+  if (!probe.feedback.empty()) on_feedback(probe.car, probe.feedback, false, arrived, now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    if (watcher->car == probe.car) audience_.note_probe(*watcher, probe, arrived);
+  }
+}
+
+void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now) {
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(sealed);
   if (!feedback) context_.counters.add(Counter::kMalformed);
   Watcher* watcher = feedback ? audience_.open(car, sealed, *feedback, arrived, now) : nullptr;
-  if (watcher == nullptr) return false;
-  if (feedback->leaving) {
-    audience_.leave(car, now);
-    return false;
-  }
+  if (watcher == nullptr) return;
+  if (feedback->leaving) return audience_.leave(car, now);
+  const Instant sent = arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent);
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct) {
     watcher->last_direct = arrived;
-    context_.channel.note_sightings(
-        feedback->sightings, arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent));
+    context_.channel.note_sightings(feedback->sightings, sent);
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
   }
-  if (feedback->counter == watcher->channel.newest()) path_.note_repaired(car, feedback->repaired, arrived);
+  if (feedback->counter == watcher->channel.newest()) path_.note_repaired(car, feedback->repaired, sent, now);
 
   granter_.on_feedback(*watcher, *feedback, direct);
   const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
@@ -258,40 +255,29 @@ bool Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   // a pause of ours many such requests are waiting, and one notice answers them all.
   const bool misled = asks_ahead && arrived >= watcher->last_notice;
   if (direct && (feedback->notice_wanted || misled)) notify(*watcher, {}, now);
-  return feedback->notice_wanted;
+  if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }
 
-// An answer that cannot be paid for waits for the next frames' earnings, which is cheaper than another probe.
-// The longest wait ends first. A receiver that is searching has waited since its last answer.
+// Answers that cannot be paid for wait for the next frames' earnings, which is cheaper than more probes.
 void Sender::answer_probes(Instant now) {
-  std::ranges::stable_sort(probes_, {}, [&](const Unanswered& each) {
-    return each.probe.trying ? path_.last_answered(each.probe.car) : each.arrived;
-  });
-  for (Unanswered& each : std::exchange(probes_, {})) {
-    const std::vector<Watcher*> welcomed = audience_.welcomed(now);
-    const auto found = std::ranges::find(welcomed, each.probe.car, &Watcher::car);
-    if (found == welcomed.end() || now - each.arrived > kProbeGapMax) continue;
-    if (!answer(**found, each, now)) probes_.push_back(each);
+  wire::Answers answers = path_.answers_owed(now);
+  if (answers.empty()) return;
+  const std::vector<Watcher*> welcomed = audience_.welcomed(now);
+  const auto watcher_of = [&](const wire::Answer& answer) -> Watcher& {
+    return **std::ranges::find(welcomed, answer.car, &Watcher::car);
+  };
+  std::array<Bytes, kReceiversMax> notices;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    // Only a receiver that the direct link does not serve needs its notices this way.
+    Watcher& watcher = watcher_of(answers[i]);
+    if (watcher.wants_notice || now - watcher.last_direct > 2 * kBlindAfter)
+      answers[i].notice = notices[i] = seal(watcher, {}, false, now);
   }
-}
-
-// False if there is more to do about that probe.
-bool Sender::answer(Watcher& watcher, Unanswered& waiting, Instant now) {
-  if (waiting.answered && now - waiting.arrived < kAnswerWait) return false;
-  if (waiting.answered && path_.in_debt()) return true;
-  audience_.note_probe(watcher, waiting.probe, waiting.arrived);
-  // Only a receiver that the direct link does not serve needs its notices this way.
-  const bool needed = waiting.notice_wanted || watcher.blind(now) || waiting.probe.credit_wanted;
-  const Bytes notice = needed ? seal(watcher, {}, false, now) : Bytes{};
-  if (!path_.answer(waiting.via, waiting.probe, waiting.bare, notice, now)) {
-    // The answer has not gone out, so a notice tells the receiver to wait for it.
-    if (waiting.arrived >= watcher.last_notice) notify(watcher, {}, now);
-    return false;
+  if (!path_.send_answers(answers, now)) return;
+  for (const wire::Answer& answer : answers) {
+    watcher_of(answer).wants_notice = false;
+    granter_.note_answer(watcher_of(answer), *answer.echo, now);
   }
-  if (std::exchange(waiting.answered, true)) return true;
-  granter_.note_answer(watcher, waiting.probe.counter, now);
-  // A blind receiver that misses the answer to a try would take a second to come back, so it is sent twice.
-  return !(waiting.probe.trying && watcher.blind(now));
 }
 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
@@ -300,9 +286,11 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (direct) notice.trouble = context_.own_trouble();
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
+  if (direct) notice.credit_kept = audience_.credit_kept(watcher, now);
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  notice.site = path_.named_for(watcher.car, now);
-  notice.called = notice.site != kNoSite && path_.misses(watcher.car, now);
+  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car);
+  notice.site = summons ? summons->site : path_.named();
+  if (summons) notice.summons = summons->number;
   if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
     large_refused_ = granter_.large_refused(now);
     large_judged_at_ = now;
@@ -325,30 +313,27 @@ void Sender::notify(Watcher& watcher, const wire::Notice& notice, Instant now) {
   context_.output.direct.push_back(seal(watcher, notice, true, now));
 }
 
-void Sender::notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now) {
-  notify(watcher, notice, now);
-  if (watcher.blind(now))
-    path_.tell(watcher.car, notice.ended ? seal(watcher, notice, false, now) : Bytes{}, now);
-}
-
 void Sender::update_path(Instant now) {
   absl::InlinedVector<SenderPath::ReceiverNews, kReceiversMax> receivers;
   for (const Watcher* watcher : audience_.welcomed(now)) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
     receivers.push_back({watcher->car, watcher->writer, &watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind,
-                         said.searching ? watcher->last_direct : kLongAgo});
+                         said.unreachable && !said.searching, blind, said.searching, watcher->last_direct});
   }
   path_.set_receivers(receivers, now);
   path_.set_income(budget_.income_per_s());
+  budget_.set_upkeep(path_.upkeep().bytes_per_s(), path_.upkeep().failover_bytes());
 }
 
 void Sender::end(Instant now) {
   for (int copy = 0; copy < 2; ++copy) {
     for (Watcher& watcher : audience_.watchers()) notify(watcher, {.ended = true}, now);
   }
-  for (Watcher& watcher : audience_.watchers()) notify_on_every_link(watcher, {.ended = true}, now);
+  for (Watcher& watcher : audience_.watchers()) {
+    notify(watcher, {.ended = true}, now);
+    if (watcher.blind(now)) path_.tell(watcher.car, seal(watcher, {.ended = true}, false, now), now);
+  }
   path_.end(now);
 }
 
@@ -367,9 +352,9 @@ void Sender::tick(Instant now) {
   if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
   granter_.decide(now);
   path_.tick(now);
-  if (std::exchange(named_, path_.named()) == path_.named() || named_ == kNoSite) return;
+  if (std::exchange(summons_told_, path_.summons_count()) == path_.summons_count()) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (path_.misses(watcher->car, now)) notify_on_every_link(*watcher, {}, now);
+    if (path_.summons(watcher->car)) notify(*watcher, {}, now);
   }
 }
 

@@ -43,16 +43,6 @@ class Sender {
   bool below_floor() const { return budget_.below_floor(); }
 
  private:
-  // A probe that is yet to be answered.
-  struct Unanswered {
-    SiteId via{};
-    wire::Probe probe;  // without its feedback
-    bool bare = false;  // it had no feedback, and the next is likely to have none
-    bool notice_wanted = false;
-    Instant arrived;
-    bool answered = false;  // once
-  };
-
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
@@ -64,15 +54,12 @@ class Sender {
   void transmit(const SourceFrame& piece, Instant now);
   void finish_frame(size_t bytes, Instant now);
   void answer_joins(Instant now);
-  // Gives whether it asks for a notice.
-  bool on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now);
-  void on_probe(SiteId via, wire::Probe probe, Instant arrived, Instant now);
+  void on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now);
+  void on_probe(const wire::Probe& probe, Instant arrived, Instant now);
   Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
   void notify(Watcher& watcher, const wire::Notice& notice, Instant now);  // on the direct link
-  void notify_on_every_link(Watcher& watcher, const wire::Notice& notice, Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
-  bool answer(Watcher& watcher, Unanswered& waiting, Instant now);
 
   Context& context_;
   SourceInfo source_;
@@ -99,8 +86,7 @@ class Sender {
   // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
   // refers to it, or a first receiver is in time for it.
   std::vector<SourceFrame> held_;
-  std::vector<Unanswered> probes_;
-  SiteId named_ = kNoSite;  // the relay that receivers were last told of
+  uint8_t summons_told_ = 0;
   bool stopped_ = false;
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;

@@ -39,8 +39,7 @@ struct Ask {
 
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
-  bool guaranteed = false;         // it is cheap, and its receiver has long been asking in vain
-  bool starved = false;            // and for many frames
+  std::optional<int64_t> claim;    // it is granted at any price if that leaves this much spare: see Hunger
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }

@@ -79,9 +79,12 @@ void RepairPath::find_round_trips() {
     const int leg = (feedback ? 0 : 2) + (datagram->direction == Direction::kUp ? 0 : 1);
     const bool at_sender = leg == 1 || leg == 2;
     if (datagram->car != (at_sender ? stream.sender : receiver)) continue;
-    if (at_sender && std::ranges::count(datagram->receivers, receiver) == 0) continue;
-    Progress& progress = exchanges[*datagram->exchange];
+    const std::optional<uint16_t> exchange = at_sender ? datagram->exchange_of(receiver) : datagram->exchange;
+    if (!exchange) continue;
+    Progress& progress = exchanges[*exchange];
     if (leg == 0) progress = {datagram->at};
+    // A relay passes a Feedback on until it is answered, and a later copy may be the first to arrive.
+    if (leg == 1 && progress.legs == 2) progress.arrived = std::min(progress.arrived, datagram->arrival);
     // A Notice that left before the Feedback came answers its copy on the direct link.
     if (leg != progress.legs || (leg == 2 && datagram->at < progress.arrived)) continue;
     progress.arrived = datagram->arrival;

@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 
 template <typename Records>
 bool decode_block(ByteView payload, uint32_t version, Records& records) {
-  Decoder in(payload, version == 1);
+  Decoder in(payload, version);
   while (!in.empty()) {
     uint8_t tag = 0;
     in.get(tag);

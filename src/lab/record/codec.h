@@ -80,7 +80,7 @@ class Encoder {
 // Bad bytes clear ok() and give zeros from then on.
 class Decoder {
  public:
-  explicit Decoder(ByteView bytes, bool version_1 = false) : reader_(bytes), version_1_(version_1) {}
+  explicit Decoder(ByteView bytes, uint32_t version = UINT32_MAX) : reader_(bytes), version_(version) {}
 
   template <WireScalar T>
   void get(T& value) {
@@ -119,13 +119,15 @@ class Decoder {
     }
   }
 
-  // A record that has gained fields at its end says how many it had in version 1. The rest keep their
+  // A record that has gained fields at its end says how many it had in earlier versions. The rest keep their
   // defaults.
   template <HasFields T>
   void get(T& value) {
     size_t left = SIZE_MAX;
     if constexpr (requires { T::kFieldsInVersion1; })
-      if (version_1_) left = T::kFieldsInVersion1;
+      if (version_ == 1) left = T::kFieldsInVersion1;
+    if constexpr (requires { T::kFieldsInVersion2; })
+      if (version_ == 2) left = T::kFieldsInVersion2;
     const auto get_stored = [&](auto& field) {
       if (left == 0) return;
       --left;
@@ -149,7 +151,7 @@ class Decoder {
   }
 
   ByteReader reader_;
-  bool version_1_;
+  uint32_t version_;
   Instant previous_;
 };
 

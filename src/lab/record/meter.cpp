@@ -34,30 +34,41 @@ void read_report(const wire::UsageReport& report, MeteredDatagram& record) {
   }
 }
 
-void read_probe(const wire::Probe& probe, MeteredDatagram& record) {
-  if (record.direction == Direction::kDown) record.receivers.push_back(probe.car);
-  record.exchange = static_cast<uint16_t>(probe.counter);
-  if (const auto feedback = wire::parse_feedback(probe.feedback)) record.packets = requested_in(*feedback);
+void add_exchange(CarId receiver, uint16_t exchange, MeteredDatagram& record) {
+  record.receivers.push_back(receiver);
+  if (record.exchange) record.further_exchanges.push_back(exchange);
+  record.exchange = record.exchange.value_or(exchange);
 }
 
-void read_answer(const wire::Answer& answer, MeteredDatagram& record) {
-  if (record.direction == Direction::kUp) record.receivers.push_back(answer.car);
-  record.exchange = answer.echo;
+void read_requests(const wire::Probe& probe, MeteredDatagram& record) {
+  if (const auto feedback = wire::parse_feedback(probe.feedback))
+    std::ranges::copy(requested_in(*feedback), std::back_inserter(record.packets));
+}
+
+void read_uplink(const wire::UpMessage& message, MeteredDatagram& record) {
+  if (message.heartbeat.report) read_report(*message.heartbeat.report, record);
+  if (message.probe) {
+    record.exchange = static_cast<uint16_t>(message.probe->counter);
+    read_requests(*message.probe, record);
+  }
+  for (const wire::Answer& answer : message.answers)
+    if (answer.echo) add_exchange(answer.car, *answer.echo, record);
+}
+
+void read_downlink(const wire::DownMessage& message, MeteredDatagram& record) {
+  record.report = message.reply.saved_report;
+  if (message.answer) record.exchange = message.answer->echo;
+  for (const wire::Probe& probe : message.probes) {
+    add_exchange(probe.car, static_cast<uint16_t>(probe.counter), record);
+    read_requests(probe, record);
+  }
 }
 
 void read_message(const wire::CellularDatagram& datagram, MeteredDatagram& record) {
-  const auto read_parts = [&](const auto& message) {
-    if (message.probe) read_probe(*message.probe, record);
-    if (message.answer) read_answer(*message.answer, record);
-  };
   if (record.direction == Direction::kDown) {
-    const auto message = wire::parse_down_message(datagram);
-    if (!message) return;
-    record.report = message->reply.saved_report;
-    read_parts(*message);
+    if (const auto message = wire::parse_down_message(datagram)) read_downlink(*message, record);
   } else if (const auto message = wire::parse_up_message(datagram)) {
-    if (message->heartbeat.report) read_report(*message->heartbeat.report, record);
-    read_parts(*message);
+    read_uplink(*message, record);
   }
 }
 

@@ -153,14 +153,23 @@ struct MeteredDatagram {
   CellularKind kind{};
   std::optional<StreamId> stream;
   std::vector<PacketRange> packets;
-  std::vector<CarId> receivers;  // that a grant serves; or the one whose Feedback or Notice this is
+  std::vector<CarId> receivers;  // that a grant serves; or those whose Feedback or Notice this is
   // Names a Feedback, and the Notice that answers it. In a heartbeat of version 1 it stands for `report`.
   std::optional<uint16_t> exchange;
   std::vector<ReportedEntry> entries;
   std::optional<uint16_t> report;  // names a ledger report going up, and its acknowledgement coming down
+  std::vector<uint16_t> further_exchanges;  // of the receivers after the first
   static constexpr size_t kFieldsInVersion1 = 14;
+  static constexpr size_t kFieldsInVersion2 = 15;
   SIDELINK_FIELDS(at, car, relay, direction, fate, arrival, in_spike, bytes, kind, stream, packets, receivers,
-                  exchange, entries, report)
+                  exchange, entries, report, further_exchanges)
+
+  // In a datagram to or from the sender.
+  std::optional<uint16_t> exchange_of(CarId receiver) const {
+    const auto index = static_cast<size_t>(std::ranges::find(receivers, receiver) - receivers.begin());
+    if (index == receivers.size() || index > further_exchanges.size()) return {};
+    return index == 0 ? exchange : further_exchanges[index - 1];
+  }
 
   std::optional<uint16_t> report_number() const {
     return kind == CellularKind::kHeartbeat && exchange ? exchange : report;
