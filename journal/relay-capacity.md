@@ -110,3 +110,83 @@ alternately, on three seeds at 200 and 50 Mbps: 1.12 ms (0.99 to 1.34) became 1.
 
 The tail is the first 300 ms instead, when 700 cars shake hands in one instant. With their starts spread over 2 s the hold is 0.83 to 0.99 ms,
 and 0 to 4 cars take up a neighbour, where 5 to 190 did.
+
+## A crowd that fails over
+
+10,000 cars that come to one relay at once, while it serves 700, must have a path in 2 s. They took 2.7 to 5.3 s, and a quarter to a half of the
+other cars' repairs were lost. All figures below are from one core of a Zen 5 virtual machine whose other 28 cores were busy. Its speed swung by
+half within minutes: the same 10,000 cars took from 42 to 87% of the core.
+
+**The roofline.** Each new car costs one signature check and one X25519 agreement, which OpenSSL 3.0 does in 64 and 25 µs at best. That is 0.9 s
+for the crowd. The cars that are already in take their share of the core meanwhile, which grows to 45 or 75%, so the last gets in after 1.2 to
+1.7 s on a fast core, and after twice that on a slow one. No ordering of the work can beat that. It has to be made cheaper, or done earlier.
+
+**Why repairs were lost.** Each turn let in up to twelve cars and then read one batch of 32 datagrams, however many were waiting. The queue stood,
+and the relay shed repairs to make time for handshakes.
+
+**The generator** repeated an attach once a round of heartbeats, every 518 ms. It now repeats after 240, 480 and 960 ms, as cars do (2a1d7a0).
+It was never the limit: it fell at most 16 ms behind its schedule. Its cars begin over 0.52 s, so no result can be lower than that.
+
+| change | by itself |
+| --- | --- |
+| Let in one stranger at a time, and only when no datagram waits. A relay that is never idle still lets one in every 2 ms (08ccccc) | The others' repairs went from 91% delivered to 100%, and their p99 hold from 8 ms to 0.5. The crowd took 1.8 s, not 1.5 |
+| Check the cars in `credentials.csv` ahead, in spare time (08ccccc) | A listed crowd has its paths after 0.54 s |
+| Check signatures with libsodium (2e2285e) | 36 µs in place of 64. Two alternated pairs: 2.03 and 1.81 s became 1.77 and 1.27 |
+| Keep more than 4,096 tries while their invitations queue (4a29a8c, 8b4d87e) | Lost in the noise: 1.61 and 1.75 s, against 1.41 and 2.17. Without it, a try that is pushed out waits up to 800 ms for its repeat |
+| Keep each thread's HMAC context (a7d6f5b) | 0.4 µs in place of 1.1, three times for each car |
+
+Attaches and invitations now take turns. Invitations used to go first, but an attach is useless after 250 ms, and an invitation can wait.
+
+The list only fills a cache. A listed car is still a stranger until it shows a credential, and that is checked unless it is the very one that was
+checked ahead. We thought of taking the listed credential's word for an older one with the same keys. That would have let a sender shorten its
+receiver's expiry, and hidden from the relay that the car needs a renewal.
+
+Before and after, alternately, five runs each (`bench/relay/capacity.py --only failover`):
+
+| | the last has a path after, s | the others' repairs delivered | their p99 hold, ms |
+| --- | --- | --- | --- |
+| 5b1f9a0 | 2.5 (1.7 to 3.3) | 72 to 87% | 4.0 to 9.8 |
+| now, listed | 0.54 in every run | 100% | 0.7 to 1.1 |
+| now, strangers | 1.77 (1.69 to 1.83) | 100% | 0.6 to 0.8 |
+
+**What still misses.** Strangers need about 100 µs each on that core, and the margin is thin. In one traced run the core was at its slowest, they
+took 180 µs each, and a fifth had no path after 2 s. A crowd of 16,000 strangers takes 3 to 5 s. When 16,000 listed cars came to a slow core, they
+were all in after 0.55 s, but their own traffic was then more than the core could carry, and 22% of the others' repairs were shed.
+
+**What failed, or was not built.**
+
+- libsodium's X25519 took 32 µs, as OpenSSL's did. libdecaf's signature check took 40 µs to libsodium's 36.
+- All credentials have one signer, so tables for its key would turn a check into 64 point additions. By libdecaf's 0.12 µs for an addition and 3.3 for
+  decoding a point, that is about 12 µs, and would save another quarter of a stranger's cost. It would be our own Ed25519, for a case that the
+  list already covers, so it was not built. It is the next step if strangers must be faster.
+- Answering first and checking the signature later would let a forger have bytes billed to any car for a while.
+- A second thread does nothing for a relay that has one core.
+- The larger waiting room first made its shelves on use, so forged tries took memory, and a test of floods failed. It now grows only with the
+  invitations that queue, which only members can send.
+
+## Release 0.3.0 against 0.2.0
+
+The check for 0.3.0 found 80% of the core where 0.2.0 took 74%. Timing in turns could not resolve that here, and the machine has no cycle counters.
+What worked was to run both relays on one core at once, with 4,000 cars each, so that both meet the same noise (`capacity.py --beside`). That ratio
+repeats to within a hundredth or two. It put 0.3.0 at 1.04 times 0.2.0. The ledger's messages had grown by 30%.
+
+**The roofline.** At 10,000 cars the relay reads and sends 68,000 datagrams a second each way. In profiles taken after the first two changes below,
+`sendmmsg` was 49% of its time, two fifths of which is loopback's delivery to the receivers. `recvmmsg` was 8%, and sleeping and waking 5%. GCM was under 2%.
+So 64% is the least that any relay on these sockets could take. The rest was the ledger's thread, at 13%, and our own code, at 23%, most of it waiting for memory.
+
+| change | processor time, by itself |
+| --- | --- |
+| Fetch table entries without waiting for them, and only the keys that will be used (20719f7) | -1.5 and -3.1% |
+| Pools for the ledger's entries in flight, and no allocation for a submission of one (7f93a37) | -3.9 and -3.0% |
+| Rounds of 256 entries in place of 128, which halves the syncs (6685188) | -3.6 and -4.2% |
+| **All three, against 0.2.0** | **0.943, 0.948 and 0.940 times** |
+| Not kept: rounds of 384 | No gain in profiles at 10,000 cars, and a p99 hold of 1.4 ms where it had been 0.7 |
+| Not kept: huge pages for the heap | -1.9 and -0.9%, and one run at 10,000 cars had a p99 hold of 7 ms |
+| Not kept: pacing that aims at 650 µs | -1.2 and -1.5%, for 0.1 ms more hold |
+
+The look-ahead had searched each table in order to fetch an entry, and a search waits for the very memory that it was meant to fetch. Now its
+comparison of keys asks for the memory and reports no match.
+
+Rounds of 256 gained less at 10,000 cars, about 2% by the share of the ledger's thread, and their effect on the tail was lost in the noise. The relay is
+still about 1.5 times its roofline. The largest part that is ours is the ledger, which saves 13,000 entries a second because a killed relay may lose
+only its last second.
