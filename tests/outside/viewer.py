@@ -27,15 +27,14 @@ def round_trips(datagrams: Iterable[Datagram], sender: int, car: int,
                 restarts: Callable[[float], int]) -> list[Span]:
     """A probe of that car's and its answer must be seen on all four legs, in order."""
     legs = [(wire.PROBE_UP, car, car), (wire.PROBE_DOWN, sender, car), (wire.ANSWER_UP, sender, car),
-            (wire.ANSWER_DOWN, car, -1)]
+            (wire.ANSWER_DOWN, car, wire.ADDRESSEE)]
     progress: dict[tuple[int, int, int], list[float]] = {}
     for seen in sorted(datagrams, key=lambda seen: seen.at):
-        message = seen.message
-        leg = (message.kind, seen.car, message.cars[0] if message.cars else -1)
-        if leg in legs and message.number is not None:
-            times = progress.setdefault((message.stream, restarts(seen.at), message.number), [])
-            if legs.index(leg) == len(times):
-                times.append(seen.at)
+        for prober, number in seen.message.probes:
+            if (leg := (seen.message.kind, seen.car, prober)) in legs:
+                times = progress.setdefault((seen.message.stream, restarts(seen.at), number), [])
+                if legs.index(leg) == len(times):
+                    times.append(seen.at)
     return [(times[0], times[3]) for times in progress.values() if len(times) == 4]
 
 

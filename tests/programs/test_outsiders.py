@@ -28,7 +28,8 @@ def kind(datagram: bytes) -> int:
 
 def is_lost(datagram: bytes) -> bool:
     """One packet of every third frame, so that repairs flow."""
-    return kind(datagram) == VIDEO and datagram[12] % 3 == 0 and datagram[13:15] == b"\0\2"
+    frame, place = (int.from_bytes(datagram[at:at + 4], "big") for at in (12, 16))
+    return kind(datagram) == VIDEO and frame % 3 == 0 and place >> 22 == 2
 
 
 class Tap(threading.Thread):
