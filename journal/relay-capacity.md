@@ -146,12 +146,18 @@ Before and after, alternately, five runs each (`bench/relay/capacity.py --only f
 | | the last has a path after, s | the others' repairs delivered | their p99 hold, ms |
 | --- | --- | --- | --- |
 | 5b1f9a0 | 2.5 (1.7 to 3.3) | 72 to 87% | 4.0 to 9.8 |
-| now, listed | 0.54 in every run | 100% | 0.7 to 1.1 |
-| now, strangers | 1.77 (1.69 to 1.83) | 100% | 0.6 to 0.8 |
+| 8b4d87e, listed | 0.54 in every run | 100% | 0.7 to 1.1 |
+| 8b4d87e, strangers | 1.77 (1.69 to 1.83) | 100% | 0.6 to 0.8 |
+| 81ef13f, listed, two runs | 0.54 | 100% | 1.0 to 1.1 |
+| 81ef13f, strangers, two runs | **1.97 and 2.20** | 100% | 0.9 to 1.3 |
 
-**What still misses.** Strangers need about 100 µs each on that core, and the margin is thin. In one traced run the core was at its slowest, they
-took 180 µs each, and a fifth had no path after 2 s. A crowd of 16,000 strangers takes 3 to 5 s. When 16,000 listed cars came to a slow core, they
-were all in after 0.55 s, but their own traffic was then more than the core could carry, and 22% of the others' repairs were shed.
+**What still misses.** Since 81ef13f a relay holds tries until their sender calls. A receiver that is seated after the reply to its invitation has gone
+must therefore wait for the next call, for up to 680 ms. In a traced run all strangers were seated after about 1.55 s, and the last had a path after 1.91. A second
+reply when the seats are ready would end that wait, but the sender has not paid for one.
+
+Even without that wait, strangers need about 100 µs each on that core, and the margin is thin. In one traced run the core was at its slowest, they took 180
+µs each, and a fifth were not yet in after 2 s. A crowd of 16,000 strangers takes 3 to 5 s. When 16,000 listed cars came to a slow core, they were all in
+after 0.55 s, but their own traffic was then more than the core could carry, and 22% of the others' repairs were shed.
 
 **What failed, or was not built.**
 
