@@ -16,7 +16,7 @@ namespace {
 // So fine that a distant car loses next to nothing more. The sender has removed the noise, so a faint change
 // is a real one, such as a distant brake light. It has smoothed the blocks' edges too, and a loop filter
 // would cost the player time.
-constexpr vp8::Tuning kTuning{.step = 35, .speed = 16, .skips_noise = false, .filters = false};
+constexpr vp8::Tuning kTuning{.step = 30, .speed = 16, .skips_noise = false, .filters = false};
 
 // An inter frame in the making. It takes its own copy of the pixels, so that another thread can encode them
 // while the caller decodes the next tile.
