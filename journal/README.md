@@ -61,6 +61,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Damage inside a camera, untidy cameras, and time on the way in](camera-damage.md)
 - [Telling a camera's slip from its lag](capture-clock.md)
 - [Tiles, and a window in place of lower resolutions](tiles.md)
+- [VP8 of our own](own-vp8.md)
 - [What a screen gets of a narrow frame](narrow-outputs.md)
 
 ## Processes

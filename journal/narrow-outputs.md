@@ -13,7 +13,7 @@ bitstream for such receivers would break the rule of one stream.
 It has a price, which `bench/media/picture_age.py` measures, and docs/benchmarks.md gives. The first plain encoder took about 9 ms a picture, and a
 picture was 24 ms old at a player against 12.4 ms at a raw output, on a loaded machine. It also has two gains that we had not planned on. A late
 frame is simply not encoded, so the player's references never break. And a player's key frames are now made in the receiving car, where 0.2.0
-asked the sender for one every 2 s, at the cost of all three receivers.
+asked the sender for one every 2 s, at the cost of all three receivers. Most of the encoding now [overlaps the radio](own-vp8.md#a-players-picture).
 
 ## A car's own encoder
 

@@ -1,5 +1,7 @@
 # Tiles, and a window in place of lower resolutions
 
+libvpx coded the tiles when this was written. [Our own code](own-vp8.md) has since replaced it, for the tiles and for players.
+
 ## The problem
 
 Encoding, sending and decoding followed each other, and took a third of the 50 ms. And a small frame had a lower
