@@ -23,7 +23,7 @@ changes in the last column. The limit is what the hardware allows on two cores. 
 | the band, which fills the first three packets | 0.75 | 0.3 | its loop filter waits, and the awake thread takes its larger end: about 0.1 each, by estimate |
 | to the network's thread, sealing and sending | 0.12 | 0.07 | |
 | the radio, first packet to last | 4.9 | 4.9 | |
-| to the view's thread, and the last tiles | 0.42 | 0.2 | seams are smoothed as tiles come |
+| to the view's thread, and the last tiles | 0.42 | 0.2 | |
 | a copy for the output's thread | 0.22 | 0.15 | |
 | through the pipe | 0.8 | 0.15 | `vmsplice`: 0.45 less |
 | all | 7.9 | 6.1 | |
@@ -35,7 +35,7 @@ The band's limit is its share of the codec's own, which is below. Later tiles no
 | design | processor time | after the last packet | verdict |
 | --- | --- | --- | --- |
 | libvpx, once the picture is whole (9e0c87b) | 6.7 | 4.1, and the last tile's decoding | replaced |
-| our encoder, once the picture is whole | 6.1 | 3.9, and the same | no better, so the gain is all from the overlap |
+| our encoder, once the picture is whole | 6.1 | 3.9 by subtraction, and the same | no better, so the gain is all from the overlap |
 | **our encoder, tile by tile** (9bed172) | 6.1 | 0.9, with that decoding | chosen |
 
 The times are `codec_speed`'s, on one thread, and include decoding all tiles. An inter frame needs no intra macroblocks, and without them and the loop filter, no
@@ -43,7 +43,7 @@ macroblock's pixels depend on another's. So they are encoded in any order, and o
 cost 0.16 dB, and a step of 30 in place of 43 gained 0.9. Before the frame is finished, the picture is compared with what was encoded. So a caption, a mask or a frame
 that was never completed cannot leave wrong pixels.
 
-On a slow machine one thread fell behind the radio, and the last tile waited 1.7 ms for it. With a second thread for the encoding (f5534c3) it waited 0.6.
+On a slow machine one thread fell behind the radio, and the last tile waited 1.7 ms for it. With a second thread for the encoding (f5534c3) it waited 0.6, in one run each.
 
 These were not built:
 
@@ -71,11 +71,12 @@ grey levels, for a player too. The first tile takes 0.62 ms in place of 0.9. Key
 **Wrong guess.** We counted 2.5 ms for a picture: 0.9 for the search, 0.6 for transforms, 0.5 each for listing and coding the bits, and 0.25 for the filter. The first version took
 more than libvpx. The profile is now flat, with no part over an eighth. Part of the gap is that these cores share their execution units with other work.
 
-| each by itself | time | dB |
+| each by itself | time, against decoding in the same run | dB |
 | --- | --- | --- |
-| no search where a free vector is as good as the neighbours' were | about 7% less | -0.01 |
-| only a quarter of a pixel where it is nearly as good | about 5% less | -0.03 |
-| no half-pixel step unless the whole-pixel search moved | about 7% less | -0.01 |
+| no search where a free vector is as good as the neighbours' were | 2% less | -0.01 |
+| only a quarter of a pixel where it is nearly as good | 2% less | -0.03 |
+| no half-pixel step unless the whole-pixel search moved | 6% less | -0.01 |
+| those three, with a cheaper test for intra modes and no search for tiny errors | 15% less | -0.04 |
 | dropping a block's last level from 0.78 of a step down, in place of 0.63 | none | +0.05 |
 | no transform for strips with a small error; dropped | 1 to 4% less | -0.01 to -0.02 |
 | the whole codec built for AVX2; dropped | lost in the noise | 0 |
