@@ -44,7 +44,7 @@ class GreedySpender : public testing::TestWithParam<uint64_t> {
         excess = static_cast<double>(entropy.next() % 2 * (entropy.next() % 6));
       if (entropy.next() % (3s / period) == 0) saving = !saving;
       if (shrinks && entropy.next() % (2s / period) == 0) trouble = !trouble;
-      const bool small = trouble && budget.available_for_shrinking(0, capture) >= 0;
+      const bool small = trouble && budget.available_for_shrinking(capture) >= 0;
       const double seconds = to_seconds(capture - std::exchange(last, capture));
       const auto bytes = static_cast<int64_t>(small ? 0 : floor * (1 + excess) * seconds) + 1;
       small_count += small ? 1 : 0;
@@ -62,7 +62,7 @@ class GreedySpender : public testing::TestWithParam<uint64_t> {
         lent = std::clamp<int64_t>(budget.available(now), 0, 8000);
         budget.lend(lent);
       }
-      EXPECT_LT(budget.available_for_repairs(1000, now), budget.available(now));
+      EXPECT_LT(budget.available_for_repairs(now), budget.available(now));
       const int64_t spend = std::max<int64_t>(budget.available(now), 0);
       budget.spend(spend);
       // A repair's second leg may come as late as the deadline.
@@ -200,14 +200,15 @@ TEST(Credit, ARepeatedOrOvertakenNoticeAddsNothingAndItLapses) {
 TEST(Budget, ADarkCameraLeavesUpkeepItsBytesUnlessFramesWereSmallByChoice) {
   for (const bool by_choice : {false, true}) {
     Budget budget(0.08, 125'000);
+    budget.set_upkeep(600, 3000);
     Instant now{1h};
     for (int frame = 0; frame < 600; ++frame) budget.on_frame(now, 16'000, now), now += 33ms;
     for (int frame = 0; frame < 90; ++frame) {
-      if (frame == 0) budget.spend(budget.available_for_repairs(600, now));
+      if (frame == 0) budget.spend(budget.available_for_repairs(now));
       budget.on_frame(now, 500, now, by_choice);
       now += 33ms;
     }
-    EXPECT_LT(budget.available_for_repairs(600, now), 0);
+    EXPECT_LT(budget.available_for_repairs(now), 0);
     EXPECT_EQ(budget.available(now) > 0, !by_choice);
   }
 }
@@ -215,10 +216,11 @@ TEST(Budget, ADarkCameraLeavesUpkeepItsBytesUnlessFramesWereSmallByChoice) {
 // Repairs have left the windows that began in the light with only a failover's bytes.
 TEST(Budget, ACameraThatDarkensTakesNothingFromAFailover) {
   Budget budget(0.08, 125'000);
+  budget.set_upkeep(600, 3000);
   Instant now{1h};
   for (int frame = 0; frame < 900; ++frame, now += 33ms) {
     budget.on_frame(now, 16'000, now);
-    if (frame >= 450) budget.spend(std::max<int64_t>(0, budget.available_for_repairs(600, now)));
+    if (frame >= 450) budget.spend(std::max<int64_t>(0, budget.available_for_repairs(now)));
   }
   const int64_t kept = budget.available(now - 33ms);
   for (int frame = 0; frame < 300; ++frame, now += 33ms) {

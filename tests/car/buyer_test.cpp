@@ -12,7 +12,7 @@ struct BuyerTest : testing::Test {
   double value(double dependants, bool in_burst) {
     const SentFrame frame{.deadline = now + kFrameDeadline, .dependants = dependants};
     Ask ask{.in_burst = in_burst, .since_shown = 33ms, .chance = 1};
-    buyer.choose(frame, {&ask}, 0, now);
+    buyer.choose(frame, {&ask}, now);
     return ask.value;
   }
 
@@ -28,7 +28,7 @@ struct BuyerTest : testing::Test {
 
   bool shrinks(Buyer::Links links) {
     buyer.set_links(std::move(links));
-    return buyer.worth_shrinking(40ms, 0, now);
+    return buyer.worth_shrinking(40ms, now);
   }
 
   SeededEntropy entropy{1};

@@ -316,6 +316,7 @@ TEST(Narrowing, WaitsForTheWindowsThatCountedOnMore) {
   constexpr double kFloor = 125'000;
   constexpr double kFair = 35'000;
   Budget budget(0.08, kFloor);
+  budget.set_upkeep(500, 3000);
   Instant now{1h};
   for (int frame = 0; frame < 600; ++frame, now += kPeriod) budget.on_frame(now, 16'667, now);
   const int64_t spent = budget.available(now);
@@ -323,7 +324,7 @@ TEST(Narrowing, WaitsForTheWindowsThatCountedOnMore) {
   double streamed = 0;
   double rate = 0;
   for (int frame = 0; frame < 330; ++frame, now += kPeriod) {
-    rate = budget.narrow_to(kFair, 500, now).value_or(kFullRate);
+    rate = budget.narrow_to(kFair, now).value_or(kFullRate);
     EXPECT_GE(rate, frame == 0 ? 0.95 * kFloor : kFair);
     if (frame < 300) streamed += rate * to_seconds(kPeriod);
     budget.on_frame(now, static_cast<size_t>(rate * to_seconds(kPeriod)), now, true);

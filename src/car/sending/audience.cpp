@@ -293,9 +293,8 @@ void Audience::renew_credit(Watcher& watcher, bool likely_heard, Instant now) {
   watcher.renewed_at = now;
   const int64_t wanted = std::min(most, budget_.earned() / (2 * seats)) - watcher.held();
   if (!watcher.proved || most <= context_.for_headers(kCreditKept) || wanted < kCreditForRequests / 4) return;
-  watcher.renewable -=
-      static_cast<double>(lend(std::min({wanted, budget_.available_for_repairs(upkeep_bytes_per_s(), now),
-                                         static_cast<int64_t>(watcher.renewable)})));
+  watcher.renewable -= static_cast<double>(
+      lend(std::min({wanted, budget_.available_for_repairs(now), static_cast<int64_t>(watcher.renewable)})));
 }
 
 void Audience::remove(CarId car, Instant now) {

@@ -81,7 +81,6 @@ class Audience {
   std::vector<Watcher*> unproved(Instant now);
   std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
   Vacancy vacancy(Instant now) const;
-  double upkeep_bytes_per_s() const { return path_.upkeep().bytes_per_s(); }
 
  private:
   struct Applicant {

@@ -54,13 +54,12 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
 
 bool Budget::below_floor() const { return shortfall_ > floor_ * to_seconds(kCaptureGapMax); }
 
-std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, double upkeep_bytes_per_s,
-                                        Instant now) {
+std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, Instant now) {
   narrowed_ = bytes_per_s;
   const double wanted = std::min(floor_, bytes_per_s.value_or(floor_));
   const auto keeps_cap = [&](double rate) { return room_in_windows(share_ * rate, now) >= 0; };
   const auto keeps_upkeep = [&](double rate) {
-    return room_in_windows(share_ * rate - upkeep_bytes_per_s, now) >= failover_bytes_;
+    return room_in_windows(share_ * rate - now) >= failover_bytes_;
   };
   if (!bytes_per_s || marks_.empty() || wanted >= counted_) {
     counted_ = wanted;
@@ -109,33 +108,32 @@ int64_t Budget::available(Instant now) const {
   return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor()));
 }
 
-double Budget::future_income(double bytes_per_s, double upkeep_bytes_per_s) const {
+double Budget::future_income(double bytes_per_s) const {
   // Video above the floor is not counted on, so it is likely to pay for the upkeep of a young window.
   const double surplus = std::max(0.0, share_ * (rate_ - counted_) / 2);
-  return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s - surplus);
+  return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s_ - surplus);
 }
 
-double Budget::expected_income(double upkeep_bytes_per_s) const {
-  return future_income(std::min({expected_, counted_, narrowed_.value_or(counted_)}), upkeep_bytes_per_s);
+double Budget::expected_income() const {
+  return future_income(std::min({expected_, counted_, narrowed_.value_or(counted_)}));
 }
 
-int64_t Budget::available_for_repairs(double upkeep_bytes_per_s, Instant now) const {
-  return room(expected_income(upkeep_bytes_per_s), now) - failover_bytes_;
+int64_t Budget::available_for_repairs(Instant now) const {
+  return room(expected_income(), now) - failover_bytes_;
 }
 
 // The receivers' credit pays for the rest of the failover.
 int64_t Budget::spare(Instant now) const {
-  return std::min(room_in_life(),
-                  room_in_windows(expected_income(upkeep_bytes_per_s_), now) - 7 * failover_bytes_ / 10);
+  return std::min(room_in_life(), room_in_windows(expected_income(), now) - 7 * failover_bytes_ / 10);
 }
 
-int64_t Budget::available_for_shrinking(double upkeep_bytes_per_s, Instant now) const {
-  return room_in_windows(future_income(counted_, upkeep_bytes_per_s), now) - failover_bytes_;
+int64_t Budget::available_for_shrinking(Instant now) const {
+  return room_in_windows(future_income(counted_), now) - failover_bytes_;
 }
 
-int64_t Budget::available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const {
+int64_t Budget::available_within(Duration horizon, Instant now) const {
   const double coming = share_ * rate_ * to_seconds(horizon);
-  const double upkeep = upkeep_bytes_per_s * to_seconds(horizon);
+  const double upkeep = upkeep_bytes_per_s_ * to_seconds(horizon);
   return room(share_ * counted_, now + horizon) + static_cast<int64_t>(coming - upkeep) - failover_bytes_;
 }
 

@@ -32,7 +32,7 @@ class Budget final : public Allowance {
 
   // Frames are to be kept to this rate until further notice. Open windows may have counted on more, and the
   // cap wins: this gives the least rate that they allow now, or none if they need the source's full rate.
-  std::optional<double> narrow_to(std::optional<double> bytes_per_s, double upkeep_bytes_per_s, Instant now);
+  std::optional<double> narrow_to(std::optional<double> bytes_per_s, Instant now);
 
   // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
   int64_t available(Instant now) const override;
@@ -46,15 +46,15 @@ class Budget final : public Allowance {
     failover_bytes_ = failover_bytes;
   }
 
-  // For repairs: less, so that upkeep at this rate and a failover can always be paid for.
-  int64_t available_for_repairs(double upkeep_bytes_per_s, Instant now) const;
+  // For repairs: less, so that upkeep and a failover can always be paid for.
+  int64_t available_for_repairs(Instant now) const;
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
-  int64_t available_for_shrinking(double upkeep_bytes_per_s, Instant now) const;
+  int64_t available_for_shrinking(Instant now) const;
 
   // A forecast, not a promise: what repairs could take between now and then, if the video keeps its rate.
-  int64_t available_within(Duration horizon, double upkeep_bytes_per_s, Instant now) const;
+  int64_t available_within(Duration horizon, Instant now) const;
 
   // Credit may be spent at any moment, so it counts against every window until it is settled: reported as
   // spent, or lapsed. Then it counts as spent at that moment, which is never earlier than the truth.
@@ -87,8 +87,8 @@ class Budget final : public Allowance {
 
   int64_t room_in_windows(double future_bytes_per_s, Instant now, bool excusing = false) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
-  double future_income(double bytes_per_s, double upkeep_bytes_per_s) const;
-  double expected_income(double upkeep_bytes_per_s) const;
+  double future_income(double bytes_per_s) const;
+  double expected_income() const;
   int64_t room(double future_bytes_per_s, Instant now) const;
 
   double share_;

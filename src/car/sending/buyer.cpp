@@ -36,7 +36,7 @@ bool in_burst(const Buyer::Link& link) { return link.burst_loss > 0; }
 
 }  // namespace
 
-Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now) {
+Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   absl::InlinedVector<Deal, kReceiversMax> singles;
   for (Ask* ask : asks) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
@@ -51,8 +51,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
   }
   if (singles.empty()) return {};
 
-  const int64_t available = budget_.available_for_repairs(upkeep_bytes_per_s, now);
-  const double frame_price = price(frame, asks, upkeep_bytes_per_s, now);
+  const int64_t available = budget_.available_for_repairs(now);
+  const double frame_price = price(frame, asks, now);
   Deal best;
   double gain_best = 0;
   Counter reason = Counter::kRefusedPrice;
@@ -87,13 +87,12 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes
   return best.asks;
 }
 
-bool Buyer::worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instant now) {
+bool Buyer::worth_shrinking(Duration interval, Instant now) {
   const auto troubled = static_cast<double>(std::ranges::count_if(links_, in_burst));
   if (troubled == 0) return false;
-  const double frame_price = market_price(upkeep_bytes_per_s, now) * market_.usual_value();
+  const double frame_price = market_price(now) * market_.usual_value();
   const double repair_bytes = (1 + troubled) * leg_bytes();
-  const bool repairable =
-      static_cast<double>(budget_.available_for_repairs(upkeep_bytes_per_s, now)) > repair_bytes;
+  const bool repairable = static_cast<double>(budget_.available_for_repairs(now)) > repair_bytes;
   double gain = 0;
   for (const Link& link : links_) {
     const double arrived = worth(link.since_shown) * frame_price;
@@ -103,27 +102,26 @@ bool Buyer::worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instan
   return gain > income(interval);
 }
 
-double Buyer::market_price(double upkeep_bytes_per_s, Instant now) {
+double Buyer::market_price(Instant now) {
   const bool burst = std::ranges::any_of(links_, in_burst);
   const Duration taken = burst ? kBurstTakes : 0us;
   Market::Supply supply{};
   for (size_t i = 0; i < supply.size(); ++i) {
     const Duration horizon = Market::kHorizons[i];
-    supply[i] = static_cast<double>(budget_.available_within(horizon, upkeep_bytes_per_s, now)) -
-                kept_against_freezes() - income(std::min(horizon, taken));
+    supply[i] = static_cast<double>(budget_.available_within(horizon, now)) - kept_against_freezes() -
+                income(std::min(horizon, taken));
   }
   return market_.price(supply, now, burst ? kBurstHarm : 1);
 }
 
 // The most to pay for each frame rescued.
-double Buyer::price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now) {
-  const double market = market_price(upkeep_bytes_per_s, now);
+double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
+  const double market = market_price(now);
   if (frame.small || !std::ranges::all_of(asks, &Ask::in_burst)) return market;
   if (can_shrink_) return std::min(market, kSmallFrameCost);
   const Ask& first = *asks.front();
   const bool outage = first.burst_loss > kOutageLoss && first.wanted.size() == frame.packets.size();
-  if (outage &&
-      static_cast<double>(budget_.available_within(kPlenty, upkeep_bytes_per_s, now)) > income(kPlenty))
+  if (outage && static_cast<double>(budget_.available_within(kPlenty, now)) > income(kPlenty))
     return income(kOutagePriceMax);
   return std::min(market, income(kBurstPriceMax));
 }
@@ -173,12 +171,11 @@ double Buyer::leg_bytes() const {
 // One packet's repair for every receiver. It is hidden from the market, so only frames of great worth get it.
 double Buyer::kept_against_freezes() const { return static_cast<double>(1 + links_.size()) * leg_bytes(); }
 
-bool Buyer::large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s,
-                          Instant now) const {
+bool Buyer::large_refused(const SentFrame& frame, bool shrinking, Instant now) const {
   const auto whole = static_cast<int64_t>(2 * frame.packets.size() * wire::kDatagramBytesMax);
   const int64_t bytes = !can_shrink_ ? whole : shrinking ? std::llround(kept_against_freezes()) : 0;
   return budget_.below_floor() || draw(frame) >= 4 * wire::burst_share(path_.room()) ||
-         budget_.available_for_repairs(upkeep_bytes_per_s, now) < bytes;
+         budget_.available_for_repairs(now) < bytes;
 }
 
 }  // namespace sidelink::car

@@ -29,16 +29,16 @@ class Buyer {
   void set_links(Links links) { links_ = std::move(links); }
 
   // Whether the frames that would be seen, unaided or repaired, are worth the income of that interval.
-  bool worth_shrinking(Duration interval, double upkeep_bytes_per_s, Instant now);
+  bool worth_shrinking(Duration interval, Instant now);
 
   // The others are refused, each with its reason.
-  Asks choose(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
+  Asks choose(const SentFrame& frame, const Asks& asks, Instant now);
 
   // The frame is over. What it would have cost is one more price seen.
   void learn_from(const SentFrame& frame, Instant now);
 
   // Whether a request for a whole frame like this one would be refused, and so is not worth paying for.
-  bool large_refused(const SentFrame& frame, bool shrinking, double upkeep_bytes_per_s, Instant now) const;
+  bool large_refused(const SentFrame& frame, bool shrinking, Instant now) const;
 
  private:
   struct Deal {
@@ -50,8 +50,8 @@ class Buyer {
     double waste() const { return static_cast<double>(bytes) * (1 - chance); }  // expected
   };
 
-  double market_price(double upkeep_bytes_per_s, Instant now);
-  double price(const SentFrame& frame, const Asks& asks, double upkeep_bytes_per_s, Instant now);
+  double market_price(Instant now);
+  double price(const SentFrame& frame, const Asks& asks, Instant now);
   std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, int64_t available) const;
   double draw(const SentFrame& frame) const;
   double leg_bytes() const;  // what one leg of a full packet's repair is billed

@@ -35,16 +35,14 @@ size_t Granter::size_wanted(Instant capture) {
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
   if (!trouble || (context_.policy().repair && !(funded && path_.covers_a_failover(capture)))) return 0;
-  const double upkeep = audience_.upkeep_bytes_per_s();
   const Duration interval = std::min(capture - last_capture_, kCaptureGapMax);
   buyer_.set_links(links(capture));
-  const size_t bytes =
-      sizer_.choose(capture, {.burst_losses = losses,
-                              .radio_queue_bytes = context_.radio_queue_bytes,
-                              .room = budget_.available_for_shrinking(upkeep, capture),
-                              .worthwhile = context_.channel.may_narrow_further(capture) &&
-                                            (!capped || context_.policy().direct_resend) &&
-                                            buyer_.worth_shrinking(interval, upkeep, capture)});
+  const size_t bytes = sizer_.choose(capture, {.burst_losses = losses,
+                                               .radio_queue_bytes = context_.radio_queue_bytes,
+                                               .room = budget_.available_for_shrinking(capture),
+                                               .worthwhile = context_.channel.may_narrow_further(capture) &&
+                                                             (!capped || context_.policy().direct_resend) &&
+                                                             buyer_.worth_shrinking(interval, capture)});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;
 }
@@ -144,7 +142,7 @@ void Granter::decide(Instant now) {
     for (SentPacket& packet : frame.packets)
       if (packet.uploaded_to != path_.site()) packet.uploaded_to = kNoSite;
     buyer_.set_links(links(now));
-    const Asks chosen = buyer_.choose(frame, asks, audience_.upkeep_bytes_per_s(), now);
+    const Asks chosen = buyer_.choose(frame, asks, now);
     if (!chosen.empty()) grant(frame, chosen, now);
     for (const Ask& ask : frame.asks) {
       if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
@@ -168,8 +166,7 @@ bool Granter::chain_broken() const {
 
 bool Granter::large_refused(Instant now) const {
   return frames_.empty() || !context_.policy().repair ||
-         buyer_.large_refused(frames_.back(), now - small_last_ < kFreeze, audience_.upkeep_bytes_per_s(),
-                              now);
+         buyer_.large_refused(frames_.back(), now - small_last_ < kFreeze, now);
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {

@@ -185,8 +185,7 @@ ReferenceState Sender::references(Instant capture) {
 
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   const SharedChannel& channel = context_.channel;
-  const std::optional<double> rate =
-      budget_.narrow_to(channel.fair_bytes_per_s(capture), audience_.upkeep_bytes_per_s(), capture);
+  const std::optional<double> rate = budget_.narrow_to(channel.fair_bytes_per_s(capture), capture);
   if (!rate) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
