@@ -98,7 +98,8 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.report) {
-    const auto closing_echo = heartbeat.closing ? std::optional(session.echo) : std::nullopt;
+    const auto closing_echo =
+        heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     accounts.submit_report(session.payer(), session.writer, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived},
                            moment.now);

@@ -226,7 +226,7 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   UpMessage& message = *parsed;
   Heartbeat& heartbeat = message.heartbeat;
   bool has_report = false;
-  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report);
+  get_flags(in, heartbeat.reply_wanted, heartbeat.closing, has_report, heartbeat.receipt_wanted);
   if (has_report) heartbeat.report = get_usage_report(in, datagram.stream_on_day());
   if (datagram.kind == Kind::kHeartbeat)
     get_each(in, message.invitations, 0, [&] { return get_invitation(in); });
@@ -245,7 +245,8 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
 
 void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& message) {
   const Heartbeat& heartbeat = message.heartbeat;
-  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value());
+  put_flags(out, heartbeat.reply_wanted, heartbeat.closing, heartbeat.report.has_value(),
+            heartbeat.receipt_wanted);
   if (heartbeat.report) put_usage_report(out, *heartbeat.report, stream_on_day);
   if (message.kind() == Kind::kHeartbeat)
     put_each(out, message.invitations, [&](const Invitation& each) { put_invitation(out, each); });

@@ -47,7 +47,8 @@ struct Heartbeat {
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
   std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
   std::optional<UsageReport> report;
-  WallTime expiry_held{};  // with `revocations_after`: of the best credential that the car has
+  WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
+  bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

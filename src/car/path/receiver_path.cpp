@@ -84,7 +84,7 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
     if (!link_.in_reach(link_.home(), relay_)) overdue_at_ = std::min(overdue_at_, now);
     if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   }
-  if (summoned_) summoned_ = !send_try(named_, false, now) && link_.sessions().trusts(named_);
+  if (summoned_) summoned_ = !send_try(named_, now) && link_.sessions().trusts(named_);
   if (now >= probe_at_) {
     probe_at_ = kNever;
     const Bytes carried = feedback();
@@ -112,10 +112,12 @@ Instant ReceiverPath::search(Instant now) {
   const Instant alone_from = std::max(last_notice_ + kBlindAfter, overdue_at_ + kAnswerWait / 2);
   if (now < try_at_) return try_at_;
   if (now < alone_from) {
-    if (now >= last_notice_ + kBlindAfter) return alone_from;
-    // Only the relay's own reply can tell whose trouble it is, or that the sender has been revoked.
+    // The sender is heard, so the search is its job. A try is sent only for the sake of the relay's own
+    // reply.
+    const bool spare = credit_.available(now) > context_.for_headers(kCreditKept) * 3 / 4;
+    if (!spare || now >= last_notice_ + kBlindAfter) return alone_from;
     if (now < due(relay_, now)) return std::min(due(relay_, now), alone_from);
-    send_try(relay_, true, now);
+    send_try(relay_, now);
     return alone_from;
   }
   std::vector<SiteId> sites = link_.candidates(stream_);
@@ -126,16 +128,20 @@ Instant ReceiverPath::search(Instant now) {
   if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each, now); });
   if (now < due(site, now)) return due(site, now);
-  const bool sent = (site == relay_ && send_try(site, true, now)) || send_try(site, false, now);
-  return sent ? try_at_ : now + kTryGap / 2;
+  return send_try(site, now) ? try_at_ : now + kTryGap / 2;
 }
 
-bool ReceiverPath::send_try(SiteId site, bool asks_relay, Instant now) {
-  const int64_t kept = asks_relay ? context_.for_headers(kCreditKept) * 3 / 4 : 0;
+// A try at the relay in use does more, if the credit allows. It has the relay pass it on at once, in case
+// only an answer was lost. It also asks for the relay's own reply, which shows that the relay is up though
+// the sender is silent, and brings any news that the sender has been revoked.
+bool ReceiverPath::send_try(SiteId site, Instant now) {
+  const int64_t credit = site == relay_ && !summoned_ ? credit_.available(now) : 0;
+  const bool asks_relay = credit > context_.for_headers(kCreditKept) * 3 / 4;
   const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
                                 link_.home(), context_.trust.revocation_version()};
-  if (!post(site, {{.reply_wanted = asks_relay}, {}, {{.answer_wanted = true, .trying = trying}}}, kept, now))
-    return false;
+  const wire::Probe probe{
+      .answer_wanted = true, .trying = trying, .urgent = credit > context_.for_headers(kCreditKept) / 4};
+  if (!post(site, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe}, 0, now)) return false;
   tried_[site] = now;
   try_at_ = now + kSearchStep;
   if (asks_relay) relay_silent_from_ = std::min(relay_silent_from_, now + round_trip().wait());

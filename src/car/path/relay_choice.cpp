@@ -71,7 +71,8 @@ int64_t RelayChoice::reach(SiteId site) const {
 std::vector<SiteId> RelayChoice::candidates(Instant now) const {
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::ranges::stable_sort(sites, {}, [&](SiteId site) {
-    return std::pair(-reach(site), std::max(contact(site).shunned_until, now));
+    const Instant ignored_until = silent(site, now) ? contact(site).tried + kShunTime : kLongAgo;
+    return std::pair(-reach(site), std::max({contact(site).shunned_until, ignored_until, now}));
   });
   return sites;
 }

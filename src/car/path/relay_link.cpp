@@ -47,13 +47,15 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // call has a report only when answers have had none for long.
   const bool is_try = message.probe && message.probe->trying;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
-  const bool passed_over = session != nullptr && !saved_ && session->last_heard > reported_at_;
-  const Duration gap = is_call ? 2 * kReportGap : passed_over ? kRepeatGap : kReportGap;
+  const Duration gap = is_call ? 2 * kReportGap : awaited_in_ ? kRepeatGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
+  // A car that has left a relay too soon for its acknowledgement may do so again, so it pays for a receipt.
+  message.heartbeat.receipt_wanted = reports && awaited_in_ && awaited_in_ != session->name;
   // A long report must not take what a search for a relay needs.
   const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
   if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
+  message.heartbeat.receipt_wanted = false;
   return send(route, message, 0, now);
 }
 
@@ -63,6 +65,7 @@ size_t RelayLink::caused_bytes(const wire::UpMessage& message) const {
   const size_t probe_bytes = wire::kBareProbeBytesMax + wire::kTryBytesMax;
   size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * probe_bytes : 0;
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
+  if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
   if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + probe_bytes;
@@ -102,7 +105,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
     reported_at_ = now;
-    saved_ = false;
+    awaited_in_ = session->name;
   }
   sessions_.send(place, std::move(*datagram), now);
   return true;
@@ -151,7 +154,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   }
   if (!reply.saved_report) return delivery;
   usage_.note_saved(*reply.saved_report);
-  saved_ = true;
+  awaited_in_.reset();
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;
   });

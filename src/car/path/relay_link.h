@@ -74,7 +74,7 @@ class RelayLink {
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
   Instant reported_at_ = kLongAgo;
-  bool saved_ = true;                                  // an acknowledgement has come since
+  std::optional<WriterId> awaited_in_;  // the session of the last report, until an acknowledgement has come
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };
 

@@ -5,10 +5,6 @@ namespace {
 
 using enum PathState;
 
-// Between the summonses of a receiver that is missed.
-constexpr Duration kSummonsGapMin = 3 * kAnswerWait / 2;
-constexpr Duration kSummonsGapMax = 600ms;
-
 // A relay that has lost a repair is left this long after the grant, unless a later one has come through.
 constexpr Duration kRepairWait = 700ms;
 
@@ -157,6 +153,8 @@ bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
   if (!link_.post({place(named_), budget_}, {.answers = answers}, now)) return false;
   for (const wire::Answer& answer : answers) {
     Peer& peer = *find(answer.car);
+    // A blind receiver cannot say that this answer was lost, except by trying again.
+    if (peer.trying && peer.news.blind) recheck_at_ = now + kMoveWait;
     peer.unanswered.reset();
     peer.answered = now;
     peer.due = now + answer.probe_gap + gathering_time();
@@ -174,6 +172,9 @@ void SenderPath::tell(CarId car, ByteView notice, Instant now) {
 void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
   const Instant asked = choice_.contact(site).asked;
+  if (site != relay_ && site != named_ && delivery.asked != kLongAgo &&
+      now - delivery.asked > 2 * round_trip().wait() && choice_.silent(site, now))
+    choice_.shun(site, now + kShunTime);
   choice_.note_reply(delivery, now);
   wakeup_ = now;
   // Repairs that the relay refused as late were not lost. Whose delay that was is for round trips to show.
@@ -330,7 +331,7 @@ void SenderPath::tick(Instant now) {
 void SenderPath::run_round(Instant now) {
   // More calls would be wasted on a relay that has died, so each waits for the reply to the last.
   if (named_ == relay_ && choice_.contact(relay_).asked != kNever) return;
-  Instant call_at = kNever;
+  Instant call_at = recheck_at_;
   Instant summon_at = kNever;
   for (const Peer& peer : peers_) {
     if (peer.unanswered) continue;
@@ -354,6 +355,7 @@ void SenderPath::run_round(Instant now) {
   if (!is_due(std::min(call_at, call_at_), now)) return;
   const bool paid = call(named_, true, 0, now);
   if (paid) call_at_ = kNever;
+  if (paid && now >= recheck_at_) recheck_at_ = kNever;
   unpaid_ = unpaid_ || !paid;
   is_due(!paid ? now + kTryGap / 2 : std::min(choice_.silent_from(named_), now + kSummonsGapMin), now);
 }
@@ -380,7 +382,7 @@ RelayChoice::Trouble SenderPath::find_trouble(Instant now) {
   if (!answering_) return {Trouble::kSilent, std::min(ours.asked, std::max(named_since_, ours.heard))};
   if (choice_.slow(relay_)) return {Trouble::kSlow, ours.slow_since};
   if (astray_since != kNever && !choice_.must_leave(relay_, now)) return {Trouble::kAstray, astray_since};
-  return {ours.asked == doubted_at_ ? Trouble::kDoubted : Trouble::kNone, doubted_at_};
+  return {ours.asked != kNever && doubted_at_ > ours.heard ? Trouble::kDoubted : Trouble::kNone, doubted_at_};
 }
 
 void SenderPath::try_others(Instant now) {

@@ -138,6 +138,7 @@ class SenderPath {
   Instant named_since_ = kLongAgo;
   Instant summoned_at_ = kLongAgo;  // to the named relay
   Instant call_at_ = kNever;        // there, besides the rounds
+  Instant recheck_at_ = kNever;     // another, which holds up no summons
   std::pair<SiteId, Instant> visit_{kNoSite,
                                     kNever};  // a call at another relay, to look for those who are missed
   Instant doubted_at_ = kLongAgo;             // when a repair was last found to be lost

@@ -19,6 +19,10 @@ inline constexpr Duration kAnswerWait = 80ms;
 // Between one car's tries at different relays.
 inline constexpr Duration kTryGap = 60ms;
 
+// Between the summonses of a receiver that is missed.
+inline constexpr Duration kSummonsGapMin = 3 * kAnswerWait / 2;
+inline constexpr Duration kSummonsGapMax = 600ms;
+
 // Trouble that is over sooner than this may have been a spike.
 inline constexpr Duration kRepeatGap = 3 * kAnswerWait;
 

@@ -23,6 +23,10 @@ constexpr int kDeadPackets = 30;
 constexpr int kCopiesDead = kCopiesMax / 5;
 static_assert(kCopiesMin < kCopiesDead && kCopiesMax <= 64, "the pauses double, so six batches at most");
 
+// A fade can take a short frame whole, so outside a burst a link is silent only once so many packets have
+// failed to come.
+constexpr int kSilentPackets = 6;
+
 // A link reorders heavily if more than this share of its packets is overtaken.
 constexpr double kOvertakenOften = 0.08;
 
@@ -81,9 +85,11 @@ bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& s
   const bool last_resort = request.since_shown > kFreezeNear && frame_clock_.count() == 1;
   if (sender.large_refused && request.requests.back().whole && !last_resort) return false;
   if (!context_.policy().request_copy) return true;
-  const bool silent = now - sender.last_direct > frame_clock_.interval() * 3 / 4;
+  const Duration silence = now - sender.last_direct;
+  if (silence <= frame_clock_.interval() * 3 / 4) return false;
   const double loss = detector_.loss_now();
-  return silent && (loss == 0 || std::pow(loss, copies(request, sender, now)) > kRequestLossMax);
+  if (loss == 0) return silence * frame_clock_.count() > kSilentPackets * frame_clock_.interval();
+  return std::pow(loss, copies(request, sender, now)) > kRequestLossMax;
 }
 
 }  // namespace sidelink::car

@@ -9,6 +9,10 @@ namespace {
 // payment.
 constexpr int64_t kInFlightBytes = 1200;
 
+// Narrowing leaves this much room in each window, or it would take all, and no repair could be bought until
+// it was over.
+constexpr int64_t kNarrowingKeptBytes = 4000;
+
 // The least rate in the range that passes the test, near enough. Higher rates pass if it does.
 template <typename Test>
 double least_rate(double low, double high, Test passes) {
@@ -59,7 +63,7 @@ std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, Insta
   const double wanted = std::min(floor_, bytes_per_s.value_or(floor_));
   const auto keeps_cap = [&](double rate) { return room_in_windows(share_ * rate, now) >= 0; };
   const auto keeps_upkeep = [&](double rate) {
-    return room_in_windows(share_ * rate - now) >= failover_bytes_;
+    return room_in_windows(share_ * rate - upkeep_bytes_per_s_, now) >= failover_bytes_ + kNarrowingKeptBytes;
   };
   if (!bytes_per_s || marks_.empty() || wanted >= counted_) {
     counted_ = wanted;

@@ -269,7 +269,7 @@ void Sender::answer_probes(Instant now) {
   for (size_t i = 0; i < answers.size(); ++i) {
     // Only a receiver that the direct link does not serve needs its notices this way.
     Watcher& watcher = watcher_of(answers[i]);
-    if (watcher.wants_notice || now - watcher.last_direct > 2 * kBlindAfter)
+    if (watcher.wants_notice || now - watcher.last_direct > (answers[i].greeted ? 1 : 2) * kBlindAfter)
       answers[i].notice = notices[i] = seal(watcher, {}, false, now);
   }
   if (!path_.send_answers(answers, now)) return;
