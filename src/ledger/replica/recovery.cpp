@@ -24,6 +24,7 @@ void Recovery::restart(std::optional<Layout> previous) {
   puller_.cancel_all();
   shards_.clear();
   written_off_.clear();
+  loss_accepted_.reset();
   behind_since_ = kNever;
   for (size_t shard = 0; shard < kShards; ++shard) {
     progress_[shard] = {.turn = shard, .moving = previous_.has_value()};
@@ -150,7 +151,8 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
     return true;
   if (progress.recording_loss) return false;
   StoreJob job{.kind = StoreJob::Kind::kCopy};
-  for (const SiteId site : without(sources, [&](SiteId each) { return progress.has_merged(each); }))
+  for (const SiteId site :
+       without(sources, [&](SiteId each) { return progress.has_merged(each) || !is_written_off(each); }))
     job.rows.push_back(loss_row(shard, {*loss_accepted_, site}));
   if (job.rows.empty()) return true;
   normalize(job.rows);
