@@ -48,6 +48,32 @@ A test holds it to that: an empty disk fetches each row once, a kept disk none, 
 Ten million entries took 25 s, and we thought the target of 60 s safe. With 10 ms syncs it took 87 s: the serving peer's reads wait behind its syncs, so the window of requests set the pace.
 A window about three times as wide, and checkpoints a quarter as often, made it 41 s (380888c).
 
+### Eighteen months
+
+An empty relay once took 737 s for 9.1 GB, on a busy disk. The least that it can write is twice the file, once to SQLite's log and once in place. At the 100 MB/s that a busy disk
+leaves, that is 190 s. The store's thread needs about 8 µs for each of 16 million rows, which is 130 s. The network needs far less than either.
+
+We were writing seven times the file. About 190 days are fetched side by side, and each reply of two rows went to the store by itself, so every sync rewrote a few pages for each day.
+These are single runs of `ledger_bench DIR --closed-days 250 --homes 3 --shards 3 --cars 476 --catch-up-only`, a file of 0.8 GB. Times on that machine varied by half from run to run, so
+only the bytes are firm. They include the other two relays' steady writes.
+
+| each row adds to the one above | written, GB | s |
+| --- | --- | --- |
+| before | 5.5 | 33 |
+| a range's rows are gathered for 32 replies | 2.9 | 37 |
+| the sweeper waits for a pause in the copying | 2.9 | 15 to 20 |
+| SQLite does not count its memory (not kept) | 3.0 | 22 |
+| gathered for 64 replies | 2.5 | 28 |
+| **for 128, which is 256 rows** | 2.1 | 21 |
+
+Each copied batch had made the sweeper start its shard again, and it may take half of the store's thread. Resting it alone did not help: the batches then got smaller, and a file of 1.4 GB
+took 11 GB of writes in place of 8.
+
+At full size, with both changes, 9.7 GB took 176 s and 30 GB of writes. That disk was quieter than the first, so the two times are not a fair pair. In proportion to a seventh of the shards, the old code would
+have taken 215 s on it.
+
+Tallies cost the steady load about 0.5 MB/s. Folding every 7 s and not every 5 did not win that back (4.4 MB/s against 4.2, two runs each), and was taken out again.
+
 ## Queries
 
 Taking the larger copy of each entry seems to need every entry from three homes. But homes nearly always agree about the past, so one sends billed lines and two send digests, and entries travel only for

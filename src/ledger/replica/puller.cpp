@@ -9,8 +9,13 @@ namespace {
 // disk.
 constexpr size_t kRequestsMax = 256;
 constexpr size_t kRequestsPerSourceMax = 96;
-constexpr size_t kJobsMax = 1024;
+constexpr size_t kRowsUnstoredMax = 16'384;
+constexpr size_t kJobWeight = 16;  // in rows
 constexpr size_t kSendsPerTickMax = 32;
+
+// Many ranges are fetched side by side. If they were stored reply by reply, each would rewrite pages of its
+// own at every sync.
+constexpr size_t kRowsGathered = 256;
 
 constexpr Duration kRetryFirst = 100ms;  // doubles with each try
 constexpr int kTriesMax = 5;
@@ -38,13 +43,13 @@ void Puller::cancel_all() {
   requests_.clear();
   sources_.clear();
   results_.clear();
-  jobs_ = 0;
+  rows_unstored_ = 0;
 }
 
-void Puller::add_step(const Step& step) {
+void Puller::add_step(Step step) {
   Pull& pull = pulls_.at(step.pull);
   ++pull.unfinished;
-  sources_[pull.result.source].steps.push_back(step);
+  sources_[pull.result.source].steps.push_back(std::move(step));
 }
 
 void Puller::tick() {
@@ -57,13 +62,13 @@ void Puller::send_requests() {
   for (auto it = sources_.begin(); it != sources_.end();) {
     auto& [site, source] = *it;
     while (!source.steps.empty() && source.requests < kRequestsPerSourceMax &&
-           requests_.size() < kRequestsMax && jobs_ < kJobsMax) {
+           requests_.size() < kRequestsMax && rows_unstored_ < kRowsUnstoredMax) {
       if (sent++ == kSendsPerTickMax) {
         next_check_ = context_.now;
         return;
       }
       const uint64_t id = id_next_++;
-      send(id, requests_[id] = {source.steps.back(), site});
+      send(id, requests_[id] = {std::move(source.steps.back()), site});
       source.steps.pop_back();
       ++source.requests;
     }
@@ -96,7 +101,7 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   const auto found = requests_.find(reply.id);
   if (found == requests_.end() || found->second.source != from || found->second.step.level != reply.level)
     return;
-  const Step step = found->second.step;
+  Step step = std::move(found->second.step);
   requests_.erase(found);
   --sources_.at(from).requests;
   Pull& pull = pulls_.at(step.pull);
@@ -108,28 +113,33 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   if (reply.former != kNoSite) pull.result.former = reply.former;
 
   Page& page = reply.page;
+  context_.counters.rows_copied += page.rows.size();
+  std::vector<Row> rows = std::exchange(step.rows, {});
+  std::ranges::move(page.rows, std::back_inserter(rows));
   if (!page.rows.empty() || !page.summaries.empty()) {
-    const RowKey last = page.rows.empty() ? page.summaries.back().key : page.rows.back().key;
+    const RowKey last = page.rows.empty() ? page.summaries.back().key : rows.back().key;
     const std::optional<RowKey> rest = key_after(last, step.level);
-    if (page.more && rest && rest->shard() == pull.result.shard)
-      add_step({step.pull, {*rest, step.range.last}, step.level});
-    if (step.level == Level::kEntry) {
-      context_.counters.rows_copied += page.rows.size();
-      run_job(step.pull, {.kind = StoreJob::Kind::kCopy, .rows = std::move(page.rows)}, nullptr);
-    } else {
+    if (page.more && rest && rest->shard() == pull.result.shard) {
+      Step next{step.pull, {*rest, step.range.last}, step.level};
+      if (rows.size() < kRowsGathered) next.rows.swap(rows);
+      add_step(std::move(next));
+    }
+    if (step.level != Level::kEntry) {
       const Listing own{{step.range.first, branch(last, step.level).last}, step.level, kOwnSummariesMax};
       run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = own},
               [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });
     }
   }
+  if (!rows.empty()) run_job(step.pull, {.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
   finish_one(step.pull);
 }
 
 void Puller::run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next) {
   ++pulls_.at(pull).unfinished;
-  ++jobs_;
-  context_.submit(std::move(job), [this, pull, next = std::move(next)](const StoreOutcome& outcome) {
-    if (jobs_ > 0) --jobs_;
+  const size_t weight = kJobWeight + job.rows.size();
+  rows_unstored_ += weight;
+  context_.submit(std::move(job), [this, pull, weight, next = std::move(next)](const StoreOutcome& outcome) {
+    rows_unstored_ -= std::min(weight, rows_unstored_);
     if (!pulls_.contains(pull)) return;
     if (!outcome.ok) return abandon(pull);
     if (next) next(outcome.page);

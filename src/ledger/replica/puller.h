@@ -42,6 +42,7 @@ class Puller {
     uint64_t pull = 0;
     KeyRange range;
     Level level = Level::kDay;
+    std::vector<Row> rows{};  // fetched from just before the range, and not yet given to the store
   };
   struct Request {
     Step step;
@@ -54,7 +55,7 @@ class Puller {
     size_t requests = 0;
   };
 
-  void add_step(const Step& step);
+  void add_step(Step step);
   void send_requests();
   void send(uint64_t id, Request& request);
   void check_requests();
@@ -69,7 +70,7 @@ class Puller {
   std::map<uint64_t, Pull> pulls_;
   std::map<uint64_t, Request> requests_;
   std::map<SiteId, Source> sources_;  // those with steps or requests
-  size_t jobs_ = 0;
+  size_t rows_unstored_ = 0;
   Instant next_check_ = kNever;
   std::vector<PullResult> results_;
 };

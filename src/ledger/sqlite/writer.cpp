@@ -12,6 +12,8 @@ constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledge
 
 constexpr int kCheckpointPages = 4000;
 constexpr Duration kSweepTime = 10ms;  // an acknowledgement may wait this much longer
+// Each bulk copy makes the sweeper start its shard again, so it waits for a pause in them.
+constexpr Duration kSweepAfterCopy = 100ms;
 
 // 10 million entries are read in about 17 minutes.
 constexpr size_t kScrubRows = 1000;
@@ -80,6 +82,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
       const bool logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
       (logged ? saved : merged).push_back(row);
     }
+    if (job.kind == StoreJob::Kind::kCopy) sweep_due_ = Clock::now() + kSweepAfterCopy;
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level == Level::kDay)
       folds.set(job.listing.range.first.shard());
