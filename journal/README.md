@@ -38,6 +38,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [Counts that must not die with a relay, and what the ledger's traffic costs](usage-outbox.md)
 - [Whose clock dates a byte](usage-dates.md)
 - [Tallies: telling late bytes from repeats for ever](ledger-tallies.md)
+- [Seals: dropping only the legs that are finished](ledger-seals.md)
 - [Recovering without a site, when that may lose entries](recovery-past-the-cover.md)
 - [A bill that does not fit in memory](streaming-bills.md)
 

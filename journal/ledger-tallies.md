@@ -2,7 +2,7 @@
 
 **Decision.** Every entry carries its writer's running total for the car and day, and closing keeps one row for each such tally for ever.
 Dates only label bytes. Built in ce00951. It replaces the settling rule of [closing](ledger-closing.md), and the vote and the relay's check of
-[dates](usage-dates.md).
+[dates](usage-dates.md). [Seals](ledger-seals.md) have since taken back most of what is given up below.
 
 ## The problem
 

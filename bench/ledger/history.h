@@ -10,9 +10,10 @@ namespace sidelink::bench {
 
 struct History {
   std::vector<CarId> cars;
-  Day today;              // it has the beginning of one stream
-  int closed_days = 0;    // before the open ones
-  uint64_t streams = 12;  // of one car in one day
+  Day today;                // it has the beginning of one stream
+  int closed_days = 0;      // before the open ones
+  uint64_t streams = 12;    // of one car in one day
+  uint64_t power_cuts = 1;  // of those, how many end with counts that the car never stored
 };
 
 inline constexpr int kOpenDays = 2;  // before today, as the shipped timer leaves them

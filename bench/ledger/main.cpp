@@ -30,6 +30,7 @@ struct Options {
   size_t entries = 10'000'000;
   int closed_days = 0;
   uint64_t streams = 12;
+  uint64_t power_cuts = 1;
   size_t homes = 5;
   size_t cars = 3333;
   size_t shards = 21;
@@ -38,6 +39,7 @@ struct Options {
   int first_core = -1;
   bool steady_only = false;
   bool queries_only = false;
+  bool catch_up_only = false;
 };
 
 // A stream crosses five sites, and both ends count at each. Gives the month's billed bytes.
@@ -100,8 +102,8 @@ class Bench {
     if (options_.closed_days == 0) {
       billed_ = fill(options_, cars_, file_of(0));
     } else {
-      for (const auto& [day, bytes] :
-           seed_history({cars_, kToday, options_.closed_days, options_.streams}, file_of(0)))
+      for (const auto& [day, bytes] : seed_history(
+               {cars_, kToday, options_.closed_days, options_.streams, options_.power_cuts}, file_of(0)))
         billed_ += kFirstDay <= day && day <= kLastDay ? bytes : 0;
       report("a relay's file, GB", gigabytes(file_of(0)), 20);
     }
@@ -195,11 +197,15 @@ class Bench {
   void catch_up() {
     homes_[0].reset();
     fs::remove_all(folder_of(0));
+    const double cpu = cpu_seconds();
+    const double written = megabytes_written();
     const double seconds = seconds_for([&] {
       start(0);
       wait_until_ready();
     });
     report("an empty relay caught up, s", seconds, options_.closed_days == 0 ? 60 : 600);
+    report("CPU of all relays meanwhile, s", cpu_seconds() - cpu);
+    report("written by all relays meanwhile, GB", (megabytes_written() - written) / 1e3);
     report_samples("during catch-up", std::nullopt);
     homes_[0].reset();
     report("its file, GB", gigabytes(file_of(0)));
@@ -285,8 +291,8 @@ void keep_off_the_relays_cores(int first_core, size_t homes) {
 bool run(const Options& options) {
   if (options.first_core >= 0) keep_off_the_relays_cores(options.first_core, options.homes);
   Bench bench(options);
-  bench.steady();
-  if (!options.steady_only) {
+  options.catch_up_only ? bench.catch_up() : bench.steady();
+  if (!options.steady_only && !options.catch_up_only) {
     bench.query();
     if (options.queries_only) return !bench.missed();
     bench.restart();
@@ -313,6 +319,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 4000));
   app.add_option("--streams", options.streams, "Of each car on each of those days")
       ->check(CLI::Range(1, 1000));
+  app.add_option("--power-cuts", options.power_cuts, "How many of those streams end in one");
   app.add_option("--homes", options.homes, "Relays")->check(CLI::Range(3, 5));
   app.add_option("--cars", options.cars, "Whose entries each relay stores")->check(CLI::Range(5, 100'000));
   app.add_option("--shards", options.shards, "That those cars are in")->check(CLI::Range(1, 256));
@@ -321,6 +328,7 @@ int main(int argc, char** argv) {
   app.add_option("--first-core", options.first_core, "Pin each relay to one core, from this one on");
   app.add_flag("--steady-only", options.steady_only, "Leave out all but the steady load");
   app.add_flag("--queries-only", options.queries_only, "Stop after the queries");
+  app.add_flag("--catch-up-only", options.catch_up_only, "Leave out all but the empty relay");
   CLI11_PARSE(app, argc, argv);
   std::filesystem::create_directories(options.folder);
   const bool met = sidelink::bench::run(options);

@@ -1,5 +1,6 @@
 #include "ledger/bill.h"
 
+#include "base/seal.h"
 #include "ledger/packing.h"
 
 namespace sidelink::ledger {
@@ -103,6 +104,7 @@ void Bill::add(const Row& row) {
     return;
   }
   const EntryKey key = to_entry_key(row.key);
+  if (is_seal(key)) return;
   if (leg_ && std::tie(leg_->car, leg_->stream, leg_->site) != std::tie(key.car, key.stream, key.site))
     close_leg();
   if (!leg_) leg_ = BillLine{key.car, key.stream, key.site, day_of(key.stream)};

@@ -1,28 +1,46 @@
 #include "ledger/closed_entries.h"
 
+#include "base/seal.h"
 #include "ledger/bill.h"
-#include "ledger/packing.h"
 #include "ledger/tallies.h"
 
 namespace sidelink::ledger {
 namespace {
 
-constexpr Grouping kAllInOne{false, false, false, false};
-
-std::vector<BillLine> lines_of(std::span<const Row> entries, const Grouping& grouping = {}) {
+std::vector<BillLine> lines_of(const auto& entries_or_lines, const Grouping& grouping = {.day = false}) {
   Bill bill(grouping);
-  for (const Row& row : entries) bill.add(row);
+  for (const auto& each : entries_or_lines) bill.add(each);
   return bill.take();
+}
+
+BillLine sum_of(std::span<const BillLine> lines) {
+  BillLine sum;
+  for (const BillLine& line : lines) add_figures(sum, line);
+  return sum;
+}
+
+// The lines that have grown, each by as much as it has. Both lists are in the order of a Bill.
+std::vector<BillLine> growth_by_leg(std::span<const BillLine> before, std::span<const BillLine> after) {
+  const auto leg_of = [](const BillLine& line) { return std::pair(line.stream, line.site); };
+  std::vector<BillLine> grown;
+  for (const BillLine& line : after) {
+    const auto old = std::ranges::equal_range(before, leg_of(line), {}, leg_of);
+    BillLine more = growth(old.empty() ? BillLine{} : old.front(), line);
+    more.open = more.billed.total();
+    if (more != growth(line, line)) grown.push_back(more);
+  }
+  return grown;
 }
 
 std::span<const Row> rows_of(Day day, std::span<const Row> rows) {
   return std::ranges::equal_range(rows, day, {}, [](const Row& row) { return row.key.day(); });
 }
 
-// An empty row if there is none with that key.
-Row find_row(std::span<const Row> rows, const RowKey& key) {
-  const auto found = std::ranges::lower_bound(rows, key, std::less{}, &Row::key);
-  return found != rows.end() && found->key == key ? *found : Row{key};
+// The row merged with the one that has its key, unless that has all of it already.
+std::optional<Row> beyond(std::span<const Row> rows, const Row& row) {
+  const auto found = std::ranges::lower_bound(rows, row.key, std::less{}, &Row::key);
+  Row kept = found != rows.end() && found->key == row.key ? *found : Row{row.key};
+  return merge(kept, row) ? std::optional(kept) : std::nullopt;
 }
 
 std::vector<Row> merged(std::span<const Row> some, std::span<const Row> more) {
@@ -32,26 +50,18 @@ std::vector<Row> merged(std::span<const Row> some, std::span<const Row> more) {
   return rows;
 }
 
-void add_adjustment(const BillLine& before, const BillLine& after, LateEntries& late) {
-  BillLine line = growth(before, after);
-  line.open = line.billed.total();
-  if (line != growth(after, after)) late.adjustments.push_back(line);
-}
-
 Day origin_of(const BillLine& line) { return is_adjustment(line) ? day_of(line.stream) : line.day; }
 
 }  // namespace
 
-ClosedEntries::ClosedEntries(const ClosedDays& days, std::span<const Row> packed) : days_(days) {
+ClosedEntries::ClosedEntries(const ClosedDays& days, std::span<const Row> packed)
+    : days_(days), packed_(packed) {
   std::map<Day, uint64_t> details_rows;
   for (const Row& row : packed) {
     const Section section = row.key.section();
-    if (section == Section::kStatements) {
-      statements_.push_back(row);
-      continue;
-    }
+    if (section == Section::kStatements) continue;
     std::ranges::move(unpack_entries(row),
-                      std::back_inserter(section == Section::kDetails ? details_ : tallies_));
+                      std::back_inserter(section == Section::kTallies ? tallies_ : details_));
     if (section == Section::kDetails && ++details_rows[row.key.day()] == row.up)
       details_whole_.push_back(row.key.day());
   }
@@ -60,113 +70,123 @@ ClosedEntries::ClosedEntries(const ClosedDays& days, std::span<const Row> packed
 }
 
 bool ClosedEntries::details_lost(Day day) const {
-  return std::ranges::any_of(statements_, [&](const Row& row) {
-    return !days_.keeps_tallies(row.key.day()) && std::ranges::count(details_whole_, row.key.day()) == 0 &&
+  return std::ranges::any_of(packed_, [&](const Row& row) {
+    return row.key.section() == Section::kStatements && !days_.keeps_tallies(row.key.day()) &&
+           std::ranges::count(details_whole_, row.key.day()) == 0 &&
            std::ranges::count(unpack_statement(row), day, origin_of) > 0;
   });
 }
 
+std::optional<Row> ClosedEntries::unbilled_tally(const Row& entry) const {
+  const std::span<const Row> tallies = rows_of(entry.key.day(), tallies_);
+  const std::optional<Row> tally = tallies.empty() ? std::nullopt : tally_of(entry);
+  return tally ? beyond(tallies, *tally) : std::nullopt;
+}
+
 LateEntries ClosedEntries::judge(std::span<const Row> entries) const {
   const Day day = entries.front().key.day();
+  const std::span<const Row> details = rows_of(day, details_);
+  const std::span<const Row> tallies = rows_of(day, tallies_);
+  const auto passing = [&](const Row& entry) { return stands_for(tallies, entry); };
   // A backup of one period lacks the later days that would show why the details are gone.
   const bool rolled_up =
-      days_.state(day).rolled_up ||
-      (!rows_of(day, tallies_).empty() && std::ranges::none_of(rows_of(day, details_), has_tally));
+      !tallies.empty() && (days_.state(day).rolled_up || std::ranges::none_of(details, passing));
   const bool lost = details_lost(day);
-  std::vector<Row> detailed;
-  std::vector<Row> tallied;
-  for (const Row& entry : entries) {
-    if (has_tally(entry) || !lost) (has_tally(entry) && rolled_up ? tallied : detailed).push_back(entry);
-  }
+
   LateEntries late;
-  judge_by_details(detailed, late);
-  judge_by_tallies(tallied, late);
-  normalize(late.entries);
+  Unpacked& due = late.due;
+  for (const Row& entry : entries) {
+    if (is_seal(to_entry_key(entry.key)) || (lost && !has_tally(entry))) continue;
+    const std::optional<Row> grown = rolled_up && passing(entry) ? std::nullopt : beyond(details, entry);
+    // The entries that a tally stands for could no longer be told from repeats, so their bytes are billed
+    // now.
+    const std::optional<Row> tally = rolled_up ? unbilled_tally(entry) : std::nullopt;
+    if (grown) (passing(entry) ? due.passing : due.lasting).push_back(*grown);
+    if (tally) due.tallies.push_back(*tally);
+    if (grown || tally) late.entries.push_back(entry);
+  }
+  if (late.entries.empty()) return late;
+
+  const std::vector<Row> all = merged(details, merged(due.passing, due.lasting));
+  if (rolled_up) {
+    normalize(due.tallies);
+    const BillLine line = top_up(day, all, merged(tallies, due.tallies));
+    if (line != growth(line, line)) due.lines.push_back(line);
+    return late;
+  }
+  due.lines = growth_by_leg(lines_of(details), lines_of(all));
+  if (!tallies.empty()) {
+    std::ranges::copy_if(sums_by_writer(all), std::back_inserter(due.tallies),
+                         [&](const Row& sums) { return beyond(tallies, sums).has_value(); });
+  }
   return late;
 }
 
-void ClosedEntries::judge_by_details(std::span<const Row> entries, LateEntries& late) const {
-  std::vector<Row> grown;
-  for (const Row& entry : entries) {
-    Row row = find_row(details_, entry.key);
-    if (!merge(row, entry)) continue;
-    late.entries.push_back(entry);
-    grown.push_back(std::move(row));
+// The day's own lines, and its adjustments in later days.
+std::vector<BillLine> ClosedEntries::lines_stated(Day day) const {
+  std::vector<BillLine> lines;
+  for (const Row& row : packed_) {
+    if (row.key.section() != Section::kStatements) continue;
+    std::ranges::copy_if(unpack_statement(row), std::back_inserter(lines),
+                         [&](const BillLine& line) { return origin_of(line) == day; });
   }
-  if (grown.empty()) return;
-  const Day day = grown.front().key.day();
-  const std::vector<Row> all = merged(rows_of(day, details_), grown);
-  const std::vector<BillLine> before = lines_of(rows_of(day, details_));
-  auto old = before.begin();
-  for (const BillLine& line : lines_of(all)) {
-    const bool known = old != before.end() && old->stream == line.stream && old->site == line.site;
-    add_adjustment(known ? *old++ : BillLine{}, line, late);
-  }
-  std::ranges::move(grown, std::back_inserter(late.details));
-  if (!days_.keeps_tallies(day)) return;
-  std::ranges::copy_if(tally_up_with_floors(all), std::back_inserter(late.tallies), [&](const Row& sums) {
-    Row kept = find_row(tallies_, sums.key);
-    return merge(kept, sums);
-  });
+  return lines;
 }
 
-void ClosedEntries::judge_by_tallies(std::span<const Row> entries, LateEntries& late) const {
-  std::vector<Row> grown;
-  for (const Row& sums : tally_up(entries)) {
-    const Row kept = find_row(tallies_, sums.key);
-    Row row = kept;
-    merge(row, sums);
-    // The entries that are missing could no longer be told from repeats, so their bytes are billed now.
-    merge(row, {row.key, row.tally.up, row.tally.down});
-    if (row != kept) grown.push_back(std::move(row));
+// What the details that last have gained since the day was closed.
+std::vector<BillLine> ClosedEntries::growth_of_lasting(Day day, std::span<const Row> details) const {
+  const std::span<const Row> tallies = rows_of(day, tallies_);
+  std::vector<Row> closed;
+  for (const Row& row : packed_) {
+    if (row.key.section() == Section::kLastingDetails && row.key.day() == day)
+      std::ranges::move(unpack_entries(row), std::back_inserter(closed));
   }
-  if (grown.empty()) return;
-  std::ranges::copy_if(entries, std::back_inserter(late.entries), [&](const Row& entry) {
-    const std::optional<RowKey> key = tally_key(entry);
-    return key && std::ranges::binary_search(grown, *key, std::less{}, &Row::key);
-  });
-  const Day day = grown.front().key.day();
-  add_adjustment({}, due_by_tallies(day, merged(rows_of(day, tallies_), grown)), late);
-  std::ranges::move(grown, std::back_inserter(late.tallies));
+  normalize(closed);
+  std::vector<Row> lasting;
+  std::ranges::copy_if(details, std::back_inserter(lasting),
+                       [&](const Row& entry) { return !stands_for(tallies, entry); });
+  std::vector<BillLine> lines = growth_by_leg(lines_of(rows_of(day, closed)), lines_of(lasting));
+  // A new run's uplinks add to a finished leg, but its relay may have counted the downlinks already.
+  for (BillLine& line : lines) {
+    if (is_finished(tallies, line.car, line.stream, line.site)) line.billed.down = 0;
+  }
+  return lines;
 }
 
-// The tallies prove two lower bounds: one over the whole day, and one site by site from the relays' alone.
-BillLine ClosedEntries::due_by_tallies(Day day, std::span<const Row> tallies) const {
-  Bill stated(kAllInOne);
-  stated.add(BillLine{});
-  std::map<SiteId, Traffic> by_site;
-  for (const Row& row : statements_) {
-    for (const BillLine& line : unpack_statement(row)) {
-      if (origin_of(line) != day) continue;
-      stated.add(line);
-      by_site[line.site].up += line.billed.up;
-      by_site[line.site].down += line.billed.down;
-    }
-  }
-  std::vector<Row> untallied;
-  std::ranges::remove_copy_if(rows_of(day, details_), std::back_inserter(untallied), has_tally);
-  const BillLine of_untallied = untallied.empty() ? BillLine{} : lines_of(untallied, kAllInOne).front();
-  BillLine due = growth(growth(of_untallied, stated.take().front()), line_of_tallies(tallies));
+// Each step raises the figures to a bound that is safe by itself: leg by leg to the lasting details, site by
+// site to the relays' tallies, and in all to the car's.
+BillLine ClosedEntries::top_up(Day day, std::span<const Row> details, std::span<const Row> tallies) const {
+  const std::vector<BillLine> stated = lines_stated(day);
+  std::vector<BillLine> proved;
+  std::ranges::copy_if(stated, std::back_inserter(proved), [](const BillLine& line) {
+    return !is_adjustment(line) || !same_stream(line.stream, {});
+  });
+  const auto raise = [&](const Grouping& by, std::span<const BillLine> bounds) {
+    std::ranges::move(growth_by_leg(lines_of(proved, by), bounds), std::back_inserter(proved));
+  };
+  raise({.day = false}, growth_of_lasting(day, details));
+  std::vector<BillLine> relays = counts_in(tallies);
+  const auto cars = std::ranges::find(relays, kNoSite, &BillLine::site);
+  const BillLine car = sum_of({cars, relays.end()});
+  relays.erase(cars, relays.end());
+  raise({.car = false, .stream = false, .day = false}, relays);
+  proved.push_back(growth(sum_of(proved), car));
 
-  const std::map<SiteId, Traffic> counts = relays_counts(tallies);
-  for (const auto way : {&Traffic::up, &Traffic::down}) {
-    uint64_t beyond = 0;
-    for (const auto& [site, count] : counts) beyond += count.*way - std::min(count.*way, by_site[site].*way);
-    due.billed.*way = std::max(due.billed.*way, beyond - std::min(beyond, by_site[kNoSite].*way));
-  }
+  BillLine due = growth(sum_of(stated), sum_of(proved));
+  due.car = to_entry_key(tallies.front().key).car;
+  due.stream = make_stream_id(day, 0);
+  due.site = kNoSite;
+  due.open = due.billed.total();
+  due.adjustment = 0;
   return due;
 }
 
 std::vector<Row> ClosedEntries::needless(std::span<const Row> entries) const {
   const LateEntries late = judge(entries);
-  const bool keeps_tallies = days_.keeps_tallies(entries.front().key.day());
   std::vector<Row> rows;
   std::ranges::copy_if(entries, std::back_inserter(rows), [&](const Row& entry) {
-    if (std::ranges::binary_search(late.entries, entry.key, std::less{}, &Row::key)) return false;
-    const std::optional<RowKey> key = keeps_tallies ? tally_key(entry) : std::nullopt;
-    if (!key) return true;
-    const Row kept = find_row(tallies_, *key);
-    return reaches(kept, kept.tally) && reaches(kept, entry.tally);
+    return !std::ranges::binary_search(late.entries, entry.key, std::less{}, &Row::key) &&
+           !unbilled_tally(entry);
   });
   return rows;
 }

@@ -1,27 +1,25 @@
 // What closing has kept of one car's entries, and what an entry that comes afterwards adds to it.
 //
-// While a day's details last, an entry is compared with its own closed copy, and the adjustment has its
-// stream and site. Once the day is rolled up, the entry's tally is compared with the closed one, and the
-// adjustment brings the day up to the least that the tallies prove. Entries without a tally,
-// and those of days that are never rolled up, keep their details for good.
+// An entry is compared with its own closed copy, and the adjustment has its stream and site. Once a day is
+// rolled up, the copies of its finished legs may be gone (tallies.h). Its adjustment is then a single line,
+// which brings the day up to the least that the lasting copies and the tallies prove.
 #pragma once
 
 #include "ledger/closed_days.h"
-#include "ledger/query.h"
+#include "ledger/packing.h"
 
 namespace sidelink::ledger {
 
 struct LateEntries {
   std::vector<Row> entries;  // the late entries that add to what has been billed, in key order
-  std::vector<BillLine> adjustments;
-  // What the statement that bills those adjustments must keep, so that they are never due again.
-  std::vector<Row> details;
-  std::vector<Row> tallies;
+  // The adjustments, and what the statement that bills them must keep so that they are never due again.
+  Unpacked due;
 };
 
 class ClosedEntries {
  public:
-  // `packed` has the car's decided rows of every day that may have taken in the entries to be judged.
+  // `packed` has the car's decided rows of every day that may have taken in the entries to be judged. It must
+  // outlive this.
   ClosedEntries(const ClosedDays& days, std::span<const Row> packed);
 
   // What is due for these entries, which are of one day and in key order.
@@ -34,12 +32,13 @@ class ClosedEntries {
   bool details_lost(Day day) const;
 
  private:
-  void judge_by_details(std::span<const Row> entries, LateEntries& late) const;
-  void judge_by_tallies(std::span<const Row> entries, LateEntries& late) const;
-  BillLine due_by_tallies(Day day, std::span<const Row> tallies) const;
+  std::optional<Row> unbilled_tally(const Row& entry) const;
+  std::vector<BillLine> lines_stated(Day day) const;
+  std::vector<BillLine> growth_of_lasting(Day day, std::span<const Row> details) const;
+  BillLine top_up(Day day, std::span<const Row> details, std::span<const Row> tallies) const;
 
   const ClosedDays& days_;
-  std::vector<Row> statements_;     // still packed
+  std::span<const Row> packed_;
   std::vector<Day> details_whole_;  // the days of the statements whose details are all here
   std::vector<Row> details_;
   std::vector<Row> tallies_;

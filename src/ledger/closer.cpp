@@ -1,10 +1,8 @@
 #include "ledger/closer.h"
 
-#include "ledger/bill.h"
 #include "ledger/late_entries.h"
 #include "ledger/packing.h"
 #include "ledger/read.h"
-#include "ledger/tallies.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -87,16 +85,11 @@ class Attempt {
 
     const StreamId id = statement_id(day, ballot_);
     std::vector<Row> packed;
-    const auto pack = [&](CarId car, std::span<const Row> entries) {
-      LateEntries kept = std::exchange(late[car], {});
-      Bill by_site({.stream = false});
-      for (const Row& entry : entries) by_site.add(entry);
-      std::ranges::copy(by_site.take(), std::back_inserter(kept.adjustments));
-      kept.details.insert(kept.details.end(), entries.begin(), entries.end());
-      std::ranges::move(tally_up_with_floors(entries), std::back_inserter(kept.tallies));
-      std::ranges::move(pack_statement(car, id, kept.adjustments), std::back_inserter(packed));
-      std::ranges::move(pack_details(car, id, kept.details, known_), std::back_inserter(packed));
-      std::ranges::move(pack_tallies(car, id, kept.tallies), std::back_inserter(packed));
+    const auto add = [&](CarId car, std::span<const Row> entries) {
+      Unpacked kept = std::move(late[car]);
+      late.erase(car);
+      kept.add_own_day(entries);
+      std::ranges::move(pack(car, id, kept), std::back_inserter(packed));
     };
     const auto flush = [&] {
       normalize(packed);
@@ -104,14 +97,14 @@ class Attempt {
     };
     const auto take = [&](std::span<const Row> rows) {
       for_each_branch(rows, Level::kCar, [&](std::span<const Row> entries) {
-        pack(to_entry_key(entries.front().key).car, entries);
+        add(to_entry_key(entries.front().key).car, entries);
       });
       return flush();
     };
     std::vector<Row> held_by_the_details;
     return merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_details)
         .and_then([&] {
-          for (const auto& [car, entries] : late) pack(car, {});
+          while (!late.empty()) add(late.begin()->first, {});
           return flush();
         });
   }

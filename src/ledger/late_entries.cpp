@@ -94,7 +94,8 @@ class LateReader {
     RowsByCar packed;
     std::vector<Row> on_a_majority_already;
     for (const auto& [section, last] : {std::pair(Section::kStatements, kFirstPlausibleDay - kOneDay),
-                                        std::pair(Section::kDetails, kNoDay)}) {
+                                        std::pair(Section::kDetails, kFirstPlausibleDay - kOneDay),
+                                        std::pair(Section::kLastingDetails, kNoDay)}) {
       Question question = about(Day{}, last, car);
       question.filter.section = section;
       question.filter.closed = days_.statements({}, last);
@@ -120,15 +121,12 @@ class LateReader {
 
   void add(CarId car, LateEntries judged, Day shown, bool as_adjustments) {
     if (judged.entries.empty()) return;
-    LateEntries& late = late_[car];
-    for (BillLine& line : judged.adjustments) {
+    for (BillLine& line : judged.due.lines) {
       line.day = shown;
       line.adjustment = as_adjustments ? line.billed.total() : 0;
-      late.adjustments.push_back(line);
     }
     std::ranges::move(judged.entries, std::back_inserter(counting_));
-    std::ranges::move(judged.details, std::back_inserter(late.details));
-    std::ranges::move(judged.tallies, std::back_inserter(late.tallies));
+    late_[car].add(std::move(judged.due));
   }
 
   Result<> write_back() {

@@ -9,7 +9,7 @@
 
 namespace sidelink::ledger {
 
-using LateEntriesByCar = std::map<CarId, LateEntries>;
+using LateEntriesByCar = std::map<CarId, Unpacked>;
 
 // These add to `late`. The question names the shard, and its filter the cars and the days in which
 // adjustments may fall.

@@ -1,23 +1,11 @@
 #include "ledger/packing.h"
 
+#include "base/seal.h"
 #include "ledger/bill.h"
 #include "ledger/tallies.h"
 
 namespace sidelink::ledger {
 namespace {
-
-constexpr SiteId kLasting{1};  // in the keys of lasting details, where others have zero
-
-std::vector<Row> to_rows(CarId car, StreamId id, Section section, std::vector<Bytes> payloads,
-                         SiteId kind = {}) {
-  std::vector<Row> rows(payloads.size());
-  for (size_t i = 0; i < rows.size(); ++i) {
-    rows[i] = {.key = to_key({.car = car, .stream = id, .site = kind, .writer = WriterId{i}}, section),
-               .up = rows.size(),
-               .payload = std::move(payloads[i])};
-  }
-  return rows;
-}
 
 std::vector<Bytes> to_payloads(std::span<const Row> entries) {
   std::vector<Bytes> payloads;
@@ -30,9 +18,7 @@ std::vector<Bytes> to_payloads(std::span<const Row> entries) {
   return payloads;
 }
 
-}  // namespace
-
-std::vector<Row> pack_statement(CarId car, StreamId id, std::span<const BillLine> lines) {
+std::vector<Bytes> to_payloads(std::span<const BillLine> lines) {
   std::vector<Bytes> payloads;
   Bytes packed;
   for (BillLine line : lines) {
@@ -46,27 +32,45 @@ std::vector<Row> pack_statement(CarId car, StreamId id, std::span<const BillLine
       payloads.emplace_back();
     ByteWriter(payloads.back()).put_bytes(packed);
   }
-  return to_rows(car, id, Section::kStatements, std::move(payloads));
+  return payloads;
 }
 
-std::vector<Row> pack_details(CarId car, StreamId id, std::span<const Row> entries, const ClosedDays& days) {
-  std::vector<Row> passing;
-  std::vector<Row> lasting;
-  for (const Row& entry : entries)
-    (has_tally(entry) && days.keeps_tallies(entry.key.day()) ? passing : lasting).push_back(entry);
-  std::vector<Row> rows = to_rows(car, id, Section::kDetails, to_payloads(passing));
-  std::ranges::move(to_rows(car, id, Section::kDetails, to_payloads(lasting), kLasting),
-                    std::back_inserter(rows));
+}  // namespace
+
+void Unpacked::add(Unpacked more) {
+  std::ranges::move(more.lines, std::back_inserter(lines));
+  for (const auto rows : {&Unpacked::passing, &Unpacked::lasting, &Unpacked::tallies})
+    std::ranges::move(more.*rows, std::back_inserter(this->*rows));
+}
+
+void Unpacked::add_own_day(std::span<const Row> entries) {
+  Unpacked own{.tallies = tallies_at_close(entries)};
+  Bill by_site({.stream = false});
+  for (const Row& entry : entries) {
+    if (is_seal(to_entry_key(entry.key))) continue;
+    by_site.add(entry);
+    (stands_for(own.tallies, entry) ? own.passing : own.lasting).push_back(entry);
+  }
+  own.lines = by_site.take();
+  add(std::move(own));
+}
+
+std::vector<Row> pack(CarId car, StreamId id, const Unpacked& day) {
+  std::vector<Row> rows;
+  const auto add = [&](Section section, std::vector<Bytes> payloads) {
+    // The sweeper finds a statement that lost by its passing details, so each has a row of them.
+    if (section == Section::kDetails && payloads.empty()) payloads.emplace_back();
+    for (size_t i = 0; i < payloads.size(); ++i) {
+      rows.push_back({.key = to_key({.car = car, .stream = id, .writer = WriterId{i}}, section),
+                      .up = payloads.size(),
+                      .payload = std::move(payloads[i])});
+    }
+  };
+  add(Section::kStatements, to_payloads(day.lines));
+  add(Section::kDetails, to_payloads(day.passing));
+  add(Section::kLastingDetails, to_payloads(day.lasting));
+  add(Section::kTallies, to_payloads(day.tallies));
   return rows;
-}
-
-std::vector<Row> pack_tallies(CarId car, StreamId id, std::span<const Row> tallies) {
-  return to_rows(car, id, Section::kTallies, to_payloads(tallies));
-}
-
-KeyRange passing_details(CarId car, StreamId id) {
-  return {to_key({.car = car, .stream = id}, Section::kDetails),
-          to_key({.car = car, .stream = id, .writer = WriterId{UINT64_MAX}}, Section::kDetails)};
 }
 
 std::vector<BillLine> unpack_statement(const Row& row) {

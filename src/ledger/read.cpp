@@ -77,7 +77,7 @@ class ShardReader {
       }
       return Result<>{};
     };
-    for (const Section section : {Section::kStatements, Section::kDetails}) {
+    for (const Section section : {Section::kStatements, Section::kDetails, Section::kLastingDetails}) {
       question_.filter.section = section;
       if (Result<> read = read_rows(layout_, question_, ask_, take); !read) return read;
     }
@@ -99,8 +99,8 @@ class ShardReader {
     return read_late_entries(layout_, question_, days_, ask_, late)
         .and_then([&] { return read_undated_entries(layout_, question_, days_, ask_, late); })
         .map([&] {
-          for (const auto& [car, entries] : late) {
-            for (const BillLine& line : entries.adjustments) add(line);
+          for (const auto& [car, due] : late) {
+            for (const BillLine& line : due.lines) add(line);
           }
         });
   }

@@ -28,19 +28,16 @@ size_t shared_bytes(const RowKey& a, const RowKey& b) {
 
 size_t varint_bytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
-// How an entry's tally is written. It is never zero.
-enum class TallyForm : uint8_t { kNone = 1, kOwnTotals = 2, kWhole = 3 };
-constexpr uint8_t kHasVideo = 4;
+constexpr uint8_t kHasTally = 1;
+constexpr uint8_t kHasVideo = 2;
 
 void put_counts(ByteWriter& out, const Row& row) {
-  const TallyForm form = row.tally.name == kNoTally                        ? TallyForm::kNone
-                         : row.tally == Tally{kOwnTally, row.up, row.down} ? TallyForm::kOwnTotals
-                                                                           : TallyForm::kWhole;
+  const bool has_tally = row.tally.name != kNoTally;
   const bool has_video = row.video != Video{};
   out.put(uint8_t{0});
-  out.put(static_cast<uint8_t>(raw(form) | (has_video ? kHasVideo : 0)));
+  out.put(static_cast<uint8_t>((has_tally ? kHasTally : 0) | (has_video ? kHasVideo : 0)));
   if (has_video) put_video(out, row.video);
-  if (form != TallyForm::kWhole) return;
+  if (!has_tally) return;
   for (const uint64_t part : {uint64_t{row.tally.name}, row.tally.up, row.tally.down}) out.put_varint(part);
 }
 
@@ -54,9 +51,7 @@ void get_counts(ByteReader& in, Row& row) {
     return;
   }
   if ((second & kHasVideo) != 0) row.video = get_video(in);
-  const auto form = static_cast<TallyForm>(second % kHasVideo);
-  if (form == TallyForm::kOwnTotals) row.tally = {kOwnTally, row.up, row.down};
-  if (form != TallyForm::kWhole) return;
+  if ((second & kHasTally) == 0) return;
   row.tally = {static_cast<uint32_t>(in.get_varint()), in.get_varint(), in.get_varint()};
   if (row.tally.name == kNoTally) in.reject();
 }

@@ -29,12 +29,13 @@ inline constexpr size_t kRowPayloadBytesMax = 530;
 
 enum class Section : uint8_t {
   kEntries,
-  kBallots,     // the ballots by which a day is closed
-  kStatements,  // the lines of closed days, packed
-  kDetails,     // the entries from which those were made, packed
-  kTallies,     // their sums for each writer, packed; see tallies.h
-  kStandings,   // each car's credential and software, as it last reported them
-  kLosses,      // see losses.h
+  kBallots,         // the ballots by which a day is closed
+  kStatements,      // the lines of closed days, packed
+  kDetails,         // the entries from which those were made, packed, until their day is rolled up
+  kLastingDetails,  // those of them that are kept for good
+  kTallies,         // what stands for the others; see tallies.h
+  kStandings,       // each car's credential and software, as it last reported them
+  kLosses,          // see losses.h
 };
 
 struct RowKey {

@@ -114,7 +114,7 @@ std::vector<Row> Sweeper::needless_packed_rows(const RowKey& car_day) {
     const RowKey lower = to_key({.car = car, .stream = StreamId{raw(statement) - 1}}, section);
     std::vector<KeyRange> needless{{all.first, branch(lower, Level::kStream).last}};
     if (section == Section::kDetails && days.state(car_day.day()).details_dropped)
-      needless.push_back(passing_details(car, statement));
+      needless.push_back(decided);
     needless.push_back({decided.last, all.last});
     for (const KeyRange& range : needless) std::ranges::move(rows_in(range), std::back_inserter(rows));
   }

@@ -1,7 +1,7 @@
 // Finds the rows of one store that closing has made needless:
 //
 //   an entry of a closed day      once this store's details or tallies have all that it adds
-//   details that are not lasting  once their day is rolled up and archived
+//   passing details               once their day is rolled up and archived
 //   a statement that lost         once another is decided, with its details and tallies
 //
 // No answer depends on those rows, so each home drops them in its own time, and again if they come back.

@@ -2,96 +2,123 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
+
+#include "base/seal.h"
 #include "ledger/bill.h"
 
 namespace sidelink::ledger {
 namespace {
 
-constexpr SiteId kFloor{1};  // in the key of a floor, where a tally has zero
+constexpr int kSitesInARow = 64;
 
-}  // namespace
-
-std::optional<RowKey> tally_key(const Row& entry) {
-  const EntryKey key = to_entry_key(entry.key);
-  const bool is_relays = key.side != Side::kCar;
-  if (!has_tally(entry) || (is_relays && entry.tally.name == kOwnTally)) return std::nullopt;
-  const WriterId relays_name{uint64_t{raw(key.site)} << 32 | entry.tally.name};
-  return to_key({.car = key.car,
-                 .stream = make_stream_id(entry.key.day(), 0),
-                 .side = key.side,
-                 .writer = is_relays ? relays_name : key.writer});
+bool has_key(std::span<const Row> rows, const RowKey& key) {
+  return std::ranges::binary_search(rows, key, std::less{}, &Row::key);
 }
 
-std::vector<Row> tally_up(std::span<const Row> entries) {
-  const auto add = [](uint64_t& sum, uint64_t part) { sum = std::min(sum + part, kTotalMax); };
-  absl::btree_map<RowKey, Row> by_key;
+bool is_sealed(std::span<const Row> rows, const EntryKey& key) {
+  return has_key(rows, to_key(seal_of(key.car, day_of(key.stream), key.writer).key));
+}
+
+// The row of finished legs that would have this one, with no bit set.
+EntryKey legs_key(CarId car, StreamId stream, SiteId site) {
+  return {car, stream, static_cast<SiteId>(raw(site) / kSitesInARow)};
+}
+
+uint64_t bit_of(SiteId site) { return uint64_t{1} << raw(site) % kSitesInARow; }
+
+std::vector<Row> finished_legs(std::span<const Row> entries) {
+  std::set<StreamId> unfinished{make_stream_id(entries.front().key.day(), 0)};
+  std::vector<Row> tallies;
+  Bill bill({});
   for (const Row& entry : entries) {
-    const std::optional<RowKey> key = tally_key(entry);
-    if (!key) continue;
-    Row& sums = by_key.try_emplace(*key, Row{*key}).first->second;
-    add(sums.up, entry.up);
-    add(sums.down, entry.down);
-    for (const auto count : kVideoCounts) add(sums.video.*count, entry.video.*count);
-    sums.tally = {kOwnTally, std::max({sums.tally.up, entry.tally.up, sums.up}),
-                  std::max({sums.tally.down, entry.tally.down, sums.down})};
+    const EntryKey key = to_entry_key(entry.key);
+    if (!has_tally(entry)) return {};
+    if (key.side == Side::kCar && !is_sealed(entries, key)) unfinished.insert(key.stream);
+    if (const std::optional<Row> tally = tally_of(entry)) tallies.push_back(*tally);
+    bill.add(entry);
+  }
+  normalize(tallies);
+  const std::vector<BillLine> legs = bill.take();
+  absl::btree_map<SiteId, uint64_t> untallied;  // the downlinks billed less those tallied, which may wrap
+  for (const BillLine& leg : legs) untallied[leg.site] += leg.billed.down;
+  for (const BillLine& count : counts_in(tallies)) untallied[count.site] -= count.by_relays.down;
+
+  absl::btree_map<EntryKey, uint64_t> bits;
+  for (const BillLine& leg : legs) {
+    if (!unfinished.contains(leg.stream) && leg.by_cars.up > 0 && leg.by_cars.up >= leg.by_relays.up &&
+        untallied[leg.site] == 0)
+      bits[legs_key(leg.car, leg.stream, leg.site)] |= bit_of(leg.site);
   }
   std::vector<Row> rows;
-  rows.reserve(by_key.size());
-  for (auto& [key, sums] : by_key) rows.push_back(std::move(sums));
+  for (const auto& [key, sites] : bits)
+    rows.push_back({to_key({key.car, key.stream, key.site, key.side, WriterId{sites}})});
   return rows;
 }
 
-std::vector<Row> tally_up_with_floors(std::span<const Row> entries) {
-  std::map<StreamId, RowKey> senders;
-  Bill streams({.site = false});
+}  // namespace
+
+std::vector<Row> tallies_at_close(std::span<const Row> entries) {
+  std::vector<Row> rows = entries.empty() ? std::vector<Row>() : finished_legs(entries);
+  if (rows.empty()) return rows;
+  std::ranges::move(sums_by_writer(entries), std::back_inserter(rows));
   for (const Row& entry : entries) {
-    if (!has_tally(entry)) continue;
-    streams.add(entry);
-    if (const auto key = tally_key(entry); key && entry.video.stream_bytes > 0)
-      senders[to_entry_key(entry.key).stream] = *key;
-  }
-  std::map<RowKey, uint64_t> unreported;
-  for (const BillLine& line : streams.take()) {
-    if (senders.contains(line.stream) && line.billed.up > line.by_cars.up)
-      unreported[senders[line.stream]] += line.billed.up - line.by_cars.up;
-  }
-  std::vector<Row> rows = tally_up(entries);
-  for (const auto& [key, bytes] : unreported) {
-    EntryKey floor = to_entry_key(key);
-    floor.site = kFloor;
-    const uint64_t counted = std::ranges::find(rows, key, &Row::key)->up;
-    rows.push_back({to_key(floor), std::min(counted + bytes, kTotalMax)});
+    if (is_seal(to_entry_key(entry.key))) rows.push_back({entry.key});
   }
   normalize(rows);
   return rows;
 }
 
-BillLine line_of_tallies(std::span<const Row> tallies) {
-  Bill bill({});
-  std::map<WriterId, uint64_t> sent_by_run;
-  for (const Row& row : tallies) {
-    const EntryKey key = to_entry_key(row.key);
-    if (key.site != kFloor) bill.add(row);
-    if (key.side == Side::kCar) sent_by_run[key.writer] = std::max(sent_by_run[key.writer], row.up);
-  }
-  uint64_t sent = 0;
-  for (const auto& [run, bytes] : sent_by_run) sent += bytes;
-  BillLine line = bill.take().front();
-  line.site = kNoSite;
-  line.billed.up = std::max(line.billed.up, sent);
-  line.disputed = line.unreported = 0;
-  return line;
+bool is_finished(std::span<const Row> tallies, CarId car, StreamId stream, SiteId site) {
+  const EntryKey wanted = legs_key(car, stream, site);
+  const auto found = std::ranges::lower_bound(tallies, to_key(wanted), std::less{}, &Row::key);
+  if (found == tallies.end() || same_stream(stream, {})) return false;
+  const EntryKey legs = to_entry_key(found->key);
+  return legs.stream == stream && legs.site == wanted.site && (raw(legs.writer) & bit_of(site)) != 0;
 }
 
-std::map<SiteId, Traffic> relays_counts(std::span<const Row> tallies) {
-  std::map<SiteId, Traffic> counts;
+bool stands_for(std::span<const Row> tallies, const Row& entry) {
+  const EntryKey key = to_entry_key(entry.key);
+  return has_tally(entry) && is_finished(tallies, key.car, key.stream, key.site) &&
+         (key.side != Side::kCar || is_sealed(tallies, key));
+}
+
+std::optional<Row> tally_of(const Row& entry) {
+  const EntryKey key = to_entry_key(entry.key);
+  const bool is_relays = key.side != Side::kCar;
+  if (!has_tally(entry) || is_seal(key) || (is_relays && entry.tally.name == kOwnTally)) return std::nullopt;
+  const WriterId relays_name{uint64_t{raw(key.site)} << 32 | entry.tally.name};
+  return Row{to_key({.car = key.car,
+                     .stream = make_stream_id(entry.key.day(), 0),
+                     .side = key.side,
+                     .writer = is_relays ? relays_name : key.writer}),
+             entry.tally.up, entry.tally.down};
+}
+
+std::vector<Row> sums_by_writer(std::span<const Row> entries) {
+  absl::btree_map<RowKey, Traffic> sums;
+  for (const Row& entry : entries) {
+    const std::optional<Row> tally = tally_of(entry);
+    if (!tally) continue;
+    Traffic& sum = sums[tally->key];
+    sum = {std::min(sum.up + entry.up, kTotalMax), std::min(sum.down + entry.down, kTotalMax)};
+  }
+  std::vector<Row> rows;
+  rows.reserve(sums.size());
+  for (const auto& [key, sum] : sums) rows.push_back({key, sum.up, sum.down});
+  return rows;
+}
+
+std::vector<BillLine> counts_in(std::span<const Row> tallies) {
+  Bill counts({.car = false, .stream = false, .day = false});
   for (const Row& row : tallies) {
     const EntryKey key = to_entry_key(row.key);
-    if (key.side == Side::kCar) continue;
-    Traffic& count = counts[static_cast<SiteId>(raw(key.writer) >> 32)];
-    count = {count.up + row.up, count.down + row.down};
+    const bool is_cars = key.side == Side::kCar;
+    BillLine line{.site = is_cars ? kNoSite : static_cast<SiteId>(raw(key.writer) >> 32)};
+    (is_cars ? line.by_cars : line.by_relays) = line.billed = {row.up, row.down};
+    counts.add(line);
   }
-  return counts;
+  return counts.take();
 }
 
 }  // namespace sidelink::ledger

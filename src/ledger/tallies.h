@@ -1,11 +1,21 @@
-// What is kept for ever of a day's entries: one row for each of their tallies, without streams.
+// What is kept for ever in place of the entries of a car's day that are finished.
 //
-// Such a row has the sums of the entries that were closed, and the highest tally that any of them carried. So
-// it tells how much of a writer's day has been billed, and an entry that comes years later tells by its own
-// tally whether there was more.
+// Late bytes can be billed exactly only against both ends' counts of their own leg. So a leg's entries may go
+// only if neither end can have more to say of it. It is finished if, when its day is closed,
+//
+//   - every run of the car with an entry in its stream has sealed that day (base/seal.h),
+//   - the car has counted at least the uplinks that arrived, and
+//   - the downlinks billed at its site are just those that the relay's own tallies show.
+//
+// The rest are few: the last drive of a car that is parked, the leg on which one lost power, and the legs at
+// a relay that crashed. The rows are of three kinds:
+//
+//   a stream's finished legs  a bit for each of 64 sites, in place of a writer
+//   a seal                    as the car wrote it
+//   a writer's sums           how much of its tally has been billed. This catches what comes for a finished
+//   leg
+//                             all the same, such as a relay's count of downlinks that the car never heard of
 #pragma once
-
-#include <map>
 
 #include "ledger/query.h"
 
@@ -14,24 +24,21 @@ namespace sidelink::ledger {
 // Releases before 0.3.0 wrote none.
 inline bool has_tally(const Row& entry) { return entry.tally.name != kNoTally; }
 
-// The key of the row that an entry is summed into. A car's copy of a relay's entry has none.
-std::optional<RowKey> tally_key(const Row& entry);
+// Every list of rows here is of one car's day, and in key order.
 
-// The rows for these entries, in key order. No entry may be given twice.
-std::vector<Row> tally_up(std::span<const Row> entries);
+// The rows for a day that is being closed. There are none if no leg is finished, or an entry has no tally.
+std::vector<Row> tallies_at_close(std::span<const Row> entries);
 
-// The same for all the entries of a car's day, with a floor for each run whose relays counted more uplinks of
-// the streams that it sent than it did itself, as after a power cut. No other run can have sent those bytes.
-std::vector<Row> tally_up_with_floors(std::span<const Row> entries);
+bool is_finished(std::span<const Row> tallies, CarId car, StreamId stream, SiteId site);
+// Whether the entry is on a finished leg, and not of a run that the close did not know.
+bool stands_for(std::span<const Row> tallies, const Row& entry);
 
-// What the rows of one car's day show, as one line without a site. The billed bytes are the least that can
-// have been sent.
-BillLine line_of_tallies(std::span<const Row> tallies);
-std::map<SiteId, Traffic> relays_counts(std::span<const Row> tallies);
+// The entries' sums for each writer. No entry may be given twice.
+std::vector<Row> sums_by_writer(std::span<const Row> entries);
+// The entry's tally, as a row of such sums. A car's copy of a relay's entry has none.
+std::optional<Row> tally_of(const Row& entry);
 
-// Whether such a row has every byte that the tally stands for.
-inline bool reaches(const Row& sums, const Tally& tally) {
-  return sums.up >= tally.up && sums.down >= tally.down;
-}
+// What the sums show to have been counted: a line for each site's relay, and one without a site for the car.
+std::vector<BillLine> counts_in(std::span<const Row> tallies);
 
 }  // namespace sidelink::ledger

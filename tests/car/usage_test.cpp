@@ -1,6 +1,7 @@
 // What a car counts, under which day, and how it reaches the wire.
 #include <gmock/gmock.h>
 
+#include "base/seal.h"
 #include "car/usage/frame_counter.h"
 
 namespace sidelink::car {
@@ -46,6 +47,19 @@ struct Usage : testing::Test {
 
   uint64_t reported_up() const {
     return usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.at(0).up;
+  }
+
+  // Reports, has that acknowledged, and gives the days that the report sealed.
+  std::vector<Day> sealed_by_a_report() {
+    const wire::UsageReport report = usage->report(on_day(kStream, usage->today()), kSite, 0, 16);
+    usage->note_reported(report);
+    usage->note_saved(report.number);
+    std::vector<Day> sealed;
+    for (const wire::ReportEntry& entry : report.entries) {
+      if (is_seal({context.id(), entry.stream, entry.site, entry.side}))
+        sealed.push_back(day_of(entry.stream));
+    }
+    return sealed;
   }
 
   SeededEntropy entropy{1};
@@ -101,6 +115,34 @@ TEST_F(Usage, RefusedEntriesOfAnOlderReleaseAreHeldAndKeepNoOthersBack) {
   }
   EXPECT_THAT(usage->held(), ElementsAre(older(kToday - days{20})));
   EXPECT_EQ(context.counters[Counter::kEntriesRefused], 1);
+}
+
+TEST_F(Usage, AnEarlierRunIsSealedOnceAndOnlyAfterAllThatItHeldIsAcknowledged) {
+  attach(kToday + 1h);
+  send();
+  for (const int run : {1, 2}) {
+    context.config.held_entries = usage->to_store();
+    context.writer = static_cast<WriterId>(run);
+    usage.emplace(context);
+  }
+  attach(kToday + days{3});
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre());
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre(kToday));
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre());
+  EXPECT_THAT(usage->to_store(), ElementsAre(seal_of(context.id(), kToday + days{3}, context.writer)));
+}
+
+TEST_F(Usage, ARunSealsADayOfItsOwnAnHourAfterItsLastCountButNeverToday) {
+  attach(kToday + 20h);
+  sealed_by_a_report();
+  pass(3h + 50min);
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre());
+  send();
+  pass(20min);
+  sealed_by_a_report();
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre());
+  pass(40min);
+  EXPECT_THAT(sealed_by_a_report(), ElementsAre(kToday));
 }
 
 TEST_F(Usage, WhatWasDatedBeforeItWasEverStoredIsReportedAtOnce) {

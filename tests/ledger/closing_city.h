@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/seal.h"
 #include "ledger/bill.h"
 #include "ledger/closer.h"
 #include "ledger/model_city.h"
@@ -22,6 +23,8 @@ inline LedgerEntry count(int on, Side side, uint64_t up, uint64_t down, uint64_t
   const Tally tally{side == Side::kCar ? kOwnTally : kOwnTally + 1, up, down};
   return {{car, make_stream_id(day(on), stream << 16), site(0), side, WriterId{stream}}, up, down, {}, tally};
 }
+
+inline LedgerEntry seal(int on, uint64_t run = 1) { return seal_of(kCar, day(on), WriterId{run}); }
 
 inline BillLine sum_of(const std::vector<BillLine>& lines) {
   Bill total({false, false, false, false});

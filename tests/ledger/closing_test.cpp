@@ -163,7 +163,7 @@ TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
         };
   };
   save({count(0, Side::kCar, 10, 0), count(0, Side::kCar, 3, 0, 2), count(1, Side::kCar, 20, 0),
-        count(2, Side::kCar, 40, 0)});
+        count(2, Side::kCar, 40, 0), seal(0), seal(0, 2)});
   ASSERT_TRUE(write_backup(folder / "open.db", [&](const RowSink& take) {
     return read_sections(layout_, {}, city_.ask(), take);
   }));
@@ -234,10 +234,10 @@ class ClosingStorm {
     city_.loss_percent = 0;
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 60s));
     const ClosedDays days = read_closed_days(layout_, kShard, ask()).value();
-    const bool detailed = !tallying_ || std::ranges::none_of(days.begun(), [](const auto& each) {
+    const bool detailed = !tallying_ || truthful_ || std::ranges::none_of(days.begun(), [](const auto& each) {
       return each.second.rolled_up;
     });
-    if (tallying_) let_senders_count_all();
+    if (tallying_ && !truthful_) let_senders_count_all();
     std::vector<LedgerEntry> everything;
     Bill expected({false, false, false, false});
     for (const auto& [key, entry] : writers_.entries) {
@@ -266,7 +266,8 @@ class ClosingStorm {
     const int first = draw(3) == 0 ? draw(today_ + 1) : std::max(0, today_ - draw(3));
     const int last = std::min(today_, first + draw(3));
     const int kind = draw(10);
-    if (kind < 4) write();
+    if (kind < 3) write();
+    if (kind == 3) tallying_ ? finish_a_run() : write();
     if (kind == 4) lose_a_disk();
     if (kind == 5 || kind == 6) close(first, last);
     if (kind > 6) read(cars_[draw(3)], first, last + 1);
@@ -304,10 +305,24 @@ class ClosingStorm {
   void write() {
     const CarId car = cars_[draw(4)];
     const Day on = car == cars_.back() && draw(2) == 0 ? kNoDay : day(today_ - draw(2) * draw(today_ + 1));
-    const EntryKey key{car, make_stream_id(on, static_cast<uint64_t>(1 + draw(2)) << 16), site(draw(2)),
-                       Side(draw(2)), WriterId(draw(2))};
-    std::vector entries{as_written(writers_.add(key, draw(1000), draw(1000), draw(30)))};
-    if (draw(5) == 0) return;
+    const EntryKey key{car, make_stream_id(on, static_cast<uint64_t>(1 + draw(truthful_ ? 2 : 3)) << 16),
+                       site(draw(2)), Side(draw(2)), WriterId(draw(truthful_ ? 2 : 3))};
+    const LedgerEntry entry = as_written(writers_.add(key, draw(1000), draw(1000), draw(30)));
+    if (draw(5) > 0) submit({entry});
+  }
+
+  // Run 2 has stream 3, of which both ends count their part. Only if the seal is not truthful can that grow.
+  void finish_a_run() {
+    const CarId car = cars_[draw(4)];
+    const LedgerEntry seal = seal_of(car, day(today_), WriterId{2});
+    if (!sealed_.insert(seal.key).second) return;
+    EntryKey key{car, make_stream_id(day(today_), 3 << 16), site(draw(2)), Side::kCar, WriterId{2}};
+    const LedgerEntry cars = writers_.add(key, 1000 + draw(1000), draw(1000), draw(30));
+    key.side = Side::kRelay;
+    submit({cars, writers_.add(key, draw(1000), 1000 + draw(1000)), seal});
+  }
+
+  void submit(std::vector<LedgerEntry> entries) {
     if (!city_.acknowledged.empty())
       entries.push_back(to_entry(
           std::next(city_.acknowledged.begin(), draw(static_cast<int>(city_.acknowledged.size())))->second));
@@ -363,12 +378,14 @@ class ClosingStorm {
   std::vector<CarId> cars_;  // the last has undated bytes, whose day may move until they are closed
   Writers writers_;
   const bool tallying_ = draw(4) > 0;   // or else entries are as release 0.2.0 wrote them
+  const bool truthful_ = draw(2) == 0;  // so the bill is exact, whichever end has counted more
   const bool diligent_ = draw(2) == 0;  // old days are closed, so that details get dropped
   int today_ = 0;
   int depth_ = 0;
   bool calm_ = false;
   std::map<SiteId, MemoryDisk> old_disks_;
   std::set<Day> closed_;
+  std::set<EntryKey> sealed_;
   std::map<std::pair<CarId, Day>, BillLine> answered_, statements_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/seal.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr size_t kTotalsWithVideoMax = 4096;
 
 // A car's standing is reported this often, and also at once when it changes.
 constexpr Duration kStandingGap = 1h;
+
+// A run seals a day of its own only this long after it last counted anything on it.
+constexpr Duration kSealAfter = 1h;
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
@@ -44,6 +49,8 @@ UsageLog::UsageLog(Context& context) : context_(context) {
   for (const LedgerEntry& entry : std::exchange(context.config.held_entries, {})) {
     if (entry.key.side == Side::kRelay) {
       relay_counts_.restore(entry);
+    } else if (is_seal(entry.key)) {
+      unsealed_[run_day(entry.key)] = kLongAgo;
     } else {
       add_to(totals_[entry.key], entry);
       tallies_[run_day(entry.key)] = entry.tally;
@@ -85,6 +92,7 @@ void UsageLog::file(const LedgerEntry& entry) {
   totals.last_use = ++uses_;
   Tally& tally = tallies_[run_day(entry.key)];
   tally = {kOwnTally, tally.up + entry.up, tally.down + entry.down};
+  if (is_plausible(day_of(entry.key.stream))) unsealed_[run_day(entry.key)] = now_;
 }
 
 void UsageLog::add(const LedgerEntry& entry) {
@@ -139,6 +147,14 @@ LedgerEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const 
   return entry;
 }
 
+// A relay's count does not say which run copied it, so any of that day holds the seal back.
+bool UsageLog::may_seal(const RunDay& run_and_day, std::span<const wire::ReportEntry> unsaved) const {
+  return std::ranges::none_of(unsaved, [&](const wire::ReportEntry& entry) {
+    return day_of(entry.stream) == run_and_day.second &&
+           (entry.side == Side::kRelay || entry.writer.value_or(context_.writer) == run_and_day.first);
+  });
+}
+
 // Gives the entries for a report. `first` leads, and is followed by unacknowledged entries: those of the same
 // stream, and then those of the oldest days.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
@@ -156,6 +172,12 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
     if (key != first && sum_of(totals) > totals.saved) entries.push_back(to_report(entry_of(key, totals)));
   }
   relay_counts_.add_unsaved(entries, staying_in, now_);
+  // A seal can wait for a report that has bytes to spare.
+  for (const auto& [run_and_day, counted] : unsealed_) {
+    if (count_max < wire::kReportEntriesMax || entries.size() >= count_max) break;
+    if (now_ - counted >= kSealAfter && may_seal(run_and_day, entries))
+      entries.push_back(to_report(seal_of(first.car, run_and_day.second, run_and_day.first)));
+  }
 
   // The ledger refuses entries without a tally by the day, so a report has them of one day only.
   std::optional<Day> untallied_day;
@@ -230,6 +252,7 @@ void UsageLog::note_saved(wire::ReportNumber number) {
     const EntryKey key{context_.id(), entry.stream, entry.site, entry.side,
                        entry.writer.value_or(context_.writer)};
     relay_counts_.note_saved(key, entry.down);
+    if (is_seal(key)) unsealed_.erase(run_day(key));
     const auto found = totals_.find(key);
     if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));
   }
@@ -268,7 +291,10 @@ std::vector<LedgerEntry> UsageLog::held() const {
 
 std::vector<LedgerEntry> UsageLog::to_store() {
   date_as(context_.output.cellular.empty() ? today() : kNoDay);
-  return held();
+  std::vector<LedgerEntry> entries = held();
+  for (const auto& [run_and_day, counted] : unsealed_)
+    entries.push_back(seal_of(context_.id(), run_and_day.second, run_and_day.first));
+  return entries;
 }
 
 }  // namespace sidelink::car

@@ -45,7 +45,8 @@ class UsageLog {
   void trim(const std::vector<StreamId>& live);
 
   std::vector<LedgerEntry> held() const;
-  std::vector<LedgerEntry> to_store();  // the same, once each has a key that will never change
+  // The same, once each has a key that will never change, and the seals that are still to be reported.
+  std::vector<LedgerEntry> to_store();
 
  private:
   struct Totals {
@@ -66,6 +67,7 @@ class UsageLog {
   EntryKey key_of(const CellularSend& send) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
+  bool may_seal(const RunDay& run_and_day, std::span<const wire::ReportEntry> unsaved) const;
   LedgerEntry entry_of(const EntryKey& key, const Totals& totals) const;
   size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 
@@ -74,6 +76,7 @@ class UsageLog {
   SiteId home_ = kNoSite;
   std::map<EntryKey, Totals> totals_;
   std::map<RunDay, Tally> tallies_;
+  std::map<RunDay, Instant> unsealed_;  // with when it last counted
   // What was counted before the date was known. It waits for one until it has to be stored, and no longer,
   // since a stored entry may come back from an old copy of the disk at any time.
   std::map<EntryKey, LedgerEntry> undated_;

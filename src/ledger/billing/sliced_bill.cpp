@@ -27,8 +27,9 @@ std::map<CarId, uint64_t> weigh_cars(const Layout& layout, Question question, co
   const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
   question.want = Question::Want::kDigests;
   std::map<CarId, uint64_t> lines;
-  for (const Section section : {Section::kEntries, Section::kStatements, Section::kDetails}) {
-    if (section == Section::kDetails && !detailed) continue;
+  for (const Section section :
+       {Section::kEntries, Section::kStatements, Section::kDetails, Section::kLastingDetails}) {
+    if (section >= Section::kDetails && !detailed) continue;
     question.filter.section = section;
     const std::span<const SiteId> homes = layout.homes(question.shard);
     for (size_t i = 0; i < homes.size(); ++i) {
