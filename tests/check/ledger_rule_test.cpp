@@ -36,6 +36,18 @@ TEST(LedgerRule, AnAcknowledgedEntryIsInEveryLaterAnswer) {
   EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
 }
 
+TEST(LedgerRule, OverWeeksOneLegsSurplusDoesNotStandInForAnothersAcknowledgedBytes) {
+  Drive drive = drive_with_report();
+  drive.run.weeks = true;
+  drive.spend(at(2950ms), 178);
+  acknowledge(drive, at(3100ms), 4);
+  drive.add(LedgerLegs{at(3s), kSender, {{StreamId{raw(kStream) + 1}, kHome, 178, 0}}});
+  LedgerAnswer& last = answer(drive, at(9s), 50'178, true);
+  EXPECT_THAT(drive.broken(), nothing());
+  last.rows[0].up = 50'177;
+  EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
+}
+
 TEST(LedgerRule, AnotherReportsAcknowledgementPromisesNothing) {
   Drive drive = drive_with_report();
   acknowledge(drive, at(3100ms), 3);

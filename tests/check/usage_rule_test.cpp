@@ -249,6 +249,16 @@ TEST(VideoRule, AStartThatIsLateOnAGoodLinkExcusesNothing) {
       << "but an encoder that is too slow does";
 }
 
+TEST(VideoRule, OnlyAsManyFramesAsACarStillHoldsMayBeMissing) {
+  Drive drive(20s);
+  const uint64_t frames = drive.all<Captured>().size();
+  drive.add(LedgerVideo{at(30s), kSender, frames, frames - 300, 0, frames * 10'000});
+  HeldVideo& held = drive.add(HeldVideo{{at(30s), kReceiver, 0, 300}});
+  EXPECT_THAT(drive.broken(), nothing());
+  held.shown = 200;
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
 TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {
   Drive drive(20s);
   const uint64_t frames = drive.all<Captured>().size();

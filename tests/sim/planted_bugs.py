@@ -26,6 +26,7 @@ BUGS = {
     "ledger-woken-process": LOST,
     "ledger-no-write-back": "total_fell",
     "ledger-close-late-entry-dropped": LOST,
+    "ledger-close-unfinished-leg-dropped": LOST,
     "ledger-close-rolled-up-day-billed-again": "double_counted",
     "car-stored-entry-redated": "double_counted",
 }

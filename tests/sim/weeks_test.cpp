@@ -35,6 +35,22 @@ INSTANTIATE_TEST_SUITE_P(, Weeks,
            {at_s = 8, do = "clock_step", convoy = 0, car = 1, ms = -2.592e9},
            {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 0.1})"));
 
+TEST(ACarThatLostPower, HasAllOfItsNextDrivesBacklogBilledAMonthLater) {
+  for (const int car : {0, 1}) {
+    const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
+      duration_s = 20
+      midnight_at_s = 3600
+      city = {{sites = 3, day_s = 0.2, days_from_s = 9}}
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{{at_s = 2.95, do = "kill_car", convoy = 0, car = {0}, for_s = 0.1}},
+                {{at_s = 6, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3}},
+                {{at_s = 9, do = "kill_car", convoy = 0, car = {0}, for_s = 6}}])",
+                                                                            car)));
+    EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+    EXPECT_EQ(judgement.summary["ledger"]["over_bytes"], 0);
+  }
+}
+
 TEST(ACarThatHadNoDate, IsNotBilledTwiceIfItIsRolledBackAfterItHasReported) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
     duration_s = 14

@@ -52,6 +52,8 @@ class Acknowledged {
     return std::max(named, earlier) + later;
   }
 
+  uint64_t shown = 0;  // the most that a query has billed for it, which may be what its relay counted
+
  private:
   std::map<WriterId, uint64_t> named_;
   std::map<size_t, uint64_t> runs_;
@@ -73,9 +75,11 @@ class CarLedger {
     for (const LedgerRow& row : answer.rows) add_row(answered, row);
     for (; acknowledged_next_ < datagrams_.size() && datagrams_[acknowledged_next_]->at < answer.at;)
       note_acknowledgement(*datagrams_[acknowledged_next_++]);
+    if (answer.settled) note_legs_shown();
     for (const auto& [line, legs] : acknowledged_) {
       uint64_t bytes = 0;
-      for (const auto& [leg, acknowledged] : legs) bytes += acknowledged.at_least();
+      for (const auto& [leg, acknowledged] : legs)
+        bytes += std::max(acknowledged.at_least(), acknowledged.shown);
       if (amount(answered, line) < bytes)
         violate(kAcknowledgedLost, answer, line, answered, bytes, "acknowledged");
     }
@@ -161,6 +165,18 @@ class CarLedger {
       for_each_line(entry.totals, [&](const Line& line, uint64_t bytes) {
         acknowledged_[line][{entry.totals.stream, entry.totals.site}].add(run, entry.writer, bytes);
       });
+    }
+  }
+
+  // A car's total must cover each of its legs, so one leg's surplus cannot stand in for another's late bytes.
+  void note_legs_shown() {
+    for (const LedgerLegs& legs : convoy_.all<LedgerLegs>()) {
+      for (const LedgerRow& row : legs.car == car_ ? std::span(legs.rows) : std::span<const LedgerRow>()) {
+        for_each_line(row, [&](const Line& line, uint64_t bytes) {
+          uint64_t& shown = acknowledged_[line][{row.stream, row.site}].shown;
+          shown = std::max(shown, bytes);
+        });
+      }
     }
   }
 

@@ -76,6 +76,12 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.frames_rescued += video.rescued;
     findings.ledger.stream_bytes += video.stream_bytes;
   }
+  for (const HeldVideo& video : convoy.all<HeldVideo>()) {
+    findings.ledger.held_due += video.due;
+    findings.ledger.held_shown += video.shown;
+    findings.ledger.held_rescued += video.rescued;
+    findings.ledger.held_stream_bytes += video.stream_bytes;
+  }
   // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
   // while it waits for a place on the channel. Nor can a stream begin with a frame that is late once it is
   // encoded.
@@ -95,7 +101,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   for (const auto& [number, group] : findings.groups) merge(meter, group);
   const LedgerSums& ledger = findings.ledger;
   const auto compare = [&](const char* what, uint64_t reported, uint64_t metered, double slack_share,
-                           double unit, uint64_t unknowable = 0) {
+                           double unit, uint64_t unknowable) {
     const double slack = slack_share * static_cast<double>(metered) +
                          unit * kFramesSlack * static_cast<double>(run.convoys.size());
     const double excess = static_cast<double>(reported) - static_cast<double>(metered);
@@ -107,12 +113,12 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   if (!run.repair || ledger.video_answers == 0) return;
   // A burst can hide the whole start or end of a stream from a receiver.
   compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
-          meter.frames.due_in_burst + ledger.frames_due_before_stream);
-  compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1);
+          meter.frames.due_in_burst + ledger.frames_due_before_stream + ledger.held_due);
+  compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued + meter.frames.resent,
-          kRescuedSlackShare, 1);
+          kRescuedSlackShare, 1, ledger.held_rescued);
   compare("stream bytes", ledger.stream_bytes, meter.cellular.stream_bytes, kVideoSlackShare,
-          run.groups.front().frame_bytes());
+          run.groups.front().frame_bytes(), ledger.held_stream_bytes);
 }
 
 }  // namespace sidelink::lab::check

@@ -210,6 +210,15 @@ struct LedgerAnswer {
   SIDELINK_FIELDS(at, car, answered, settled, rows, rehearsed)
 };
 
+// In a run of weeks an answer has no streams. So this is what a further query said of the car's legs on the
+// days that still have them.
+struct LedgerLegs {
+  Instant at;  // when the query was answered
+  CarId car{};
+  std::vector<LedgerRow> rows;
+  SIDELINK_FIELDS(at, car, rows)
+};
+
 // What a sure query said of one car on a day that the ledger had called closed before the query was asked.
 struct ClosedDay {
   Instant at;
@@ -238,6 +247,9 @@ struct LedgerVideo {
   uint64_t stream_bytes = 0;
   SIDELINK_FIELDS(at, car, due, shown, rescued, stream_bytes)
 };
+
+// The same figures of a HeldEntry.
+struct HeldVideo : LedgerVideo {};
 
 // One for each run of a relay's process. The simulator knows only the datagrams, and leaves the rest zero.
 struct RelayFigures {

@@ -3,6 +3,7 @@
 #include "lab/run/local_cars.h"
 #include "lab/run/ports.h"
 #include "lab/run/seating.h"
+#include "lab/world/ledger_audit.h"
 
 namespace sidelink::lab::run {
 
@@ -149,11 +150,7 @@ void RemoteCars::finish() {
     child_->thaw();
     return;
   }
-  for (const LedgerEntry& entry : held_) {
-    if (entry.key.side != Side::kCar) continue;
-    recorder_.add(record::HeldEntry{
-        recorded(clock_->now()), entry.key.car, {entry.key.stream, entry.key.site, entry.up, entry.down}});
-  }
+  for (const LedgerEntry& entry : held_) record_held(entry, recorded(clock_->now()), recorder_);
 }
 
 NamedCounts RemoteCars::counts() const {

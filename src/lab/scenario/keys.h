@@ -34,6 +34,7 @@ void visit_city(auto& city, auto&& key) {
   key("cell_downlink_mbps", city.cell_downlink_mbps, kMbps);
   key("close_at_s", city.close_at_s, kSeconds);
   key("day_s", city.day_s, kSeconds);
+  key("days_from_s", city.days_from_s, kSeconds);
 }
 
 void visit_video(auto& video, auto&& key) {

@@ -92,6 +92,7 @@ struct CitySpec {
   // If not zero, every wall clock skips a day this often, and a timer closes and archives the days that are
   // over.
   double day_s = 0;
+  double days_from_s = 0;
 
   uint32_t grid_width() const;
   bool are_neighbours(SiteId a, SiteId b) const;  // no site is its own neighbour

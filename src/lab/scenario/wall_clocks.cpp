@@ -9,8 +9,8 @@ namespace sidelink::lab {
 std::chrono::days days_skipped(const Scenario& scenario, RunTime time) {
   constexpr int64_t kDaysMax = 3650;
   const Duration day = from_seconds(scenario.city.day_s);
-  return std::chrono::days{
-      day > 0us ? std::clamp<int64_t>(std::min(time, scenario.duration()) / day, 0, kDaysMax) : 0};
+  const Duration passing = std::min(time, scenario.duration()) - from_seconds(scenario.city.days_from_s);
+  return std::chrono::days{day > 0us ? std::clamp<int64_t>(passing / day, 0, kDaysMax) : 0};
 }
 
 std::chrono::seconds relay_clock_error(const Scenario& scenario, SiteId site, RunTime time) {

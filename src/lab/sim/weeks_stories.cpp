@@ -41,6 +41,22 @@ void park_with_a_backlog(Scenario& scenario, Dice dice, double trouble_s) {
              trouble_s);
 }
 
+// A car loses power, and with it counts that its relay has. In its next run no relay hears it, and it is
+// parked.
+void park_after_a_power_cut(Scenario& scenario, Dice dice, double trouble_s) {
+  const double cut_s = dice.of("at").within({1, trouble_s / 3});
+  const double back_s = cut_s + dice.of("for").within({0.01, 0.3});
+  const double deaf_s = back_s + dice.of("heard").within({0, 1.5});
+  const double parked_s = deaf_s + dice.of("cut").within({1.2, 2});
+  // All of that is on one day.
+  scenario.city.days_from_s = std::floor(1e3 * parked_s) / 1e3;
+  scenario.city.day_s = std::min(scenario.city.day_s, 0.2);
+  kill_a_car(scenario, dice, cut_s, back_s, trouble_s);
+  cut_off_all_cars(scenario, deaf_s, parked_s, trouble_s);
+  kill_a_car(scenario, dice, parked_s, parked_s + dice.of("days").within(kDaysAway) * scenario.city.day_s,
+             trouble_s);
+}
+
 // A busy relay loses its backhaul, and then stops with counts that only its own disk holds.
 void stop_a_relay_with_its_counts(Scenario& scenario, Dice dice, double trouble_s) {
   const double from_s = dice.of("at").within({0.2, trouble_s / 2});
@@ -79,6 +95,8 @@ void add_weeks_stories(Scenario& scenario, double trouble_s) {
   const bool weeks = dice.of("weeks").chance(0.25);
   if (weeks) scenario.city.day_s = kDaySeconds.at(dice.of("day").below(kDaySeconds.size()));
   if (weeks && dice.of("backlog").chance(0.4)) park_with_a_backlog(scenario, dice.of("parked"), trouble_s);
+  if (weeks && dice.of("power cut").chance(0.3))
+    park_after_a_power_cut(scenario, dice.of("twice"), trouble_s);
   if (weeks && scenario.city.sites > 1 && dice.of("relay away").chance(0.4))
     stop_a_relay_with_its_counts(scenario, dice.of("stopped"), trouble_s);
   if (dice.of("undated").chance(weeks ? 0.1 : 0.01))

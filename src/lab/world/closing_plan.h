@@ -33,7 +33,9 @@ inline std::vector<PlannedClose> timer_closes(const Scenario& scenario, WallTime
   std::vector<PlannedClose> plans;
   for (days skipped{1}; skipped <= days_skipped(scenario, scenario.duration()); ++skipped) {
     const std::chrono::sys_days day = std::chrono::floor<days>(start) + skipped - days{2};
-    plans.push_back({from_seconds(scenario.city.day_s) * skipped.count(), day, day, true});
+    const RunTime at =
+        from_seconds(scenario.city.days_from_s) + from_seconds(scenario.city.day_s) * skipped.count();
+    plans.push_back({at, day, day, true});
   }
   return plans;
 }

@@ -1,6 +1,7 @@
 #include "lab/world/emulated_car.h"
 
 #include "lab/scenario/draw.h"
+#include "lab/world/ledger_audit.h"
 
 namespace sidelink::lab {
 namespace {
@@ -147,12 +148,8 @@ RunTime EmulatedCar::advance() {
 }
 
 void EmulatedCar::record_held_entries() {
-  for (const LedgerEntry& entry : process_ ? car()->held_entries() : context_.options.held_entries) {
-    if (entry.key.side != Side::kCar) continue;
-    context_.recorder.add(record::HeldEntry{recorded(context_.host.now()),
-                                            context_.plan.id,
-                                            {entry.key.stream, entry.key.site, entry.up, entry.down}});
-  }
+  for (const LedgerEntry& entry : process_ ? car()->held_entries() : context_.options.held_entries)
+    record_held(entry, recorded(context_.host.now()), context_.recorder);
 }
 
 }  // namespace sidelink::lab

@@ -1,5 +1,6 @@
 #include "lab/world/ledger_audit.h"
 
+#include "base/seal.h"
 #include "lab/world/closing_plan.h"
 #include "lab/world/interfaces.h"
 #include "lab/world/product.h"
@@ -37,6 +38,13 @@ bool keeps_a_disk_away(const Scenario& scenario) {
   return std::ranges::any_of(scenario.events, [&](const Event& event) {
     return event.fault == Fault::kKill && event.disk != DiskFate::kEmpty && event.covers(settled);
   });
+}
+
+void record_held(const LedgerEntry& entry, Instant at, record::Recorder& recorder) {
+  const auto& [key, up, down, video, tally] = entry;
+  if (key.side != Side::kCar || is_seal(key)) return;
+  recorder.add(record::HeldEntry{at, key.car, {key.stream, key.site, up, down}});
+  recorder.add(record::HeldVideo{{at, key.car, video.due, video.shown, video.rescued, video.stream_bytes}});
 }
 
 LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, std::function<RunTime()> now,
@@ -131,7 +139,21 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     if (!settled) recorder_.add(by_cars);
   }
   SIDELINK_ASSERT(line == lines->end());
+  if (weeks_ && !rehearsing_ && !settled) record_legs(filter, cars.front(), ask);
   return {};
+}
+
+void LedgerAudit::record_legs(ledger::Filter filter, CarId car, const ledger::AskSite& ask) {
+  filter.car = car;
+  if (const std::set<Day>& closed = closed_[ledger::shard_of(car)]; !closed.empty())
+    filter.day_first = *closed.rbegin() - ledger::kDetailsLast + ledger::kOneDay;
+  const auto lines = ledger::read_bill(layout_, filter, {.day = false}, ask);
+  if (!lines) return;
+  record::LedgerLegs legs{recorded(now_()), car};
+  for (const ledger::BillLine& line : *lines) {
+    if (line.site != kNoSite) legs.rows.push_back({line.stream, line.site, line.billed.up, line.billed.down});
+  }
+  recorder_.add(legs);
 }
 
 }  // namespace sidelink::lab

@@ -21,6 +21,9 @@ RunTime settled_at(const Scenario& scenario);
 // then waits until it has been started again.
 bool keeps_a_disk_away(const Scenario& scenario);
 
+// Records an entry that its car has had no acknowledgement for.
+void record_held(const LedgerEntry& entry, Instant at, record::Recorder& recorder);
+
 class LedgerAudit {
  public:
   // The references must outlive it. With no `cars` it covers all of the scenario's. Given the date,
@@ -42,6 +45,7 @@ class LedgerAudit {
  private:
   Result<> learn_closed_days(std::span<const CarId> cars, const ledger::AskSite& ask);
   Result<> query(std::span<const CarId> cars, bool settled, const ledger::AskSite& ask, size_t threads);
+  void record_legs(ledger::Filter filter, CarId car, const ledger::AskSite& ask);
 
   ledger::Filter days_;
   bool weeks_;
