@@ -32,6 +32,7 @@ def _arguments() -> argparse.Namespace:
             command.add_argument("--long", action="store_true", help="the long form")
         if name in ("run", "prepare"):
             command.add_argument("--rounds", type=int, help="this many rounds of 88 s instead")
+            command.add_argument("--thin", action="store_true", help="streams of 0.5 Mbps, and single faults")
         if name in ("relays", "cars"):
             command.add_argument("--only", type=_numbers, required=True, help="sites or convoys, such as 0,1")
             command.add_argument("--start", type=float, required=True, help="Unix time, the same for all")
@@ -63,6 +64,8 @@ def _act(options: argparse.Namespace) -> None:
         return
     size = dict(roles.LONG if options.long else roles.SHORT)
     size["rounds"] = options.rounds or size["rounds"]
+    if options.thin:
+        size.update(thin=True, epilogue=0)
     if options.command == "run":
         roles.run_here(program, options.folder, options.seed, size)
     else:

@@ -56,7 +56,7 @@ def _bills(drive: Drive, verdict: Verdict) -> dict[int, list[Datagram]]:
 
 def _excusing_floor(drive: Drive) -> float:
     """Our pictures let an encoder keep its rate, so its small frames are by choice and excuse nothing."""
-    return 0 if drive.convoy.kind == ENCODED else VIDEO_BYTES_PER_S * drive.convoy.floor_percent / 100
+    return 0 if drive.convoy.kind == ENCODED else drive.convoy.bytes_per_s * drive.convoy.floor_percent / 100
 
 
 def _shortfall(floor: float, video: Tally, start: float) -> float:

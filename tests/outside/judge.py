@@ -6,9 +6,8 @@ from .record import Record
 from .verdict import Verdict
 
 _EVIDENCE = ("frames.shown", "frames.blankings", "once.packets_granted", "once.packets_sent",
-             "budget.worst_window_share", "budget.streams_below_floor", "ledger.entries_acknowledged",
-             "ledger.totals_compared", "ledger.closed_day_readings", "ledger.undelivered_bytes",
-             "frames.lagging_withheld", "late_sent.hopeless_frames_max", "failover.paths_judged")
+             "budget.worst_window_share", "ledger.entries_acknowledged", "ledger.totals_compared",
+             "ledger.closed_day_readings", "ledger.undelivered_bytes", "failover.paths_judged")
 
 
 def judge(record: Record) -> Verdict:
@@ -19,6 +18,8 @@ def judge(record: Record) -> Verdict:
         if code != 0:
             verdict.fail("process.bad_exit", 0, f"{who} exited with {code}")
     evidence = list(_EVIDENCE)
+    if not record.plan.thin:
+        evidence += ["budget.streams_below_floor", "frames.lagging_withheld", "late_sent.hopeless_frames_max"]
     if any(drive.convoy.kind == ENCODED for drive in record.drives):
         evidence.append("budget.frames_shrunk")
     if record.plan.two_wrong_dates:

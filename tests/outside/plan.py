@@ -11,6 +11,7 @@ from pathlib import Path
 
 FPS = 30
 VIDEO_BYTES_PER_S = 500_000
+_THIN_BYTES_PER_S = 62_500
 CAPTURE_DELAY = 0.003
 LEG_DELAY = (0.0015, 0.020)
 DIRECT_DELAY = (0.0015, 0.003)
@@ -20,8 +21,11 @@ RELAY_LAG = 0.060
 CUTS = ("cut", "deaf", "mute", "backhaul")
 ON_THE_WAY = ("lag", "lossy")
 PARKED, CHAINED, SHORT_SESSIONS, FAILING_CARS, ENCODED = _KINDS = range(5)
+_MOVING = len(_KINDS)
+_THIN_KINDS = (PARKED, _MOVING)
 
 _SHUFFLED = [*CUTS, *ON_THE_WAY, "stop", "old", "empty", "pair", "stutter", "replaced", "twin", "grey pair"]
+_ALONE = {"pair": "kill", "grey pair": "pause", "lossy": "briefly lossy"}
 _ROUND = (2 + len(_SHUFFLED)) * FAULT_SPACING
 # Kind, the car's place in its convoy, length and delay.
 _CELL_TROUBLES = (("slow", 1, 4, 0.060), ("no service", 1, 1.5, 0), ("slow", 0, 4, 0.120),
@@ -93,18 +97,19 @@ class Trouble:
 class Convoy:
     """The first car streams and the others watch. Unless it is CHAINED, the camera makes only key frames.
 
-    In the `thin` spans of `filming` the camera gives half its rate, which is below its floor.
+    In the `halved` spans of `filming` the camera gives half its rate, which is below its floor.
     """
 
     kind: int
     cars: list[int]
     filming: list[tuple[float, float]]
-    thin: list[tuple[float, float]]
+    halved: list[tuple[float, float]]
     moves: dict[int, list[tuple[float, int]]]
     bursts: list[tuple[float, float, float]]
     absences: list[Absence]
     cell: list[Trouble]
     camera: list[Trouble]
+    bytes_per_s: int
 
     @property
     def floor_percent(self) -> int:
@@ -116,11 +121,11 @@ class Convoy:
     def rate_share(self, at: float) -> float:
         if any(one.kind == "dark" and one.covers(at) for one in self.camera):
             return 0.05
-        return 0.5 if any(start - 0.1 < at < stop + 0.1 for start, stop in self.thin) else 1
+        return 0.5 if any(start - 0.1 < at < stop + 0.1 for start, stop in self.halved) else 1
 
     def below_floor(self) -> list[tuple[float, float]]:
         """Spans in which the source has been under its floor for the last 1, 2 and 10 s."""
-        return ([(start + 1, stop) for start, stop in self.thin]
+        return ([(start + 1, stop) for start, stop in self.halved]
                 + [(one.at + 2, one.until) for one in self.camera if one.kind == "dark"])
 
     def burst_loss(self, at: float) -> float:
@@ -132,10 +137,13 @@ class Plan:
 
     An `epilogue` of that many seconds may follow the rounds. In it some cameras stay far behind. The last
     site is left to one convoy, and its relay and one of those cars have wrong dates at once.
+
+    In a `thin` plan every stream has 0.5 Mbps and three receivers. Only relays fail, and one at a time.
     """
 
-    def __init__(self, seed: int, rounds: int, convoys: int, epilogue: int, addresses: list[str]) -> None:
-        self.seed = seed
+    def __init__(self, seed: int, rounds: int, convoys: int, epilogue: int, addresses: list[str],
+                 thin: bool = False) -> None:
+        self.seed, self.thin = seed, thin
         self.addresses: list[Address] = [(a.split(":")[0], int(a.split(":")[1])) for a in addresses]
         self.sites = range(len(addresses))
         self._epilogue = epilogue
@@ -148,8 +156,8 @@ class Plan:
         self.end = self.blackout + 9
         draw = random.Random(seed)
         self.convoys: list[Convoy] = []
-        for number in range(convoys):
-            self.convoys.append(self._convoy(draw, _KINDS[number % len(_KINDS)]))
+        for kind in itertools.islice(itertools.cycle(_THIN_KINDS if thin else _KINDS), convoys):
+            self.convoys.append(self._convoy(draw, kind))
         self.faults: list[Fault] = []
         for number in range(rounds):
             self._add_round(draw, 3 + number * _ROUND)
@@ -202,7 +210,7 @@ class Plan:
 
     def _convoy(self, draw: random.Random, kind: int) -> Convoy:
         first = 1 + sum(len(convoy.cars) for convoy in self.convoys)
-        cars = list(range(first, first + (4, 3, 2, 2, 3)[kind]))
+        cars = list(range(first, first + (4, 3, 2, 2, 3, 4)[kind]))
         site = self._next_site(draw, self.cameras_stop if kind == PARKED else 0)
         moves = {car: [(0.0, site)] for car in cars}
         at = 0.0
@@ -224,17 +232,18 @@ class Plan:
         for absence in absences:
             if absence.killed and absence.car == first:
                 filming[-1:] = [(filming[-1][0], absence.at), (absence.until + 1, self.cameras_stop)]
-        thin = [(start, stop) for start, stop in filming if stop - start > 2.5 and kind == SHORT_SESSIONS]
+        halved = [(start, stop) for start, stop in filming if stop - start > 2.5 and kind == SHORT_SESSIONS]
         cell = [Trouble(what, cars[place], at, at + length, delay) for at, (what, place, length, delay)
                 in zip(self._every(draw, 13), itertools.cycle(_CELL_TROUBLES))
-                if kind in (PARKED, CHAINED, ENCODED)]
+                if kind in (PARKED, CHAINED, ENCODED) and not self.thin]
         camera = [Trouble(what, first, at, at + length, delay) for at, (what, length, delay)
                   in zip(self._every(draw, 11 if kind == CHAINED else 22), itertools.cycle(_CAMERA_TROUBLES))
                   if kind == CHAINED or kind == ENCODED and what != "dark"]
         if self._epilogue and camera:
             at = self._rounds_stop + draw.uniform(2, 5)
             camera.append(Trouble("lag", first, at, at + _LASTING_LAG_LENGTH, _LASTING_LAG))
-        return Convoy(kind, cars, filming, thin[1::4], moves, bursts, absences, cell, camera)
+        return Convoy(kind, cars, filming, halved[1::4], moves, bursts, absences, cell, camera,
+                      _THIN_BYTES_PER_S if self.thin else VIDEO_BYTES_PER_S)
 
     def _every(self, draw: random.Random, period: int) -> list[float]:
         return [at + draw.uniform(0, 5) for at in range(6, int(self._rounds_stop) - 10, period)]
@@ -255,11 +264,13 @@ class Plan:
             until, convoy = at + FAULT_LENGTH, draw.choice(self.convoys)
             site = convoy.site(convoy.cars[0], at)
             other = draw.choice([other for other in self.sites if abs(other - site) == 1])
+            kind = _ALONE.get(kind, kind) if self.thin else kind
             self.faults += {
                 "old": [Fault("kill", self.faults[0].site if self.faults else site, at, until, "old")],
                 "empty": [Fault("kill", site, at, until, "empty")],
                 "pair": [Fault("kill", site, at, until), Fault("pause", other, at, until)],
                 "grey pair": [Fault("stutter", site, at, until), Fault("lag", other, at, until)],
                 "lossy": [Fault("lossy", site, at, min(until + FAULT_SPACING, self._rounds_stop))],
+                "briefly lossy": [Fault("lossy", site, at, until)],
                 "replaced": [Fault("replaced", site, at, at + 3), Fault("woken", site, at + 3, at + 5)],
             }.get(kind, [Fault(kind, site, at, until)])

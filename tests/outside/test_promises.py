@@ -224,7 +224,7 @@ class Budget(Doctored):
 
     def test_below_the_floor_a_repair_and_no_flag(self) -> None:
         self.take(SHORT_SESSIONS)
-        at = self.drive.convoy.thin[0][1] - 0.1
+        at = self.drive.convoy.halved[0][1] - 0.1
         stream = next(name for (name, _), frame in self.drive.on_air.items() if frame.captured > at - 1)
         self.drive.up = [Datagram(at, self.drive.convoy.cars[0], 0, 60, wire.Message(wire.RELEASE, stream))]
         self.drive.flags = [(at, False)]

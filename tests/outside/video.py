@@ -15,7 +15,7 @@ from abc import ABC, abstractmethod
 from collections import deque
 
 from .machine import Clock, Log, read_stamped
-from .plan import CAPTURE_DELAY, CHAINED, ENCODED, FPS, VIDEO_BYTES_PER_S, Convoy
+from .plan import CAPTURE_DELAY, CHAINED, ENCODED, FPS, Convoy
 
 CAMERA_PORT, DISPLAY_PORT = 5004, 6004
 VIEW_LOST = -1
@@ -151,7 +151,7 @@ class Camera:
             return _picture(self._number, self._noise[offset:])
         weight = (2 if key else 0.97) if self._convoy.kind == CHAINED else 1
         weight *= self._convoy.rate_share(self._clock.now())
-        size = int(VIDEO_BYTES_PER_S / FPS * weight * self._size_factor())
+        size = int(self._convoy.bytes_per_s / FPS * weight * self._size_factor())
         return labelled(self._number, self._noise[offset:offset + size], self._since_key)
 
     def film(self, lag: float) -> None:
