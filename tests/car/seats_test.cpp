@@ -87,16 +87,25 @@ TEST_F(Seats, ARelayPassesOnNoProbeThatWasNotPaidFor) {
   begin_with_one_relay();
   trip->drops = [](const Datagram& datagram) { return is_from(kSender, datagram) || is_direct(datagram); };
   trip->run(20ms);
+  // A receiver pays for passing on an urgent probe, once. The sender's calls would pay for the others.
+  size_t paid = 0;
   size_t unpaid = 0;
+  size_t passed_on = 0;
   trip->after_delivery = [&](const Datagram& datagram) {
-    if (datagram.kind() != Kind::kProbeDown) return;
-    const auto message = wire::parse_down_message(wire::parse_cellular(datagram.bytes).value()).value();
-    unpaid += std::ranges::count(message.probes, false, &wire::Probe::urgent);
+    if (datagram.kind() != Kind::kProbeUp && datagram.kind() != Kind::kProbeDown) return;
+    const wire::CellularDatagram cellular = wire::parse_cellular(datagram.bytes).value();
+    if (datagram.kind() == Kind::kProbeUp) {
+      ++(wire::parse_up_message(cellular).value().probe.value().urgent ? paid : unpaid);
+    } else {
+      EXPECT_THAT(wire::parse_down_message(cellular).value().probes,
+                  testing::Each(testing::Field(&wire::Probe::urgent, true)));
+      ++passed_on;
+    }
   };
-  const size_t probes = trip->sent[Kind::kProbeUp];
   trip->run(8s);
-  EXPECT_GT(trip->sent[Kind::kProbeUp], probes + 10);
-  EXPECT_EQ(unpaid, 0);
+  EXPECT_GT(paid + unpaid, 10);
+  EXPECT_GE(unpaid, 2) << "one of each receiver's";
+  EXPECT_LE(passed_on, paid);
 }
 
 TEST_F(Seats, OneCallCollectsAllProbesAndOneMessageAnswersThem) {

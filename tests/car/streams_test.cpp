@@ -293,6 +293,25 @@ TEST_F(Stream, AFrameThatIsOvertakenBeforeItIsOverdueIsStillShown) {
   EXPECT_THAT(trip->missed(kNear, overtaken, overtaken + 2), testing::IsEmpty());
 }
 
+TEST_F(Stream, FeedbackWaitsUntilAFrameIsOffTheAir) {
+  begin();
+  trip->packet_spacing = 700us;  // as on a radio that must wait for access
+  trip->run(3s);
+  bool on_air = false;
+  // The link's delay is longer than the spacing, so a frame is off the air before its last two packets
+  // arrive.
+  trip->after_delivery = [&](const Datagram& datagram) {
+    if (datagram.kind() == Kind::kVideo) on_air = packet_in(datagram).value().index + 2 < kPackets;
+  };
+  trip->drops = [&](const Datagram& datagram) {
+    EXPECT_FALSE(datagram.kind() == Kind::kFeedback && on_air);
+    return false;
+  };
+  trip->sent = {};
+  trip->run(10s);
+  EXPECT_GT(trip->sent[Kind::kFeedback], 40);
+}
+
 TEST_F(Stream, TwoCarsThatRaceForTheLastPlaceDoNotBothGetIt) {
   begin();
   for (const CarId car : {CarId{4}, CarId{5}}) trip->add_car(car, kSender, SiteId{0});

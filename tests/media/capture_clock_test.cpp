@@ -366,18 +366,25 @@ TEST(CaptureClock, ABacklogIsWithheldHoweverSlowlyItDrains) {
 }
 
 TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownOnlyIfThoseAreKnownToBeFast) {
-  const auto withheld_at_last = [](CaptureTiming timing, bool reports) {
+  const auto shown = [](CaptureTiming timing, bool reports) {
     CaptureClock clock(timing);
+    std::vector<bool> all;
     for (uint32_t n = 0; n < 400; ++n) {
       const Instant arrived{n * 16'667us};
-      clock.time_of(3600 * n, arrived);
+      const Duration age = arrived - clock.time_of(3600 * n, arrived).capture;
+      all.push_back(clock.settled() && !clock.in_backlog() && age < 50ms);
       if (reports && n % 60 == 0) clock.on_report({0, uint64_t{n / 60} << 32, 3600 * n + 200, arrived + 1ms});
     }
-    return !clock.settled() || clock.in_backlog();
+    return all;
   };
-  EXPECT_TRUE(withheld_at_last({}, false));
-  EXPECT_FALSE(withheld_at_last({.counted = true}, false));
-  EXPECT_FALSE(withheld_at_last({}, true));
+  const std::vector<bool> unknown = shown({}, false);
+  const std::vector<bool> counted = shown({.counted = true}, false);
+  const std::vector<bool> reported = shown({}, true);
+  for (int n = 3; n < 400; ++n) {
+    EXPECT_FALSE(unknown[n]) << n;
+    EXPECT_EQ(counted[n], n >= 300) << n;
+    EXPECT_EQ(reported[n], n >= 300) << n;
+  }
 }
 
 }  // namespace

@@ -58,7 +58,9 @@ struct Crowd : testing::Test {
 
   bool is_answered_at_once(const Bytes& datagram) {
     feed(datagram);
-    return !take(wire::Kind::kAttached).empty();
+    const std::vector<Send> sends = take_sends();
+    for (const Send& send : sends) EXPECT_EQ(wire::kind_of(send.bytes), wire::Kind::kAttached);
+    return !sends.empty();
   }
 
   Sender attach(const Identity& from) {
@@ -133,6 +135,7 @@ TEST_F(Crowd, AFloodOfForgedAttachesDoesNotStarveAnInvitation) {
   const Identity receiver = car(2);
   invite(sender, receiver);
   run(200us);
+  EXPECT_EQ(take(wire::Kind::kReply).size(), 1);
   EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
 }
 
@@ -152,7 +155,8 @@ TEST_F(Crowd, AnInvitationThatIsRepeatedWhileItQueuesNeedsNoCredential) {
   EXPECT_FALSE(invite(sender, receiver, false));
   relay.tick(now);
   const std::vector<wire::Reply> replies = take(wire::Kind::kReply);
-  EXPECT_EQ(std::ranges::count(replies, false, &wire::Reply::strangers), 2);
+  EXPECT_EQ(replies.size(), 2);
+  EXPECT_EQ(std::ranges::count(replies, true, &wire::Reply::strangers), 0);
   EXPECT_GT(relay.next_wakeup(), now);
   EXPECT_TRUE(is_answered_at_once(attach_of(receiver, false)));
 }
