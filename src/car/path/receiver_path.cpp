@@ -10,6 +10,8 @@ constexpr Duration kSearchStep = 90ms;
 constexpr Duration kSearchGapMin = 400ms;
 constexpr Duration kSearchGapMax = kFailoverMax / 2;
 
+constexpr size_t kTryBodyBytes = 10;
+
 }  // namespace
 
 void ReceiverPath::begin(bool sender_repairs, Instant now) {
@@ -102,7 +104,9 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 // The last of the credit is spread as thinly as the promise allows.
 Instant ReceiverPath::due(SiteId site, Instant now) const {
   const auto tried = tried_.find(site);
-  const bool sparing = credit_.available(now) < context_.for_headers(kCreditKept) / 4;
+  const auto sweep_bytes =
+      static_cast<int64_t>(link_.candidates(stream_).size() * context_.billed_up(kTryBodyBytes));
+  const bool sparing = credit_.available(now) < 3 * sweep_bytes / 2;
   return repeat_at(tried == tried_.end() ? kLongAgo : tried->second, overdue_at_,
                    sparing ? kSearchGapMax : kSearchGapMin, kSearchGapMax);
 }

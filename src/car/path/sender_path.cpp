@@ -124,6 +124,12 @@ int64_t SenderPath::trip_bytes() const {
   return bytes;
 }
 
+int64_t SenderPath::bytes_needed() const {
+  return !usable()
+             ? upkeep_.failover_bytes()
+             : std::max(trip_bytes(), upkeep_.round_bytes() - upkeep_.receivers * upkeep_.message_bytes());
+}
+
 // A trip proves only that there was a path when its probe left, so the gap counts from then. Receivers that
 // have fallen out of step join the others' round.
 Instant SenderPath::next_round(Instant now) const {
@@ -340,7 +346,7 @@ void SenderPath::run_round(Instant now) {
       const Instant since = is_due(peer.due, now) ? std::max(peer.missed_since, peer.due) : peer.missed_since;
       summon_at =
           std::min(summon_at, repeat_at(std::max(summoned_at_, peer.trying ? peer.answered : kLongAgo), since,
-                                        kSummonsGapMin, kSummonsGapMax));
+                                        kSummonsGapMin, upkeep_.summons_gap_max()));
     } else if (peer.missed_since == kNever) {
       call_at = std::min(call_at, peer.due);
     }

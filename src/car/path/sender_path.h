@@ -71,7 +71,8 @@ class SenderPath {
   // Whether a call, a try or an answer waits for earnings.
   bool in_debt() const { return unpaid_ || owes_answers(); }
   bool owes_answers() const;
-  bool recovering() const;  // it is in debt, or has yet to pay for some receiver's path
+  bool recovering() const;       // it is in debt, or has yet to pay for some receiver's path
+  int64_t bytes_needed() const;  // for its own part of the next round, or of the failover that is under way
   const Upkeep& upkeep() const { return upkeep_; }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 

@@ -19,9 +19,8 @@ inline constexpr Duration kAnswerWait = 80ms;
 // Between one car's tries at different relays.
 inline constexpr Duration kTryGap = 60ms;
 
-// Between the summonses of a receiver that is missed.
+// Between the summonses of a receiver that is missed, at first.
 inline constexpr Duration kSummonsGapMin = 3 * kAnswerWait / 2;
-inline constexpr Duration kSummonsGapMax = 600ms;
 
 // Trouble that is over sooner than this may have been a spike.
 inline constexpr Duration kRepeatGap = 3 * kAnswerWait;

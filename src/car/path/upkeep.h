@@ -38,6 +38,11 @@ struct Upkeep {
     return std::clamp(25 * cost, kRoundGap, std::clamp(9 * cost / 2, kFailoverMax / 2, kRoundGapMax));
   }
 
+  // The calls for a receiver that stays missed take about an eighth of the income at most.
+  Duration summons_gap_max() const {
+    return std::clamp(time_to_earn(16 * message_bytes()), kRepeatGap, kRoundGap);
+  }
+
   // Ledger reports and changes of address add about a tenth.
   double bytes_per_s() const { return 1.1 * static_cast<double>(round_bytes()) / to_seconds(round_gap()); }
 };

@@ -31,6 +31,10 @@ constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 // report.
 constexpr size_t kProbeBodyBytes = 64;
 
+// A shorter debt is left to the next frames' earnings, since the direct link may fail while credit is
+// recalled.
+constexpr Duration kDebtMax = 400ms;
+
 // Each receiver may be lent this share of the stream's income for its requests.
 constexpr double kRequestShare = 0.16;
 
@@ -231,10 +235,9 @@ int64_t Audience::search_credit_max(int64_t seats) const {
   return std::min(context_.for_headers(kCreditKept), std::min(income, lendable) / seats);
 }
 
-// What each receiver should hold for a search. The receivers own two fifths of what a young stream has
-// earned.
+// What each receiver should hold for a search. The receivers own half of what a young stream has earned.
 int64_t Audience::search_credit(int64_t seats) const {
-  return std::min(search_credit_max(seats), 2 * budget_.earned() / (5 * seats));
+  return std::min(search_credit_max(seats), budget_.earned() / (2 * seats));
 }
 
 int64_t Audience::credit_least() const { return static_cast<int64_t>(context_.billed_up(kProbeBodyBytes)); }
@@ -246,7 +249,10 @@ int64_t Audience::credit_max() const {
 
 // A receiver that hears us needs no credit for a search just now, and a sender that is in debt does.
 std::optional<int64_t> Audience::credit_kept(const Watcher& watcher, Instant now) const {
-  const int64_t kept = path_.in_debt() ? credit_least() : std::max(credit_max(), credit_least());
+  const Upkeep& upkeep = path_.upkeep();
+  const bool recalled = now - in_debt_since_ > kDebtMax ||
+                        (path_.in_debt() && upkeep.time_to_earn(upkeep.failover_bytes()) > kDebtMax);
+  const int64_t kept = recalled ? credit_least() : std::max(credit_max(), credit_least());
   return !watcher.blind(now) && watcher.held() > 5 * kept / 4 ? std::optional(kept) : std::nullopt;
 }
 
@@ -254,17 +260,19 @@ std::optional<int64_t> Audience::credit_kept(const Watcher& watcher, Instant now
 // the sender can pay for its own part of a round, or of a failover that is under way.
 int64_t Audience::credit_due(const Watcher& watcher, bool likely_heard, Instant now) const {
   if (path_.owes_answers() && !watcher.blind(now)) return 0;
-  const Upkeep& upkeep = path_.upkeep();
   const int64_t available = budget_.available(now);
-  const int64_t needed = path_.recovering() ? upkeep.failover_bytes() : upkeep.round_bytes();
-  const int64_t lendable = available - std::max<int64_t>(needed - upkeep.earned_in(kRepeatGap), 0);
+  const int64_t lendable =
+      available - std::max<int64_t>(path_.bytes_needed() - path_.upkeep().earned_in(kAnswerWait), 0);
+  int64_t held = 0;
+  for (const Watcher& each : watchers_) held += each.held();
+  for (const Pending& each : pending_) held += each.watcher.held();
+  const int64_t level = std::min(search_credit(seats_taken()), (held + lendable) / seats_taken());
   const int64_t least = !likely_heard ? 0 : credit_least() * (watcher.blind(now) ? 3 : 1);
-  return std::max(std::min(search_credit(seats_taken()) - watcher.held(), lendable),
-                  std::min(least - watcher.held(), available));
+  return std::max(std::min(level - watcher.held(), lendable), std::min(least - watcher.held(), available));
 }
 
 bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
-  return credit_due(watcher, true, now) > std::max<int64_t>(watcher.held() / 3, 0);
+  return credit_due(watcher, true, now) > std::max<int64_t>(watcher.held() / 6, 0);
 }
 
 int64_t Audience::left_for_unproved() const {
@@ -341,6 +349,7 @@ bool Audience::has_invalid() const {
 }
 
 void Audience::expire(Instant now) {
+  in_debt_since_ = path_.in_debt() ? std::min(in_debt_since_, now) : kNever;
   std::erase_if(applicants_, [&](const Applicant& each) { return now - each.arrived > wire::kJoinLife; });
   while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
     drop_oldest_pending(now);

@@ -132,6 +132,7 @@ class Audience {
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;
+  Instant in_debt_since_ = kNever;  // the path has waited for earnings at every frame
 };
 
 }  // namespace sidelink::car
