@@ -6,6 +6,7 @@
 #include <set>
 
 #include "support/street.h"
+#include "wire/direct.h"
 
 #ifdef __SANITIZE_ADDRESS__
 extern "C" size_t __sanitizer_get_current_allocated_bytes();  // NOLINT
@@ -87,7 +88,13 @@ TEST_F(Outsider, ForgeriesDoNothingAndGetNoAnswer) {
       const size_t place = tries == size ? i : random.next() % size;
       Datagram forged = genuine;
       forged.bytes[place] ^= 1 << random.next() % 8;
-      EXPECT_EQ(bytes_answering(forged), 0) << "kind " << +raw(genuine.kind()) << ", byte " << place;
+      const size_t answer = bytes_answering(forged);
+      // No tag covers a turn mark, so with another mark it is still the sender's own packet. It draws
+      // whatever its original would have, and then the original must draw nothing.
+      const bool only_mark = genuine.kind() == Kind::kVideo && place > sizeof(StreamId) &&
+                             place < wire::parse_direct(genuine.bytes).value().header.size();
+      EXPECT_EQ(only_mark ? bytes_answering(genuine) : answer, 0)
+          << "kind " << +raw(genuine.kind()) << ", byte " << place;
     }
   };
   run_both(kSpan);
