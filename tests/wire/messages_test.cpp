@@ -317,7 +317,7 @@ TEST(Layout, Answer) {
 
 TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
   const Reply reply{.saved_report = 6, .down_count = UINT64_MAX};
-  const auto added = [&](DownMessage message) {
+  const auto added = [&](const DownMessage& message) {
     return write_message(message).size() - write_message(DownMessage{}).size();
   };
   const Bytes record(kRevocationBytesMax);
