@@ -56,9 +56,10 @@ package: build/$(PACKAGED)/build.ninja  ## Build a .deb in build/package; ARCH=a
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
 
-test-arm64: all build/arm64/build.ninja  ## Run the cores' tests for ARM64 under emulation, and a stream to and from it
+test-arm64: all build/arm64/build.ninja  ## Run the cores' and the codec's tests for ARM64 under emulation, and a stream to and from it
 	@packages/install test
-	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS)
+	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
+	$(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gtest_filter='Vp8.*:PlainVp8.*'
 	for tests in $(ARM64_TESTS); do for shard in $$(seq 0 7); do \
 	  echo GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1 \
 	    "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \

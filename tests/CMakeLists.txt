@@ -15,6 +15,15 @@ function(sidelink_python_test name cores folder)
     ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
 endfunction()
 
+# The library's copy of the VP8 codec is never instrumented. Under sanitizers, this gives a program one that is.
+function(sidelink_instrument_codec program)
+  if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+    file(GLOB vp8 CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/media/vp8/*.cpp)
+    target_sources(${program} PRIVATE ${vp8})
+    set_source_files_properties(${vp8} PROPERTIES COMPILE_OPTIONS "-O2;-fwrapv")
+  endif()
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   get_filename_component(folder ${suite} DIRECTORY)

@@ -10,7 +10,7 @@ target_sources(sidelink_media PRIVATE ${parts})
 set_source_files_properties(picture/colour_matrix.cpp PROPERTIES COMPILE_OPTIONS -O3)  # to vectorise it
 
 # The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.
-# Under sanitizers it could not keep a real-time test's deadlines, so media_tests has an instrumented copy of its own.
+# Under sanitizers it could not keep a real-time test's deadlines, so its own tests link an instrumented copy.
 file(GLOB vp8 CONFIGURE_DEPENDS vp8/*.cpp)
 target_sources(sidelink_media PRIVATE ${vp8})
 set_source_files_properties(${vp8} PROPERTIES COMPILE_OPTIONS "-O3;-fwrapv;-fno-sanitize=all;-U_GLIBCXX_ASSERTIONS")

@@ -46,5 +46,15 @@ TEST(Fuzz, CoresSurviveEditedTraffic) {
   EXPECT_GT(edits, 3000);
 }
 
+TEST(Fuzz, TileDecodersSurviveDamagedFramesAndAgree) {
+  size_t decoded = 0;
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    Bytes input(1000);
+    SeededEntropy(seed).fill(input);
+    decoded += fuzz_tiles(input);
+  }
+  EXPECT_GT(decoded, 1000);
+}
+
 }  // namespace
 }  // namespace sidelink::test

@@ -8,6 +8,7 @@
 #include "media/h264_camera.h"
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/lost_view.h"
+#include "media/sources/picture_source.h"
 
 namespace sidelink::media {
 namespace {
@@ -175,6 +176,42 @@ TEST_F(Vp8OutputTest, ALateKeyFrameBehindALostViewIsNotUndone) {
   output.tick(Instant{264ms});
   EXPECT_THAT(drawn(), IsEmpty());
   EXPECT_EQ(output.next_wakeup(), Instant{303ms});
+}
+
+// One of GStreamer's decoders is libvpx, and the other is FFmpeg's own.
+TEST_F(Vp8OutputTest, BothOfAStockPlayersDecodersGetTheSamePixels) {
+  constexpr PictureSize kSize{328, 186};
+  const auto road = open_pictures("road", {kSize}).value();
+  Picture picture;
+  Bytes stream;  // as in RFC 4571
+  Bytes expected;
+  for (FrameNumber n = 0; n < 40; ++n) {
+    if (n % 10 < 7) picture = *road->read().value();  // or else it stands still, and a frame has no tokens
+    const PlainVp8Frame frame = encoder.encode(picture, n == 25).value();
+    ByteWriter(expected).put_bytes(loss_free.decode(frame.bytes).value()->bytes());
+    const Instant capture{n * 33ms};
+    const ReceivedFrame received{.codec = Codec::kVp8,
+                                 .number = n,
+                                 .reference = frame.key ? std::nullopt : std::optional(n - 1),
+                                 .deadline = capture + kFrameDeadline,
+                                 .bytes = frame.bytes};
+    ASSERT_TRUE(output.on_frame(received, capture + 20ms).value());
+    for (const Bytes& datagram : output.take_datagrams()) {
+      ByteWriter(stream).put(static_cast<uint16_t>(datagram.size()));
+      ByteWriter(stream).put_bytes(datagram);
+    }
+  }
+  for (const std::string decoder : {"vp8dec", "avdec_vp8"}) {
+    const Scratch scratch;
+    const std::string command = fmt::format(
+        "gst-launch-1.0 -q filesrc location='{}' ! application/x-rtp-stream,media=video,clock-rate=90000,"
+        "encoding-name=VP8 ! rtpstreamdepay ! rtpvp8depay ! {} ! filesink location='{}'",
+        scratch.write("a.rtp", stream), decoder, scratch.path("a.yuv"));
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;
+    const Bytes played = scratch.read("a.yuv");
+    EXPECT_EQ(played.size(), expected.size()) << decoder;
+    EXPECT_EQ(content_hash(played), content_hash(expected)) << decoder;
+  }
 }
 
 TEST(LostView, DecodesAsVp8) {

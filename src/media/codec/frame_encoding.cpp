@@ -93,7 +93,7 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     const Window tile = tiles_[place].tile;
     coverage =
         coverage_of(place == 0 ? tile : joined(coverage.window, tile), scene_.size, tools_.planner.cause());
-    undrafted_[place % 2] = tile;
+    unreconstructed_[place % 2] = tile;
     spent_ += static_cast<double>(piece->size());
     // A frame that has proved far too hard ends here. After each pair the tiles make a rectangle.
     if (++place % 2 == 0 && spent_ > limits_.budget.aim &&
@@ -106,8 +106,8 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     frame.coverage = coverage;
     sink(std::move(frame));
   }
-  draft_sent_tile(0);
-  draft_sent_tile(1);
+  reconstruct_sent_tile(0);
+  reconstruct_sent_tile(1);
   return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};
 }
 
@@ -135,13 +135,13 @@ int FrameEncoding::first_quantiser(size_t place, double spent) const {
       std::clamp(aimed, quantiser_for_step(step / kStrayMax), quantiser_for_step(step * kStrayMax)));
 }
 
-void FrameEncoding::draft_sent_tile(size_t side) {
-  if (const std::optional<Window> tile = std::exchange(undrafted_[side], std::nullopt))
+void FrameEncoding::reconstruct_sent_tile(size_t side) {
+  if (const std::optional<Window> tile = std::exchange(unreconstructed_[side], std::nullopt))
     tools_.encoders[side].reconstruct().copy_to(pictures_.draft, *tile);
 }
 
 Result<FrameEncoding::Try> FrameEncoding::compress(const TilePlan& tile, int quantiser) {
-  draft_sent_tile(tile.place % 2);
+  reconstruct_sent_tile(tile.place % 2);
   vp8::Encoder& encoder = tools_.encoders[tile.place % 2];
   const bool careful = tile.at_horizon && area_ > 0 && area_ < area_of(whole_of(scene_.size));
   const int speed = careful ? std::min(tools_.speed, kNarrowHorizonSpeedMax) : tools_.speed;

@@ -26,7 +26,7 @@ class FrameEncoding {
   struct Pictures {
     const Picture& source;
     const Picture* reference;  // null for a key frame
-    Picture& draft;            // gets the pixels that a decoder will
+    Picture& draft;            // receives the frame as it will be decoded, for use as a later reference
   };
 
   FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
@@ -50,7 +50,7 @@ class FrameEncoding {
   void adopt(std::vector<TilePlan> tiles);
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent) const;
-  void draft_sent_tile(size_t side);
+  void reconstruct_sent_tile(size_t side);
   Result<Try> compress(const TilePlan& tile, int quantiser);
   LaterTry try_later(size_t place, double spent);
   Result<Try> fill_packets(int quantiser);
@@ -65,9 +65,10 @@ class FrameEncoding {
   int area_ = 0;     // of those, in pixels
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
-  // For each encoder, a tile that has been sent, and whose pixels are not in the draft yet.
-  std::array<std::optional<Window>, 2> undrafted_;
-  LaterTry aside_;  // the first try at an odd place
+  // For each encoder, the tile that it has sent but has not yet filtered and copied into `pictures_.draft`.
+  // That work is put off so that it does not delay the tile's packets.
+  std::array<std::optional<Window>, 2> unreconstructed_;
+  LaterTry aside_;  // the first encoding of an odd-numbered tile, which the side thread may do
 };
 
 }  // namespace sidelink::media

@@ -33,7 +33,8 @@ double area_of_piece(ByteView piece) {
 }
 
 struct TileDecoder::State {
-  // A tile that is in the store's draft, and in the picture to be shown.
+  // A tile of the current frame that has been decoded, both into its future reference picture and into
+  // `shown`.
   struct DecodedTile {
     PictureSize picture;
     Window tile;
@@ -49,7 +50,7 @@ struct TileDecoder::State {
   ReferenceStore references;
   std::array<vp8::Decoder, 2> decoders;  // for each thread
   Picture shown;
-  FrameNumber number = 0;  // of the frame in the draft
+  FrameNumber number = 0;  // of the frame that is being decoded
   std::optional<FrameNumber> reference;
   std::vector<DecodedTile> decoded;
 

@@ -7,8 +7,9 @@
 //   bytes    a VP8 frame of the tile's size
 //
 // That VP8 frame is a key frame, or else it is predicted from the same rectangle of the reference's picture
-// (see reference_store.h), as VP8's last frame. It leaves no state for the next one, and takes none from the
-// one before. A frame's tiles do not overlap, and together make a rectangle, which is the frame's window.
+// (see reference_store.h), as VP8's last frame. Beyond that rectangle its edge pixels repeat, even where they
+// end inside a macroblock. The tile leaves no state for the next one, and takes none from the one before. A
+// frame's tiles do not overlap, and together make a rectangle, which is the frame's window.
 #pragma once
 
 #include <vector>

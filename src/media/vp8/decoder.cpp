@@ -57,8 +57,8 @@ Result<Partitions> split(ByteView frame, const Header& header) {
     return value;
   };
   const size_t mode_bytes = number(0, 3) >> 5;
-  if ((frame[0] >> 1 & 7) != kProfile || (header.key && number(3, 3) != kStartCode) ||
-      mode_bytes > frame.size() - tag_bytes)
+  if ((frame[0] >> 1 & 7) != kProfile || (frame[0] & kShownFlag) == 0 ||
+      (header.key && number(3, 3) != kStartCode) || mode_bytes > frame.size() - tag_bytes)
     return fail("a VP8 frame has a wrong header");
   if (header.key &&
       PictureSize{static_cast<int>(number(6, 2)), static_cast<int>(number(8, 2))} != header.size)

@@ -153,8 +153,7 @@ Result<ByteView> FrameWriter::finish() {
   const auto mode_bytes = static_cast<uint32_t>(tokens - modes);
   if (mode_bytes > kFirstPartitionBytesMax) return fail("a picture has too much motion for a VP8 frame");
 
-  constexpr uint32_t kShown = 0x10;
-  put_little_endian(bytes_.data(), mode_bytes << 5 | kShown | kProfile << 1 | !header_.key, 3);
+  put_little_endian(bytes_.data(), mode_bytes << 5 | kShownFlag | kProfile << 1 | !header_.key, 3);
   if (header_.key) {
     put_little_endian(&bytes_[3], kStartCode, 3);
     put_little_endian(&bytes_[6], header_.size.width | header_.size.height << 16, 4);

@@ -1,4 +1,5 @@
-// What prediction leaves over, transformed and quantised (RFC 6386, section 14), and the way back.
+// Transforms and quantises the error that prediction leaves, and reverses both (RFC 6386, section 14). A
+// level is a quantised coefficient.
 #pragma once
 
 #include "media/vp8/macroblock.h"
@@ -9,10 +10,13 @@ class Quantiser {
  public:
   explicit Quantiser(int index);
 
-  // Gives Macroblock::coded. It drops the levels that would cost more bits than they are worth.
+  // Transforms and quantises the difference between `source` and `prediction` into `levels`, and zeroes the
+  // coefficients that would cost more bits than they are worth. The result has a bit set for each block that
+  // still has a coefficient, as Macroblock::coded does.
   uint32_t quantise(const Pixels& source, const Pixels& prediction, Levels& levels) const;
 
-  // Turns a prediction into the pixels that every decoder gets. Blocks that are not coded must be zero.
+  // Adds the decoded levels to the prediction in `pixels`. A block whose bit in `coded` is clear must hold
+  // zeros.
   void add_residual(const Levels& levels, uint32_t coded, Pixels& pixels) const;
 
  private:

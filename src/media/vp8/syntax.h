@@ -12,6 +12,7 @@
 namespace sidelink::media::vp8 {
 
 inline constexpr uint32_t kProfile = 1;
+inline constexpr uint32_t kShownFlag = 0x10;  // in a frame's first byte
 inline constexpr uint32_t kStartCode = 0x2a019d;
 
 // The nodes under 256 have their own number as a fixed probability. The others' are set by the frame's

@@ -1,0 +1,117 @@
+// A tile decoder must stay within its memory whatever it is given. Its answer to a whole frame must not
+// depend on the pieces that it was given early, nor on what its buffers held before.
+#include "fuzz/targets.h"
+#include "media/codec/layout.h"
+#include "media/codec/quantiser.h"
+#include "media/codec/tile_decoder.h"
+#include "media/codec/tile_format.h"
+#include "media/vp8/encoder.h"
+
+namespace sidelink::test {
+namespace {
+
+using namespace media;
+
+// Makes frames as the input says. An input that has run out asks for no damage.
+class Script {
+ public:
+  explicit Script(ByteView input) : in_(input) {}
+
+  bool ended() const { return in_.remaining() == 0; }
+  int below(int end) { return in_.get<uint8_t>() % end; }
+  bool one_in(int count) { return below(count) == 1; }
+
+  // The tiles of some window, each of which may be damaged.
+  std::vector<Bytes> pieces(bool key) {
+    if (one_in(16)) size_ = {16 + 2 * below(40), 16 + 2 * below(30)};
+    const Picture reference = pattern(0);
+    const Picture picture = pattern(below(16));
+    const std::vector<int> columns = edges(size_.width);
+    const std::vector<int> rows = edges(size_.height);
+    std::vector<Bytes> made;
+    for (size_t y = 1; y < rows.size(); ++y) {
+      for (size_t x = 1; x < columns.size(); ++x) {
+        const Window tile{static_cast<uint16_t>(columns[x - 1]), static_cast<uint16_t>(rows[y - 1]),
+                          static_cast<uint16_t>(columns[x] - columns[x - 1]),
+                          static_cast<uint16_t>(rows[y] - rows[y - 1])};
+        const vp8::Image basis(reference, tile);
+        const ByteView sound =
+            encoder_.encode({picture, tile}, key ? nullptr : &basis, {kSteps.at(below(64))}).value();
+        Bytes vp8(sound.begin(), sound.end());
+        if (one_in(4)) damage(vp8);
+        made.push_back(write_piece({size_, tile, vp8}));
+        if (one_in(32)) damage(made.back());
+      }
+    }
+    return made;
+  }
+
+ private:
+  Picture pattern(int shift) const {
+    Picture picture(size_);
+    for (int plane = 0; plane < Picture::kPlanes; ++plane)
+      for (int y = 0; y < picture.height(plane); ++y)
+        for (int x = 0; x < picture.width(plane); ++x)
+          picture.row(plane, y)[x] = static_cast<uint8_t>((x + shift) * (y + 9 * plane) / 8 + 2 * y);
+    return picture;
+  }
+
+  // Where tiles begin and end along one side.
+  std::vector<int> edges(int length) {
+    std::vector<int> all{kBlockSide * below(length / kBlockSide)};
+    do {
+      const int next = all.back() + kBlockSide * (1 + below(4));
+      all.push_back(next + kBlockSide > length ? length : next);
+    } while (all.back() < length && !one_in(4));
+    return all;
+  }
+
+  // Most are made longer, so that they need not be refused for being cut short.
+  void damage(Bytes& bytes) {
+    size_t at = in_.get<uint16_t>() % bytes.size();
+    if (one_in(8)) return bytes.resize(at + 1);
+    if (!one_in(8)) bytes.resize(bytes.size() + 2000, in_.get<uint8_t>());
+    for (int count = 1 << below(6); count > 0 && at < bytes.size(); --count) bytes[at++] = in_.get<uint8_t>();
+  }
+
+  ByteReader in_;
+  PictureSize size_{66, 50};
+  vp8::Encoder encoder_;
+};
+
+}  // namespace
+
+size_t fuzz_tiles(ByteView input) {
+  Script script(input);
+  TileDecoder plain(1);
+  TileDecoder eager(1 + script.one_in(8));
+  size_t decoded = 0;
+  FrameNumber last_decoded = 0;
+  for (FrameNumber number = 1; !script.ended(); number += script.below(3)) {
+    std::optional<FrameNumber> reference;
+    if (!script.one_in(4)) reference = script.one_in(8) ? number - script.below(12) : last_decoded;
+    const std::vector<Bytes> pieces = script.pieces(!reference);
+    const std::vector<Bytes> strays = script.one_in(3) ? script.pieces(!reference) : pieces;
+    for (int early = script.below(6); early > 0; --early) {
+      const std::vector<Bytes>& from = script.one_in(2) ? strays : pieces;
+      (void)eager.decode_piece(number, reference, from[script.below(static_cast<int>(from.size()))]);
+    }
+    if (script.one_in(8)) continue;  // the frame is never whole
+
+    Bytes frame;
+    for (const Bytes& piece : pieces) ByteWriter(frame).put_bytes(piece);
+    frame.shrink_to_fit();  // so that a sanitizer sees a read past its end
+    const Result<DecodedFrame> expected = plain.decode(number, reference, frame);
+    const Result<DecodedFrame> got = eager.decode(number, reference, frame);
+    SIDELINK_ASSERT(got.has_value() == expected.has_value());
+    if (!got) continue;
+    SIDELINK_ASSERT(got->window == expected->window &&
+                    pixel_hash(*got->picture) == pixel_hash(*expected->picture));
+    std::ranges::fill(got->picture->bytes(), number);  // a caller may draw on it
+    last_decoded = number;
+    ++decoded;
+  }
+  return decoded;
+}
+
+}  // namespace sidelink::test
