@@ -88,7 +88,7 @@ more than libvpx. The profile is now flat, with no part over an eighth. Part of 
 - The same rule shrank a dark picture's sharpest key frame by up to a third, and that size is what tells a night road from a covered lens. The finest step now drops nothing,
   and those frames are within 15% of libvpx's.
 - A light of 8 by 8 pixels that only turns redder was faint in 10 sightings of 768, against libvpx's 1. We looked at one, which was in a one-packet key frame made to keep the floor.
-  Rounding colour more evenly brought it to 5.
+  Rounding colour more evenly brought it to 5. The review below found the cause.
 - Better motion made small frames' sizes harder to foresee. One that fills under 60% of its aim is now encoded once more.
 - GCC deleted a function that only prefetched, until it was forced inline. It also compiled `ranges::copy` between spans as a loop over bytes, which cost 0.6 ms and hid the whole
   gain of `vmsplice`. We first blamed the fresh pages.

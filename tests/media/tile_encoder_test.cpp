@@ -345,6 +345,37 @@ TEST(Driver, SeesALightThatChangesOnlyItsColourAtOnceAndThroughAPlayerToo) {
   }
 }
 
+// No frame is acknowledged, so each is a key frame, and as coarse as a frame may be.
+TEST(Driver, SeesALightThatDiffersOnlyInColourInAKeyFrameOfOnePacket) {
+  constexpr int kRedder = 40;
+  constexpr int kSide = 4;  // in samples of colour
+  constexpr int kFrames = 96;
+  constexpr int kLights = 4;
+  const auto pictures = road({});
+  TiledStream stream({});
+  stream.horizon = Horizon{};
+  int faint = 0;
+  for (int n = 0; n < kFrames; ++n) {
+    const auto each_sample = [&](int light, auto use) {
+      for (int i = 0; i < kSide * kSide; ++i)
+        use(286 + 18 * light + n % 4 + i % kSide, 175 + 2 * light + n / 4 % 4 + i / kSide);
+    };
+    const Picture unlit = *pictures->read().value();
+    Picture picture = unlit;
+    for (int light = 0; light < kLights; ++light)
+      each_sample(light, [&](int x, int y) { picture.row(2, y)[x] += kRedder; });
+    const SentFrame frame = stream.encode(picture, kSmallestFrameBytes);
+    ASSERT_FALSE(frame.reference);
+    const Picture& shown = *stream.decode(frame).picture;
+    for (int light = 0; light < kLights; ++light) {
+      int redder = 0;
+      each_sample(light, [&](int x, int y) { redder += shown.row(2, y)[x] - unlit.row(2, y)[x]; });
+      faint += redder <= kSide * kSide * kRedder / 2;
+    }
+  }
+  EXPECT_LT(faint, kFrames * kLights * 3 / 100);
+}
+
 TEST(Driver, WouldNoticeABlurredOrAFrozenPicture) {
   const Picture clean = *road({})->read().value();
   FarCars cars(40, 1);

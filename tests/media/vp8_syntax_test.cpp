@@ -41,8 +41,9 @@ class RandomFrames {
     const auto part = [&](int best) { return best + signed_at_random(below(2 << below(10))); };
     const int x = part(near.best.x);
     const Motion fresh = motion_of(x, part(near.best.y));
-    const std::array choices{Motion{}, near.nearest, near.near, fresh};
-    return choices.at(std::min(below(6), 3));
+    // The fixed vector lets neighbours agree that could not have copied each other.
+    const std::array choices{Motion{}, near.nearest, near.near, motion_of(5, -3), fresh};
+    return choices.at(std::min(below(7), 4));
   }
 
   // Each token is about as likely as any other, as far as the block's sum stays within 16 bits.
@@ -81,7 +82,7 @@ TEST(Vp8, LibvpxAgreesOnEveryTokenVectorQuantiserAndFilterLevel) {
   Vp8Decoder libvpx;
   for (const PictureSize size : {PictureSize{16, 16}, {32, 32}, {64, 48}}) {
     Picture last(size);
-    for (int n = 0; n < 3000; ++n) {
+    for (int n = 0; n < (size.width == kSide ? 20000 : 2000); ++n) {
       // Only fine steps leave room for the largest levels.
       const int quantiser_index = n % 3 == 0 ? n / 3 % kQuantiserIndices : n % 4;
       const ByteView frame = frames.write({n % 7 == 0, size, quantiser_index, n / 5 % 64}, n % 11 != 10);

@@ -79,7 +79,7 @@ Result<> Decoder::decode(ByteView frame, PictureSize size, const Image* referenc
   Reader tokens{BoolReader(partitions->tokens), probabilities.data()};
   if (!code_header(modes, header, probabilities)) return unsupported();
 
-  const Quantiser quantiser(header.quantiser_index);
+  const Quantiser quantiser(header.quantiser_index, header.key);
   canvas_.begin(size);
   Grid& grid = canvas_.grid();
   Pixels pixels;

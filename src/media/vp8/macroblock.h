@@ -1,6 +1,6 @@
 // The part of VP8 (RFC 6386) that the built-in codec writes and reads: profile 1, one reference picture, one
-// quantiser and one filter level a frame, and one prediction for each whole macroblock of 16 by 16 pixels.
-// Any VP8 decoder reads it. This header has what the parts of that codec share.
+// quantiser index and one filter level a frame, and one prediction for each whole macroblock of 16 by 16
+// pixels. Any VP8 decoder reads it. This header has what the parts of that codec share.
 #pragma once
 
 #include <array>
@@ -95,6 +95,10 @@ class Grid {
   int rows_ = 0;
   std::vector<Macroblock> blocks_;
 };
+
+// A key frame quantises colour with an index that is lower by this much, which is the most that VP8 allows. A
+// small key frame is coarse, and would otherwise fade a distant brake light.
+inline constexpr int kKeyColourFiner = 15;
 
 struct Header {
   bool key = false;

@@ -158,7 +158,7 @@ MacroblockCoder::MacroblockCoder(const Tuning& tuning, const Image* reference)
     : tuning_(tuning),
       reference_(reference),
       quantiser_index_(static_cast<int>(std::ranges::find(kAcSteps, tuning.step) - kAcSteps.begin())),
-      quantiser_(quantiser_index_),
+      quantiser_(quantiser_index_, reference == nullptr),
       bit_cost_(std::clamp(tuning.step * kBitCostPercent / 100, 1, kBitCostMax)),
       skipped_error_(skipped_error(tuning)) {}
 

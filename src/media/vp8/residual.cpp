@@ -26,6 +26,8 @@ constexpr int last_size_min(int step, int zeros) {
   return std::min(kAlwaysKept, (step * (kLastLevelMin + kZeroCost * zeros) + 255) / 256);
 }
 
+constexpr int colour_index(int index, bool key) { return key ? std::max(0, index - kKeyColourFiner) : index; }
+
 constexpr int kStrips = 6;  // of four blocks side by side
 
 // The four rows of two blocks that lie side by side.
@@ -135,9 +137,10 @@ inline bool Quantiser::Steps::quantise(I16x8 upper, I16x8 lower, int block, Leve
   return present != 0;
 }
 
-Quantiser::Quantiser(int index)
+Quantiser::Quantiser(int index, bool key)
     : brightness_(kDcSteps.at(index), kAcSteps.at(index), kRounding),
-      colour_(std::min<int>(kDcSteps.at(index), 132), kAcSteps.at(index), kColourRounding),
+      colour_(std::min<int>(kDcSteps.at(colour_index(index, key)), 132),
+              kAcSteps.at(colour_index(index, key)), kColourRounding),
       y2_(2 * kDcSteps.at(index), std::max(8, kAcSteps.at(index) * 155 / 100), kRounding) {}
 
 [[gnu::flatten]] uint32_t Quantiser::quantise(const Pixels& source, const Pixels& prediction,

@@ -8,7 +8,7 @@ namespace sidelink::media::vp8 {
 
 class Quantiser {
  public:
-  explicit Quantiser(int index);
+  Quantiser(int index, bool key);
 
   // Transforms and quantises the difference between `source` and `prediction` into `levels`, and zeroes the
   // coefficients that would cost more bits than they are worth. The result has a bit set for each block that

@@ -52,7 +52,13 @@ bool code_header(Coder& coder, Header& header, Probabilities& probabilities) {
   header.filter_level = code_number(coder, 6, header.filter_level);
   if (!always(6, 0)) return false;  // the filter is the same everywhere, and the tokens have one partition
   header.quantiser_index = code_number(coder, 7, header.quantiser_index);
-  if (!always(5, 0)) return false;  // that index holds for every kind of coefficient
+  if (!always(3, 0)) return false;  // that index holds for all brightness coefficients
+  // Colour's first coefficient, and then its others, may have an offset: a flag, a size and a minus sign.
+  const auto colour_offset = [&] {
+    return header.key ? always(1, 1) && always(4, kKeyColourFiner) && always(1, 1) : always(1, 0);
+  };
+  for (int kind = 0; kind < 2; ++kind)
+    if (!colour_offset()) return false;
   // Probabilities are not kept, and an inter frame replaces only the last frame.
   if (!(header.key ? always(1, 0) : always(10, 1))) return false;
 
