@@ -93,6 +93,27 @@ more than libvpx. The profile is now flat, with no part over an eighth. Part of 
 - GCC deleted a function that only prefetched, until it was forced inline. It also compiled `ranges::copy` between spans as a loop over bytes, which cost 0.6 ms and hid the whole
   gain of `vmsplice`. We first blamed the fresh pages.
 
+## The review
+
+**The tables** were written from memory. The seven large ones proved to be, byte for byte, in Debian's libvpx. To keep them so, a test gives both decoders 12,000 small frames of random
+modes, vectors and levels. We then made each entry that the test should reach wrong by one, up and down, which is 3,344 faults. It caught all but 25. Sixteen of those are in eight mode
+probabilities that no frame of ours can use. The other nine were caught when wrong by three.
+
+**The decoder** was read line by line, and libFuzzer ran 60,000 scripts of damaged frames under ASan and UBSan. Neither found a fault of memory, or pixels that depend on what came before.
+It did ignore VP8's flag for a frame that is not to be shown, and now refuses such a frame. The codec's tests pass on an emulated x86-64 that has only SSE2.
+
+**Faint lights** came only from key frames: none in 768 sightings on each clip in inter frames. These are lights of 8 by 8 pixels, 40 levels redder, at any offset from the blocks, in one-packet key frames.
+
+| colour's quantiser | faint of 768, drawn road | highway | the view, in pixels |
+| --- | --- | --- | --- |
+| as for brightness | 58 | 10 | 18,950 and 35,580 |
+| rounded evenly | 48 | 10 | 18,930 and 35,540 |
+| 15 indices finer for a block's first coefficient | 44 | 11 | 18,470 and 34,980 |
+| 15 finer for its others | 32 | 6 | 18,910 and 35,580 |
+| **15 finer for both, in key frames only** | 15 | 3 | 18,420 and 34,890 |
+
+VP8 allows no larger offset. With noise added, which was not used to choose, the counts fell from 39 and 13 to 21 and 0. The table of sharpness above is from before this change.
+
 ## Between real cars
 
 Median ages in ms from `picture_age.py` on the noisy clip, in three turns of 4 s each.

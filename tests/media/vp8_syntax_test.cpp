@@ -82,7 +82,7 @@ TEST(Vp8, LibvpxAgreesOnEveryTokenVectorQuantiserAndFilterLevel) {
   Vp8Decoder libvpx;
   for (const PictureSize size : {PictureSize{16, 16}, {32, 32}, {64, 48}}) {
     Picture last(size);
-    for (int n = 0; n < (size.width == kSide ? 20000 : 2000); ++n) {
+    for (int n = 0; n < 4000; ++n) {
       // Only fine steps leave room for the largest levels.
       const int quantiser_index = n % 3 == 0 ? n / 3 % kQuantiserIndices : n % 4;
       const ByteView frame = frames.write({n % 7 == 0, size, quantiser_index, n / 5 % 64}, n % 11 != 10);
