@@ -30,6 +30,24 @@ because the row is on a disk before that disk answers. The exit code stays 0, si
 Once the ledger billed late entries by their tallies, returning disks needed no code of their own. On real relays a day was closed at
 0 bytes, the two disks came back, and the whole difference appeared as adjustments.
 
+## When the lost homes all come back
+
+A review found that three empty disks of five gave a sure, low bill with no warning, because the cover was checked only when a site was
+absent. A model test showed it: an entry on sites 0 to 2 alone was gone, and no answer named a loss.
+
+A new city has empty disks too, and so has one whose relays died as it started. The difference is that a relay which has caught up knew an
+earlier life of a site whose file is now blank. Its hello says so, in spare bits, and the blank file is then marked as a replacement until it
+has caught up. The mark goes to disk with a write that is made anyway. A restore clears it.
+
+| option | verdict |
+| --- | --- |
+| wait for `recover --accept-loss` (not built) | no site is missing, so there is nothing to wait for but a backup, and nothing would be acknowledged meanwhile |
+| every relay stores which sites have ever caught up (not built) | it is exact during a change of sites too, but adds writes to every city's first seconds |
+| **a replacement that merged from too many unfilled files writes the loss rows** | chosen: every majority has such a home, and runs within the cover keep their messages and writes |
+
+A source counts as it was when the pull began. If it were judged at the end, the first home to catch up would hide the loss from the other
+two. The rows have no date, since a replica has no wall clock. The price of going on is that a warning stays even after a later restore.
+
 **A wrong guess.** The model test for an accepted loss hung, and we blamed 256 syncs in a row. The cause was older: a write-off names
 the site's newest known life, and an empty relay learns those lives only while it pulls. The command has always repeated its
 write-off for that reason, and the test now does so too.

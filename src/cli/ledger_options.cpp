@@ -15,14 +15,21 @@ using namespace ledger;
 namespace {
 
 std::string warning_of(const std::set<AcceptedLoss>& losses) {
-  if (losses.empty()) return {};
-  std::vector<std::string> each;
-  each.reserve(losses.size());
-  for (const auto& [when, site] : losses)
-    each.push_back(fmt::format("site {} on {}", raw(site), wire::date_of(when)));
-  return fmt::format(
-      "loss was accepted ({}): bytes acknowledged before then are missing if only lost disks held them",
-      fmt::join(each, ", "));
+  std::vector<std::string> accepted, emptied, events;
+  for (const auto& [when, site] : losses) {
+    if (when == AcceptedLoss::kUnasked) {
+      emptied.push_back(fmt::format("site {}", raw(site)));
+    } else {
+      accepted.push_back(fmt::format("site {} on {}", raw(site), wire::date_of(when)));
+    }
+  }
+  if (!accepted.empty()) events.push_back(fmt::format("loss was accepted ({})", fmt::join(accepted, ", ")));
+  if (!emptied.empty())
+    events.push_back(
+        fmt::format("more disks were lost than the ledger covers ({})", fmt::join(emptied, ", ")));
+  if (events.empty()) return {};
+  return fmt::format("{}: bytes acknowledged before then are missing if only lost disks held them",
+                     fmt::join(events, ", and "));
 }
 
 struct Source {

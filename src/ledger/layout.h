@@ -71,11 +71,15 @@ struct Membership {
   std::vector<SiteId> previous_homes;
   std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
   bool unfilled = false;                      // the file began empty, and has not caught up since
+  bool replacement = false;                   // it is unfilled, and its site had another file before
 
   std::optional<Layout> previous_layout() const;
   void finish_change();
   friend bool operator==(const Membership&, const Membership&) = default;
 };
+
+// The membership of a file once a backup has been merged into it. It is then neither new nor a replacement.
+Membership after_restore(Membership membership);
 
 // All of a membership but its two lists of sites, which are stored apart.
 Bytes encode_details(const Membership& membership);

@@ -1,4 +1,4 @@
-// The record that an operator let the ledger go on with more disks lost than it covers.
+// The record that the ledger went on with more disks lost than it covers.
 //
 // A home writes such a row in a shard before it answers for that shard again. The row is then copied, backed
 // up and restored as entries are, and never dropped, so every later answer can say that it may be low.
@@ -11,6 +11,9 @@
 namespace sidelink::ledger {
 
 struct AcceptedLoss {
+  // In place of a date, where the site came back with an empty disk and no operator was asked.
+  static constexpr WallTime kUnasked{};
+
   WallTime when{};  // by the operator's clock
   SiteId site{};    // whose disk was done without
 

@@ -153,6 +153,24 @@ class ReplicaTest(FleetTest):
         self.await_ready([self.relays[4].start()])
         self.sidelink("status")
 
+    def test_three_emptied_disks_are_named_by_every_bill_unless_they_were_restored(self) -> None:
+        self.found(5)
+        self.sidelink("ledger", "backup", "backup.db")
+        for restored in (True, False):
+            for site in range(3):
+                self.relays[site].stop(signal.SIGKILL)
+            for site in range(3):
+                data = f"data/relay-{site}"
+                shutil.rmtree(self.folder / data)
+                if restored:
+                    self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data={data}")
+            self.await_ready([relay.start() for relay in self.relays[:3]])
+            bill = json.loads(self.sidelink("ledger", "--format", "json"))
+            if restored:
+                self.assertNotIn("warning", bill)
+            else:
+                self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
+
     def test_recovery_past_the_cover_must_be_accepted_and_returning_disks_make_it_up(self) -> None:
         self.found(5)
         for relay in self.relays[3:]:

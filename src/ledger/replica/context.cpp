@@ -1,11 +1,20 @@
 #include "ledger/replica/context.h"
 
 namespace sidelink::ledger {
+namespace {
+
+FilePast past_of(const Membership& membership) {
+  if (membership.unfilled) return membership.replacement ? FilePast::kReplacement : FilePast::kUnfilled;
+  return membership.current.empty() ? FilePast::kBlank : FilePast::kFilled;
+}
+
+}  // namespace
 
 Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
     : self(site),
       entropy(source),
       layout(std::move(initial)),
+      file_past(past_of(store.membership())),
       store_(store),
       generation_(store.generation()) {
   began_unfilled = store.membership().unfilled || store.membership().current.empty();
@@ -53,6 +62,7 @@ bool Context::renew_if_file_lost() {
   if (generation == generation_) return false;
   generation_ = generation;
   renew(incarnation);
+  file_past = FilePast::kBlank;
   for (Waiting& waiting : waiting_) waiting.next = nullptr;
   ++counters.files_lost;
   return true;

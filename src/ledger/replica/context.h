@@ -30,6 +30,14 @@ struct Counters {
   uint64_t messages_foreign = 0;    // from a relay with a different list of sites
 };
 
+// What is known of the past of a replica's file.
+enum class FilePast : uint8_t {
+  kBlank,        // this run began it, and no peer has named an earlier life of the site
+  kUnfilled,     // an earlier run or a restore began it, and it has never caught up
+  kReplacement,  // it began blank in a working city that knew the site already, and has never caught up
+  kFilled,       // it has caught up at some time
+};
+
 class Context {
  public:
   // Runs within a later tick of the replica, unless the file is lost first.
@@ -53,6 +61,7 @@ class Context {
     const FileState file = store_.file_state();
     return file == FileState::kDamaged || ((file == FileState::kNew || began_unfilled) && !ready());
   }
+  bool filled() const { return file_past == FilePast::kFilled; }
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
 
@@ -62,6 +71,7 @@ class Context {
   Incarnation incarnation{};
   ShardSet caught_up;           // the shards for which this replica votes and answers
   bool began_unfilled = false;  // the file had never caught up when this run began
+  FilePast file_past;
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;

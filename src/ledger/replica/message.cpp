@@ -40,17 +40,25 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
+constexpr uint8_t kDiskLost = 1;
+constexpr uint8_t kFilled = 2;
+constexpr uint8_t kKnewEarlierLife = 4;
+
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put(out, hello.caught_up);
-  out.put(static_cast<uint8_t>(hello.disk_lost));
+  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : 0) | (hello.filled ? kFilled : 0) |
+                               (hello.knew_earlier_life ? kKnewEarlierLife : 0)));
 }
 
 void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0};
   get(in, hello.caught_up);
-  hello.disk_lost = in.get<uint8_t>() != 0;
+  const auto flags = in.get<uint8_t>();
+  hello.disk_lost = (flags & kDiskLost) != 0;
+  hello.filled = (flags & kFilled) != 0;
+  hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
 }
 
 void put(ByteWriter& out, const Write& write) {

@@ -17,7 +17,9 @@ struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
-  bool disk_lost = false;  // its file is damaged, or is new and has not caught up
+  bool disk_lost = false;          // its file is damaged, or is new and has not caught up
+  bool filled = false;             // its file has caught up at some time
+  bool knew_earlier_life = false;  // its file was filled when the receiver's site began a later life
 };
 
 struct WriteId {

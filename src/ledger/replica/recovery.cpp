@@ -144,16 +144,40 @@ bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources
   return false;
 }
 
-// Gives true once the shard may go on: it needs no accepted loss, or the loss is on this disk.
+// The homes with empty disks, this one among them, if some majority may have had no other copy of an entry.
+// A source that has vouched since is left out, because its rows hold any loss that it recorded.
+std::vector<SiteId> Recovery::emptied_past_cover(Shard shard, const std::vector<SiteId>& sources) const {
+  if (context_.file_past != FilePast::kReplacement) return {};
+  const Progress& progress = progress_[shard];
+  std::vector<SiteId> emptied{context_.self};
+  size_t absent = 0;
+  for (const SiteId site : sources) {
+    if (!progress.has_merged(site)) {
+      ++absent;
+    } else if (progress.unfilled.contains(site) && !progress.vouched.contains(site)) {
+      emptied.push_back(site);
+    }
+  }
+  // While the sites change, one of the empty disks may be a new site's, which has lost nothing.
+  const size_t newcomers = progress.moving && emptied.size() > 1 ? 1 : 0;
+  if (emptied.size() + absent < context_.layout.majority() + newcomers) return {};
+  return emptied;
+}
+
+// Gives true once the shard may go on: it is within the cover, or the loss is on this disk.
 bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   Progress& progress = progress_[shard];
-  if (!loss_accepted_ || progress.loss_recorded || progress.vouched.size() >= context_.layout.majority())
-    return true;
+  if (progress.loss_recorded || progress.vouched.size() >= context_.layout.majority()) return true;
   if (progress.recording_loss) return false;
   StoreJob job{.kind = StoreJob::Kind::kCopy};
-  for (const SiteId site :
-       without(sources, [&](SiteId each) { return progress.has_merged(each) || !is_written_off(each); }))
-    job.rows.push_back(loss_row(shard, {*loss_accepted_, site}));
+  for (const SiteId site : sources) {
+    if (loss_accepted_ && !progress.has_merged(site) && is_written_off(site))
+      job.rows.push_back(loss_row(shard, {*loss_accepted_, site}));
+  }
+  if (job.rows.empty()) {
+    for (const SiteId site : emptied_past_cover(shard, sources))
+      job.rows.push_back(loss_row(shard, {AcceptedLoss::kUnasked, site}));
+  }
   if (job.rows.empty()) return true;
   normalize(job.rows);
   progress.recording_loss = true;
@@ -211,6 +235,8 @@ void Recovery::advance(Shard shard) {
         sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });
   }
   if (source == sources.end()) return;
+  progress.unfilled.erase(*source);
+  if (!roster_.filled(*source)) progress.unfilled.insert(*source);
   progress.pulling = true;
   puller_.start(shard, *source);
 }

@@ -11,7 +11,8 @@
 //
 // A disk that began empty is among the lost ones too. If it and those written off are more than the cover,
 // the shard goes on only where the operator has accepted the loss, and once that is recorded
-// (ledger/losses.h).
+// (ledger/losses.h). If a majority of the homes are back with empty disks, there is no site to wait for. Each
+// that replaces an earlier disk then records the loss by itself, and goes on.
 //
 // With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
 // disks were rolled back, and what is left looks just as if it had never been written.
@@ -64,6 +65,7 @@ class Recovery {
     std::set<SiteId> vouched;             // merged while they were caught up
     std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
     std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
+    std::set<SiteId> unfilled;            // their files had never caught up when their last pulls began
     std::set<SiteId> formers;
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
@@ -78,6 +80,7 @@ class Recovery {
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
   bool within_cover(Shard shard, const std::vector<SiteId>& absent) const;
+  std::vector<SiteId> emptied_past_cover(Shard shard, const std::vector<SiteId>& sources) const;
   bool record_loss(Shard shard, const std::vector<SiteId>& sources);
   bool is_written_off(SiteId site) const;
   bool out_of_patience() const;

@@ -185,6 +185,7 @@ void Replica::tick(Instant now) {
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
   recovery_.tick();
+  if (!context_.filled() && context_.ready()) context_.file_past = FilePast::kFilled;
   roster_.tick();
   if (now >= next_membership_check_ || (membership_.unfilled && !context_.disk_lost())) {
     keep_membership();
@@ -211,6 +212,8 @@ void Replica::keep_membership() {
     roster_.watch_only_fellow_homes();
   }
   membership_.unfilled = context_.disk_lost();
+  // The mark is set along with the roster's news, so that it costs no write of its own.
+  membership_.replacement &= membership_.unfilled;
   if (membership_ != remembered_) remember();
 }
 
@@ -231,6 +234,7 @@ void Replica::note_lives() {
   if (!roster_.take_news()) return;
   membership_.incarnations = roster_.lives();
   membership_.unfilled = context_.disk_lost();
+  membership_.replacement = membership_.unfilled && context_.file_past == FilePast::kReplacement;
   remember();
   publish();
   const std::scoped_lock lock(standing_mutex_);

@@ -69,7 +69,7 @@ void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
-    peer = {life.incarnation, peer.on_disk};
+    peer = {life.incarnation, peer.on_disk, context_.filled() && peer.incarnation != Incarnation{}};
     news_ = true;
   }
 }
@@ -78,6 +78,10 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   if (!context_.layout.has(from) || from == context_.self) return false;
   learn({context_.self, hello.known});
   learn({from, message.incarnation});
+  const bool names_other_life = hello.known != Incarnation{} && hello.known != context_.incarnation;
+  if (context_.file_past == FilePast::kBlank &&
+      (hello.knew_earlier_life || (hello.filled && names_other_life)))
+    context_.file_past = FilePast::kReplacement;
   if (successor() || context_.now < silent_until_) return false;
 
   Peer& peer = peers_[from];
@@ -90,6 +94,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
     peer.disk_lost = hello.disk_lost;
+    peer.filled = hello.filled;
     peer.heard = context_.now;
   }
   if (reply) greet(from);
@@ -99,8 +104,8 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
-  context_.send(site,
-                Hello{peer.incarnation, watch != watches_.end(), context_.caught_up, context_.disk_lost()});
+  context_.send(site, Hello{peer.incarnation, watch != watches_.end(), context_.caught_up,
+                            context_.disk_lost(), context_.filled(), peer.knew_earlier_life});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
@@ -170,6 +175,11 @@ bool Roster::lost_disk(SiteId site, Shard shard) const {
   if (site == context_.self) return context_.disk_lost() && !context_.caught_up[shard];
   const auto found = peers_.find(site);
   return found != peers_.end() && found->second.disk_lost && !found->second.caught_up[shard];
+}
+
+bool Roster::filled(SiteId site) const {
+  const auto found = peers_.find(site);
+  return found != peers_.end() && found->second.filled;
 }
 
 bool Roster::others_hold_everything() const {

@@ -46,6 +46,7 @@ class Roster {
   bool reachable(SiteId site) const;
   bool caught_up(SiteId site, Shard shard) const;
   bool lost_disk(SiteId site, Shard shard) const;  // it says so, and has not caught up that shard since
+  bool filled(SiteId site) const;                  // it says that its file has caught up at some time
   // For each shard here, enough other homes have sound disks that one of them is in every majority.
   bool others_hold_everything() const;
   bool reaches_most_of_city() const;  // or most of the sample
@@ -56,10 +57,12 @@ class Roster {
   struct Peer {
     Incarnation incarnation{};
     Incarnation on_disk{};
+    bool knew_earlier_life = false;  // while this replica's file was filled
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
     bool disk_lost = false;
+    bool filled = false;
     Instant heard = kLongAgo;
   };
   struct Watch {

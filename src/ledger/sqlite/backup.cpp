@@ -153,6 +153,9 @@ Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, co
       if (!restored) return restored;
       count += *restored;
     }
+    Transaction transaction(target.database());
+    target.set_membership(after_restore(target.membership()));
+    transaction.commit();
     return count;
   });
 }
