@@ -259,6 +259,32 @@ TEST(VideoRule, OnlyAsManyFramesAsACarStillHoldsMayBeMissing) {
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
 }
 
+TEST(VideoRule, AHeldEntryExcusesOnlyWhatTheLedgerLacksOfIt) {
+  Drive drive(20s);
+  const uint64_t frames = drive.all<Captured>().size();
+  drive.add(LedgerVideo{at(30s), kSender, 0, 0, 0, frames * 10'000, kStream, kHome});
+  drive.add(LedgerVideo{at(30s), kReceiver, frames, frames - 200, 0, 0, kStream, kHome});
+  HeldVideo& held = drive.add(HeldVideo{{at(30s), kReceiver, frames, frames, 0, 0, kStream, kHome}});
+  EXPECT_THAT(drive.broken(), nothing());
+  held.shown = frames - 200;
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
+TEST(VideoRule, EachJoinOfAStreamUnderWayMayAddOneFrame) {
+  Drive drive(20s);
+  const uint64_t frames = drive.all<Captured>().size();
+  constexpr int kJoins = 100;
+  for (int join = 1; join <= kJoins; ++join) {
+    drive.add(Watching{at(join * 150ms), kReceiver, kSender, false});
+    drive.add(Watching{at(join * 150ms), kReceiver, kSender, true});
+  }
+  const uint64_t most = frames + frames / 100 + 60 + kJoins;
+  LedgerVideo& video = drive.add(LedgerVideo{at(30s), kSender, most, frames, 0, frames * 10'000});
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+  ++video.due;
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
 TEST(VideoRule, TheCarsFiguresAreThoseOfTheMeter) {
   Drive drive(20s);
   const uint64_t frames = drive.all<Captured>().size();

@@ -68,6 +68,30 @@ void check_days(const Convoy& convoy, Findings& findings) {
   }
 }
 
+namespace {
+
+// A held entry is a running total, of which the ledger may have most already.
+void add_held_video(const Convoy& convoy, LedgerSums& sums) {
+  const auto lacking = [&](uint64_t LedgerVideo::*count) {
+    std::map<std::tuple<CarId, StreamId, SiteId>, uint64_t> legs;
+    for (const HeldVideo& held : convoy.all<HeldVideo>())
+      legs[{held.car, held.stream, held.site}] += held.*count;
+    for (const LedgerVideo& video : convoy.all<LedgerVideo>()) {
+      if (const auto leg = legs.find({video.car, video.stream, video.site}); leg != legs.end())
+        leg->second -= std::min(leg->second, video.*count);
+    }
+    uint64_t sum = 0;
+    for (const auto& [leg, rest] : legs) sum += rest;
+    return sum;
+  };
+  sums.held_due += lacking(&LedgerVideo::due);
+  sums.held_shown += lacking(&LedgerVideo::shown);
+  sums.held_rescued += lacking(&LedgerVideo::rescued);
+  sums.held_stream_bytes += lacking(&LedgerVideo::stream_bytes);
+}
+
+}  // namespace
+
 void add_ledger_video(const Convoy& convoy, Findings& findings) {
   for (const LedgerVideo& video : convoy.all<LedgerVideo>()) {
     ++findings.ledger.video_answers;
@@ -76,23 +100,20 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.frames_rescued += video.rescued;
     findings.ledger.stream_bytes += video.stream_bytes;
   }
-  for (const HeldVideo& video : convoy.all<HeldVideo>()) {
-    findings.ledger.held_due += video.due;
-    findings.ledger.held_shown += video.shown;
-    findings.ledger.held_rescued += video.rescued;
-    findings.ledger.held_stream_bytes += video.stream_bytes;
-  }
+  add_held_video(convoy, findings.ledger);
   // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
   // while it waits for a place on the channel. Nor can a stream begin with a frame that is late once it is
   // encoded.
   const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
   for (const Stream& stream : convoy.streams()) {
-    for (const Viewing& viewing : stream.viewings)
+    for (const Viewing& viewing : stream.viewings) {
+      findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       findings.ledger.frames_due_before_stream +=
           std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
             const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
             return before && (too_slow || !link_good(convoy, frame, viewing.receiver));
           });
+    }
   }
 }
 
@@ -101,20 +122,23 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   for (const auto& [number, group] : findings.groups) merge(meter, group);
   const LedgerSums& ledger = findings.ledger;
   const auto compare = [&](const char* what, uint64_t reported, uint64_t metered, double slack_share,
-                           double unit, uint64_t unknowable) {
+                           double unit, uint64_t unknowable, uint64_t unmetered = 0) {
     const double slack = slack_share * static_cast<double>(metered) +
                          unit * kFramesSlack * static_cast<double>(run.convoys.size());
     const double excess = static_cast<double>(reported) - static_cast<double>(metered);
-    if (excess > slack ||
+    if (excess > slack + static_cast<double>(unmetered) ||
         (-excess > slack + static_cast<double>(unknowable) && findings.faults.empty() && !run.weeks))
       findings.violate(kVideoFigures, Instant{run.duration},
                        fmt::format("the ledger has {} {}, and the meter {}", reported, what, metered));
   };
   if (!run.repair || ledger.video_answers == 0) return;
-  // A burst can hide the whole start or end of a stream from a receiver.
+  // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
+  // counts from the sender's newest frame, and the meter from the next that is captured.
   compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
-          meter.frames.due_in_burst + ledger.frames_due_before_stream + ledger.held_due);
-  compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown);
+          meter.frames.due_in_burst + ledger.frames_due_before_stream + ledger.held_due,
+          ledger.joins_under_way);
+  compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,
+          ledger.joins_under_way);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued + meter.frames.resent,
           kRescuedSlackShare, 1, ledger.held_rescued);
   compare("stream bytes", ledger.stream_bytes, meter.cellular.stream_bytes, kVideoSlackShare,

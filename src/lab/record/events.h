@@ -237,7 +237,7 @@ struct HeldEntry {
   SIDELINK_FIELDS(at, car, totals)
 };
 
-// What the settled ledger says of one car's video, over all its streams and sites.
+// What the settled ledger says of one car's video on one stream and site. Before version 3 it was their sum.
 struct LedgerVideo {
   Instant at;
   CarId car{};
@@ -245,7 +245,11 @@ struct LedgerVideo {
   uint64_t shown = 0;
   uint64_t rescued = 0;
   uint64_t stream_bytes = 0;
-  SIDELINK_FIELDS(at, car, due, shown, rescued, stream_bytes)
+  StreamId stream{};
+  SiteId site{};
+  static constexpr size_t kFieldsInVersion1 = 6;
+  static constexpr size_t kFieldsInVersion2 = 6;
+  SIDELINK_FIELDS(at, car, due, shown, rescued, stream_bytes, stream, site)
 };
 
 // The same figures of a HeldEntry.

@@ -44,7 +44,8 @@ void record_held(const LedgerEntry& entry, Instant at, record::Recorder& recorde
   const auto& [key, up, down, video, tally] = entry;
   if (key.side != Side::kCar || is_seal(key)) return;
   recorder.add(record::HeldEntry{at, key.car, {key.stream, key.site, up, down}});
-  recorder.add(record::HeldVideo{{at, key.car, video.due, video.shown, video.rescued, video.stream_bytes}});
+  recorder.add(record::HeldVideo{
+      {at, key.car, video.due, video.shown, video.rescued, video.stream_bytes, key.stream, key.site}});
 }
 
 LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, std::function<RunTime()> now,
@@ -120,12 +121,13 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     std::map<Day, record::ClosedDay> closed;
     for (const Day day : closed_[ledger::shard_of(car)])
       closed[day] = {asked, car, static_cast<uint16_t>(day.time_since_epoch().count())};
-    record::LedgerVideo video{asked, car};
+    // A car of which the ledger has nothing is answered for too.
+    if (settled && (line == lines->end() || line->car != car)) recorder_.add(record::LedgerVideo{asked, car});
     for (; line != lines->end() && line->car == car; ++line) {
-      video.due += line->video.due;
-      video.shown += line->video.shown;
-      video.rescued += line->video.rescued;
-      video.stream_bytes += line->video.stream_bytes;
+      const Video& video = line->video;
+      if (settled)
+        recorder_.add(record::LedgerVideo{asked, car, video.due, video.shown, video.rescued,
+                                          video.stream_bytes, line->stream, line->site});
       answer.rows.push_back({line->stream, line->site, line->billed.up, line->billed.down});
       by_cars.rows.push_back({line->stream, line->site, line->by_cars.up, line->by_cars.down});
       if (const auto day = closed.find(line->day); day != closed.end()) {
@@ -135,7 +137,6 @@ Result<> LedgerAudit::query(std::span<const CarId> cars, bool settled, const led
     }
     for (const auto& [day, statement] : closed) recorder_.add(statement);
     recorder_.add(answer);
-    if (settled) recorder_.add(video);
     if (!settled) recorder_.add(by_cars);
   }
   SIDELINK_ASSERT(line == lines->end());
