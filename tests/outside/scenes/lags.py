@@ -20,19 +20,25 @@ from .town import founded
 
 _RTP_CLOCK, _SOURCE, _SENDER_REPORT = 90_000, 7, 200
 _SECONDS_FROM_1900 = 2_208_988_800
+_FORWARDED_LAG_BEGINS = 10
 
 
 @dataclass(frozen=True)
 class Camera:
-    """It lags by `lag` from the start, and by `creep` more each second. It may send RTCP sender reports."""
+    """It lags by `lag` from the start, and by `creep` more each second. It may send RTCP sender reports.
+
+    If it is `forwarded`, its lag begins later, and a server makes up reports from the frames that come.
+    """
 
     lag: float
     creep: float
     reports: bool
+    forwarded: bool = False
 
 
 CAMERAS = [Camera(lag, creep, reports) for reports in (True, False)
            for lag, creep in ((0, 0), (0.060, 0), (0.090, 0), (0.300, 0), (0, 0.0015), (0, 0.005))]
+CAMERAS.append(Camera(0.300, 0, reports=True, forwarded=True))
 
 
 @dataclass
@@ -47,7 +53,8 @@ def _datagrams(camera: Camera, frames: int, noise: bytes) -> Iterator[tuple[floa
     """Frame n is captured at n / FPS. A report gives the time at which it is sent, on both clocks."""
     sequence = 0
     for number in range(frames):
-        handed = number / FPS * (1 + camera.creep) + camera.lag + CAPTURE_DELAY / 2
+        lag = 0 if camera.forwarded and number < _FORWARDED_LAG_BEGINS * FPS else camera.lag
+        handed = number / FPS * (1 + camera.creep) + lag + CAPTURE_DELAY / 2
         payloads = [part for unit in video.labelled(number, noise) for part in video.rtp_payloads(unit)]
         headers = [struct.pack(">BBHII", 0x80, (index == len(payloads) - 1) << 7 | 96,
                                (sequence + index) % 65536, number * _RTP_CLOCK // FPS, _SOURCE)
@@ -56,8 +63,9 @@ def _datagrams(camera: Camera, frames: int, noise: bytes) -> Iterator[tuple[floa
         yield handed, [header + payload for header, payload in zip(headers, payloads)]
         if camera.reports and number % FPS == 0:
             at = handed + 0.010
+            stamp = at - lag if camera.forwarded else at
             yield at, [struct.pack(">BBHIQIII", 0x80, _SENDER_REPORT, 6, _SOURCE,
-                                   round((_SECONDS_FROM_1900 + at) * 2**32), round(at * _RTP_CLOCK),
+                                   round((_SECONDS_FROM_1900 + at) * 2**32), round(stamp * _RTP_CLOCK),
                                    sequence, 0)]
 
 
