@@ -23,6 +23,7 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
 
     They pile up behind a slow one, but only to one for each processor: no promise says how quick they are.
     Once the cars have stopped they go one at a time, and the first after settling waits for none.
+    A close that outlasts the run is judged by the answers that it holds up.
     """
     room = len(os.sched_getaffinity(0))
     log = Log(path)
@@ -31,7 +32,7 @@ def run(program: str, fleet: Path, plan: Plan, clock: Clock, path: Path) -> None
     def ask(question: str, *arguments: str) -> bool:
         asked = clock.now()
         result = subprocess.run([program, "ledger", *arguments, "--format", "csv"], cwd=fleet,
-                                capture_output=True, text=True, timeout=60)
+                                capture_output=True, text=True, timeout=plan.end if question == CLOSE else 60)
         log.add("answer", question, asked, clock.now(), result.returncode, result.stdout, result.stderr)
         return result.returncode == 0
 
