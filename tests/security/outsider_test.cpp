@@ -6,7 +6,6 @@
 #include <set>
 
 #include "support/street.h"
-#include "wire/direct.h"
 
 #ifdef __SANITIZE_ADDRESS__
 extern "C" size_t __sanitizer_get_current_allocated_bytes();  // NOLINT
@@ -81,18 +80,21 @@ struct Outsider : testing::Test {
 
 // Each forgery arrives ahead of its original, where it could also use up the original's number.
 TEST_F(Outsider, ForgeriesDoNothingAndGetNoAnswer) {
+  constexpr size_t kMarkStart = 1 + sizeof(StreamId);
+  constexpr size_t kMarkEnd = kMarkStart + 3;
   street.before_delivery = [&](const Datagram& genuine) {
     const size_t size = genuine.bytes.size();
     const size_t tries = is_early(genuine) ? size : 1;
     for (size_t i = 0; i < tries; ++i) {
-      const size_t place = tries == size ? i : random.next() % size;
+      // The turn mark comes last, because the forgeries after it would be refused as mere repeats.
+      const size_t place = (tries == size ? kMarkEnd + i : random.next()) % size;
       Datagram forged = genuine;
       forged.bytes[place] ^= 1 << random.next() % 8;
       const size_t answer = bytes_answering(forged);
       // No tag covers a turn mark, so with another mark it is still the sender's own packet. It draws
       // whatever its original would have, and then the original must draw nothing.
-      const bool only_mark = genuine.kind() == Kind::kVideo && place > sizeof(StreamId) &&
-                             place < wire::parse_direct(genuine.bytes).value().header.size();
+      const bool only_mark = genuine.kind() == Kind::kVideo && place >= kMarkStart && place < kMarkEnd;
+      EXPECT_LT(answer, size);
       EXPECT_EQ(only_mark ? bytes_answering(genuine) : answer, 0)
           << "kind " << +raw(genuine.kind()) << ", byte " << place;
     }
