@@ -16,6 +16,9 @@ constexpr double kHaste = 0.9;
 
 constexpr double kStragglerDeviations = 3.5;
 
+// Stragglers are too rare to show in the deviation, and yet as common as losses outside a burst.
+constexpr double kOvertakenUs = 1800;
+
 }  // namespace
 
 bool FrameClock::observe_capture(FrameNumber number, wire::Stamp capture) {
@@ -70,8 +73,11 @@ Instant FrameClock::next_overdue(Instant now) const {
   // In an outage the frame is all but sure to be lost, and its request has the long way to go.
   const double patience = burst_loss_ == 0 ? 1 : 1 - kHaste * std::pow(burst_loss_, 8);
   // One straggler makes a frame of one packet look lost, while a longer frame would soon show another.
-  const double deviations = 1.5 + kStragglerDeviations / std::pow(std::max(count_, 1), 2);
-  const Duration doubt{std::lround(patience * (deviations * lag_deviation_ + 3 * interval_deviation_ + 600))};
+  const double alone = 1 / std::pow(std::max(count_, 1), 2);
+  const double straggling =
+      alone * (kStragglerDeviations * lag_deviation_ + (burst_loss_ == 0 ? kOvertakenUs : 0));
+  const Duration doubt{
+      std::lround(patience * (1.5 * lag_deviation_ + straggling + 3 * interval_deviation_ + 600))};
   return std::max(
       suspended_until_,
       wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));

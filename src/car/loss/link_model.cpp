@@ -106,8 +106,9 @@ double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions
   const Odds all = odds(run, waited);
   if (all.late_packets <= 0) return 0;
   if (companions == 0) return all.late_packets / all.loss;
-  const double late = std::min(1.0, chance_overtaken(waited) + chance_stalled(run, waited));
-  return all.late_packets * std::pow(late, companions) / all.loss;
+  // A stall is the sender's, so every receiver sees it, and their word adds nothing.
+  const double stalled = chance_stalled(run, waited) * run.length;
+  return ((all.late_packets - stalled) * std::pow(chance_overtaken(waited), companions) + stalled) / all.loss;
 }
 
 }  // namespace sidelink::car

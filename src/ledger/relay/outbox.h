@@ -68,9 +68,15 @@ class Outbox {
   Replica& replica_;
   // Entries come and go in rounds, which are too large for the allocator's quick path.
   std::pmr::unsynchronized_pool_resource pool_;
+#ifdef __SANITIZE_ADDRESS__
+  // Abseil's tree leaves the nodes that it frees poisoned, and a pool would hand them out again like that.
+  std::pmr::memory_resource* tree_memory_ = std::pmr::new_delete_resource();
+#else
+  std::pmr::memory_resource* tree_memory_ = &pool_;
+#endif
   absl::btree_map<RowKey, Waiting, std::less<>,
                   std::pmr::polymorphic_allocator<std::pair<const RowKey, Waiting>>>
-      waiting_{&pool_};
+      waiting_{tree_memory_};
   std::array<ShardState, kShards> shards_;
   std::vector<RowKey> fresh_;
   std::vector<relay::Submission> reports_;
