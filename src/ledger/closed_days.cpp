@@ -37,6 +37,7 @@ ClosedDays::ClosedDays(std::span<const Row> ballots) {
     State& day = days_[place - days_.begin()].second;
     const auto stage = static_cast<CloseStage>(row.up >> 16);
     day.highest = raw(to_entry_key(row.key).writer);
+    if (day.lowest == 0) day.lowest = day.highest;
     if (stage >= CloseStage::kAccepted && day.stage < CloseStage::kDecided)
       day.proposal = {row.down, Day{std::chrono::days{row.up & 0xffff}}};
     day.stage = std::max(day.stage, stage);

@@ -46,6 +46,7 @@ class ClosedDays {
  public:
   struct State {
     CloseStage stage = CloseStage::kOpen;  // the furthest that any ballot has come
+    Ballot lowest = 0;
     Ballot highest = 0;
     Proposal proposal;             // the one decided; before that, the one accepted in the highest ballot
     bool rolled_up = false;        // late entries are judged by their tallies

@@ -1,5 +1,7 @@
 #include "ledger/closer.h"
 
+#include <set>
+
 #include "ledger/late_entries.h"
 #include "ledger/packing.h"
 #include "ledger/read.h"
@@ -68,19 +70,29 @@ class Attempt {
 
   // Two days that are closed at once could both take in the undated entries. Each closer writes its ballots
   // before it reads the others, so at least one of them sees the other here, and leaves those entries to a
-  // later day.
-  bool closing_alone() const {
+  // later day. A ballot that we have outbid counts too, since a third closer may yet decide its statement.
+  bool closing_alone(Day day) const {
     return std::ranges::all_of(known_.begun(), [&](const auto& each) {
-      const auto& [day, state] = each;
-      return known_.closed(day) || (proposals_.contains(day) && state.proposal.statement == 0);
+      const auto& [other, state] = each;
+      return other == day || known_.closed(other) || state.lowest == ballot_;
     });
   }
 
-  Result<> write_statement(Day day, std::span<const RowKey> car_days) const {
+  // A car's first day is read anew for each statement and may change, so only one of ours takes them in.
+  Result<> take_in_undated(const Question& question, LateEntriesByCar& late) {
+    LateEntriesByCar undated;
+    return read_undated_entries(layout_, question, known_, ask_, undated).map([&] {
+      for (auto& [car, due] : undated) {
+        if (undated_taken_.insert(car).second) late[car].add(std::move(due));
+      }
+    });
+  }
+
+  Result<> write_statement(Day day, std::span<const RowKey> car_days) {
     const Question question{layout_.fingerprint(), shard_, {day, day}};
     LateEntriesByCar late;
     Result<> read = read_late_entries(layout_, question, known_, ask_, late);
-    if (read && closing_alone()) read = read_undated_entries(layout_, question, known_, ask_, late);
+    if (read && closing_alone(day)) read = take_in_undated(question, late);
     if (!read) return read;
 
     const StreamId id = statement_id(day, ballot_);
@@ -115,6 +127,7 @@ class Attempt {
   ClosedDays known_;
   Ballot ballot_ = 0;
   std::map<Day, Proposal> proposals_;  // for the days that are not closed yet
+  std::set<CarId> undated_taken_;
 };
 
 }  // namespace

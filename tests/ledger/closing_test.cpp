@@ -127,6 +127,46 @@ TEST_F(Closing, ACarThatStaysParkedIsJudgedExactlyHoweverLong) {
   EXPECT_EQ(total(201, 201).adjustment, 85);
 }
 
+bool writes_to(Section section, const Question& question) {
+  return question.want == Question::Want::kWrite && question.rows.front().key.section() == section;
+}
+
+LedgerEntry undated(uint64_t up) {
+  LedgerEntry entry = count(0, Side::kCar, up, 0);
+  entry.key.stream = on_day(entry.key.stream, kNoDay);
+  return entry;
+}
+
+// A closer of days 1 and 3 outbids a slow closer of day 1, whose statement a third one then decides after
+// all.
+TEST_F(Closing, UndatedBytesAreBilledOnceThoughAnOutbidStatementIsDecided) {
+  close(0, 0);
+  save({undated(146)});
+  std::vector<std::pair<SiteId, Question>> delayed;
+  bool stated = false;
+  const AskSite slow = [&](SiteId home, const Question& question) -> Result<Answer> {
+    stated = stated || writes_to(Section::kStatements, question);
+    if (!stated || !writes_to(Section::kBallots, question)) return city_.ask()(home, question);
+    delayed.emplace_back(home, question);
+    return fail("timed out");
+  };
+  ASSERT_FALSE(close_days(layout_, kShard, std::array{day(1)}, city_.entropy, slow));
+  ASSERT_FALSE(delayed.empty());
+  close(2, 2);
+
+  save({count(3, Side::kCar, 1000, 0)});
+  const AskSite overtaken = [&](SiteId home, const Question& question) {
+    if (writes_to(Section::kStatements, question) && !delayed.empty()) {
+      for (const auto& [to, write] : std::exchange(delayed, {})) EXPECT_TRUE(city_.ask()(to, write));
+      close(1, 1);
+    }
+    return city_.ask()(home, question);
+  };
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(1), day(3)}, city_.entropy, overtaken).value());
+  EXPECT_EQ(total(1, 1).billed.up, 146);
+  EXPECT_EQ(total(0, 9).billed.up, 1146);
+}
+
 TEST_F(Closing, AQueryIsUnsureOfADayThatWasLeftHalfClosed) {
   save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 5, 0)});
   int writes = 0;
