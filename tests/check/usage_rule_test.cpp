@@ -225,6 +225,20 @@ TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong)
   EXPECT_THAT(drive.broken(), nothing());
 }
 
+TEST(DayRule, BytesMayBeUndatedOnlyUntilAReportOfTheCarsPresentRunIsAcknowledged) {
+  for (const bool restarted : {false, true}) {
+    Drive drive;
+    drive.run.wall_at_start = Day{std::chrono::year{2030} / 1 / 1} + 1min;
+    drive.run.wrong_clocks = 1;
+    drive.send(at(1s), kSender, Direction::kUp, CellularKind::kOther).report = 7;
+    if (restarted) drive.add(CarFault{at(1100ms), kSender, CarTrouble::kKilled, at(1200ms)});
+    drive.send(at(2s), kSender, Direction::kDown, CellularKind::kOther).report = 7;
+    drive.spend(at(3s), 1000);
+    drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{on_day(kStream, kNoDay), kHome, 1000, 0}}});
+    EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.wrong_day"), restarted ? 0 : 1);
+  }
+}
+
 TEST(VideoRule, OnlyFramesFromBeforeTheStreamBeganMayBeLeftOut) {
   for (const FrameNumber first : {0, 1}) {
     Drive drive(20s);

@@ -2,6 +2,8 @@
 // video.
 #include <fmt/chrono.h>
 
+#include <set>
+
 #include "base/calendar.h"
 #include "lab/check/rules.h"
 
@@ -20,17 +22,26 @@ constexpr double kRescuedSlackShare = 0.15;
 constexpr double kFramesSlack = 60;  // for each convoy
 
 // A car whose clock differs from its peer's has no date until a relay has answered it. The first
-// acknowledgement that its present run was given proves such an answer.
+// acknowledgement of a report of its present run proves such an answer. It cannot read one that was meant for
+// an earlier run.
 bool may_be_undated(const Convoy& convoy, const MeteredDatagram& uplink) {
   Instant started = kLongAgo;
   for (const CarFault& fault : convoy.all<CarFault>()) {
     if (fault.car == uplink.car && fault.trouble == CarTrouble::kKilled && fault.until <= uplink.at)
       started = std::max(started, fault.until);
   }
-  return std::ranges::none_of(convoy.all<MeteredDatagram>(), [&](const MeteredDatagram& answer) {
-    return answer.car == uplink.car && answer.direction == Direction::kDown && answer.report &&
-           answer.fate == CellularFate::kDelivered && answer.at >= started && answer.arrival < uplink.at;
-  });
+  std::set<std::pair<SiteId, uint16_t>> reports;
+  for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
+    if (datagram.car != uplink.car || !datagram.report || datagram.at < started) continue;
+    const std::pair name{datagram.relay, *datagram.report};
+    if (datagram.direction == Direction::kUp) {
+      reports.insert(name);
+    } else if (reports.contains(name) && datagram.fate == CellularFate::kDelivered &&
+               datagram.arrival < uplink.at) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // The most that can rightly be filed in that row, in one direction.
