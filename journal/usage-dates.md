@@ -76,6 +76,27 @@ The outside check found another. A car's peer had had a wrong clock when they me
 clocks disagreed, so the relay's stood, and 24 kB were billed twice. A car whose own clock has been confirmed, by a relay too, now brings that as its witness. A wrong relay
 still cannot confirm itself, since the car's own clock must agree.
 
+## Three late findings
+
+**Undated bytes in two statements.** Search seed 40020039, one of 44,000, billed 146 bytes twice. We first suspected the relay that had no date, but both ends
+had filed them under the same day, in 1970. The fault was in closing. A closer took in undated entries if every other ballot that it saw was one that it had outbid.
+But an outbid closer's acceptance can land late, and a third closer then decides that statement, while the second still wins its other days.
+
+| option | why not, or why |
+| --- | --- |
+| the closer gives up if it loses any of its days | not built. Its other statements are accepted by then, and the next closer must adopt them |
+| **take them in only if no other open day has another closer's ballot** | of two closers, one always sees the other. After an interrupted close of several days, undated bytes wait for the next close |
+
+One closer also takes a car's undated entries into only one of its statements, since the car's first day is read anew for each.
+
+**The checker was wrong once.** In seed 40006967 a restarted car, whose peer's clock showed another day, stored its first handshake undated, as the manual says. The
+checker held that it knew the date, because an acknowledgement had reached it. That one was for its previous run, and it could not read it. Only an acknowledgement
+of the present run's report now counts.
+
+**A relay's old time.** The outside check put a relay's clock right and then stepped a car's. No two of the car's readings agreed, so it fell back on the relay's
+greeting, and 2,106 bytes went to a wrong day. The car now carries the time last agreed forward on its monotonic clock. A new greeting would have cost bytes, and would
+not cover a peer's old reading.
+
 ## Credentials
 
 They still expire by the machine's own clock, since a time that members vote on would let expired members vote themselves back in. A clock

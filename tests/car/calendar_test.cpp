@@ -35,6 +35,22 @@ TEST(Calendar, AConfirmedClockOutlastsAWrongRelayThoughItsPeersReadingWasWrong) 
   EXPECT_EQ(calendar.today(), day_of(kTruth));
 }
 
+TEST(Calendar, AClockThatStepsGivesWayToTheTimeLastAgreedAndNotToARelaysOldReading) {
+  Calendar calendar = calendar_with(kTruth, kTruth, kTruth - 72h);
+  for (Duration since = 1min; since <= 2min; since += 100ms) {
+    calendar.update(kTruth - 9600h + std::chrono::floor<std::chrono::seconds>(since), kNow + since);
+    ASSERT_EQ(calendar.today(), day_of(kTruth));
+  }
+  EXPECT_EQ(calendar.agreed(), kTruth + 2min);
+  EXPECT_EQ(calendar.error(), -9600h);
+}
+
+TEST(Calendar, TwoClocksThatAgreeOutweighTheTimeLastAgreed) {
+  Calendar calendar = calendar_with(kTruth - 72h, kTruth - 72h, kTruth);
+  calendar.update(kTruth + 2min, kNow + 2min);
+  EXPECT_EQ(calendar.agreed(), kTruth + 2min);
+}
+
 TEST(Calendar, TwoCarsNeedARelayOnlyIfTheyDifferOnTheDay) {
   EXPECT_EQ(calendar_with(kTruth, kTruth + 1h, {}).today(), day_of(kTruth));
   EXPECT_EQ(calendar_with(kTruth, kTruth + 72h, {}).today(), kNoDay);

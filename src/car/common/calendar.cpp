@@ -12,6 +12,7 @@ void Calendar::update(WallTime own, Instant now) {
   if (clocks_agree(own, witness) || clocks_agree(own, relay)) agreed_ = own;
   if (!agreed_ && last_agreed_ && clocks_agree(own, last_agreed_->read(now))) agreed_ = own;
   if (agreed_) last_agreed_.emplace(*agreed_, now);
+  if (!agreed_ && last_agreed_) agreed_ = last_agreed_->read(now);
   error_ = agreed_ ? std::optional(own - *agreed_) : std::nullopt;
 
   if (agreed_) {

@@ -1,6 +1,6 @@
 // The date that a car puts on its datagrams. It has three clocks to go by: its own, that of the car that it
 // sends to or watches, and its relay's. So no single wrong one decides. The other two readings may be old, so
-// while no two agree, an own clock that was confirmed and has not jumped since still counts as right.
+// while no two agree, the time last agreed goes on: by its own clock, or by the monotonic one if that jumps.
 #pragma once
 
 #include <optional>
@@ -17,7 +17,7 @@ class Calendar {
 
   // These are as of the last update().
   Day today() const { return today_; }  // kNoDay while the two cars disagree and no relay has answered
-  std::optional<WallTime> agreed() const { return agreed_; }  // the time that two of the clocks agree on
+  std::optional<WallTime> agreed() const { return agreed_; }  // the time that two clocks last agreed on
   std::optional<std::chrono::seconds> error() const { return error_; }  // of its own clock, against that time
 
  private:
