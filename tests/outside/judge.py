@@ -36,5 +36,5 @@ def describe(verdict: Verdict) -> str:
     lines = [f"{name:42} {round(value, 5)}" for name, value in sorted(verdict.figures.items())]
     lines += [f"excused: {case}" for case in verdict.excused]
     for clause, cases in sorted(verdict.violations.items()):
-        lines += [f"BROKEN {clause}: {len(cases)}", *(f"  {case}" for case in cases[:8])]
+        lines += [f"BROKEN {clause}: {len(cases)}", *(f"  {case}" for case in cases[:12])]
     return "\n".join(lines + ["Not every promise held." if verdict.violations else "Every promise held."])

@@ -7,7 +7,7 @@ from . import wire
 from .budget import Tally
 from .plan import LEG_DELAY
 from .record import LIFE, Datagram, Drive, Frame, Record, Span
-from .verdict import TIMER_TOLERANCE, Verdict
+from .verdict import TIMER_TOLERANCE, Verdict, arrivals
 
 _BATCH = 64
 _HOPELESS_FRAMES = 5
@@ -128,6 +128,16 @@ def _check_hopeless(drive: Drive, grants: list[Datagram], verdict: Verdict) -> N
                                  f"frame {len(late)} since {start:.3f} s")
 
 
+def _count_needless(drive: Drive, grants: list[Datagram], verdict: Verdict) -> None:
+    """No promise forbids a repair whose original arrived in time, but it takes budget from real losses."""
+    heard = arrivals(drive, drive.heard)
+    for message in (sent.message for sent in grants):
+        if frame := drive.on_air.get((message.stream, message.packets[0][0])):
+            verdict.figures["once.packets_granted_needlessly"] += sum(
+                heard[car, frame.number].get(index, inf) <= frame.deadline
+                for car in message.cars for _, index in message.packets)
+
+
 def check(record: Record, verdict: Verdict) -> None:
     lateness = _Lateness(verdict)
     for drive in record.drives:
@@ -135,3 +145,4 @@ def check(record: Record, verdict: Verdict) -> None:
         grants = [sent for sent in drive.up if sent.message.kind in (wire.UPLOAD, wire.RELEASE)]
         _check_half(drive, grants, verdict)
         _check_hopeless(drive, grants, verdict)
+        _count_needless(drive, grants, verdict)
