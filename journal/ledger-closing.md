@@ -68,3 +68,19 @@ In proportion, an empty relay needs about 220 s, and the operator's machine, whi
 
 With five homes, a restart with long streams first took 2.5 s. A day has at most 120 entries for a stream, however long it runs, but all of them are fetched when one differs, and each cost a failed insert and a look-up. One scan that passes over a run of
 equal rows made it 1.2 s (9a35f71). Sending only recent rows would do less still, and would have been a second way to catch up; it was not built.
+
+## A relay that is silent
+
+Each step of `ledger close` opens new connections, so that a relay that failed gets another try. So each step also waited about 4 s for a paused relay, and a half-closed day was unsure for longer.
+
+The command now remembers which relays failed, from its first question about the date onward, and asks them only when a shard's other homes make no majority. That changes the order of asking and nothing else,
+and any majority was already as good as any other. Keeping one set of connections for all steps would have been less code, but a relay that failed once would then be lost for the run, and faults that move from
+relay to relay would stop the close. It was not built.
+
+| six relays and four cars on loopback, single runs | before | after |
+| --- | --- | --- |
+| all up | 5.7 s | 5.6 s |
+| one paused | 28.8 s | 8.5 s |
+| two paused | not measured | 9.2 s |
+
+A relay that stops after a step has connected to it is still waited for once, for up to the 60 s that an answer may take.

@@ -4,6 +4,7 @@
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
+#include "ledger/silent_sites.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {
@@ -22,14 +23,18 @@ struct Options {
   std::filesystem::path archive = "archive";
 };
 
+struct Relays {
+  Layout layout;
+  Connect connect;
+};
+
 // Closes a period, and says where its details are.
-Result<> close_period(const QueryClient& client, const Options& options, const std::string& name,
+Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
                       const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const auto earlier = days_archived(client.layout(), period.first, period.last, client.ask());
+  const auto earlier = days_archived(relays.layout, period.first, period.last, relays.connect());
   const Result<bool> archived = earlier.and_then([&](const std::set<Day>&) {
-    return close_and_archive(client.layout(), period.first, period.last, archive,
-                             [&] { return client.ask(); });
+    return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect);
   });
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
@@ -68,12 +73,12 @@ Result<> name_unreported_cars(BillSpool& by_car) {
 }
 
 // It prints the statement only if it is given a format.
-Result<int> close_and_report(const QueryClient& client, const Options& options, const std::string& name,
+Result<int> close_and_report(const Relays& relays, const Options& options, const std::string& name,
                              const Period& period, const std::string& format = {}) {
-  if (const Result<> closed = close_period(client, options, name, period); !closed)
+  if (const Result<> closed = close_period(relays, options, name, period); !closed)
     return unsure(closed.error());
   const Grouping by{.stream = false, .site = false, .day = false};
-  return with_bill(client, {period.first, period.last}, by, [&](WholeBill& bill) {
+  return with_bill(relays.layout, relays.connect(), {period.first, period.last}, by, [&](WholeBill& bill) {
     return name_unreported_cars(bill.lines)
         .and_then([&] { return format.empty() ? Result<>() : print(bill, {by}, format); })
         .map([] { return kExitOk; });
@@ -82,12 +87,13 @@ Result<int> close_and_report(const QueryClient& client, const Options& options, 
 
 // The day that this machine and a majority of the city's relays have all reached, each by its own clock. So
 // no single clock closes a day that is still running, even if a relay shares it with this machine.
-Result<Day> today_by_all(const QueryClient& client, const wire::City& city) {
+Result<Day> today_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
   const size_t majority = city.sites.size() / 2 + 1;
   std::vector<WallTime> times;
   for (int tries = 0; tries < kStatusTries && times.size() < majority; ++tries) {
     times.clear();
     for (const RelayReport& report : ask_all_relays(client, city)) {
+      silent.note(report.site, report.status.has_value());
       if (report.status) times.emplace_back(std::chrono::seconds{report.status->time_s});
     }
   }
@@ -99,8 +105,9 @@ Result<Day> today_by_all(const QueryClient& client, const wire::City& city) {
 }
 
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
-void warn_of_future_days(const QueryClient& client, Day today) {
-  const auto lines = client.bill({today + 2 * kOneDay, kLastPlausibleDay}, {false, false, false, true});
+void warn_of_future_days(const Relays& relays, Day today) {
+  const auto lines = read_bill(relays.layout, {today + 2 * kOneDay, kLastPlausibleDay},
+                               {false, false, false, true}, relays.connect(), QueryClient::kThreads);
   if (!lines || lines->empty()) return;
   uint64_t bytes = 0;
   for (const BillLine& line : *lines) bytes += line.billed.total();
@@ -118,8 +125,10 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const Result<node::MemberFiles> member = load_operator(shared.city, shared.identity);
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
+  SilentSites silent;
+  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); }};
   const Result<Day> agreed =
-      today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city);
+      today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
   const Day today = *agreed;
   if (period->first > today)
@@ -131,13 +140,14 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (std::error_code error; !std::filesystem::create_directories(options.archive, error) && error)
     return fail("{}: {}", options.archive.string(), error.message());
 
-  warn_of_future_days(client, today);
-  if (!options.older_than) return close_and_report(client, options, options.period, *period, shared.format);
-  const auto days = days_to_close(client.layout(), today - kOneDay * (*options.older_than + 1), client.ask());
+  warn_of_future_days(relays, today);
+  if (!options.older_than) return close_and_report(relays, options, options.period, *period, shared.format);
+  const auto days =
+      days_to_close(relays.layout, today - kOneDay * (*options.older_than + 1), relays.connect());
   if (!days) return unsure(days.error());
   if (days->empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
   for (const Day day : *days) {
-    if (Result<int> code = close_and_report(client, options, to_string(day), {day, day}); code != kExitOk)
+    if (Result<int> code = close_and_report(relays, options, to_string(day), {day, day}); code != kExitOk)
       return code;
   }
   return kExitOk;

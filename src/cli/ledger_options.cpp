@@ -103,17 +103,18 @@ int unsure(const Error& error) {
   return kExitFailed;
 }
 
-Result<int> with_bill(const QueryClient& client, const Filter& filter, const Grouping& grouping,
-                      const BillUse& use) {
-  return read_and_use({client.layout(), client.ask(), QueryClient::kThreads}, filter, grouping, use);
+Result<int> with_bill(const Layout& layout, const AskSite& ask, const Filter& filter,
+                      const Grouping& grouping, const BillUse& use) {
+  return read_and_use({layout, ask, QueryClient::kThreads}, filter, grouping, use);
 }
 
 Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, const BillUse& use) {
   const Result<Filter> filter = filter_of(options);
   if (!filter) return fail(filter.error());
   if (options.backup.empty())
-    return client_of(options).and_then(
-        [&](const QueryClient& client) { return with_bill(client, *filter, grouping, use); });
+    return client_of(options).and_then([&](const QueryClient& client) {
+      return with_bill(client.layout(), client.ask(), *filter, grouping, use);
+    });
   return open_backup(options.backup).and_then([&](const AskSite& ask) {
     return read_and_use({.layout = backup_layout(), .ask = ask, .is_file = true}, *filter, grouping, use);
   });

@@ -52,7 +52,7 @@ using BillUse = std::function<Result<int>(WholeBill&)>;
 
 // These print the bill's warning, if it has one. The first reads the relays, and the second what the options
 // name.
-Result<int> with_bill(const ledger::QueryClient& client, const ledger::Filter& filter,
+Result<int> with_bill(const ledger::Layout& layout, const ledger::AskSite& ask, const ledger::Filter& filter,
                       const ledger::Grouping& grouping, const BillUse& use);
 Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping, const BillUse& use);
 Result<> print(const ledger::Sheet& sheet, const std::string& format);

@@ -60,6 +60,14 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
          as_given || !wants_lines});
     discard_superseded(replies);
   }
+  for (Reply& reply : replies) {
+    if (reply.answer || reply.answer.error().message != kPassedOver || count() >= layout.majority()) continue;
+    const bool as_given = std::ranges::none_of(replies, leads);
+    Question again = as_given ? question : lesser;
+    again.last_resort = true;
+    reply = {reply.home, ask(reply.home, again), as_given || !wants_lines};
+    discard_superseded(replies);
+  }
   if (count() < layout.majority()) {
     std::string reasons;
     for (const Reply& reply : replies) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <future>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "ledger/store.h"
@@ -84,6 +85,7 @@ struct Question {
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   std::launch launch =
       std::launch::deferred;  // the asker's own choice: whether homes are asked at the same time
+  bool last_resort = false;   // the asker's own too: see kPassedOver
 };
 
 struct Answer {
@@ -103,6 +105,10 @@ Result<Answer> answer_from(const RowSource& store, const Question& question);
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
 using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
+
+// With this error an AskSite puts a site off. If the other homes make no majority, the site is asked again
+// with `last_resort` set.
+inline constexpr std::string_view kPassedOver = "it was not asked, because it had failed before";
 
 // Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). A majority
 // holds all of it by the time that it returns, so no later answer is lower. An error means that the total
