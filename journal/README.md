@@ -20,6 +20,7 @@ day; the current ones are in the [benchmarks](../docs/benchmarks.md).
 - [What feedback and resends cost in airtime](airtime.md)
 - [A crowded cell](overload.md)
 - [A try at a relay is cheap](cheap-tries.md)
+- [Proving the path in rounds](rounds.md)
 - [Frames in pieces: overlapping the encoder, the radio and the decoder](pieces.md)
 - [The milliseconds that are left](milliseconds-left.md)
 - [How few frames a real car could miss](roofline.md)

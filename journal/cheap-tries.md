@@ -107,4 +107,4 @@ These did not work.
 What remains is a squeeze from both sides. A second fault empties a reserve that was sized for one, and a larger reserve would leave too
 little for the rescues that the same promise demands. With headers of 100 bytes, probes alone take nearly two thirds of the income. Our own
 thin street still fails 7 of 10 fresh seeds, mostly by leaving a relay that drops repairs after 2.0 to 2.6 s. The next things to try need a
-new layout: one answer for all receivers, invitations without credentials, and credit that can be handed back.
+new layout: one answer for all receivers, invitations without credentials, and credit that can be handed back. [The next design](rounds.md) has the first and the last of those.

@@ -10,7 +10,7 @@ constexpr size_t kAnsweredMax = 200'000;
 // A relay that is never idle still lets in one car this often, which takes a twentieth of its time.
 constexpr Duration kBusyGap = 2ms;
 
-// Cars are prepared this far apart, which leaves half of the core to others, such as the ledger's thread.
+// The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
 constexpr Duration kPreparingGap = 200us;
 constexpr int kListedPerTick = 64;
 

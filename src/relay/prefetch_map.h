@@ -1,7 +1,7 @@
 // A hash map whose entries can be fetched ahead without waiting for them.
 //
-// An ordinary search waits for an entry's memory, to compare its key. This one asks for the memory instead,
-// and reports no match.
+// A search waits for an entry's memory, to compare its key. A prefetch is a search whose comparison only asks
+// the processor for that memory, so that the real search which follows finds it in the cache.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -16,8 +16,8 @@ class SenderReports {
   explicit SenderReports(RtpClock clock) : clock_(clock) {}
 
   static constexpr Duration kTransitError = 20ms;
-  // Timestamps that step by 33 ms for 33.3 slip by 1%. A greater rate is a change of frame rate, which may
-  // end at any time.
+  // The fastest slip, as a share of the time that passes, that is expected to go on. Timestamps that step by
+  // 33 ms for 33.3 slip by 1%. A slip over this limit is a change of frame rate, which may end at any time.
   static constexpr double kSteadyRateMax = 0.025;
 
   void add(const SenderReport& report);
