@@ -2,7 +2,7 @@
 
 `8df593e` (0.2.0, "old") and `9e0c87b` ("new") ran in turn, three times each, on a 32-core AMD EPYC virtual machine with nothing else on it.
 Each run first took the times, with every job on its own cores, and then simulated the scenarios. Cells list the runs in order.
-Later commits changed failover and the shared channel, and were not timed again in this way.
+Later commits changed failover, the codec and the shared channel. [The last section](#the-last-comparison) has their figures.
 
 ## Missed frames
 
@@ -36,7 +36,7 @@ decoding, which 0.2.0 cannot simulate. Its means are within the limits of 6.1, 8
 | slowest failover on `faults`, fixed, ms | 815, 839, 815 | **982, -, 1,127** |
 | bytes that are not repairs on `handoff`, fixed, % | 0.53, 0.54, 0.54 | 0.33, -, 0.34 |
 
-Adaptive streams freeze for longer than they did, on every seed of those two scenarios. The cause was not looked for.
+Adaptive streams freeze for longer than they did, on every seed of those two scenarios. [The cause](freezes.md) was found later, and mended.
 
 ## Speed
 
@@ -75,9 +75,9 @@ An earlier alternation, at `d066e10`, gave median ages of 9.43, 10.61 and 10.72 
 
 ## Eighteen months of ledger
 
-One run at about `4d5d05c`, at raised priority on a machine with a load of 27 to 70, gave the table in the [benchmarks](../docs/benchmarks.md#the-ledger).
+One run at about `4d5d05c`, at raised priority on a machine with a load of 27 to 70, was our first.
 The file (9.08 GB) and one car's month (88 ms at worst) met their targets. The empty relay took 737 s to catch up, and missed its 600 s, as it had in an earlier
-loaded run (676 s). It has not been run on a quiet machine. The probes' hold passed 1 ms during the close and the catch-up.
+loaded run (676 s). The probes' hold passed 1 ms during the close and the catch-up. [A later change](ledger-store.md#eighteen-months) brought the catch-up to 176 s.
 
 ## Against the baseline
 
@@ -98,3 +98,27 @@ The commits after `9e0c87b` moved missed frames on these two streets by at most 
 
 Each of the later commit's turns also ran five seeds of the real clip on other cores, from 62001 on. They missed 5.38, 6.16 and 4.83% with fixed frames, and 4.23, 4.90 and 3.86% with adaptive ones.
 With fixed frames, the first percentile of PSNR was 9.5, 13.9 and 18.1 dB. The manual of 0.2.0 had 17.3 dB, on other seeds, so this may be worse.
+
+## The last comparison
+
+`8df593e` and `791a443` ran in turn, three times each, on a machine with nothing else on it. The commits after that one changed the loss detector's waits, key frames' colour,
+and the closing of days, and were not timed again.
+
+| | old | new |
+| --- | --- | --- |
+| relay with 10,000 cars, % of its core (two runs in each turn) | 67, 84; 65, 76; 82, 76 | 87, 74; 74, 67; 84, 79 |
+| its hold at p99, ms | 0.65 to 5.8 | 1.2 to 2.3 |
+| its memory, MB | 75 | **85** |
+| ledger's acknowledgement at p99, ms | 17.5 to 18.4 | 17.9 to 18.9 |
+| ledger's writes, MB/s | 3.8 | **4.5** |
+| picture's age at a raw output, median ms | 13.99, 14.55, 15.82 | 11.54, 11.15, 11.59 |
+| its sender, % of a core | 26 to 29 | 28 to 29 |
+| picture's age at an RTP player, median ms | 15.2, 13.7, 13.9 | **17.0, 16.3, 17.2** |
+| H.264 passed through over loopback, median ms | 0.87 to 0.95 | **1.07 to 1.17** |
+| `street-single`, missed on seed 81001, % | 4.27 | 4.24 |
+| `street` | 6.58 | 6.46 |
+| `street`, adaptive: missed, and frozen | 5.11, 0.17 | 4.99, 0.21 |
+| `sim` of `street` on one core, s | 36 to 45 | **43 to 50** |
+
+The relay's medians are 76 and 77%, which this method cannot tell apart. [On one core at once](relay-capacity.md#release-030-against-020), the new one takes 0.94 times as long.
+A raw picture gains 2.5, 3.4 and 4.2 ms, where 4 were wanted. On our own busier machine it had gained 7, so the gain depends on how slow the processor is: what is left is mostly the radio's 4.9 ms.

@@ -114,4 +114,17 @@ machines' own network adds a round trip of 2 ms or more to every repair, and the
 real car has left. The machines that ran latest also made the fewest repairs: 73,000 at a lag of 4.1 ms, against 119,000 at 1.3 ms. The rehearsal, with a
 lag of 1.3 ms, missed 8.1%. No run separated those causes from the product's.
 
-The repair path's rules for thin streams changed after this run. Its wire did not.
+## 9. The city again, on the final wire (bd3185e)
+
+[Rounds](rounds.md) changed the wire, so the run was repeated on the same number of machines, with seed 25003. Site 0's machine lost power at 41.5 s, and came back 15.8 s later.
+Every promise held, and it took another 57 core-hours.
+
+| | 9e0c87b | bd3185e |
+| --- | --- | --- |
+| missed, and frozen | 8.6%, 0.36% | 8.56%, 0.36% |
+| cellular bytes, overall and in the worst 10 s | 4.9%, 7.8% | 4.81%, 7.78% |
+| the slowest failover | 1,183 ms | 1,092 ms |
+| the busiest relay's hold at p99 | 2.6 ms | 0.67 ms |
+| the emulator's lag at p99 | 4.4 ms | 4.1 ms |
+
+The two ran on different days and seeds, so the hold's gain is not proved to be the product's. Four later commits changed how days are closed and how a car dates its bytes, and none changed a layout.
