@@ -4,10 +4,37 @@ The [last check](outside-check.md) passed while acknowledged bytes could be drop
 looked at a pixel, and gave each convoy its own radio. This one was again written from the promises and the manual, by someone who wrote none of
 the product. It keeps the main run, and adds five scenes on real processes. [Its README](../tests/outside/README.md) describes them.
 
-## The verdict
+## The verdict on the final program
 
-The whole check last ran on ac5e677, after the last fix, with seed 41 for the long forms and a load of 50 to 65 on 32 cores. **Two promises are
-broken, each in a way that the manual lists as a limit.** Everything else held.
+The check ran again on 93d5809, after the last fix, on 12 processors of a machine whose load was 25 to 95 on 32. The seeds were new: 61, and 62
+for thin streams. **Two promises can still be broken, each in a way that the manual lists as a limit.** Everything else held.
+
+| part | result |
+| --- | --- |
+| `run --long` | Every promise held. Of 125,153 frames shown the oldest was 48.1 ms old, and the slowest of 877 failovers took 1.09 s. The worst window was 7.995%, and the ledger was 0.02% from the capture. Each convoy had one processor, and the relays shared two. |
+| `run --long --thin` | Every promise held, for ten streams of 0.5 Mbps with three receivers. The slowest of 1,239 failovers took 1.30 s, and the worst window was 6.9%. |
+| `weeks --long`, `frozen` | Every promise held. |
+| `pictures --long` | Every promise held. Far cars were kept in all of at least 10,727 sightings on each screen. |
+| `channel --long` | Every promise held. The shortest tenure was 35 s, and the slowest failover took 1.19 s. |
+| `lags --long` | **Promise 1 is broken** by all three lags that the manual admits. A camera that lags from its start has one stale frame shown if it sends reports, and all if it does not. Stale frames also go on being shown from one that creeps at 0.15% without reports, or lags behind a server that makes up its reports. A creep of 0.5%, which the manual does not list, had 15 frames shown up to 52 ms old. |
+| a variant of `weeks`, not kept | **Promise 4 is broken** by the ledger's last limit. A car loses power, its disk is put back to a copy from the middle of a later run that day, and after the roll-up to a copy from that run's end. 61 acknowledged bytes were never billed. |
+
+These were found on the way to that commit:
+
+| finding | how it showed | outcome |
+| --- | --- | --- |
+| Thin streams bought repairs of packets that were not lost. | A frame's small last packet came a few milliseconds late at all receivers, and was the cheapest to repair. At 0.5 Mbps 82% of grants were needless. At 0.26 Mbps, on crowded processors, a receiver had no rescue for 65 s. | Mended in bd3185e. On the same seed 11% are needless, and rescues rose from 945 to 2,453. The 0.26 Mbps run was not repeated. |
+| One wrong clock moved 2,106 bytes to another day. | A sender's clock stepped 4 s after its relay's had been put right, and it went by the relay's old time. | Mended in f685333, and that seed now holds. |
+| A receiver's late bytes were acknowledged and never billed. | This was the first check's open finding: 183 bytes, in `weeks --long`. | Mended in 0bcb265. |
+| A close waited for a silent relay at each of its steps. | It took 28 s with one relay paused, and over 60 s under continual faults. The check then gave up and lost that run's answers, so it now waits longer. | Mended in 93d5809: 8 s. Under continual faults a close still failed once, said so, and was finished by a second after 75 s in all. |
+
+No failover took over 2 s, so that limit was not reproduced. The slowest took 1.71 s, at 0.26 Mbps with one or two faults every 3.2 s, before the
+last fixes.
+
+## The first verdict
+
+The whole check first ran to its end on ac5e677, with seed 41 for the long forms and a load of 50 to 65 on 32 cores. Two promises were broken,
+each in a way that the manual listed as a limit. The sections from here on describe that check.
 
 | part | result |
 | --- | --- |
