@@ -81,6 +81,11 @@ this one took 9.4, and 4.2 to decode. Two checks say how much of the gap is the 
 encodes in 5.5 ms, one run was 0.86 from `sim`. So a little more than was allowed probably remains. The simulator charges nothing for waking a
 process, and the sender alone takes 0.5 ms from a request to its upload. The first tile also takes more than its share by area.
 
+[Our own VP8](own-vp8.md) was meant to close that gap, and did not. With 08c7666 and 6192f42 in turn, on seed 96001 and an idle machine, `run` missed 11.43, 11.42 and 11.39%
+before, and 6.07, 6.21 and 6.48% after. `sim` missed 7.84 and 4.08%, so the gap is still 2.0 to 2.4 points. That machine encodes a picture in under 6 ms when it does nothing
+else, so the machine is no excuse. Yet under `run` the first packet took 2.0 ms, against about 0.7 in `codec_speed`, and decoding after a repair took 1.6. Our guess is that a thread
+which sleeps between frames starts cold, while the benchmark never sleeps. We did not test that. Short runs on our own, busier machine had shown a gap of only 0.7 to 0.8.
+
 At first the lab's own work (reading the clip, the loss-free decoder and the scores) ran on the sender's thread, and was a third of its load. It is now in the
 background. Decoding the last tiles on two threads made no difference that these runs could show (1.67 ms before it).
 
