@@ -92,3 +92,9 @@ that and a packet life of 8 ms took SRT from 12.9% to 11.8%.
 **The target of 1.5 times fewer is missed**, but for three receivers in the simulator. This seed is a hard one for us with one receiver, where six others average 5.6, but the
 peers were not run on those. The machine was never idle: the load was 20 to 100 on 32 cores. With three receivers GStreamer gave 12.15, 12.33 and 12.07, and SRT 12.93, 12.09 and
 13.02, and we kept the best of each. The peers are still judged at their sockets, and so keep the 1.5 ms that our clock bound gives up.
+
+## The final program of 0.3.0
+
+93d5809 and both peers ran once more on `real-street`, for 60 s on the fresh seed 97001, with the same tunings and nothing else on the machine. With one receiver sidelink missed 6.96%
+and the better peer 9.44%. With three they missed 7.66 and 10.97%. Those are ratios of 1.36 and 1.43, so **the target of 1.5 is missed in both**. The second may flatter us,
+since 5% of GStreamer's datagrams were over 1 ms late.

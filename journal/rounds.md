@@ -37,6 +37,9 @@ These are under `sim`, on seed 7001. The changes to the wire cannot be separated
 | our thin street, failing seeds | 7 of 10 | 0 of 16 |
 | fresh search seeds that fail | 0.83% of 19,000 | 0.41% of 44,310, at 0e17226 |
 
+On 30 fresh seeds from 94001, at 6106fe6, the young thin streams kept every promise. Our thin street failed one, seed 94021, in which a receiver had no path for 3.0 s.
+By then 1 Mbps rescued 7,695 frames, which is a fifth more than 0.2.0's 6,389, where a third was wanted.
+
 No scenario missed over 0.03 points more. On real processes, the check from outside timed 944 failovers at 0.5 Mbps and 859 at 0.26 Mbps. The slowest of each took 1.48 s.
 
 ## Repairs of packets that were only late
