@@ -68,4 +68,7 @@ that all its receivers shared, but a stall of the one radio is shared too, and a
 Promise 5 still fails in the search. Of the 183 failing seeds at 0e17226, 93 had no repair path within 2 s, and 70 had a receiver that went without rescues. Most have a
 stream of 0.25 Mbps with three receivers, or one narrowed that far, and faults that overlap: the second empties a reserve that was sized for one.
 
+The final program, 93d5809, failed 201 of 47,000 fresh seeds, which is 0.43%. So mending the needless repairs did not lower that rate. One of them, 43017964, broke
+`ledger.video_figures`, and was not traced.
+
 `src/car/path` has 1,844 lines, where the aim was 1,000, and a few tests of what a stream can afford remain. So the design is cheaper on the wire, and not simpler in code.
