@@ -12,9 +12,8 @@
 //
 //   a stream's finished legs  a bit for each of 64 sites, in place of a writer
 //   a seal                    as the car wrote it
-//   a writer's sums           how much of its tally has been billed. This catches what comes for a finished
-//   leg
-//                             all the same, such as a relay's count of downlinks that the car never heard of
+//   a writer's sums           how much of its tally has been billed. This catches what still comes for a
+//                             finished leg, such as a relay's count of downlinks that the car never heard of
 #pragma once
 
 #include "ledger/query.h"

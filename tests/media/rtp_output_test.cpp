@@ -108,6 +108,14 @@ TEST_F(RtpOutputTest, AFrameInAnotherCodecIsAnError) {
   EXPECT_THAT(output.on_frame({.codec = Codec::kVp8}, {}).error().message, testing::HasSubstr("sends VP8"));
 }
 
+ReceivedFrame as_received(const PlainVp8Frame& frame, FrameNumber n, Instant capture) {
+  return {.codec = Codec::kVp8,
+          .number = n,
+          .reference = frame.key ? std::nullopt : std::optional(n - 1),
+          .deadline = capture + kFrameDeadline,
+          .bytes = frame.bytes};
+}
+
 // Frame n is due at 33 n + 50 ms, and refers to the one before it.
 class Vp8OutputTest : public testing::Test {
  protected:
@@ -118,11 +126,7 @@ class Vp8OutputTest : public testing::Test {
     const PlainVp8Frame frame = encoder.encode(picture, n < 2).value();
     EXPECT_EQ(frame.key, n < 2);
     const Instant capture{n * 33ms};
-    const ReceivedFrame received{.codec = Codec::kVp8,
-                                 .number = n,
-                                 .reference = frame.key ? std::nullopt : std::optional(n - 1),
-                                 .deadline = capture + kFrameDeadline,
-                                 .bytes = frame.bytes};
+    const ReceivedFrame received = as_received(frame, n, capture);
     EXPECT_EQ(output.on_frame(received, capture + age).value(), age <= kFrameDeadline);
     return pixel_hash(*loss_free.decode(frame.bytes).value());
   }
@@ -190,11 +194,7 @@ TEST_F(Vp8OutputTest, BothOfAStockPlayersDecodersGetTheSamePixels) {
     const PlainVp8Frame frame = encoder.encode(picture, n == 25).value();
     ByteWriter(expected).put_bytes(loss_free.decode(frame.bytes).value()->bytes());
     const Instant capture{n * 33ms};
-    const ReceivedFrame received{.codec = Codec::kVp8,
-                                 .number = n,
-                                 .reference = frame.key ? std::nullopt : std::optional(n - 1),
-                                 .deadline = capture + kFrameDeadline,
-                                 .bytes = frame.bytes};
+    const ReceivedFrame received = as_received(frame, n, capture);
     ASSERT_TRUE(output.on_frame(received, capture + 20ms).value());
     for (const Bytes& datagram : output.take_datagrams()) {
       ByteWriter(stream).put(static_cast<uint16_t>(datagram.size()));

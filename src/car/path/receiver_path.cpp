@@ -111,6 +111,11 @@ Instant ReceiverPath::due(SiteId site, Instant now) const {
                    sparing ? kSearchGapMax : kSearchGapMin, kSearchGapMax);
 }
 
+// The relay's own reply is asked for only while most of a search's credit is left.
+bool ReceiverPath::affords_reply(int64_t credit) const {
+  return credit > context_.for_headers(kCreditKept) * 3 / 4;
+}
+
 // Gives when it is next due.
 Instant ReceiverPath::search(Instant now) {
   const Instant alone_from = std::max(last_notice_ + kBlindAfter, overdue_at_ + kAnswerWait / 2);
@@ -118,8 +123,7 @@ Instant ReceiverPath::search(Instant now) {
   if (now < alone_from) {
     // The sender is heard, so the search is its job. A try is sent only for the sake of the relay's own
     // reply.
-    const bool spare = credit_.available(now) > context_.for_headers(kCreditKept) * 3 / 4;
-    if (!spare || now >= last_notice_ + kBlindAfter) return alone_from;
+    if (!affords_reply(credit_.available(now)) || now >= last_notice_ + kBlindAfter) return alone_from;
     if (now < due(relay_, now)) return std::min(due(relay_, now), alone_from);
     send_try(relay_, now);
     return alone_from;
@@ -140,7 +144,7 @@ Instant ReceiverPath::search(Instant now) {
 // the sender is silent, and brings any news that the sender has been revoked.
 bool ReceiverPath::send_try(SiteId site, Instant now) {
   const int64_t credit = site == relay_ && !summoned_ ? credit_.available(now) : 0;
-  const bool asks_relay = credit > context_.for_headers(kCreditKept) * 3 / 4;
+  const bool asks_relay = affords_reply(credit);
   const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
                                 link_.home(), context_.trust.revocation_version()};
   const wire::Probe probe{

@@ -44,6 +44,7 @@ class ReceiverPath {
   StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
   Instant search(Instant now);
   Instant due(SiteId site, Instant now) const;
+  bool affords_reply(int64_t credit) const;
   bool send_try(SiteId site, Instant now);
   bool post(SiteId site, wire::UpMessage message, int64_t kept, Instant now);
 

@@ -90,7 +90,6 @@ class CaptureClock {
 
 inline constexpr std::string_view kBacklog =
     "the camera's frames come faster than their timestamps, so they are withheld as a backlog; if that lasts "
-    "and "
-    "its timestamps only count frames, set counted_timestamps = true";
+    "and its timestamps only count frames, set counted_timestamps = true";
 
 }  // namespace sidelink::media

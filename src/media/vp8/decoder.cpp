@@ -49,7 +49,7 @@ struct Partitions {
 };
 
 Result<Partitions> split(ByteView frame, const Header& header) {
-  const size_t tag_bytes = header.key ? 10 : 3;
+  const size_t tag_bytes = tag_bytes_of(header);
   if (frame.size() < tag_bytes) return fail("a VP8 frame of {} bytes is too short", frame.size());
   const auto number = [&](size_t at, int bytes) {
     uint32_t value = 0;

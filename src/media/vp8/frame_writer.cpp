@@ -134,7 +134,7 @@ Result<ByteView> FrameWriter::finish() {
   header_decisions_.add(kHeaderDecisionsMax,
                         [&](Lister& lister) { code_header(lister, header_, probabilities); });
 
-  const size_t tag_bytes = header_.key ? 10 : 3;
+  const size_t tag_bytes = tag_bytes_of(header_);
   size_t decisions = header_decisions_.count;
   for (const Row& row : rows_) decisions += row.modes.count + row.tokens.count;
   bytes_.resize(

@@ -15,6 +15,9 @@ inline constexpr uint32_t kProfile = 1;
 inline constexpr uint32_t kShownFlag = 0x10;  // in a frame's first byte
 inline constexpr uint32_t kStartCode = 0x2a019d;
 
+// What stands before the first partition.
+constexpr size_t tag_bytes_of(const Header& header) { return header.key ? 10 : 3; }
+
 // The nodes under 256 have their own number as a fixed probability. The others' are set by the frame's
 // header.
 inline constexpr int kEven = 128;

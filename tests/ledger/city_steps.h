@@ -1,0 +1,50 @@
+// Steps that the tests of replicas take on a ModelCity.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "ledger/model_city.h"
+
+namespace sidelink::ledger {
+
+inline bool comes_up(ModelCity& city, Duration span = 1s) {
+  return city.run_until([&] { return city.all_ready(); }, span);
+}
+
+inline bool saves(ModelCity& city, SiteId at, std::vector<LedgerEntry> entries, Duration span = 1s) {
+  const Ticket ticket = city.submit(at, std::move(entries));
+  return city.run_until([&] { return city.saved(ticket); }, span);
+}
+
+inline std::vector<LedgerEntry> many_entries(uint32_t count) {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(count);
+  for (uint32_t i = 0; i < count; ++i)
+    entries.push_back(entry_of(i % 500, 100 + i, 7, i, 21'000 + static_cast<int>(i % 3)));
+  return entries;
+}
+
+inline void restart_empty(ModelCity& city, SiteId id) {
+  city.stop(id);
+  city.nodes[id].disk = {};
+  ASSERT_TRUE(city.start(id).has_value());
+}
+
+inline void cut_off(ModelCity& city, SiteId id, bool cut) {
+  for (const auto& [other, node] : city.nodes)
+    city.links[{id, other}].cut = city.links[{other, id}].cut = cut;
+}
+
+inline Result<size_t> count_entries(const ModelCity& city, const std::vector<SiteId>& sites) {
+  return read_entries(Layout(sites), {}, city.ask()).map([](const auto& entries) { return entries.size(); });
+}
+
+inline void give_file(ModelCity& city, const std::vector<SiteId>& sites) {
+  for (const SiteId id : sites) {
+    ModelCity::Node& node = city.nodes[id];
+    node.file.emplace(sites);
+    ASSERT_TRUE((node.replica ? node.replica->set_layout(*node.file) : city.start(id)).has_value());
+  }
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,230 @@
+// Recovery when sites stay away or come back with empty disks, and the record of a loss past the cover.
+#include <gmock/gmock.h>
+
+#include "ledger/city_steps.h"
+#include "ledger/losses.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::IsEmpty;
+
+void restart_all_but(ModelCity& city, SiteId missing) {
+  for (const auto& [id, node] : city.nodes) ASSERT_TRUE(city.start(id).has_value());
+  city.stop(missing);
+}
+
+TEST(MissingSite, ACityOfFourRecoversAloneEvenWithALostDisk) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  cut_off(city, site(0), true);
+  ASSERT_TRUE(saves(city, site(1), many_entries(100)));
+  city.links.clear();
+  restart_empty(city, site(1));
+  restart_all_but(city, site(3));
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_EQ(count_entries(city, first_sites(4)).value(), 100);
+}
+
+TEST(MissingSite, ACityThatHasJustGrownToFourDoesNot) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city));
+  cut_off(city, site(0), true);
+  ASSERT_TRUE(saves(city, site(1), many_entries(100)));
+  city.links.clear();
+  give_file(city, first_sites(4));
+  city.stop(site(2));
+  restart_empty(city, site(1));
+  city.run_for(5s);
+  for (const size_t i : {0, 1, 3}) EXPECT_EQ(city.nodes[site(i)].replica->status().shards_caught_up, 0);
+}
+
+class MissingSiteIn : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Ledger, MissingSiteIn, testing::Values(3, 5, 9, 60));
+
+TEST_P(MissingSiteIn, IsNamedAndWaitedForUntilItIsWrittenOff) {
+  ModelCity city(GetParam(), 1);
+  ASSERT_TRUE(comes_up(city));
+  ASSERT_TRUE(saves(city, site(0), many_entries(1000)));
+  const SiteId missing = site(2);
+  restart_all_but(city, missing);
+  city.run_for(5s);
+  EXPECT_FALSE(count_entries(city, first_sites(GetParam())).has_value());
+  for (auto& [id, node] : city.nodes) {
+    if (!node.replica || node.replica->status().ready()) continue;
+    EXPECT_THAT(node.replica->status().missing, testing::ElementsAre(missing));
+    ASSERT_TRUE(node.replica->write_off({&missing, 1}).has_value());
+  }
+  ASSERT_TRUE(comes_up(city));
+  EXPECT_EQ(count_entries(city, first_sites(GetParam())).value(), 1000);
+}
+
+TEST(MissingSite, NoMoreAreDoneWithoutThanDisksMayBeLost) {
+  ModelCity city(9, 1);
+  ASSERT_TRUE(comes_up(city));
+  const std::array missing{site(0), site(1), site(2)};
+  restart_all_but(city, missing[0]);
+  for (const SiteId id : missing) city.stop(id);
+  for (auto& [id, node] : city.nodes)
+    ASSERT_TRUE(!node.replica || node.replica->write_off(missing).has_value());
+  EXPECT_FALSE(comes_up(city, 5s));
+}
+
+TEST(MissingSite, AnEmptiedDiskCountsAgainstTheCoverUntilTheLossIsAccepted) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  for (const size_t i : {3, 4}) city.stop(site(i));
+  ASSERT_TRUE(saves(city, site(0), many_entries(100)));
+  const std::array missing{site(1), site(2)};
+  for (const SiteId id : missing) city.stop(id);
+  restart_empty(city, site(0));
+  city.run_for(1s);
+  city.stop(site(0));  // its file is no longer new when it starts again, but it is just as empty
+  const std::array left{site(0), site(3), site(4)};
+  for (const SiteId id : left) ASSERT_TRUE(city.start(id));
+  city.run_for(3s);
+  for (const SiteId id : left) ASSERT_TRUE(city.nodes[id].replica->write_off(missing));
+  city.run_for(3s);
+  for (const SiteId id : left) {
+    EXPECT_TRUE(city.nodes[id].replica->status().past_cover);
+    EXPECT_EQ(city.nodes[id].replica->status().shards_caught_up, 0);
+  }
+
+  const WallTime when{1'800'000'000s};
+  // The command repeats its word too, since an empty relay learns of the missing sites' lives only meanwhile.
+  for (int round = 0; round < 2; ++round) {
+    for (const SiteId id : left) ASSERT_TRUE(city.nodes[id].replica->write_off(missing, when));
+    city.run_for(1s);
+  }
+  ASSERT_TRUE(city.all_ready());
+  const auto losses = [&] {
+    return read_losses(Layout(first_sites(5)), {.car = CarId{7}}, city.ask()).value();
+  };
+  const std::set<AcceptedLoss> recorded{{when, site(1)}, {when, site(2)}};
+  EXPECT_EQ(losses(), recorded);
+  for (const SiteId id : missing) ASSERT_TRUE(city.start(id));
+  city.run_for(45s);
+  EXPECT_EQ(count_entries(city, first_sites(5)).value(), 100);
+  EXPECT_EQ(losses(), recorded);
+}
+
+// The sites that the answers for one car name as lost. Every majority of the homes must name the same.
+std::set<SiteId> sites_named_lost(const ModelCity& city, const std::vector<SiteId>& sites) {
+  const Layout layout(sites);
+  std::set<std::set<SiteId>> answers;
+  for (const SiteId one : sites) {
+    for (const SiteId other : sites) {
+      const auto losses = read_losses(layout, {.car = CarId{7}}, [&](SiteId id, const Question& question) {
+        return id == one || id == other ? fail("out of reach") : city.ask()(id, question);
+      });
+      if (!losses) continue;
+      std::set<SiteId> named;
+      for (const AcceptedLoss& loss : *losses) named.insert(loss.site);
+      answers.insert(named);
+    }
+  }
+  EXPECT_EQ(answers.size(), 1);
+  return answers.empty() ? std::set<SiteId>{} : *answers.begin();
+}
+
+// Site 0 was told to accept the loss of site 3, in a city that can do without one site by itself.
+class AcceptedLossInACityOfFour : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+    restart_all_but(city, site(3));
+    ASSERT_TRUE(city.nodes[site(0)].replica->write_off(std::array{site(3)}, WallTime{1'800'000'000s}));
+  }
+
+  ModelCity city{4, 1};
+};
+
+TEST_F(AcceptedLossInACityOfFour, IsForgottenWhenRecoveryStartsAfresh) {
+  city.swap_process(site(0));
+  // The other process lives twice, so that the first is sure to be outdated when it wakes.
+  city.run_for(500ms);
+  ASSERT_TRUE(city.start(site(0)));
+  city.run_for(500ms);
+  city.swap_process(site(0));
+  ASSERT_TRUE(comes_up(city, 6s));
+  EXPECT_THAT(sites_named_lost(city, first_sites(4)), IsEmpty());
+}
+
+TEST_F(AcceptedLossInACityOfFour, IsNotRecordedForAnotherSiteThatIsMerelyAbsent) {
+  city.stop(site(2));
+  ASSERT_TRUE(city.start(site(3)));
+  ASSERT_TRUE(comes_up(city, 6s));
+  EXPECT_THAT(sites_named_lost(city, first_sites(4)), IsEmpty());
+}
+
+class EmptiedDisks : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+  }
+
+  ModelCity city{5, GetParam()};
+  const std::set<SiteId> three{site(0), site(1), site(2)};
+};
+INSTANTIATE_TEST_SUITE_P(Ledger, EmptiedDisks, testing::Range<uint64_t>(1, 7));
+
+TEST_P(EmptiedDisks, ThreeOfFiveAreNamedByEveryLaterAnswer) {
+  for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  ASSERT_TRUE(saves(city, site(0), {entry_of(7, 10)}));
+  for (const SiteId id : three) restart_empty(city, id);
+  city.run_for(10ms);
+  city.links.clear();
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_EQ(count_entries(city, first_sites(5)).value(), 0);
+  EXPECT_EQ(sites_named_lost(city, first_sites(5)), three);
+}
+
+TEST_P(EmptiedDisks, AreNamedThoughEveryRelayRestartsBeforeAndMeanwhile) {
+  city.loss_percent = 5;
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city.start(site(i)));
+  city.stop(site(2));
+  for (const size_t i : {0, 1}) restart_empty(city, site(i));
+  city.run_for(3s);
+  for (const size_t i : {0, 1, 3, 4}) ASSERT_TRUE(city.start(site(i)));
+  restart_empty(city, site(2));
+  ASSERT_TRUE(comes_up(city, 30s));
+  EXPECT_EQ(sites_named_lost(city, first_sites(5)), three);
+}
+
+TEST_P(EmptiedDisks, TwoAtATimeAreNoLossEvenWhileASiteIsAdded) {
+  for (const size_t first : {0, 2, 3}) {
+    for (const size_t i : {first, first + 1}) restart_empty(city, site(i));
+    ASSERT_TRUE(comes_up(city, 3s));
+  }
+  give_file(city, first_sites(6));
+  for (const size_t i : {1, 2}) restart_empty(city, site(i));
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_THAT(read_losses(Layout(first_sites(6)), {}, city.ask()).value(), IsEmpty());
+}
+
+TEST_P(EmptiedDisks, ThatWereRestoredAreNoLoss) {
+  for (const SiteId id : three) {
+    city.stop(id);
+    city.nodes[id].disk.membership = after_restore({});
+    ASSERT_TRUE(city.start(id));
+  }
+  ASSERT_TRUE(comes_up(city, 3s));
+  EXPECT_THAT(sites_named_lost(city, first_sites(5)), IsEmpty());
+}
+
+TEST(NewCity, RecordsNoLossWheneverMostOfItsRelaysDieAsItStarts) {
+  for (Duration age = 0ms; age < 100ms; age += 4ms) {
+    ModelCity city(5, age / 1ms);
+    for (const size_t i : {0, 1, 2}) city.nodes[site(i)].store->set_sync_extra(age / 8);
+    city.run_for(age);
+    for (const size_t i : {0, 1, 2}) ASSERT_TRUE(city.start(site(i)));
+    ASSERT_TRUE(comes_up(city, 3s));
+    EXPECT_THAT(read_losses(Layout(first_sites(5)), {}, city.ask()).value(), IsEmpty()) << age / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
