@@ -109,3 +109,12 @@ A stream gave the last free place up before its first frame. A neighbour's offer
 
 A hundred moving cars signed eight offers a second each, and checking those took a tenth of a core. They now sign two, and a bystander spaces its
 checks of offers that only bring a position. `bench_offers` gives 0.9% of a core, and 1.8% if the cars were to sign eight.
+
+## Nobody gave up a place
+
+One run of the test `outside.channel` had two streams wait for 48 s, while none of the three on the air yielded. The moment that one of those three stopped, both others did.
+A stream yields only if fewer streams are older than it than are waiting. An offer's age was rounded to the nearest 100 ms, and a listener keeps its earliest reckoning,
+so every neighbour could seem up to 50 ms older than it was. Three streams that began together could then each take both others for older.
+
+The age is now rounded down, so the rounding can no longer hide the oldest stream from itself. The price is that streams which began together may all yield. A margin in the
+comparison would have done the same, but in two places. We found the cause from the logs and the code, and did not reproduce the wait itself.

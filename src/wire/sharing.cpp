@@ -36,7 +36,9 @@ Need get_need(ByteReader& in) {
 
 void put_claim(ByteWriter& out, const Claim& claim) {
   out.put(claim.standing);
-  put_nearest<uint16_t>(out, claim.age, kAgeUnit);
+  // Rounded down. If an age could grow, streams that began together would each take the others for older,
+  // and none would ever give its place up.
+  put_nearest<uint16_t>(out, claim.age - kAgeUnit / 2, kAgeUnit);
   put_need(out, claim.need);
   out.put(claim.neighbours);
   put_nearest<uint8_t>(out, claim.latency, kAgoUnit);
