@@ -4,7 +4,8 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 sidelink_library(base fmt::fmt absl::flat_hash_map OpenSSL::Crypto Threads::Threads)
 
 find_package(tomlplusplus REQUIRED)
-target_link_libraries(sidelink_base PRIVATE tomlplusplus::tomlplusplus PkgConfig::xxhash)
+find_package(spdlog REQUIRED)
+target_link_libraries(sidelink_base PRIVATE tomlplusplus::tomlplusplus PkgConfig::xxhash spdlog::spdlog)
 
 check_library_exists(xxhash XXH3_64bits_dispatch "" SIDELINK_XXH_DISPATCH)
 if(SIDELINK_XXH_DISPATCH)

@@ -13,8 +13,9 @@ void run_under_watchdog(EventLoop& loop, const std::function<void()>& check) {
     uint64_t patience_us = 0;
     if (sd_watchdog_enabled(0, &patience_us) <= 0) return kNever;
     check();
-    if (const std::optional<std::string_view> work = Busy::stuck_for(Duration(patience_us / 2)))
-      spdlog::error("{} is stuck, so the watchdog is not fed, and systemd will restart the service", *work);
+    if (const Result<> timely = Busy::all().within(Duration(patience_us / 2)); !timely)
+      spdlog::error("{}, so the watchdog is not fed, and systemd will restart the service",
+                    timely.error().message);
     else
       sd_notify(0, "WATCHDOG=1");
     return system_now() + Duration(patience_us / 4);
