@@ -6,17 +6,18 @@
 #include "cli/command.h"
 #include "node/car/car_service.h"
 #include "node/io/signals.h"
+#include "node/service/log.h"
 #include "node/service/watchdog.h"
 
 namespace sidelink::cli {
 namespace {
 
-Result<int> run(const std::string& path) {
+Result<int> run(const std::string& path) try {
   node::EventLoop loop;
-  std::unique_ptr<node::CarService> car;
+  node::CarService::Handle car;
   const auto stop = [&] { loop.stop(); };
   const node::Signals signals(
-      loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, [&] { node::log_reload(car->reload()); }}});
+      loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, [&] { car->reload_in_background(); }}});
   auto opened = node::load_car_config(path, true).and_then(node::CarService::open);
   if (!opened) return fail(opened.error());
   car = std::move(*opened);
@@ -25,9 +26,13 @@ Result<int> run(const std::string& path) {
                http ? "on " + to_string(*http) : "off");
   // The watchdog asks for the offers because only the car's own loop can answer that.
   node::run_under_watchdog(loop, [&] { car->offers(); });
-  car.reset();
+  const bool whole = node::CarService::close(car.release());
   spdlog::info("stopped");
-  return kExitOk;
+  if (whole) return kExitOk;
+  node::await_log();
+  std::_Exit(kExitOk);  // what was left behind may wake, and must not find the static objects destroyed
+} catch (const std::system_error& error) {
+  return fail("{}", error.what());
 }
 
 Action define(CLI::App& options) {

@@ -208,6 +208,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 }  // namespace
 
 struct Server::State : Shared {
+  ~State() { answering_work.reset(); }  // also if only some of the threads could be started
+
   void accept() {
     acceptor.async_accept([this](error_code error, tcp::socket socket) {
       if (stopping) return;
@@ -293,7 +295,6 @@ Server::Server(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Server::~Server() {
   asio::post(state_->network, [&state = *state_] { state.stop(); });
   state_->network_thread.join();
-  state_->answering_work.reset();
 }
 
 Address Server::address() const { return state_->address; }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <sidelink/sidelink.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 #include <span>
 #include <thread>
 
+#include "base/descriptor.h"
 #include "base/time.h"
 #include "support/scratch_folder.h"
 
@@ -346,6 +348,78 @@ TEST_F(CInterface, AViewerWithoutTheDecoderIsToldWhy) {
   ASSERT_TRUE(stream_until([&] { return status_of(receiver_).watches[0].state == SIDELINK_REFUSED; }));
   EXPECT_THAT(status_of(receiver_).watches[0].reason, HasSubstr("car 1 sends av1"));
   EXPECT_EQ(decoder_.shown, 0);
+}
+
+TEST_F(CInterface, NoCallbackFollowsEitherOfTwoStopsAtOnce) {
+  struct Calls {
+    std::atomic<bool> showing = false;
+    std::atomic<bool> stopped = false;
+    std::atomic<int> after_stop = 0;
+  } calls;
+  const SidelinkViewer viewer{
+      .user = &calls, .codecs = 1 << SIDELINK_CODEC_AV1, .on_show = [](void* user, const SidelinkFrame*) {
+        Calls& noted = *static_cast<Calls*>(user);
+        noted.showing = true;
+        std::this_thread::sleep_for(300ms);
+        noted.after_stop += noted.stopped ? 1 : 0;
+      }};
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+  ASSERT_TRUE(stream_until([&] { return calls.showing.load(); }));
+  const auto stop = [&] { calls.stopped = sidelink_stop_watching(receiver_, 1); };
+  {
+    const std::jthread other(stop);
+    stop();
+  }
+  EXPECT_EQ(calls.after_stop, 0);
+}
+
+TEST_F(CInterface, TheConfigsSourceIsNotSaidToStartWhileAnotherStreams) {
+  const std::string config = folder_ / "fleet/car-1.toml";
+  std::ofstream(config, std::ios::app) << "[video]\nsource = 'generated'\n";
+  sidelink_close(sender_);
+  sender_ = sidelink_open(config.c_str());
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  EXPECT_THAT(refusal(sidelink_start_streaming(sender_)), HasSubstr("stop that first"));
+  ASSERT_TRUE(sidelink_stop_streaming(sender_));
+  EXPECT_TRUE(sidelink_start_streaming(sender_) && sidelink_start_streaming(sender_));
+}
+
+// Holds every descriptor that the process may have, but for a few.
+class Shortage {
+ public:
+  explicit Shortage(size_t spare) {
+    getrlimit(RLIMIT_NOFILE, &usual_);
+    const rlimit low{256, usual_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &low);
+    for (int each = 0; (each = dup(STDERR_FILENO)) >= 0;) held_.emplace_back(each);
+    held_.resize(held_.size() - spare);
+  }
+  ~Shortage() { setrlimit(RLIMIT_NOFILE, &usual_); }
+  Shortage(const Shortage&) = delete;
+  Shortage& operator=(const Shortage&) = delete;
+
+ private:
+  rlimit usual_{};
+  std::vector<Descriptor> held_;
+};
+
+TEST_F(CInterface, AShortageOfDescriptorsFailsTheCallAndNotTheProgram) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers' own checks need descriptors";
+#endif
+  const SidelinkViewer idle{};
+  {
+    const Shortage shortage(0);
+    EXPECT_THAT(refusal(sidelink_watch(receiver_, 1, &idle)), HasSubstr("Too many open files"));
+  }
+  EXPECT_TRUE(sidelink_watch(receiver_, 1, &idle));
+  sidelink_close(std::exchange(sender_, nullptr));
+  for (size_t spare = 0; spare < 100 && sender_ == nullptr; ++spare) {
+    const Shortage shortage(spare);
+    sender_ = sidelink_open(std::string(folder_ / "fleet/car-1.toml").c_str());
+  }
+  EXPECT_NE(sender_, nullptr);
 }
 
 TEST_F(CInterface, RefusesBadCallsWithTheCause) {

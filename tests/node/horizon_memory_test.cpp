@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/file.h"
 #include "media/sources/road.h"
 #include "support/scratch_folder.h"
@@ -27,6 +29,7 @@ TEST(HorizonMemory, TheNextRunBeginsWithWhatWasLearntUnlessTheFileIsDamaged) {
     running = finder;
     memory.keep(Instant{1h});
   }
+  for (int left = 3000; left > 0 && !std::filesystem::exists(file); --left) std::this_thread::sleep_for(10ms);
   EXPECT_NEAR(first_rows().top, 0.52, 0.05);
   EXPECT_NEAR(first_rows().bottom, 0.52, 0.05);
   for (const char* damaged : {"", "0.5", "0.6 0.4", "nan nan", "7 9"}) {

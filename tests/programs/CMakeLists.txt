@@ -25,7 +25,7 @@ foreach(script ${scripts})
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
 
-foreach(mock mock_camera mock_time_daemon)
+foreach(mock mock_camera mock_hangs mock_time_daemon)
   add_library(${mock} MODULE ${mock}.cpp)
   set_target_properties(${mock} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   target_compile_options(${mock} PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)

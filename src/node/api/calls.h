@@ -6,7 +6,7 @@
 #include "sidelink/sidelink.h"
 
 struct SidelinkVehicle {
-  std::unique_ptr<sidelink::node::CarService> service;
+  sidelink::node::CarService::Handle service;
 };
 
 namespace sidelink::api {

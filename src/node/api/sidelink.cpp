@@ -43,9 +43,7 @@ SidelinkVehicle* sidelink_open(const char* config_path) {
   attempt({config_path}, [&] {
     return node::load_car_config(config_path, false)
         .and_then(node::CarService::open)
-        .map([&](std::unique_ptr<node::CarService> service) {
-          vehicle = new SidelinkVehicle{std::move(service)};
-        });
+        .map([&](node::CarService::Handle service) { vehicle = new SidelinkVehicle{std::move(service)}; });
   });
   return vehicle;
 }

@@ -14,6 +14,7 @@ bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car) {
   return attempt({vehicle}, [&] {
     vehicle->service->unwatch({CarId{car}});
+    vehicle->service->await_viewers(node::Target{CarId{car}});
     return Result<>();
   });
 }
@@ -26,6 +27,7 @@ bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
     vehicle->service->unwatch({});
+    vehicle->service->await_viewers(node::Target{});
     return Result<>();
   });
 }

@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "base/detached.h"
 #include "node/camera/live_camera.h"
 #include "node/io/clock.h"
 #include "node/io/socket_address.h"
@@ -35,6 +36,23 @@ void switch_on(int socket, int level, int option) {
   setsockopt(socket, level, option, &on, sizeof on);
 }
 
+using Places = std::shared_ptr<addrinfo>;
+
+// A silent name server holds getaddrinfo() for many seconds, and nothing can interrupt that.
+Result<Places> look_up(const std::string& host, const std::string& port, const std::stop_token& stop) try {
+  auto answer = run_detached([host, port]() -> Result<Places> {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* found = nullptr;
+    const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found);
+    return error == 0 ? Result<Places>(Places(found, freeaddrinfo)) : fail("{}", gai_strerror(error));
+  });
+  while (answer.wait_for(LiveCamera::kWaitMax) != std::future_status::ready)
+    if (stop.stop_requested()) return fail("the search was stopped");
+  return answer.get();
+} catch (const std::system_error& error) {
+  return fail("{}", error.what());
+}
+
 }  // namespace
 
 Result<RtspConnection> RtspConnection::open(RtspAddress address, std::stop_token stop) {
@@ -43,14 +61,11 @@ Result<RtspConnection> RtspConnection::open(RtspAddress address, std::stop_token
 }
 
 Result<> RtspConnection::connect() {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(address_.host.c_str(), address_.port.c_str(), &hints, &found); error != 0)
-    return fail("cannot find {}: {}", address_.host, gai_strerror(error));
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> places(found, freeaddrinfo);
+  const Result<Places> places = look_up(address_.host, address_.port, stop_);
+  if (!places) return fail("cannot find {}: {}", address_.host, places.error().message);
   begin_ = end_ = 0;
   std::string cause;
-  for (const addrinfo* place = found; place != nullptr; place = place->ai_next) {
+  for (const addrinfo* place = places->get(); place != nullptr; place = place->ai_next) {
     socket_ = Descriptor(socket(place->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     int error = ::connect(descriptor(), place->ai_addr, place->ai_addrlen) == 0 ? 0 : errno;
     socklen_t size = sizeof error;

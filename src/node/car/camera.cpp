@@ -26,9 +26,9 @@ Result<> start_generated(ThreadFeed& feed, EventLoop& loop, CarProcess& car,
   return {};
 }
 
-Result<> start_clip(ThreadFeed& feed, const std::string& source,
-                    const std::shared_ptr<PictureStream>& stream) {
-  auto opened = media::open_pictures(source, feed.settings().format, feed.settings().stop);
+Result<> start_clip(ThreadFeed& feed, const std::string& source, const std::shared_ptr<PictureStream>& stream,
+                    const std::stop_token& stop) {
+  auto opened = media::open_pictures(source, feed.settings().format, stop);
   if (!opened) return fail(opened.error());
   feed.start([&feed, pictures = std::shared_ptr(std::move(*opened)), stream] {
     return pictures->read().and_then([&](const media::Picture* picture) {
@@ -42,8 +42,10 @@ Result<> start_clip(ThreadFeed& feed, const std::string& source,
 // The camera is read even while nobody watches, so that a joiner's first picture is at most a frame away.
 class LiveStep {
  public:
-  LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream)
-      : feed_(feed), source_(std::move(source)), settings_(feed.settings()), stream_(std::move(stream)) {}
+  LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream, std::stop_token stop)
+      : feed_(feed), source_(std::move(source)), settings_(feed.settings()), stream_(std::move(stream)) {
+    settings_.stop = std::move(stop);
+  }
 
   Result<> open() {
     return named(
@@ -71,15 +73,15 @@ class LiveStep {
   std::shared_ptr<LiveCamera> camera_;
 };
 
-Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const VideoConfig& config) {
+Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const VideoConfig& config,
+                       const Opening& opening) {
   auto opened = PictureStream::open(loop, car, feed, config.encoder);
   if (!opened) return fail(opened.error());
   const std::shared_ptr<PictureStream> stream = std::move(*opened);
-  if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream);
+  if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream, opening.stop);
   if (Result<> sound = check_live_camera(config.source); !sound) return sound;
-  LiveStep step(feed, config.source, stream);
-  // A car that starts by itself may be up before its camera, and can watch others without one.
-  if (Result<> reached = config.autostart ? Result<>() : step.open(); !reached) return reached;
+  LiveStep step(feed, config.source, stream, opening.stop);
+  if (Result<> reached = opening.must_reach ? step.open() : Result<>(); !reached) return reached;
   feed.start(std::move(step));
   return {};
 }
@@ -87,11 +89,11 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
 }  // namespace
 
 Result<std::unique_ptr<Feed>> open_camera(EventLoop& loop, CarProcess& car, const CarConfig& config,
-                                          CarId own) {
+                                          CarId own, const Opening& opening) {
   auto feed = std::make_unique<ThreadFeed>(loop, config);
   const Result<> started = config.video.source == kGeneratedSource
                                ? start_generated(*feed, loop, car, config.video.encoder, own)
-                               : start_encoded(*feed, loop, car, config.video);
+                               : start_encoded(*feed, loop, car, config.video, opening);
   if (!started) return fail(started.error());
   return feed;
 }

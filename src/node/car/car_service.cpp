@@ -3,16 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/background.h"
+#include "base/detached.h"
 #include "base/file.h"
 #include "node/car/camera.h"
 #include "node/car/channel_status.h"
-#include "node/car/gpsd.h"
 #include "node/car/local_api.h"
 #include "node/car/picture_stream.h"
 #include "node/car/raw_output.h"
 #include "node/car/rtp_input.h"
 #include "node/car/rtp_output.h"
 #include "node/io/ask.h"
+#include "node/io/busy.h"
 #include "node/service/log.h"
 #include "node/service/monitoring.h"
 
@@ -30,8 +31,11 @@ void log_change(car::SharedClockState& logged, car::SharedClockState state) {
                    : "the car that it watches shares no synchronised clock");
 }
 
-constexpr Duration kClosingWait = 1500ms;
-constexpr Duration kClosingPoll = 20ms;
+// Both from the start of closing. The first leaves time to store what no relay has acknowledged within 1.5 s.
+constexpr Duration kReportsWait = 1400ms;
+constexpr Duration kThreadsWait = 2800ms;
+constexpr Duration kClosingPoll = 10ms;
+constexpr Duration kFeedEndWait = 800ms;
 
 // An output with nowhere to go, for a car that only measures or records.
 class NoScreen final : public Screen {
@@ -61,20 +65,22 @@ CarService::CarService(CarConfig config, MemberFiles member_files)
       member_files_(std::move(member_files)),
       choice_(own_, config_.site) {}
 
-Result<std::unique_ptr<CarService>> CarService::open(CarConfig config) {
+Result<CarService::Handle> CarService::open(CarConfig config) {
   log_in_background();
   Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kCar, Clock().wall());
   if (!member_files) return fail(member_files.error());
   if (config.site && member_files->city->find(*config.site) == nullptr)
     return blame(config.member.file, "site",
                  {fmt::format("{} has no site {}", config.member.city.string(), raw(*config.site))});
-  std::unique_ptr<CarService> service(new CarService(std::move(config), std::move(*member_files)));
+  Handle service(new CarService(std::move(config), std::move(*member_files)));
   for (const auto step :
        {&CarService::open_links, &CarService::start_core, &CarService::start_video, &CarService::start_http})
     if (const Result<> done = (*service.*step)(); !done) return fail(done.error());
-  if (const std::optional<Address>& gpsd = service->config_.gpsd)
-    service->gpsd_ =
-        follow_gpsd(*gpsd, [car = service.get()](const car::Fix& fix) { return car->set_fix(fix); });
+  if (CarService* car = service.get(); car->config_.gpsd)
+    car->gpsd_.emplace(
+        *car->config_.gpsd, std::bind_front(&CarService::set_fix, car), [car](std::string text) {
+          car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
+        });
   return service;
 }
 
@@ -117,6 +123,15 @@ Result<> CarService::start_core() {
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.city->trust.revocation_version());
+  feeds_.emplace(FeedKeeper::Calls{
+      .open_configured = std::bind_front(&CarService::open_source, this),
+      .on_open =
+          [this](std::shared_ptr<SourceState> source) {
+            network_.loop().post([this, source = std::move(source)] { source->horizon = horizon_; });
+          },
+      .on_stop =
+          [this] { network_.loop().post([this] { process_->change().stop_streaming(process_->now()); }); }});
+  files_.start();
   trouble_task_.emplace(loop, [this] { return look_for_trouble(); });
   follow_site();
   loop.post(run_promptly);  // A loss must be asked for while a tile is being decoded on the same core.
@@ -133,6 +148,8 @@ Instant CarService::look_for_trouble() {
   path_monitor_.look(core, process_->troubles().repairs, cellular_->counters().datagrams_in);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
+  for (const Overdue* work : {&feeds_->overdue(), &std::as_const(Busy::all())}) std::ignore = work->check();
+  std::ignore = disk_health();
   return system_now() + 1s;
 }
 
@@ -173,18 +190,52 @@ Result<> CarService::start_http() {
   return {};
 }
 
-CarService::~CarService() {
-  if (!running_) return;
-  http_.reset();
-  gpsd_ = {};
-  stop_streaming();
-  unwatch({});
-  for (const WatchStatus& watch : status().watches) unwatch({watch.car});
+void CarService::say_farewell() {
+  const Instant until = system_now() + kReportsWait;
+  feeds_->end();
+  // A viewer's outlet waits for its callback when it is destroyed, so that comes after the reports.
+  const auto outlets = ask(network_.loop(), [this] {
+    closing_ = true;
+    std::vector stopped{stop_showing({})};
+    for (const WatchStatus& watch : watches_->status()) stopped.push_back(stop_showing({watch.car}));
+    return stopped;
+  });
   const auto closed = [this] { return ask(network_.loop(), [this] { return process_->core().closed(); }); };
-  for (const Instant until = system_now() + kClosingWait; !closed() && system_now() < until;)
-    std::this_thread::sleep_for(kClosingPoll);
+  while (!closed() && system_now() < until) std::this_thread::sleep_for(kClosingPoll);
   if (!closed()) spdlog::warn("no relay acknowledged the last report, so it is kept for the next drive");
+  await_viewers(std::nullopt);
+}
+
+bool CarService::close(CarService* service) {
+  const Instant until = system_now() + kThreadsWait;
+  if (service->running_) service->say_farewell();
+  std::future<void> gone;
+  try {
+    gone = run_detached([service] { delete service; });
+  } catch (const std::system_error&) {
+    delete service;
+    return true;
+  }
+  if (gone.wait_until(to_steady(until)) == std::future_status::ready) return true;
+  spdlog::error("a disk or a device has hung, and is not waited for");
+  return false;
+}
+
+// Whatever asks the loop goes before it. The loop goes on storing the car's state meanwhile.
+CarService::~CarService() {
+  http_.reset();
+  gpsd_.reset();
+  if (feeds_) feeds_->finish();
+  files_.finish();
   network_.finish();
+}
+
+void CarService::reload_in_background() {
+  if (reload_waits_.exchange(true)) return;
+  files_.loop().post([this] {
+    reload_waits_ = false;
+    log_reload(reload());
+  });
 }
 
 Result<> CarService::reload() {
@@ -245,59 +296,52 @@ Result<> CarService::set_horizon(std::optional<media::Horizon> horizon) {
     return fail("the horizon's x and y are shares of the picture, from 0 to 1");
   network_.loop().post([this, horizon] {
     horizon_ = horizon;
-    if (source_) source_->horizon = horizon;
+    if (const auto source = feeds_->status().source) source->horizon = horizon;
   });
   return {};
 }
 
-Result<> CarService::take_feed(Result<std::unique_ptr<Feed>> feed) {
-  if (!feed) return fail(feed.error());
-  feed_ = std::move(*feed);
-  network_.loop().post([this, state = feed_->state()] {
-    source_ = state;
-    source_->horizon = horizon_;
-  });
-  return {};
+FeedKeeper::Opened CarService::open_source(const std::stop_token& stop, bool awaited) {
+  if (config_.video.rtp) return open_rtp_input(network_.loop(), *process_, config_);
+  // A car that starts by itself may be up before its camera, and can watch others without one.
+  return open_camera(network_.loop(), *process_, config_, own_, {stop, awaited && !config_.video.autostart});
 }
 
-Result<> CarService::start_streaming() {
-  const std::scoped_lock turn(feed_turn_);
-  if (feed_) return {};
+Result<> CarService::start_streaming(Duration patience) {
   const VideoConfig& video = config_.video;
   if (!video.rtp && video.source.empty()) return fail("the config file's [video] has no source or rtp");
-  return take_feed(video.rtp ? open_rtp_input(network_.loop(), *process_, config_)
-                             : open_camera(network_.loop(), *process_, config_, own_));
+  return feeds_->start_configured(patience);
 }
 
 Result<> CarService::send_picture(const media::Picture& picture, Instant capture,
                                   const media::RowWaiter& await_rows) {
-  const std::scoped_lock turn(feed_turn_);
-  if (!feed_) {
-    Result<> opened = take_feed(PictureFeed::open(network_.loop(), *process_, config_.video.encoder));
-    if (!opened) return opened;
-  }
-  auto* pictures = dynamic_cast<PictureFeed*>(feed_.get());
-  if (pictures == nullptr) return fail("another source is streaming; stop that first");
-  return pictures->send(picture, capture, await_rows);
+  const auto open = [this] { return PictureFeed::open(network_.loop(), *process_, config_.video.encoder); };
+  return feeds_->use_own(open, [&](Feed* feed) -> Result<> {
+    auto* pictures = dynamic_cast<PictureFeed*>(feed);
+    if (pictures == nullptr) return fail("another source is streaming; stop that first");
+    return pictures->send(picture, capture, await_rows);
+  });
 }
 
 Result<> CarService::start_encoded(const OwnEncoder& encoder) {
-  const std::scoped_lock turn(feed_turn_);
-  if (feed_) return fail("another source is streaming; stop that first");
-  return take_feed(EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.outside_encoder()));
+  bool opened = false;
+  const auto open = [&] {
+    opened = true;
+    return EncodedFeed::open(network_.loop(), *process_, encoder, config_.video.outside_encoder());
+  };
+  return feeds_->use_own(open, [&](Feed*) {
+    return opened ? Result<>() : fail("another source is streaming; stop that first");
+  });
 }
 
 Result<> CarService::use_encoded(const std::function<Result<>(EncodedFeed&)>& use) {
-  const std::scoped_lock turn(feed_turn_);
-  auto* frames = dynamic_cast<EncodedFeed*>(feed_.get());
-  return frames == nullptr ? fail("no stream of encoded frames has been started") : use(*frames);
+  return feeds_->use_own({}, [&](Feed* feed) {
+    auto* frames = dynamic_cast<EncodedFeed*>(feed);
+    return frames == nullptr ? fail("no stream of encoded frames has been started") : use(*frames);
+  });
 }
 
-void CarService::stop_streaming() {
-  const std::scoped_lock turn(feed_turn_);
-  network_.loop().post([this] { source_.reset(); });
-  feed_.reset();
-}
+void CarService::stop_streaming() { feeds_->stop(kFeedEndWait); }
 
 std::vector<car::HeardOffer> CarService::offers() {
   return ask(network_.loop(), [&] { return process_->core().offers(process_->now()); });
@@ -307,6 +351,7 @@ Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen)
   screen->witness = std::make_shared<Witness>(driver_record_,
                                               target.car ? fmt::format("car-{}", raw(*target.car)) : "ahead");
   const std::shared_ptr<Outlet> outlet = watches_->open(std::move(screen));
+  await_viewers(target);
   return ask(network_.loop(), [&] { return show(target, outlet); });
 }
 
@@ -331,11 +376,24 @@ Result<> CarService::watch(const Target& target, const std::optional<std::string
 
 // A viewer's outlet comes back to be destroyed here, so that no callback follows.
 bool CarService::unwatch(const Target& target) {
-  return ask(network_.loop(), [&] { return stop_showing(target); }) != nullptr;
+  std::promise<void> ended;  // as it goes, after the outlet
+  const std::shared_ptr<Outlet> outlet = ask(network_.loop(), [&] {
+    std::erase_if(viewers_ending_,
+                  [](const auto& each) { return each.second.wait_for(0s) == std::future_status::ready; });
+    viewers_ending_.emplace_back(target, ended.get_future());
+    return stop_showing(target);
+  });
+  return outlet != nullptr;
+}
+
+void CarService::await_viewers(const std::optional<Target>& target) {
+  for (const auto& [whose, ended] : ask(network_.loop(), [this] { return viewers_ending_; }))
+    if (target.value_or(whose) == whose) ended.wait();
 }
 
 Result<> CarService::show(const Target& target, const std::shared_ptr<Outlet>& outlet) {
   if (target.car == own_) return fail("a car cannot watch itself");
+  if (closing_) return fail("the car is stopping");
   if (target.car) return watches_->add(*target.car, outlet);
   if (follower_) return fail("the car ahead is already being watched");
   follower_ = std::make_unique<Follower>(network_.loop(), *process_, fixes_, *watches_, outlet);
@@ -375,13 +433,16 @@ CarStatus CarService::snapshot() {
                    .below_floor = core.below_floor(),
                    .entries_held = core.held_entries().size(),
                    .clock_trouble = clock_monitor_.trouble(),
+                   .gpsd_trouble = gpsd_trouble_,
                    .watches = watches_->status()};
+  if (const Result<> disk = disk_health(); !disk) status.disk_trouble = disk.error().message;
   if (follower_) status.ahead = follower_->status();
-  if (!source_) return status;
-  status.streaming = true;
-  status.source_trouble = source_->trouble;
-  status.floor_warning = source_->floor_warning;
-  if (status.receivers > 0) status.coverage = source_->coverage;
+  const FeedKeeper::Status feed = feeds_->status();
+  status.streaming = feed.wanted;
+  status.source_trouble = feed.source ? feed.source->trouble : feed.trouble;
+  if (!feed.source) return status;
+  status.floor_warning = feed.source->floor_warning;
+  if (status.receivers > 0) status.coverage = feed.source->coverage;
   return status;
 }
 
@@ -403,8 +464,15 @@ Result<> CarService::readiness() {
         "give it the list from `sidelink renew`, and reload it",
         text_of(clock_.wall()));
   if (!direct_->down().empty()) return fail("{}", direct_->down());
-  if (disk_writer_->failing()) return fail("cannot write to the disk");
-  return {};
+  return disk_health().and_then([this] { return feeds_->overdue().check(); }).and_then([] {
+    return Busy::all().check();
+  });
+}
+
+Result<> CarService::disk_health() const {
+  const Result<> state = disk_writer_->health();
+  const Result<> record = driver_record_.timely();
+  return state ? record : state;
 }
 
 Metrics CarService::metrics() {
@@ -414,10 +482,10 @@ Metrics CarService::metrics() {
   out.catalogue(core.counters());
   out.port("direct", direct_->counters());
   out.port("cellular", cellular_->counters());
-  if (source_) {
-    out.port("camera", source_->counters);
+  if (const auto source = feeds_->status().source) {
+    out.port("camera", source->counters);
     out.gauge("view_share", "The share of the picture that the last frame sent covers",
-              source_->coverage.value_or(Coverage{}).share());
+              source->coverage.value_or(Coverage{}).share());
   }
   out.member_files(member_files_, reloaded_);
   clock_monitor_.add_metrics(out);
@@ -425,7 +493,7 @@ Metrics CarService::metrics() {
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
   out.counter("views_lost", "Times that a view was blanked", views.lost);
-  out.counter("disk_failures", "Writes of state, traces or the driver's record that failed",
+  out.counter("disk_failures", "Writes of state, traces or the driver's record that failed or hung",
               disk_writer_->failures() + driver_record_.failures());
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("streaming", "Whether a stream is being sent", core.watched());

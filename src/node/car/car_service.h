@@ -4,12 +4,15 @@
 // it.
 #pragma once
 
-#include <mutex>
+#include <future>
+#include <list>
 
 #include "node/car/car_config.h"
 #include "node/car/disk_writer.h"
 #include "node/car/encoded_feed.h"
+#include "node/car/feed_keeper.h"
 #include "node/car/follower.h"
+#include "node/car/gpsd.h"
 #include "node/car/modem.h"
 #include "node/car/path_monitor.h"
 #include "node/car/radio.h"
@@ -43,25 +46,37 @@ struct CarStatus {
   std::string floor_warning;
   size_t entries_held = 0;
   std::string clock_trouble;
+  std::string disk_trouble;
+  std::string gpsd_trouble;
   std::vector<WatchStatus> watches;
   std::optional<FollowerStatus> ahead;
 };
 
 class CarService {
  public:
-  static Result<std::unique_ptr<CarService>> open(CarConfig config);
-  // Ends its streams, gives the closing reports a moment, and stores what is still unacknowledged.
-  ~CarService();
+  struct Closer {
+    void operator()(CarService* service) const { close(service); }
+  };
+  using Handle = std::unique_ptr<CarService, Closer>;
+
+  static Result<Handle> open(CarConfig config);
+  // Ends its streams and gives the closing reports a moment. Only then does it wait for its threads, and
+  // store what is still unacknowledged. False if something has hung: the service is then left behind, and
+  // goes when that returns. No viewer is called afterwards in either case.
+  static bool close(CarService* service);
 
   // Reads the city file and the identity again. On an error the old ones stay in use.
   Result<> reload();
+  void reload_in_background();  // and logs the outcome
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   void set_service(bool available);               // as the car's software knows it from the modem
   Result<> set_fix(const car::Fix& fix);
 
   Result<> set_horizon(std::optional<media::Horizon> horizon);  // none: find it from the pictures
-  Result<> start_streaming();
+  // A source that has neither opened nor failed within `patience` is tried for as long as it is wanted.
+  static constexpr Duration kOpeningPatience = 10s;
+  Result<> start_streaming(Duration patience = kOpeningPatience);
   Result<> send_picture(const media::Picture& picture, Instant capture,
                         const std::function<int(int)>& await_rows);
   Result<> start_encoded(const OwnEncoder& encoder);
@@ -73,6 +88,7 @@ class CarService {
   // An output that is named drops what it was showing. None: the first that is free.
   Result<> watch(const Target& target, const std::optional<std::string>& output);
   bool unwatch(const Target& target);
+  void await_viewers(const std::optional<Target>& target);  // that other threads are ending. None: all
 
   CarStatus status();
   std::string name_of_output(const Screen* screen) const;
@@ -80,12 +96,14 @@ class CarService {
 
  private:
   CarService(CarConfig config, MemberFiles member_files);
+  ~CarService();
   Result<> open_links();
   Result<> start_core();
   Result<> start_video();
   Result<> start_http();
 
-  Result<> take_feed(Result<std::unique_ptr<Feed>> feed);  // under feed_turn_
+  FeedKeeper::Opened open_source(const std::stop_token& stop, bool awaited);
+  void say_farewell();
 
   // On the loop's thread.
   Result<> show(const Target& target, const std::shared_ptr<Outlet>& outlet);
@@ -95,6 +113,7 @@ class CarService {
   void follow_site();
   Instant look_for_trouble();
   void keep_renewal(const wire::Credential& renewal);
+  Result<> disk_health() const;
   Result<> readiness();
   Metrics metrics();
 
@@ -110,6 +129,7 @@ class CarService {
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;
+  bool closing_ = false;
   std::unique_ptr<Radio> direct_;
   std::unique_ptr<Modem> cellular_;
   std::optional<DriveRecorder> recorder_;
@@ -122,16 +142,17 @@ class CarService {
   VersionMonitor version_monitor_;
   std::optional<Task> trouble_task_;
   std::unique_ptr<Follower> follower_;
-  std::shared_ptr<SourceState> source_;  // null unless it streams
+  std::list<std::pair<Target, std::shared_future<void>>> viewers_ending_;
+  std::string gpsd_trouble_;
   std::optional<media::Horizon> horizon_ = config_.video.horizon;
 
   bool running_ = false;
   std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;  // fixed once it is open
-  // The callers' own. They open the source and encode on their threads, which the loop must not wait for.
-  std::mutex feed_turn_;
-  std::unique_ptr<Feed> feed_;
+  std::optional<FeedKeeper> feeds_;
   std::unique_ptr<HttpServer> http_;
-  std::jthread gpsd_;
+  std::optional<Gpsd> gpsd_;
+  std::atomic<bool> reload_waits_ = false;
+  LoopThread files_;
 };
 
 }  // namespace sidelink::node

@@ -30,13 +30,17 @@ DiskWriter::~DiskWriter() {
 }
 
 Instant DiskWriter::cycle() {
-  if (!busy_) write();
+  if (!overdue_.busy()) write();
   return system_now() + kWriteEvery;
 }
 
+Result<> DiskWriter::health() const { return failing_ ? fail("cannot write to the disk") : overdue_.check(); }
+
 void DiskWriter::store(const std::filesystem::path& folder, const wire::Credential& renewal,
                        std::function<void()> stored) {
-  disk_.loop().post([this, folder, renewal, trust = car_.core().trust(), stored = std::move(stored)] {
+  if (!overdue_.within(kWriteEvery)) return;
+  disk_.loop().post([this, folder, renewal, trust = car_.core().trust(), stored = std::move(stored),
+                     job = overdue_.begin("writing to the disk")] {
     const Result<> outcome = store_renewal(folder, renewal, trust);
     if (outcome) return loop_.post(stored);
     if (failures_++ == 0) spdlog::error("cannot keep a renewed credential: {}", outcome.error().message);
@@ -58,13 +62,12 @@ void DiskWriter::write() {
     traces = recorder_->collect(watched);
   }
 
-  busy_ = true;
-  disk_.loop().post([this, state = std::move(state), traces = std::move(traces)] {
+  disk_.loop().post([this, state = std::move(state), traces = std::move(traces),
+                     job = overdue_.begin("writing to the disk")] {
     const Result<> outcome = file_.save(state).and_then([&] { return append_to_files(traces); });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;
-    busy_ = false;
   });
 }
 

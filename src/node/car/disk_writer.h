@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/overdue.h"
 #include "node/car/car_process.h"
 #include "node/car/drive_recorder.h"
 #include "node/car/state_file.h"
@@ -25,8 +26,8 @@ class DiskWriter {
   void store(const std::filesystem::path& folder, const wire::Credential& renewal,
              std::function<void()> stored);
 
-  uint64_t failures() const { return failures_; }
-  bool failing() const { return failing_; }
+  uint64_t failures() const { return failures_ + overdue_.count(); }
+  Result<> health() const;
 
  private:
   Instant cycle();
@@ -38,7 +39,7 @@ class DiskWriter {
   StateFile file_;  // the disk thread's
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
-  std::atomic<bool> busy_ = false;
+  Overdue overdue_;
   std::atomic<bool> failing_ = false;
   std::atomic<uint64_t> failures_ = 0;
   LoopThread disk_;

@@ -1,6 +1,5 @@
 #include "node/car/gpsd.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <gps.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +10,10 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kLookGap = 200ms;
+constexpr Duration kConnectLook = 20ms;
+constexpr Duration kAskAfter = 1200ms;  // of silence; longer than the time between fixes
+constexpr Duration kSilenceMax = 3s;
+constexpr size_t kLineBytesMax = 100'000;
 
 // gpsd's errors are bounds that hold 95% of the time: this many standard errors on one axis, or as a radius.
 constexpr double kAxisBound = 1.96;
@@ -28,44 +31,89 @@ car::Fix fix_of(const gps_fix_t& fix) {
           by_axes ? by_axes : known(fix.eph / kRadiusBound)};
 }
 
-using Take = std::function<Result<>(const car::Fix&)>;
-
-// For as long as one connection lasts. `say` is told how it is going.
-void read_fixes(const Address& address, const Take& take, const std::function<void(std::string)>& say,
-                const std::stop_token& stop) {
-  const auto gps = std::make_unique<gps_data_t>();
-  if (gps_open(ip_to_string(address).c_str(), std::to_string(address.port).c_str(), gps.get()) != 0)
-    return say("does not answer");
-  const absl::Cleanup close = [&] { gps_close(gps.get()); };
-  if (gps_stream(gps.get(), WATCH_ENABLE | WATCH_JSON, nullptr) != 0) return say("does not answer");
-  std::pair<time_t, long> last_time;
-  for (Instant fixed_at = system_now(); !stop.stop_requested();) {
-    if (system_now() - fixed_at > kPoseLife) say("has no fix");
-    if (!gps_waiting(gps.get(), kLookGap / 1us)) continue;
-    gps->set = 0;
-    if (gps_read(gps.get(), nullptr, 0) < 0) return say("does not answer");
-    if ((gps->set & LATLON_SET) == 0 || gps->fix.mode < MODE_2D) continue;
-    // It may report one fix once for each of the receiver's sentences.
-    const std::pair time{gps->fix.time.tv_sec, gps->fix.time.tv_nsec};
-    if (std::exchange(last_time, time) == time && time.first != 0) continue;
-    fixed_at = system_now();
-    const Result<> taken = take(fix_of(gps->fix));
-    say(taken ? "" : "gives a bad fix: " + taken.error().message);
-  }
-}
-
 }  // namespace
 
-std::jthread follow_gpsd(const Address& gpsd, Take take) {
-  return std::jthread([gpsd, take = std::move(take)](const std::stop_token& stop) {
-    std::optional<std::string> said;
-    const auto say = [&](const std::string& trouble) {
-      if (std::exchange(said, trouble) == trouble) return;
-      spdlog::log(trouble.empty() ? spdlog::level::info : spdlog::level::warn, "gpsd at {} {}",
-                  to_string(gpsd), trouble.empty() ? "gives fixes" : trouble);
-    };
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(kLookGap)) read_fixes(gpsd, take, say, stop);
-  });
+Gpsd::Gpsd(const Address& address, Take take, Say say)
+    : address_(address),
+      take_(std::move(take)),
+      say_(std::move(say)),
+      gps_(std::make_unique<gps_data_t>()),
+      task_(thread_.loop(), [this] { return cycle(); }) {
+  thread_.start();
+}
+
+Gpsd::~Gpsd() { thread_.finish(); }
+
+Instant Gpsd::cycle() {
+  const Instant now = system_now();
+  if (!socket_) connect();
+  if (!socket_) return hang_up(now);
+  if (!watching_ && ask("?WATCH={\"enable\":true,\"json\":true};\n")) {
+    watching_ = true;
+    task_.watch(socket_.get());
+    asked_at_ = fixed_at_ = now;
+  }
+  if (!read(now) || now - heard_at_ > kSilenceMax) return hang_up(now);
+  if (!watching_) return now + kConnectLook;
+  // One that has no receiver says nothing unasked, and nor does one that has gone.
+  if (now - std::max(heard_at_, asked_at_) > kAskAfter && ask("?VERSION;\n")) asked_at_ = now;
+  if (heard_at_ - fixed_at_ > kPoseLife) say("has no fix");
+  return now + kLookGap;
+}
+
+void Gpsd::connect() {
+  const int family = is_ipv4(address_) ? AF_INET : AF_INET6;
+  SocketAddress to{};
+  const socklen_t length = to_socket_address(address_, family, to);
+  socket_ = Descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket_ && ::connect(socket_.get(), &to.any, length) != 0 && errno != EINPROGRESS)
+    socket_ = Descriptor();
+  heard_at_ = system_now();
+}
+
+Instant Gpsd::hang_up(Instant now) {
+  task_.unwatch(socket_.get());
+  socket_ = Descriptor();
+  watching_ = false;
+  unfinished_.clear();
+  say("does not answer");
+  return now + kLookGap;
+}
+
+bool Gpsd::ask(std::string_view command) const {
+  return send(socket_.get(), command.data(), command.size(), MSG_NOSIGNAL) == std::ssize(command);
+}
+
+// False if the connection has ended.
+bool Gpsd::read(Instant now) {
+  std::array<char, 4096> block{};
+  const ssize_t count = recv(socket_.get(), block.data(), block.size(), 0);
+  if (count <= 0) return count < 0 && errno == EAGAIN;
+  unfinished_.append(block.data(), count);
+  for (size_t end = 0; (end = unfinished_.find('\n')) != std::string::npos; unfinished_.erase(0, end + 1))
+    take_line(unfinished_.substr(0, end), now);
+  return unfinished_.size() <= kLineBytesMax;
+}
+
+void Gpsd::take_line(std::string line, Instant now) {
+  heard_at_ = now;
+  gps_->set = 0;
+  gps_unpack(line.data(), gps_.get());
+  if ((gps_->set & LATLON_SET) == 0 || gps_->fix.mode < MODE_2D) return;
+  // It may report one fix once for each of the receiver's sentences.
+  const std::pair time{gps_->fix.time.tv_sec, gps_->fix.time.tv_nsec};
+  if (std::exchange(last_time_, time) == time && time.first != 0) return;
+  fixed_at_ = now;
+  const Result<> taken = take_(fix_of(gps_->fix));
+  say(taken ? "" : "gives a bad fix: " + taken.error().message);
+}
+
+void Gpsd::say(const std::string& trouble) {
+  if (std::exchange(said_, trouble) == trouble) return;
+  const std::string text =
+      fmt::format("gpsd at {} {}", to_string(address_), trouble.empty() ? "gives fixes" : trouble);
+  spdlog::log(trouble.empty() ? spdlog::level::info : spdlog::level::warn, "{}", text);
+  say_(trouble.empty() ? "" : text);
 }
 
 }  // namespace sidelink::node

@@ -1,15 +1,51 @@
-// Fixes from gpsd. Its library connects by a call that blocks, so this has a thread of its own.
+// Fixes from gpsd, which may start late, restart, stall, or lose its power without a word.
 #pragma once
 
 #include <functional>
-#include <thread>
+#include <memory>
 
 #include "base/address.h"
+#include "base/descriptor.h"
 #include "car/ahead/fixes.h"
+#include "node/io/loop_thread.h"
+
+struct gps_data_t;
 
 namespace sidelink::node {
 
-// Gives each fix to `take` until it is stopped. It waits for gpsd to start, or to come back.
-std::jthread follow_gpsd(const Address& gpsd, std::function<Result<>(const car::Fix&)> take);
+// libgps only parses for it, since that library's own connection blocks.
+class Gpsd {
+ public:
+  // Both are called on a thread of its own. `say` is told each new trouble, or "" once there are fixes.
+  using Take = std::function<Result<>(const car::Fix&)>;
+  using Say = std::function<void(std::string)>;
+
+  Gpsd(const Address& address, Take take, Say say);
+  ~Gpsd();
+
+ private:
+  Instant cycle();
+  void connect();
+  Instant hang_up(Instant now);
+  bool ask(std::string_view command) const;
+  bool read(Instant now);
+  void take_line(std::string line, Instant now);
+  void say(const std::string& trouble);
+
+  const Address address_;
+  const Take take_;
+  const Say say_;
+  std::unique_ptr<gps_data_t> gps_;
+  Descriptor socket_;
+  bool watching_ = false;  // it has been asked for fixes
+  std::string unfinished_;
+  Instant heard_at_;  // its last whole line, or the start of connecting
+  Instant asked_at_;
+  Instant fixed_at_;
+  std::pair<time_t, long> last_time_;
+  std::optional<std::string> said_;
+  LoopThread thread_;
+  Task task_;
+};
 
 }  // namespace sidelink::node

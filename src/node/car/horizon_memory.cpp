@@ -4,7 +4,9 @@
 
 #include <sstream>
 
+#include "base/detached.h"
 #include "base/file.h"
+#include "base/overdue.h"
 
 namespace sidelink::node {
 
@@ -21,16 +23,23 @@ HorizonMemory::HorizonMemory(std::filesystem::path file, media::HorizonFinder& f
   kept_ = finder.rows();
 }
 
-void HorizonMemory::keep(Instant now) {
-  const bool busy = writing_.valid() && writing_.wait_for(0s) != std::future_status::ready;
-  if (finder_.rows() == kept_ || now - kept_at_ < 5s || busy) return;
+HorizonMemory::~HorizonMemory() {
+  if (writing_.valid()) writing_.wait_for(200ms);
+}
+
+void HorizonMemory::keep(Instant now) try {
+  static Overdue writes;  // of all streams, so that a hung disk holds one thread at most
+  if (finder_.rows() == kept_ || now - kept_at_ < 5s || writes.busy()) return;
   kept_ = finder_.rows();
   kept_at_ = now;
-  writing_ = std::async(std::launch::async, [file = file_, rows = kept_] {
+  writing_ = run_detached([file = file_, rows = kept_, job = writes.begin("keeping the horizon")]() mutable {
+    const Overdue::Job ending = std::move(job);
     if (const Result<> written = write_file_atomically(file, fmt::format("{} {}\n", rows.top, rows.bottom));
         !written)
       spdlog::warn("cannot keep the horizon: {}", written.error().message);
   });
+} catch (const std::system_error& error) {
+  spdlog::warn("cannot keep the horizon: {}", error.what());
 }
 
 }  // namespace sidelink::node

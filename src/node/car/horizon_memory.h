@@ -14,6 +14,7 @@ class HorizonMemory {
  public:
   // The finder begins anew with the file's rows, if it has any.
   HorizonMemory(std::filesystem::path file, media::HorizonFinder& finder);
+  ~HorizonMemory();  // gives a write a moment, and leaves it behind if the disk has hung
 
   // Call it with each picture. It writes only rows that have changed, and at most every few seconds.
   void keep(Instant now);

@@ -14,6 +14,8 @@ constexpr int kBadRequest = 400;
 constexpr int kNotFound = 404;
 constexpr int kConflict = 409;
 
+constexpr Duration kOpeningWait = 800ms;
+
 HttpReply reply(const Json& body) {
   return {200, body.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"};
 }
@@ -107,6 +109,8 @@ HttpReply status(CarService& service) {
                 {"radio_trouble", text_or_null(now.radio_trouble)},
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
+                {"disk_trouble", text_or_null(now.disk_trouble)},
+                {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},
                 {"ahead", ahead},
@@ -185,7 +189,7 @@ HttpReply delete_horizon(CarService& service, const HttpRequest&) {
 HttpReply put_streaming(CarService& service, const HttpRequest& request) {
   if (const Result<Json> body = object_of(request, {}); !body)
     return error_reply(kBadRequest, body.error().message);
-  return answer(service, service.start_streaming(), kConflict);
+  return answer(service, service.start_streaming(kOpeningWait), kConflict);
 }
 
 HttpReply put_watching(CarService& service, const HttpRequest& request) {

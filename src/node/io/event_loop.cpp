@@ -1,6 +1,7 @@
 // The loop on epoll, with one timer descriptor for all of its tasks.
 #include "node/io/event_loop.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -12,7 +13,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
-#include "base/result.h"
+#include "base/system_call.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -23,6 +24,8 @@ constexpr uint64_t kTimerId = 0;
 constexpr uint64_t kDoorbellId = 1;
 
 constexpr size_t kEventsMax = 64;
+constexpr Duration kRetryGap = 100ms;
+constexpr Duration kFailureLogGap = 10s;
 
 }  // namespace
 
@@ -37,7 +40,7 @@ struct Task::State {
 
 struct EventLoop::State {
   State() {
-    SIDELINK_ASSERT(epoll && timer && doorbell);
+    require_call(epoll && timer && doorbell, "cannot make an event loop");
     // Each expiry or ring is an edge, so neither ever has to be read.
     add(timer.get(), kTimerId, EPOLLIN | EPOLLET);
     add(doorbell.get(), kDoorbellId, EPOLLIN | EPOLLET);
@@ -45,7 +48,7 @@ struct EventLoop::State {
 
   void add(int descriptor, uint64_t id, uint32_t events) const {
     epoll_event event{events, {.u64 = id}};
-    SIDELINK_ASSERT(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+    require_call(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0, "cannot watch a descriptor");
   }
 
   void schedule(Task::State& task, Instant at) {
@@ -63,7 +66,7 @@ struct EventLoop::State {
     if (next < armed) {
       const int64_t micros = std::max(to_slewed(next - now), 1us).count();
       const itimerspec delay{{}, {micros / 1'000'000, micros % 1'000'000 * 1000}};
-      SIDELINK_ASSERT(timerfd_settime(timer.get(), 0, &delay, nullptr) == 0);
+      if (timerfd_settime(timer.get(), 0, &delay, nullptr) != 0) return 1;
       armed = next;
     }
     return -1;
@@ -100,20 +103,32 @@ struct EventLoop::State {
     if (found == tasks.end() || std::exchange(found->second->turn_last, turns) == turns) return;
     Task::State& task = *found->second;
     if (task.due <= now) schedule(task, kNever);
-    if (const Instant next = task.cycle(); next < task.due) schedule(task, next);
+    Instant next = now + kRetryGap;
+    guard([&] { next = task.cycle(); });
+    if (next < task.due) schedule(task, next);
+  }
+
+  template <typename Work>
+  void guard(const Work& work) try {
+    work();
+  } catch (const std::system_error& error) {
+    if (system_now() - failure_logged < kFailureLogGap) return;
+    failure_logged = system_now();
+    spdlog::error("{}", error.what());
   }
 
   void run_posted() {
     std::unique_lock lock(mutex);
     const auto batch = std::exchange(posted, {});
     lock.unlock();
-    for (const auto& work : batch) work();
+    for (const auto& work : batch) guard(work);
   }
 
   Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   Descriptor timer{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   Descriptor doorbell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   Instant armed = kNever;
+  Instant failure_logged = kLongAgo;
   uint64_t id_last = kDoorbellId;
   std::map<uint64_t, Task::State*> tasks;
   std::set<std::pair<Instant, uint64_t>> agenda;
@@ -152,7 +167,7 @@ void EventLoop::dispatch(std::function<void()> work) {
   std::unique_lock working(state_->baton, std::try_to_lock);
   if (!working) return post(std::move(work));
   state_->run_posted();
-  work();
+  state_->guard(work);
   const bool due = state_->arm(state_->next_due()) == 0;
   working.unlock();
   if (due) eventfd_write(state_->doorbell.get(), 1);
@@ -171,12 +186,15 @@ Task::~Task() {
 }
 
 void Task::watch(int descriptor) {
-  if (descriptor >= 0 && state_->watched.insert(descriptor).second)
-    state_->loop.add(descriptor, state_->id, EPOLLIN);
+  if (descriptor < 0 || state_->watched.contains(descriptor)) return;
+  state_->loop.add(descriptor, state_->id, EPOLLIN);
+  state_->watched.insert(descriptor);
 }
 
 void Task::watch_for_room(int descriptor) {
-  if (state_->watched.insert(descriptor).second) state_->loop.add(descriptor, state_->id, EPOLLOUT | EPOLLET);
+  if (state_->watched.contains(descriptor)) return;
+  state_->loop.add(descriptor, state_->id, EPOLLOUT | EPOLLET);
+  state_->watched.insert(descriptor);
 }
 
 void Task::unwatch(int descriptor) {

@@ -1,5 +1,7 @@
 // One thread's scheduler. It runs a task when one of its descriptors is readable, or its wake-up has come.
 // Any number of cars and relays may share a loop. All instants here are on the system clock.
+// Making a loop or watching a descriptor throws std::system_error if the kernel refuses. If a task or posted
+// work throws one, it is logged and the loop goes on. Such a task runs again in a moment.
 #pragma once
 
 #include <functional>

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <csignal>
 
-#include "base/result.h"
+#include "base/system_call.h"
 
 namespace sidelink::node {
 namespace {
@@ -33,7 +33,8 @@ void block_broken_pipe() {
 
 Signals::Signals(EventLoop& loop, std::map<int, std::function<void()>> handlers)
     : handlers_(std::move(handlers)), task_(loop, [this] { return deliver(); }) {
-  if (pipe_ends[0] < 0) SIDELINK_ASSERT(pipe2(pipe_ends.data(), O_NONBLOCK | O_CLOEXEC) == 0);
+  if (pipe_ends[0] < 0)
+    require_call(pipe2(pipe_ends.data(), O_NONBLOCK | O_CLOEXEC) == 0, "cannot make a pipe");
   task_.watch(pipe_ends[0]);
   for (const auto& [number, handler] : handlers_) std::signal(number, on_signal);
 }

@@ -55,6 +55,9 @@ class DriverRecord {
   DriverRecord(const std::filesystem::path& data, size_t video_minutes);
 
   uint64_t failures() const { return lines_.failures() + pictures_.failures(); }
+  Result<> timely() const {
+    return lines_.overdue().check().and_then([this] { return pictures_.overdue().check(); });
+  }
 
  private:
   friend class Witness;

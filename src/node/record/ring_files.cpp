@@ -82,6 +82,7 @@ Result<> RingFiles::write() {
 Instant RingFiles::flush() {
   const Instant next = system_now() + 500ms;
   if (waiting_.empty()) return next;
+  const Overdue::Job job = overdue_.begin("writing the driver's record to the disk");
   if (const Result<> written = write(); !written) {
     ++failures_;
     if (std::exchange(failure_, written.error().message) != written.error().message)

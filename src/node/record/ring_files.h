@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/overdue.h"
 #include "node/io/loop_thread.h"
 
 namespace sidelink::node {
@@ -25,7 +26,8 @@ class RingFiles {
 
   // From any thread. It never waits for the disk: with too much waiting, it drops the bytes and counts that.
   void append(std::string bytes);
-  uint64_t failures() const { return failures_; }
+  uint64_t failures() const { return failures_ + overdue_.count(); }
+  const Overdue& overdue() const { return overdue_; }
 
   // Oldest first.
   static std::vector<std::filesystem::path> list(const std::filesystem::path& folder,
@@ -42,6 +44,7 @@ class RingFiles {
   std::string waiting_;
   std::atomic<size_t> bytes_waiting_ = 0;
   std::atomic<uint64_t> failures_ = 0;
+  Overdue overdue_;
   std::string failure_;
   Descriptor file_;
   off_t file_bytes_ = 0;

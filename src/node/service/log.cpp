@@ -53,16 +53,22 @@ class BackgroundSink final : public spdlog::sinks::base_sink<std::mutex> {
   size_t dropped_ = 0;
 };
 
+const std::shared_ptr<BackgroundSink>& the_sink() {
+  static const std::shared_ptr sink = std::make_shared<BackgroundSink>();
+  return sink;
+}
+
 }  // namespace
 
+void await_log() { the_sink()->await_written(); }
+
 void log_in_background() {
-  static const std::shared_ptr sink = std::make_shared<BackgroundSink>();
   static std::once_flag once;
   std::call_once(once, [] {
     if (!spdlog::default_logger()->name().empty()) return;
-    std::thread([kept = sink] { kept->run(); }).detach();
-    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink));
-    std::atexit([] { sink->await_written(); });
+    std::thread([kept = the_sink()] { kept->run(); }).detach();
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", the_sink()));
+    std::atexit(await_log);
   });
 }
 

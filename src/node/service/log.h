@@ -7,4 +7,7 @@ namespace sidelink::node {
 // Only the first call acts. A program that has given spdlog a default logger of its own keeps that.
 void log_in_background();
 
+// Gives the log a moment to be written, as an ordinary exit does.
+void await_log();
+
 }  // namespace sidelink::node

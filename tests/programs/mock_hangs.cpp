@@ -1,0 +1,29 @@
+// Preloaded into a car, this stands for a disk and a name server that have stopped answering. MOCK_HANGS
+// names a folder. Each sync waits while it has a file `disk`, and each search for a name while it has
+// `names`.
+#include <dlfcn.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <string>
+
+namespace {
+
+template <typename Function>
+Function* after_hang(const char* trigger, const char* name) {
+  const char* folder = std::getenv("MOCK_HANGS");  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  while (folder != nullptr && access((std::string(folder) + "/" + trigger).c_str(), F_OK) == 0)
+    usleep(10'000);
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved
+extern "C" int fsync(int file) { return after_hang<int(int)>("disk", "fsync")(file); }
+extern "C" int fdatasync(int file) { return after_hang<int(int)>("disk", "fdatasync")(file); }
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
+  return after_hang<decltype(getaddrinfo)>("names", "getaddrinfo")(host, port, hints, found);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
