@@ -44,6 +44,7 @@ struct Coverage {
   uint16_t picture_height = 0;
   Window window;
   Narrowing cause = Narrowing::kNone;
+  bool still = false;  // nothing moves in the picture, so its camera may have frozen
 
   constexpr bool whole() const { return window.width == picture_width && window.height == picture_height; }
   constexpr bool fits() const {

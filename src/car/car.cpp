@@ -169,6 +169,7 @@ void Car::set_site(SiteId site, Instant /*now*/) {
 
 void Car::set_overhead_bytes(size_t bytes) { parts_->context.config.policy.overhead_bytes = bytes; }
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
+const std::optional<Pose>& Car::pose() const { return parts_->context.pose; }
 void Car::set_modem_up(bool up, Instant /*now*/) { parts_->link.set_modem_up(up); }
 
 void Car::note_clock_broken(Instant now) {

@@ -28,6 +28,7 @@ class Car {
   void set_site(SiteId site, Instant now);
   void set_overhead_bytes(size_t bytes);  // in place of the policy's
   void set_pose(const Pose& pose);
+  const std::optional<Pose>& pose() const;
   void set_modem_up(bool up, Instant now);  // while it is down, nothing is sent over cellular or counted
 
   // The clock has lost or gained an unknown time, so no deadline can be translated to another car's any more.

@@ -7,17 +7,23 @@ namespace {
 
 static_assert(kReceiversMax <= 3 && kPiecesMax <= 256 && kFrameBytesMax < 1 << 21);
 
+// In the byte of the cause. To 0.4.0 that is then a cause which it does not know, and does not name.
+constexpr uint8_t kStill = 0x80;
+
 void put_coverage(ByteWriter& out, const Coverage& coverage) {
   const Window& window = coverage.window;
   for (const uint16_t pixels :
        {coverage.picture_width, coverage.picture_height, window.x, window.y, window.width, window.height})
     out.put(pixels);
-  out.put(coverage.cause);
+  out.put(static_cast<uint8_t>(static_cast<uint8_t>(coverage.cause) | (coverage.still ? kStill : 0)));
 }
 
 Coverage get_coverage(ByteReader& in) {
   const auto pixels = [&] { return in.get<uint16_t>(); };
-  const Coverage coverage{pixels(), pixels(), {pixels(), pixels(), pixels(), pixels()}, in.get<Narrowing>()};
+  Coverage coverage{pixels(), pixels(), {pixels(), pixels(), pixels(), pixels()}};
+  const auto cause = in.get<uint8_t>();
+  coverage.cause = static_cast<Narrowing>(cause & ~kStill);
+  coverage.still = (cause & kStill) != 0;
   if (!coverage.fits()) in.reject();
   return coverage;
 }

@@ -2,7 +2,8 @@
 // monotonic clock. MOCK_CAMERA is "FOURCC WIDTH HEIGHT STRIDE PLANES FOLDER"; with 0 planes it is
 // single-planar. FOLDER/picture is what it sees. If FOLDER/picture-1, picture-2 and so on are there too, of
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
-// silent, stuck or unplugged makes it so, and with FOLDER/unstamped every buffer bears the time of the start.
+// silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old pictures, and with
+// FOLDER/unstamped every buffer bears the time of the start.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/videodev2.h>
@@ -27,6 +28,7 @@ constexpr long kIntervalNs = 33'333'333;
 constexpr long kSecondNs = 1'000'000'000;
 constexpr long kLateNs = 80'000'000;
 constexpr uint32_t kPlanesMax = 2;
+constexpr uint32_t kNoiseBits = 12;
 
 template <typename Function>
 Function* real(const char* name) {
@@ -100,14 +102,16 @@ struct Camera {
     return 0;
   }
 
-  // A sensor's noise makes each picture differ from the last. Here it is one bit of the first sample. A real
+  // A sensor's noise makes each picture new. Here the first samples count frames. A real
   // driver fills a buffer before its timestamp, so we copy no more than we must after that.
   void expose(uint32_t buffer) {
     if (std::exchange(exposed[buffer], picture.data()) != picture.data())
       for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
         plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
-    const bool flipped = format != V4L2_PIX_FMT_MJPEG && !is("frozen") && sequence % 2 != 0;
-    *memory.at(buffer * kPlanesMax) = static_cast<char>(picture[0] ^ (flipped ? 1 : 0));
+    if (format == V4L2_PIX_FMT_MJPEG) return;
+    for (uint32_t bit = 0; bit < kNoiseBits; ++bit)
+      memory.at(buffer * kPlanesMax)[bit] =
+          static_cast<char>(picture[bit] ^ (is("frozen") ? 0 : sequence >> bit & 1));
   }
 
   // The timer is readable while a filled buffer waits.
@@ -129,7 +133,7 @@ struct Camera {
     out.index = queued.front();
     queued.pop_front();
     if (!is("frozen")) picture = pictures[stamp / kIntervalNs % pictures.size()];
-    expose(out.index);
+    if (!is("unwritten")) expose(out.index);
     out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;

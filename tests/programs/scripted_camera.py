@@ -25,13 +25,15 @@ DESCRIPTION = (
 Film = list[list[bytes]]
 
 
-def shoot(size: str = "256x144", options: str = "-c:v libx264 -f h264", rate: str = "300k") -> Film:
+def shoot(size: str = "256x144", options: str = "-c:v libx264 -f h264", rate: str = "300k",
+          frozen: bool = False) -> Film:
     """The RTP payloads of each of CYCLE frames. Every tenth is a key frame."""
     bars = "geq=lum='16+219*mod(floor(N/pow(2,floor(X/32))),2)':cb=128:cr=128"
     width, height = map(int, size.split("x"))
     scene = f"color=s={width}x32:r=30,format=yuv420p,{bars}[n];testsrc2=s={width}x{height - 32}:r=30[v]"
+    freeze = ",noise=alls=9,loop=-1:1" * frozen
     command = (
-        f"ffmpeg -v error -filter_complex {scene};[n][v]vstack,format=yuv420p"
+        f"ffmpeg -v error -filter_complex {scene};[n][v]vstack,format=yuv420p{freeze}"
         f" -frames:v {CYCLE} -preset superfast -tune zerolatency -threads 1 -b:v {rate} -g 10"
         " -x264-params aud=1:scenecut=0"
         f" -x265-params aud=1:scenecut=0:repeat-headers=1:open-gop=0:log-level=none {options} -"

@@ -1,15 +1,17 @@
 """A camera that has frozen, or that sees nothing, is never passed off as a live road."""
 
 import subprocess
+import time
 
-from fleet import SIDELINK, FleetTest, Member, until, watching
+from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
+from scripted_camera import CYCLE, Camera, shoot
 
 
 class DeadCamera(FleetTest):
     def start(self, mode: str, scene: str, options: str) -> None:
         self.found_city(cars=2)
-        shoot = f"ffmpeg -v error -f lavfi -i {scene} -frames:v 1 {options} {self.folder}/picture"
-        subprocess.check_call(shoot.split())
+        take = f"ffmpeg -v error -f lavfi -i {scene} -frames:v 1 {options} {self.folder}/picture"
+        subprocess.check_call(take.split())
         self.receiver = self.loopback_car(2, watching(1)).start()
         video = '[video]\nsource = "/dev/full"\nautostart = true\nbitrate_mbps = 1\ncapture_delay_ms = 0'
         self.sender = self.loopback_car(1, video)
@@ -42,6 +44,49 @@ class DeadCamera(FleetTest):
         self.assertEqual(self.sender.metric("frames_sent_total"), sent)
         (self.folder / "frozen").unlink()
         self.receiver.await_more("frames_shown_total", 10)
+
+    def test_a_driver_that_goes_round_its_old_buffers_is_withheld(self) -> None:
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo")
+        self.receiver.await_more("frames_shown_total", 30)
+        (self.folder / "unwritten").touch()
+        self.expect_both_to_say("has frozen")
+        until("the view is lost", self.view_lost)
+
+    def start_h264(self, reencode: bool) -> Camera:
+        """Its sensor has frozen, and its encoder goes on refining the picture."""
+        self.found_city(cars=2)
+        port, camera = free_port(), Camera(shoot(frozen=True))
+        self.addCleanup(camera.close)
+        self.receiver = self.loopback_car(2, watching(1)).start()
+        video = f'rtp = "127.0.0.1:{port}"\nreencode = {str(reencode).lower()}\ncapture_delay_ms = 0'
+        self.sender = self.loopback_car(1, f"[video]\nautostart = true\nbitrate_mbps = 0.5\n{video}").start()
+        camera.send_to(port)
+        return camera
+
+    def test_a_frozen_h264_camera_is_warned_of_and_withheld_once_its_car_moves(self) -> None:
+        camera = self.start_h264(reencode=True)
+        self.expect_both_to_say("repeats one picture")
+        self.receiver.await_more("frames_shown_total", 10)
+        began = time.monotonic()
+
+        def drive() -> bool:
+            north = (time.monotonic() - began) * 1e-4
+            self.sender.api("PUT", "position", latitude=north, longitude=0, speed=11, heading=0)
+            return self.view_lost() and "has frozen" in self.receiver.call("GET", "/v1/status")[1]
+
+        until("the camera is withheld", drive)
+        camera.film = shoot()
+        self.receiver.await_more("frames_shown_total", 10)
+
+    def test_a_frozen_camera_is_withheld_if_it_is_passed_through(self) -> None:
+        camera = self.start_h264(reencode=False)
+        self.expect_both_to_say("repeats one picture")
+        until("the stream has ended", lambda: self.view_lost() and self.sender.metric("receivers") == 0)
+        sent, filmed = self.sender.metric("frames_sent_total"), len(camera.last_packets)
+        until("more frames have come", lambda: len(camera.last_packets) > filmed + CYCLE // 2)
+        self.assertEqual(self.sender.metric("frames_sent_total"), sent)
+        camera.film = shoot()
+        self.receiver.await_more("frames_shown_total", CYCLE)
 
     def test_a_compressing_camera_that_repeats_itself_is_shown_with_a_warning(self) -> None:
         self.start("MJPG 320 180 0 0", "testsrc2=s=320x180", "-pix_fmt yuvj422p -f mjpeg")

@@ -35,6 +35,9 @@ struct Context {
   CarId id() const { return CarId{config.identity.credential.id}; }
   const Policy& policy() const { return config.policy; }
   SenderTrouble own_trouble() const {
+    // While frames are shown, nothing hides the warning that they may be frozen.
+    if (troubles.own == SenderTrouble::kRepeatedPictures && channel.trouble() == SenderTrouble::kYielding)
+      return troubles.own;
     return channel.trouble() != SenderTrouble::kNone ? channel.trouble() : troubles.own;
   }
   std::optional<wire::SharedTime> shared_time_at(Instant now) const {

@@ -29,6 +29,11 @@ struct Troubles {
     Duration offset{};  // from the last first-sent packet's capture to its arrival, by the two cars' clocks
     Recurring held;     // a packet took a whole deadline longer than the one before it
 
+    // What the sender last said holds for as long as its video comes, even if its notices do not.
+    SenderTrouble senders(Instant now) const {
+      return now - video_at < kCaptureGapMax ? sender.kind : sender.current(now);
+    }
+
     void note_offset(Duration next, Instant now) {
       if (next - std::exchange(offset, next) > kFrameDeadline) held.note(now);
     }

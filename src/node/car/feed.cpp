@@ -99,6 +99,10 @@ void StreamHandle::withhold(Diagnosis cause) {
   });
 }
 
+bool StreamHandle::proves_frozen(FreezeJudge& judge) {
+  return ask_at_once(loop_, [&] { return judge.frozen(car_.core().pose(), car_.now()); });
+}
+
 Result<> StreamHandle::send_on_loop(const SourceFrame& frame, Duration encoding) {
   const Instant now = system_now();
   return car_.send_frame(frame).map([&] {
@@ -116,7 +120,13 @@ Instant StreamHandle::review() {
     diagnosis.text =
         "the video is under floor_percent of bitrate_mbps, as in the dark, so it gets no repairs";
   car::Troubles& troubles = car_.troubles();
-  troubles.own = car_.radio_too_slow() ? SenderTrouble::kRadio : diagnosis.trouble;
+  troubles.own = diagnosis.trouble;
+  // Nothing hides word of a camera that may have frozen.
+  if (troubles.own == SenderTrouble::kRepeatedPictures || troubles.own == SenderTrouble::kFrozenCamera) {
+    state_.tell(diagnosis.text, now);
+    return now + kReviewEvery;
+  }
+  if (car_.radio_too_slow()) troubles.own = SenderTrouble::kRadio;
   for (const auto& [receiver, heard] : troubles.receivers)
     if (const ViewTrouble view = heard.current(now);
         diagnosis.trouble == SenderTrouble::kNone && view != ViewTrouble::kNone)

@@ -4,6 +4,7 @@
 
 #include "media/codec/layout.h"
 #include "node/car/car_process.h"
+#include "node/car/freeze_judge.h"
 #include "node/car/source_health.h"
 #include "node/io/clock.h"
 
@@ -32,7 +33,7 @@ class Feed {
   const std::shared_ptr<SourceState>& state() const { return state_; }
 
   void note_problem(std::string text, SenderTrouble trouble = SenderTrouble::kCamera);
-  void note_repeats();  // a camera that compresses gives one picture over and over
+  void note_repeats();  // nothing moves in the pictures that are being sent
   void warn_of_floor(std::string text);
   void set_counters(const PortCounters& counters);  // by whichever thread reads the camera
   std::optional<media::Horizon> horizon() const;    // off the loop's thread
@@ -59,6 +60,7 @@ class StreamHandle {
   Result<> send(Result<SourceFrame> frame);
   // For a picture that must not be shown. Offers go on, and tell the cars behind why.
   void withhold(Diagnosis cause);
+  bool proves_frozen(FreezeJudge& judge);  // whether the car's own movement does, of a still picture
 
   Result<> send_on_loop(const SourceFrame& frame, Duration encoding = {});
 

@@ -1,28 +1,34 @@
 #include "node/car/notes.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "media/display/overlay.h"
 
 namespace sidelink::node {
 namespace {
 
+constexpr std::string_view kMayBeFrozen = "CAMERA MAY BE FROZEN";
+
 std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahead) {
   return ahead ? fmt::format("CAR {}, {:.0f} m AHEAD", raw(sender), ahead->metres) : "";
 }
 
-std::string warning_for(SenderTrouble trouble, car::Whereabouts::Turn turn) {
-  if (turn == car::Whereabouts::Turn::kLeft) return "THIS CAR HAS TURNED LEFT";
-  if (turn == car::Whereabouts::Turn::kRight) return "THIS CAR HAS TURNED RIGHT";
-  if (trouble == SenderTrouble::kRepeatedPictures) return "CAMERA MAY BE FROZEN";
-  return trouble == SenderTrouble::kYielding ? "CHANNEL FULL: THIS VIEW IS ABOUT TO END" : "";
+// No warning hides another.
+std::string warning_for(SenderTrouble trouble, bool still, car::Whereabouts::Turn turn) {
+  std::vector<std::string_view> all;
+  if (still || trouble == SenderTrouble::kRepeatedPictures) all.push_back(kMayBeFrozen);
+  if (turn == car::Whereabouts::Turn::kLeft) all.emplace_back("THIS CAR HAS TURNED LEFT");
+  if (turn == car::Whereabouts::Turn::kRight) all.emplace_back("THIS CAR HAS TURNED RIGHT");
+  if (trouble == SenderTrouble::kYielding) all.emplace_back("CHANNEL FULL: THIS VIEW IS ABOUT TO END");
+  return fmt::format("{}", fmt::join(all, ". "));
 }
 
 std::string lost_reason_for(SenderTrouble trouble) {
   switch (trouble) {
     case SenderTrouble::kNone:
-    case SenderTrouble::kRepeatedPictures:
       return "";
+    case SenderTrouble::kRepeatedPictures:
+      return std::string(kMayBeFrozen);
     case SenderTrouble::kFrozenCamera:
       return "CAMERA FROZEN";
     case SenderTrouble::kEmptyPicture:
@@ -39,8 +45,8 @@ std::string lost_reason_for(SenderTrouble trouble) {
 
 }  // namespace
 
-Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble) {
-  return {caption_for(sender, ahead), warning_for(trouble, ahead.value_or(car::Whereabouts{}).turn),
+Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool still) {
+  return {caption_for(sender, ahead), warning_for(trouble, still, ahead.value_or(car::Whereabouts{}).turn),
           lost_reason_for(trouble)};
 }
 

@@ -58,6 +58,7 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   }
   Result<> sent;
   const Result<media::EncodedFrame> encoded = encoder_->encode(picture, request, [&](SourceFrame piece) {
+    piece.coverage.still = doubtful_;
     if (Result<> outcome = stream_.send(std::move(piece)); !outcome) sent = std::move(outcome);
   });
   if (!encoded) return fail(encoded.error());
@@ -77,22 +78,36 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
 }
 
 // Comparing takes the whole picture, and some time. So it is done after sending, unless the camera is already
-// repeating itself.
-Result<> PictureStream::send_live(const media::Picture& picture, Instant capture,
+// under suspicion.
+Result<> PictureStream::send_live(const media::Picture& picture, Instant capture, bool was_compressed,
                                   const media::RowWaiter& await_rows) {
-  const auto frozen = [&] {
+  const auto judge = [&] {
     const int rows = picture.size().height;
-    return (!await_rows || await_rows(rows) >= rows) && repeats_.frozen(picture, capture);
+    return !await_rows || await_rows(rows) >= rows ? why_frozen(picture, capture, was_compressed) : "";
   };
-  const bool suspect = repeats_.repeating();
-  if (suspect && frozen()) {
-    withhold({SenderTrouble::kFrozenCamera,
-              "the camera has frozen: it has given one identical picture for 200 ms, which is withheld"});
+  const bool suspect = repeats_.repeating() || stillness_.still();
+  if (const std::string_view why = suspect ? judge() : ""; !why.empty()) {
+    withhold({SenderTrouble::kFrozenCamera, fmt::format("the camera has frozen, and is withheld: {}", why)});
     return {};
   }
+  // Compression removes a sensor's noise, which is all that tells a still scene from a frozen one.
+  doubtful_ = was_compressed && stillness_.still();
   Result<> sent = send(picture, capture, await_rows);
-  if (!suspect && sent) frozen();
+  if (doubtful_ && !empty_) feed_.note_repeats();
+  if (!suspect && sent) judge();
   return sent;
+}
+
+// Empty unless it has.
+std::string_view PictureStream::why_frozen(const media::Picture& picture, Instant capture,
+                                           bool was_compressed) {
+  stillness_.see(picture, capture);
+  if (!stillness_.still()) freeze_judge_.note_movement();
+  if (!was_compressed && repeats_.frozen(picture, capture))
+    return "for 200 ms it has given only pictures that it gave before";
+  return stillness_.still() && stream_.proves_frozen(freeze_judge_)
+             ? "the car has moved, and its picture has not"
+             : "";
 }
 
 Result<std::unique_ptr<Feed>> PictureFeed::open(EventLoop& loop, CarProcess& car,

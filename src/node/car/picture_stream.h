@@ -3,7 +3,7 @@
 
 #include "media/codec/encoding_pace.h"
 #include "media/codec/tile_encoder.h"
-#include "media/picture/repeat_detector.h"
+#include "media/picture/still_detector.h"
 #include "node/car/feed.h"
 #include "node/car/horizon_memory.h"
 
@@ -15,13 +15,16 @@ class PictureStream {
                                                      const media::EncoderSettings& settings);
 
   Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows = {});
-  // The same for a sensor's own picture, which is withheld if the camera has frozen.
-  Result<> send_live(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows = {});
+  // The same for a camera's picture, which is withheld if the camera has frozen, and marked if it may have.
+  Result<> send_live(const media::Picture& picture, Instant capture, bool was_compressed,
+                     const media::RowWaiter& await_rows = {});
   void withhold(Diagnosis cause) { stream_.withhold(std::move(cause)); }
 
  private:
   PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::TileEncoder> encoder,
                 const media::EncoderSettings& settings);
+
+  std::string_view why_frozen(const media::Picture& picture, Instant capture, bool was_compressed);
 
   Feed& feed_;
   std::unique_ptr<media::TileEncoder> encoder_;
@@ -29,9 +32,12 @@ class PictureStream {
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
   media::RepeatDetector repeats_;
-  int slow_frames_ = 0;  // in a row, that took longer than the camera leaves between pictures
-  Instant free_at_;      // when the last picture was done with
-  bool empty_ = false;   // the last picture that was encoded
+  media::StillDetector stillness_;
+  FreezeJudge freeze_judge_;
+  bool doubtful_ = false;  // frames say that their camera may have frozen
+  int slow_frames_ = 0;    // in a row, that took longer than the camera leaves between pictures
+  Instant free_at_;        // when the last picture was done with
+  bool empty_ = false;     // the last picture that was encoded
   StreamHandle stream_;
 };
 
@@ -43,7 +49,7 @@ class PictureFeed final : public Feed {
                                             const media::EncoderSettings& settings);
 
   Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows) {
-    return stream_->send_live(picture, capture, await_rows);
+    return stream_->send_live(picture, capture, false, await_rows);
   }
 
  private:

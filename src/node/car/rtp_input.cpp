@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <semaphore>
-
 #include "base/file.h"
 #include "media/rtp/recognition.h"
 #include "media/rtp/rtp_input.h"
 #include "node/camera/rtp_camera.h"
+#include "node/car/stillness_check.h"
 #include "node/car/thread_feed.h"
 #include "node/io/ask.h"
 
@@ -128,10 +127,7 @@ class PassThrough {
   }
 
   // Until the codec changes, or a stop.
-  void wait(const std::stop_token& stop) {
-    const std::stop_callback stopping(stop, [this] { over_.release(); });
-    over_.acquire();
-  }
+  void wait(const std::stop_token& stop) { check_.run(stop); }
 
  private:
   Instant cycle() {
@@ -153,18 +149,36 @@ class PassThrough {
   }
 
   void send_frames() {
-    for (const SourceFrame& frame : input_.take_frames())
-      if (const Result<> sent = stream_.send_on_loop(frame); !sent) feed_.note_problem(sent.error().message);
+    for (SourceFrame& piece : input_.take_frames()) {
+      check_.add(piece);
+      if (std::exchange(last_, piece.number) != piece.number) judge(piece);
+      if (held_) continue;
+      piece.number -= frames_held_;
+      if (piece.reference) *piece.reference -= frames_held_;
+      if (const Result<> sent = stream_.send_on_loop(piece); !sent) feed_.note_problem(sent.error().message);
+    }
+  }
+
+  // No warning can be drawn on this video, so a picture that may have frozen is withheld.
+  void judge(const SourceFrame& first_piece) {
+    held_ = check_.still() || (held_ && first_piece.reference);
+    if (!held_) return;
+    ++frames_held_;
+    stream_.withhold(
+        {SenderTrouble::kRepeatedPictures,
+         "the camera repeats one picture, and may have frozen, so it is withheld; with reencode = "
+         "true, a car that stands shows it under a warning"});
   }
 
   Instant end() {
     task_->unwatch(port_.descriptor());
-    over_.release();
+    check_.end();
     return kNever;
   }
 
   void ask_for_key(Instant now) {
-    if (const std::optional<Bytes> request = input_.take_key_request(car_.key_wanted(), now))
+    if (const std::optional<Bytes> request =
+            input_.take_key_request(held_ ? !check_.still() : car_.key_wanted(), now))
       port_.send_rtcp(*request);
   }
 
@@ -175,7 +189,10 @@ class PassThrough {
   media::RtpInput input_;
   StreamHandle stream_;
   std::optional<Task> task_;
-  std::counting_semaphore<> over_{0};
+  StillnessCheck check_;
+  std::optional<FrameNumber> last_;  // of the last piece
+  bool held_ = false;                // frames are withheld, until the picture moves and a key frame comes
+  FrameNumber frames_held_ = 0;      // receivers would take a gap in the numbers for a loss
 };
 
 // Each step lasts for as long as the camera keeps its codec.

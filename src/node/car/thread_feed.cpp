@@ -58,11 +58,8 @@ Result<> ThreadFeed::forward(LiveCamera& camera, PictureStream& stream) {
           SenderTrouble::kTooOld);
   } else if (capture > capture_last_) {
     capture_last_ = capture;
-    const Result<> sent =
-        camera.compresses() ? stream.send(*picture, capture) : stream.send_live(*picture, capture);
+    const Result<> sent = stream.send_live(*picture, capture, camera.compresses());
     if (!sent) note_problem(sent.error().message);
-    // Compression removes a sensor's noise, so such a camera can repeat itself while the car is parked.
-    if (camera.compresses() && repeats_.frozen(*picture, capture)) note_repeats();
   }
   return {};
 }

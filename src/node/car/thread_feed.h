@@ -3,7 +3,6 @@
 
 #include <thread>
 
-#include "media/picture/repeat_detector.h"
 #include "node/camera/live_camera.h"
 #include "node/car/car_config.h"
 #include "node/car/picture_stream.h"
@@ -33,7 +32,6 @@ class ThreadFeed final : public Feed {
   CameraSettings settings_;
   Instant frame_due_ = kLongAgo;
   Instant capture_last_ = kLongAgo;
-  media::RepeatDetector repeats_;
   std::jthread thread_;
 };
 

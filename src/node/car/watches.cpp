@@ -108,19 +108,20 @@ Instant Watches::review() {
 }
 
 void Watches::annotate(CarId sender, Watch& watch) {
-  const SenderTrouble trouble = car_.troubles().watched[sender].sender.current(system_now());
-  if (Notes notes = notes_for(sender, watch.ahead, trouble); notes != watch.notes)
+  const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
+  if (Notes notes = notes_for(sender, watch.ahead, trouble, watch.coverage.still); notes != watch.notes)
     watch.view->annotate(watch.notes = std::move(notes));
 }
 
 void Watches::review(CarId sender, Watch& watch, const WatchStatus& status) {
+  if (watch.view->lost()) watch.coverage.still = false;
   annotate(sender, watch);
   const Instant now = system_now();
   car::Troubles::Watched& link = car_.troubles().watched[sender];
   link.view = diagnose_view(watch.view->history(), link, now);
   if (link.view != ViewTrouble::kNone && watch.unfit) link.view = ViewTrouble::kOutput;
   watch.reason =
-      status.refusal.empty() ? explain_view(sender, status.state, link.view, link.sender.current(now)) : "";
+      status.refusal.empty() ? explain_view(sender, status.state, link.view, link.senders(now)) : "";
   if (const std::string down = car_.radio_down(); !down.empty()) watch.reason = down;
   if (!watch.reason.empty() && watch.logged.is_news(watch.reason, now))
     spdlog::warn("watching: {}", watch.reason);

@@ -1,0 +1,32 @@
+// Whether a camera whose picture stands still has frozen. It has if its car moves. It has no clock.
+#pragma once
+
+#include "base/pose.h"
+#include "car/ahead/fix_judge.h"
+
+namespace sidelink::node {
+
+class FreezeJudge {
+ public:
+  void note_movement() { *this = {}; }  // in the picture
+
+  // For each still picture.
+  bool frozen(const std::optional<Pose>& pose, Instant now) {
+    if (!pose || pose->expired(now)) return proved_;
+    if (pose->speed < car::kMovingSpeed) moving_since_ = kNever;
+    if (pose->speed - kBraking * to_seconds(now - pose->at) >= car::kMovingSpeed)
+      moving_since_ = std::min(moving_since_, pose->at);
+    if (moving_since_ == kNever) return proved_;
+    // A speed may be out of date as the car stops, so only one that lasts convicts the camera for good.
+    proved_ = proved_ || pose->at - moving_since_ > kPoseLife;
+    return true;
+  }
+
+ private:
+  static constexpr double kBraking = 4;  // metres a second lost in each second
+
+  Instant moving_since_ = kNever;
+  bool proved_ = false;
+};
+
+}  // namespace sidelink::node
