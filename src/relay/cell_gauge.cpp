@@ -23,7 +23,14 @@ constexpr Duration kWaveMax = 600ms;  // a burst that begins or ends for many ca
 constexpr double kCutPerMs = 6;
 constexpr double kCutGentle = 24;
 constexpr double kCutMax = 64;
+
+// While a queue stands the cell is full, so a delay that outlasts this cut in the load is no queue.
+constexpr double kLoadCut = 0.5;
+
+// The room comes back slowly while the queue may return. After kWaveMax without one, everyday repairs get
+// their half back within a second.
 constexpr double kRecoveryPerSecond = 14;
+constexpr double kEverydayRecoveryPerSecond = 160;
 
 }  // namespace
 
@@ -51,20 +58,34 @@ void CellGauge::conclude(Instant now) {
   // A short delay may be the wires' or a busy machine's. It is the cell's only if the cell is nearly full.
   const bool nearly_full = capacity_ && rate > kNearlyFull * *capacity_;
   const bool queued = queue > kQueueSure || (queue > queue_max && nearly_full);
-  if (!queued) queue_since_ = now;
+  if (!queued) spell_ = {now, 0, static_cast<double>(room(now))};
+  if (queued) spell_.rate_max = std::max(spell_.rate_max, rate);
+  const bool idle = queued && !draining && now - spell_.since > kWaveMax && rate < kLoadCut * spell_.rate_max;
+  if (std::exchange(idle_, idle) && idle) {
+    // The route has become longer, and the cell was never full.
+    baseline_ = least_;
+    capacity_.reset();
+    queue_ = {};
+    room_ = spell_.room;
+    spell_ = {cut_at_ = now, 0, room_};
+    return;
+  }
   if (!queued || draining || now - cut_at_ < kCutGap) return;
   // Everyday repairs are cut gently, unless shedding the bursts' has had time to work and has not.
   const double before = room(now);
   const double cut = std::min(kCutMax, kCutPerMs * to_ms(queue));
   const double least =
-      now - queue_since_ > kWaveMax ? 0 : std::min<double>(before, wire::kRoomHalf) - kCutGentle;
+      now - spell_.since > kWaveMax ? 0 : std::min<double>(before, wire::kRoomHalf) - kCutGentle;
   room_ = std::max({0.0, before - cut, least});
   cut_at_ = now;
 }
 
 wire::CellRoom CellGauge::room(Instant now) const {
+  const double seconds = to_seconds(now - cut_at_);
+  const double everyday = std::min<double>(
+      wire::kRoomHalf, room_ + kEverydayRecoveryPerSecond * (seconds - to_seconds(kWaveMax)));
   return static_cast<wire::CellRoom>(
-      std::min<double>(wire::kRoomFull, room_ + kRecoveryPerSecond * to_seconds(now - cut_at_)));
+      std::min<double>(wire::kRoomFull, std::max(room_ + kRecoveryPerSecond * seconds, everyday)));
 }
 
 }  // namespace sidelink::relay

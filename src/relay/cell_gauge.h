@@ -19,6 +19,13 @@ class CellGauge {
   wire::CellRoom room(Instant now) const;
 
  private:
+  // Since the cell was last seen without a queue.
+  struct Spell {
+    Instant since = kLongAgo;
+    double rate_max = 0;
+    double room = wire::kRoomFull;  // before it
+  };
+
   void conclude(Instant now);
 
   std::vector<StreamId> streams_;  // heard from since the last conclusion
@@ -29,7 +36,8 @@ class CellGauge {
   size_t bytes_ = 0;
   std::optional<double> capacity_;  // bytes a second, once the cell has been seen full
   Duration queue_{};
-  Instant queue_since_ = kLongAgo;
+  Spell spell_;
+  bool idle_ = false;  // at the last conclusion, the delay stood although the load was low
   Instant cut_at_ = kLongAgo;
 };
 

@@ -61,5 +61,24 @@ TEST_F(CellGaugeTest, TheRoomComesBackInACellThatHasFallenSilent) {
   EXPECT_EQ(gauge.room(now + 1min), wire::kRoomFull);
 }
 
+TEST_F(CellGaugeTest, ADelayThatCuttingTheLoadDoesNotShortenIsALongerRoute) {
+  carry(5s, 100, 0ms);
+  for (int step = 0; step < 20; ++step) {
+    upload_bytes = gauge.room(now) < wire::kRoomHalf ? 200 : 1200;  // as senders obey
+    carry(100ms, 100, 20ms);
+  }
+  upload_bytes = 1200;
+  EXPECT_GE(carry(30s, 100, 20ms), wire::kRoomFull - 16);
+  EXPECT_EQ(wire::burst_share(carry(1s, 100, 50ms)), 0);  // a queue on top of it is still one
+}
+
+TEST_F(CellGaugeTest, EverydayRepairsResumeWithinTwoSecondsOfTheWorstQueue) {
+  carry(5s, 100, 0ms);
+  ASSERT_EQ(carry(3s, 100, 100ms), 0);
+  upload_bytes = 200;
+  carry(1300ms, 100, 0ms);  // and a sender hears of it within a round
+  EXPECT_GE(wire::uploads_max(gauge.room(now)), 2);
+}
+
 }  // namespace
 }  // namespace sidelink::relay
