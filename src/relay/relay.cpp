@@ -105,7 +105,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
                             !closing_echo && heartbeat.report->entries.size() == 1},
                            moment.now);
   }
-  if (heartbeat.closing) session.routed = false;
+  if (heartbeat.closing) sessions.close(session);
   if (heartbeat.closing || is_stale(moment)) return true;
 
   if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;

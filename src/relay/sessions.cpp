@@ -15,11 +15,17 @@ constexpr int kSessionsPerTick = 64;
 // That is more than are in use, because old ones linger for a while.
 constexpr size_t kOfEachKindMax = 2 * kReceiversMax;
 
+// A car has a session for each stream, and old ones linger. This only bounds the memory.
+constexpr size_t kSessionsPerCar = 4;
+constexpr size_t kSessionsSpare = 1024;
+
 }  // namespace
 
 Session* Sessions::add(Session session, Instant now) {
   make_room_for(session);
-  if (sessions_.size() >= context_.config.cars_max) {
+  const size_t cars_max = context_.config.cars_max;
+  if ((served_.size() >= cars_max && !served_.contains(session.car)) ||
+      sessions_.size() >= kSessionsPerCar * cars_max + kSessionsSpare) {
     context_.counters.add(Counter::kLimitReached);
     return nullptr;
   }
@@ -28,10 +34,23 @@ Session* Sessions::add(Session session, Instant now) {
   } while (session.id == 0 || sessions_.contains(session.id));
   session.last_heard = now;
   Session& added = sessions_.emplace(id_last_, std::move(session)).first->second;
+  set_served(added, true);
   auto& members = by_stream_[added.stream];
   members.insert(members.begin(), {added.car, added.sender, &added});
   rounds_.emplace_back(now + kRoundPeriod, added.id);
   return &added;
+}
+
+void Sessions::set_served(Session& session, bool served) {
+  if (std::exchange(session.served, served) == served) return;
+  int& count = served_[session.car];
+  count += served ? 1 : -1;
+  if (count == 0) served_.erase(session.car);
+}
+
+void Sessions::close(Session& session) {
+  session.routed = false;
+  set_served(session, false);
 }
 
 // Replays can only push out sessions that nothing is routed to.
@@ -65,6 +84,7 @@ Session* Sessions::open(const Uplink& uplink) {
 void Sessions::note_opened(Session& session, const Uplink& uplink) {
   const auto [arrived, now] = uplink.moment;
   if (!session.proved) prove(session);
+  set_served(session, true);
   if (uplink.parsed.counter == session.channel->newest()) {
     session.address = uplink.from;
     session.day = accounts_.day_for(uplink.parsed.day);
@@ -174,7 +194,8 @@ size_t Sessions::sender_count() const {
 }
 
 void Sessions::erase(uint32_t id) {
-  const Session& session = sessions_.at(id);
+  Session& session = sessions_.at(id);
+  set_served(session, false);
   auto& members = by_stream_.at(session.stream);
   members.erase(std::ranges::find(members, &session, &Member::session));
   if (members.empty()) by_stream_.erase(session.stream);
@@ -204,8 +225,9 @@ void Sessions::tick(Instant now) {
   for (int i = 0; i < kSessionsPerTick && !rounds_.empty() && now >= rounds_.front().first; ++i) {
     const uint32_t id = rounds_.front().second;
     rounds_.pop_front();
-    const Session* session = find(id);
+    Session* session = find(id);
     if (session == nullptr || end_if_invalid(*session)) continue;
+    if (now - session->last_heard >= kRoundPeriod * 3 / 4) set_served(*session, false);
     if (now - session->last_heard >= (session->proved ? kIdleMax : kRoundPeriod)) {
       erase(id);
     } else {

@@ -62,6 +62,7 @@ struct Session {
   std::optional<HeldProbe> held;  // the newest that wants an answer, until it has one
 
   bool proved = false;
+  bool served = false;  // it counts toward `cars_max`: it has neither been closed nor fallen silent
   WriterId writer{};
   uint32_t attach_number = 0;
   wire::Credential credential;
@@ -105,6 +106,7 @@ class Sessions {
   size_t sender_count() const;
   Instant last_heard() const { return last_heard_; }
 
+  void close(Session& session);  // its car has left the stream, but may yet be sent a receipt
   void erase(uint32_t id);
   void end_invalid();
   void review_renewals();  // after the list of credentials has changed
@@ -113,6 +115,7 @@ class Sessions {
 
  private:
   void prove(Session& session);
+  void set_served(Session& session, bool served);
   void make_room_for(const Session& session);
   bool end_if_invalid(const Session& session);
   Bytes begin(const Session& session, wire::Kind kind) const;
@@ -123,6 +126,7 @@ class Sessions {
   absl::node_hash_map<uint32_t, Session> sessions_;
   PrefetchMap<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
   std::deque<std::pair<Instant, uint32_t>> rounds_;  // when to see whether each session is still in use
+  absl::flat_hash_map<CarId, int> served_;           // how many such sessions each car has
   uint32_t id_last_ = 0;
   Instant last_heard_ = kLongAgo;
 };

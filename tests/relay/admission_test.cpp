@@ -15,6 +15,8 @@ constexpr SiteId kSite{0};
 constexpr WallTime kWall{std::chrono::days{20'000}};
 
 struct Crowd : testing::Test {
+  explicit Crowd(size_t most = Config{}.cars_max) : cars_max(most) {}
+
   struct Sender {
     StreamId stream;
     wire::Channel channel;
@@ -101,7 +103,9 @@ struct Crowd : testing::Test {
   Identity identity = fleet.issue(Role::kRelay, 0, entropy);
   Instant now{1h};
   uint32_t attaches = 0;
-  Relay relay{{.site = kSite, .identity = identity, .city = city()}, entropy, kWall, now};
+  size_t cars_max;
+  Relay relay{
+      {.site = kSite, .identity = identity, .city = city(), .cars_max = cars_max}, entropy, kWall, now};
 };
 
 TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
@@ -251,6 +255,35 @@ TEST_F(Crowd, ACarThatHoldsAnOlderCredentialThanTheListedOneIsOfferedTheRenewal)
   invite(sender, car(2));
   relay.tick(now);
   EXPECT_TRUE(take(wire::Kind::kReply).at(0).more_revocations);
+}
+
+struct SmallRelay : Crowd {
+  SmallRelay() : Crowd(2) {}
+
+  bool admits(const Identity& from, uint64_t stream) {
+    feed(secret_of(from).write_attach(
+        StreamId{stream}, day_of(kWall), kSite,
+        {.car = CarId{from.credential.id}, .number = ++attaches, .credential = from.credential}));
+    run(1ms);
+    return !take(wire::Kind::kAttached).empty();
+  }
+};
+
+TEST_F(SmallRelay, CountsCarsAndNotTheirStreams) {
+  const Identity first = car(1), second = car(2);
+  for (uint64_t stream = 1; stream <= 20; ++stream)
+    EXPECT_TRUE(admits(stream % 2 == 0 ? first : second, stream));
+  EXPECT_FALSE(admits(car(3), 21));
+}
+
+TEST_F(SmallRelay, HasRoomAgainSoonAfterItsCarsHaveGoneWithoutAWord) {
+  Sender sender = attach(car(1));
+  invite(sender, car(2));
+  run(10ms);
+  EXPECT_FALSE(admits(car(3), 3));
+  run(2100ms);
+  EXPECT_TRUE(admits(car(3), 3));
+  EXPECT_TRUE(admits(car(4), 4));
 }
 
 }  // namespace
