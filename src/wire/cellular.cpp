@@ -34,10 +34,9 @@ void put_sized(ByteWriter& out, ByteView bytes) {
   out.put_bytes(bytes);
 }
 
-// Sealed feedback or a notice. It must leave room for the relay's reply in front of it.
 ByteView get_sealed(ByteReader& in) {
   const ByteView sealed = get_sized(in);
-  if (sealed.empty() || sealed.size() > kDatagramBytesMax - 128) in.reject();
+  if (sealed.empty() || sealed.size() > kSealedBytesMax) in.reject();
   return sealed;
 }
 

@@ -93,6 +93,9 @@ struct Answer {
   SiteId elsewhere = kNoSite;    // the stream's relay, if it is another than this
   bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
   ByteView notice;               // sealed, or empty
+
+  // It only measures the way. The receiver reports its arrival under `echo`, and stays where it is.
+  bool is_sounding() const { return echo && elsewhere != kNoSite; }
 };
 using Answers = absl::InlinedVector<Answer, kReceiversMax>;
 
@@ -144,6 +147,9 @@ inline constexpr size_t kBareProbeBytesMax = 12;  // coming down, with neither a
 inline constexpr size_t kTryBytesMax = 7;
 inline constexpr size_t kBareAnswerBytesMax = 6;  // coming down, without a notice
 inline constexpr size_t kSealedLengthBytes = 2;
+
+// Of feedback or a notice, which must leave room for the relay's reply in front of it.
+inline constexpr size_t kSealedBytesMax = kDatagramBytesMax - 128;
 
 // The bodies of the kinds that are neither attaches nor repairs. The kind says which of the parts are there.
 constexpr bool carries_heartbeat(Kind kind) {

@@ -8,6 +8,8 @@
 namespace sidelink::car {
 namespace {
 
+using Cargo = JourneyHistory::Cargo;
+
 constexpr Duration kLeft = 38ms;
 
 struct JourneyHistoryTest : testing::Test {
@@ -15,14 +17,14 @@ struct JourneyHistoryTest : testing::Test {
 
   void notices(int count, Duration took) {
     for (int i = 0; i < count; ++i, now += 700ms) {
-      journeys.note_sent(false, ++number, wire::stamp(now), now);
+      journeys.note_sent(Cargo::kAnswer, ++number, wire::stamp(now), now);
       arrivals.note_answer(number, now + took);
       tell(now + took);
     }
   }
 
   void repair(uint16_t packets, Duration took, Duration spacing) {
-    journeys.note_sent(true, ++number, wire::stamp(now), now);
+    journeys.note_sent(Cargo::kRepair, ++number, wire::stamp(now), now);
     for (uint16_t index = 0; index < packets; ++index)
       arrivals.note_repair({number, index, 100}, now + took + (index + 1) * spacing);
     now += 100ms;
@@ -35,13 +37,16 @@ struct JourneyHistoryTest : testing::Test {
     for (const Instant end = now + span; now < end; now += 33ms) {
       tell(now);
       if (chance() == 0) continue;
-      journeys.note_sent(true, ++number, wire::stamp(now), now);
+      journeys.note_sent(Cargo::kRepair, ++number, wire::stamp(now), now);
       ++sent;
     }
     return sent;
   }
 
-  double chance(size_t packets = 1) { return journeys.chance(kLeft, packets, {20ms, 6ms}, now); }
+  double chance(size_t packets = 1) {
+    journeys.note_asked(number, kLeft, now);
+    return journeys.chance(kLeft, packets, {20ms, 6ms}, now);
+  }
 
   JourneyHistory journeys;
   CellularArrivals arrivals;

@@ -19,5 +19,14 @@ TEST(RoundTrip, ASlowSpellCountsWhileItLastsAndIsForgottenAfterTwoQuickSamples) 
   EXPECT_EQ(trip.mean(), 20ms);
 }
 
+TEST(RoundTrip, SoIsOneThatWasTooQuickToBeTakenForASpike) {
+  RoundTrip trip;
+  for (int sample = 0; sample < 60; ++sample) trip.observe({{}, 80ms});
+  trip.observe({{}, 6ms});
+  EXPECT_GT(trip.mean(), kFrameDeadline);
+  trip.observe({{}, 6ms});
+  EXPECT_EQ(trip.mean(), 6ms);
+}
+
 }  // namespace
 }  // namespace sidelink::car

@@ -48,6 +48,11 @@ void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
   last_notice_ = now;
   if (notice.site != kNoSite) named_ = notice.site;
   if (!notice.summons) summoned_ = false;
+  // The stream has moved, so the answer to our try there is on its way or lost.
+  if (!notice.summons && notice.site != kNoSite && notice.site != relay_) {
+    overdue_at_ = std::min(overdue_at_, now + round_trip().wait());
+    wakeup_ = std::min(wakeup_, overdue_at_);
+  }
   if (!notice.summons || std::exchange(summons_, notice.summons) == notice.summons) return;
   summoned_ = true;
   wakeup_ = now;
@@ -55,6 +60,7 @@ void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
 
 void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
   wakeup_ = now;
+  if (answer.is_sounding()) return;
   if (answer.elsewhere != kNoSite) {
     named_ = answer.elsewhere;
     summoned_ = true;
@@ -89,7 +95,14 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
     if (!link_.in_reach(link_.home(), relay_)) overdue_at_ = std::min(overdue_at_, now);
     if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   }
-  if (summoned_) summoned_ = !send_try(named_, now) && link_.sessions().trusts(named_);
+  if (summoned_) {
+    // Another relay may only be on trial, so its silence says nothing of the path that we have.
+    const Instant overdue_at = overdue_at_;
+    summoned_ = !send_try(named_, now) && link_.sessions().trusts(named_);
+    if (named_ != relay_ && now - last_notice_ < kBlindAfter) overdue_at_ = overdue_at;
+  }
+  // During a search the sender would take a routine probe to mean that its answers arrive.
+  if (now >= probe_at_ && now >= overdue_at_) probe_at_ = kNever;
   if (now >= probe_at_) {
     probe_at_ = kNever;
     const Bytes carried = feedback();
@@ -132,6 +145,10 @@ Instant ReceiverPath::search(Instant now) {
   // sender.
   if (std::erase(sites, relay_) > 0) sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
   if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
+  // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
+  const bool sparing = now > overdue_at_ + kSearchGapMax && sites.size() > 2 &&
+                       credit_.available(now) < context_.for_headers(kCreditKept) / 3;
+  if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
   if (now < due(site)) return due(site);
   return send_try(site, now) ? try_at_ : now + kTryGap / 2;

@@ -4,6 +4,8 @@ namespace sidelink::car {
 
 using enum Trouble;
 
+constexpr Duration kDearGapMax = 30s;
+
 int64_t RelaySearch::reach(SiteId site) const {
   if (!link_.in_reach(link_.home(), site)) return -1;
   return std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
@@ -23,19 +25,22 @@ bool RelaySearch::would_do(SiteId site, SiteId in_use, Trouble trouble, Instant 
   return trouble == kAstray || (site == link_.home() && now >= rival(site).shunned);
 }
 
-std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble, Instant since,
+std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble, bool dear, Instant since,
                                                  Instant now) const {
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::ranges::stable_sort(sites, {}, [&](SiteId site) {
     const Instant ignored = rival(site).answered ? kLongAgo : rival(site).tried + 2 * kRoundGap;
-    return std::tuple(site == in_use, -reach(site), std::max({rival(site).shunned, ignored, now}));
+    return std::tuple(site == in_use, -reach(site), std::max({rival(site).shunned, ignored, now}),
+                      site != left_last_);
   });
   // Only these two are sure to be the relay's own fault. The others may last for as long as the stream.
-  const Duration gap_max = trouble >= kUnfit ? kRoundGap : 2 * kRoundGap;
-  const Instant from = tried_at_ + (trouble == kAstray ? kMoveWait : kTryGap);
+  const Duration gap_max = dear ? kDearGapMax : trouble >= kUnfit ? kRoundGap : 2 * kRoundGap;
+  const Instant from = tried_at_ + (dear ? kRepeatGap : kTryGap);
   std::pair first{kNoSite, kNever};
   for (const SiteId site : sites) {
-    const Duration gap_min = trouble < kDoubted || rival(site).answered ? kRoundGap : kRepeatGap;
+    const Duration gap_min = dear                                         ? kDearGapMax / 4
+                             : trouble < kDoubted || rival(site).answered ? kRoundGap
+                                                                          : kRepeatGap;
     const Instant due = repeat_at(rival(site).tried, since, gap_min, gap_max);
     if (due < first.second && would_do(site, in_use, trouble, now)) first = {site, due};
   }

@@ -9,7 +9,7 @@ namespace sidelink::car {
 enum class Trouble : uint8_t {
   kNone,
   kMisplaced,  // another is in reach of more of the stream's cars, or is at the sender's own site
-  kAstray,     // a receiver has not been heard through it for a while
+  kAstray,     // a receiver has not been heard through it for a while, or nothing reaches it in time
   kDoubted,    // a reply is overdue, or a repair is missing and the relay has not been heard since
   kSlow,       // no round trip leaves time for a repair
   kUnfit,      // it says so, or has lost a repair
@@ -21,20 +21,31 @@ class RelaySearch {
   RelaySearch(const RelayLink& link, StreamId stream) : link_(link), stream_(stream) {}
 
   void set_homes(absl::InlinedVector<SiteId, kReceiversMax> homes) { homes_ = std::move(homes); }
-  void note_tried(SiteId site, Instant now) { rivals_[site] = {tried_at_ = now, rival(site).shunned}; }
+  void note_tried(SiteId site, Instant now) {
+    rivals_[site].tried = tried_at_ = now;
+    rivals_[site].answered = false;
+  }
+  void note_entered(SiteId site) { rivals_[site].suspect = false; }
+  void note_left(SiteId site, bool failed_a_receiver) {
+    rivals_[site].suspect = failed_a_receiver;
+    left_last_ = site;
+  }
   void note_answered(SiteId site) { rivals_[site].answered = true; }
   void shun(SiteId site, Instant until) { rivals_[site].shunned = std::max(rival(site).shunned, until); }
 
+  bool is_suspect(SiteId site) const { return rival(site).suspect; }
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
-  // In trouble that began at `since`. It is kNever if no relay would do.
-  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, Instant since, Instant now) const;
+  // In trouble that began at `since`. It is kNever if no relay would do. Tries that are `dear` are rarer.
+  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, bool dear, Instant since,
+                                      Instant now) const;
 
  private:
   struct Rival {
     Instant tried = kLongAgo;
     Instant shunned = kLongAgo;  // until then it comes after the others
     bool answered = false;       // its last try, which therefore was not lost
+    bool suspect = false;        // it was left because it failed a receiver
   };
 
   Rival rival(SiteId site) const { return rivals_.contains(site) ? rivals_.at(site) : Rival{}; }
@@ -45,6 +56,7 @@ class RelaySearch {
   std::map<SiteId, Rival> rivals_;
   absl::InlinedVector<SiteId, kReceiversMax> homes_;  // of the receivers
   Instant tried_at_ = kLongAgo;
+  SiteId left_last_ = kNoSite;
 };
 
 }  // namespace sidelink::car

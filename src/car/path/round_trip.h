@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "car/common/config.h"
 #include "car/path/timing.h"
@@ -21,8 +22,10 @@ class RoundTrip {
     // One slow sample is a spike, and says nothing of ordinary times. Several in a row are the ordinary.
     slow_run_ = sample.took >= kSpike ? slow_run_ + 1 : 0;
     if (slow_run_ > 0 && slow_run_ < 6 && weight_ > 0) return;
-    // Such a spell is forgotten as soon as it is over, or requests would seem hopeless for many seconds more.
-    if (slow_spell_ && quick_twice) weight_ = variance_ = 0;
+    // A slow spell is forgotten as soon as it is over, though the mean takes most of a minute to follow.
+    const bool far_below = took < mean_ / 2 && took < mean_ - to_ms(kClearFall);
+    const bool fell_twice = std::exchange(fell_, far_below) && far_below;
+    if ((slow_spell_ && quick_twice) || fell_twice) weight_ = variance_ = 0;
     slow_spell_ = slow_run_ > 0 || (slow_spell_ && !quick_twice);
     weight_ = std::min(weight_ + 1, kMemory);
     const double error = took - mean_;
@@ -46,6 +49,7 @@ class RoundTrip {
 
  private:
   static constexpr Duration kSpike = 100ms;
+  static constexpr Duration kClearFall = 25ms;
   static constexpr double kMemory = 60;  // samples
 
   double weight_ = 0;
@@ -55,6 +59,7 @@ class RoundTrip {
   int slow_run_ = 0;
   int late_run_ = 0;
   bool slow_spell_ = false;  // the mean has slow samples in it
+  bool fell_ = false;        // the last sample was far below the mean
   Duration least_ = 1h;
   std::optional<RoundTripSample> last_;
 };

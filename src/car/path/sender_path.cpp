@@ -12,6 +12,12 @@ constexpr Duration kClearlySooner = kFrameDeadline / 2;
 constexpr Duration kShunTime = 2400ms;
 constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only using the relay can show
 
+// Journeys that have been late for longer than any spike are the way's fault.
+constexpr Duration kLateFor = 400ms;
+
+// A notice names one relay, so a summons gets this long on the air before the next.
+constexpr Duration kSummonsGap = kTryGap / 3;
+
 bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
 
 }  // namespace
@@ -55,13 +61,22 @@ bool SenderPath::reaches(CarId car, Instant now) const {
          now - peers_.at(car).seats.at(serving_).heard < kFailoverMax;
 }
 
+std::optional<SenderPath::Summons> SenderPath::summons(CarId car, Instant now) const {
+  if (!usable() || !peers_.contains(car)) return {};
+  const Peer& peer = peers_.at(car);
+  const bool stands = peer.missed() || (peer.summons.site != relay_ && now < peer.summoned + kTryGap);
+  return stands && peer.summons.site != kNoSite ? std::optional(peer.summons) : std::nullopt;
+}
+
 PathStatus SenderPath::status(Instant now) const {
   using enum PathState;
   if (!repairs()) return {rest_state_};
   if (!usable()) return {link_.online() ? kSearching : kOffline};
   if (!std::ranges::all_of(peers_, [&](const auto& peer) { return reaches(peer.first, now); }))
     return {kWaiting, serving_};
-  if (trouble_ == Trouble::kSlow) return {PathState::kSlow, serving_};
+  if (trouble_ == Trouble::kSlow ||
+      std::ranges::any_of(values(peers_), [&](const Peer& peer) { return is_late(peer); }))
+    return {PathState::kSlow, serving_};
   return {std::ranges::any_of(values(peers_), &Peer::missed) && serving_ == relay_ ? kChecking : kWorking,
           serving_};
 }
@@ -96,7 +111,54 @@ bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
 }
 
 void SenderPath::tell(const wire::Answer& news, Instant now) {
-  if (reaches(news.car, now)) link_.post({place(serving_), budget_}, {.answers = {news}}, now);
+  // The relay keeps a seat for longer than its receiver's credit lasts.
+  if (!peers_.contains(news.car) || now - peers_.at(news.car).seats[serving_].heard >= kCreditLease) return;
+  link_.post({place(serving_), budget_}, {.answers = {news}}, now);
+}
+
+bool SenderPath::take_reminder(CarId car, Instant now) {
+  if (!usable() || !peers_.contains(car)) return false;
+  Peer& peer = peers_.at(car);
+  if (!peer.news.blind || now - 2 * kMoveWait < std::max(peer.missed_since, peer.reminded)) return false;
+  peer.reminded = now;
+  return true;
+}
+
+std::vector<SenderPath::Sounding> SenderPath::soundings_owed() {
+  std::vector<Sounding> owed;
+  for (const Auditions::Audition& audition : auditions_.open()) {
+    for (const Auditions::Subject& subject : audition.subjects) {
+      if (subject.tried && !subject.number && !subject.passed && peers_.contains(subject.car))
+        owed.push_back({subject.car, audition.site, subject.padded});
+    }
+  }
+  return owed;
+}
+
+// A receiver does not follow an answer that names a relay. Its number is far from those of the receiver's
+// probes, so that nobody takes it for the answer to one.
+std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView notice, Instant now) {
+  if (!peers_.contains(sounding.car)) return {};
+  Auditions::Audition* audition = sounding.site == serving_ ? nullptr : auditions_.at(sounding.site);
+  Auditions::Subject* subject = audition ? audition->subject(sounding.car) : nullptr;
+  const auto number = static_cast<uint16_t>(peers_.at(sounding.car).seats[serving_].counter_min + 0x4000 +
+                                            ++soundings_count_ % 0x4000);
+  const wire::Answer answer{.car = sounding.car,
+                            .echo = number,
+                            .elsewhere = relay_,
+                            .greeted = subject != nullptr,
+                            .notice = notice};
+  const int64_t kept =
+      sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
+  if (subject) subject->tried = false;
+  if (!link_.post({place(sounding.site), budget_, kept}, {.answers = {answer}}, now)) return {};
+  if (subject) subject->number = number, subject->sounded = now;
+  return number;
+}
+
+void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
+  auditions_.note_arrival(car, number, arrived);
+  if (!auditions_.open().empty()) wakeup_ = now;
 }
 
 void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
@@ -135,37 +197,70 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
 void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
   search_.note_answered(site);
-  if (!search_.would_do(site, relay_, trouble_, now)) return;
   if (delivery.kind != wire::Kind::kAttached) {
-    const auto missed = [&](const wire::Probe& probe) { return misses(probe.car); };
-    if (trouble_ == kAstray && site == summons_.site && std::ranges::any_of(delivery.message.probes, missed))
-      move_to(site, delivery.round_trip.value_or(contact_.took), now);
+    if (Auditions::Audition* audition = auditions_.at(site)) {
+      for (const wire::Probe& probe : delivery.message.probes)
+        on_audition_probe(*audition, probe, delivery.arrived);
+    }
     return;
   }
-  if (!delivery.round_trip) return;
+  if (!delivery.round_trip || !search_.would_do(site, relay_, trouble_, now)) return;
   const Duration took = *delivery.round_trip;
   const bool fit = !delivery.message.reply.unfit;
-  if (site == relay_ || session(relay_) == nullptr || (trouble_ == kUnfit && fit))
-    return move_to(site, took, now);
+  const bool has_none = session(relay_) == nullptr;
+  if (site == relay_ || (fit && (has_none || trouble_ == kUnfit))) return move_to(site, took, now);
   if (trouble_ >= kDoubted) {
-    // A rival that is far too slow itself waits for a better one.
-    const Duration lead = trouble_ == kSilent && took > 2 * kFrameDeadline ? kRepeatGap : kClearlySooner;
-    const Instant wins = delivery.asked + std::max(kFrameDeadline, took + lead);
+    // A rival that is unfit, or far too slow itself, waits for a better one.
+    const bool poor = trouble_ == kSilent && (!fit || took > 2 * kFrameDeadline);
+    const Instant wins =
+        delivery.asked + std::max(kFrameDeadline, took + (poor ? kRepeatGap : kClearlySooner));
     if (wins < leader_.wins && contact_.replied_to < delivery.asked &&
         (trouble_ == kSilent || contact_.asked != kNever))
       leader_ = {site, {delivery.asked, took}, wins};
   } else if (fit && took < std::max(kFrameDeadline, contact_.took + kClearlySooner)) {
-    if (!search_.would_do(site, relay_, kMisplaced, now)) return summon(site, now);
+    if (search_.is_suspect(site) || !search_.would_do(site, relay_, kMisplaced, now))
+      return audition(site, took, now);
     trouble_ = kMisplaced;
     move_to(site, took, now);
   }
+}
+
+// A relay that has failed a receiver before must serve all of them, if the stream has no need to move.
+void SenderPath::audition(SiteId site, Duration took, Instant now) {
+  Auditions::Audition audition{site, took, trouble_ == kMisplaced, {}, now};
+  for (const auto& [car, peer] : peers_) {
+    const Lateness& lateness = peer.news.lateness;
+    if (audition.needs_all && !peer.news.offline) {
+      audition.subjects.push_back({car, std::max(lateness.allowed, lateness.usual + kClearlySooner / 5)});
+    } else if (is_astray(peer, now)) {
+      audition.subjects.push_back({car, kMoveWait});
+    } else if (is_late(peer)) {
+      audition.subjects.push_back({car, lateness.allowed, lateness.of_size});
+    }
+  }
+  if (audition.needs_all) search_.shun(site, now + kShunTimeLong);
+  if (audition.needs_all || !audition.subjects.empty()) auditions_.begin(std::move(audition));
+}
+
+// A blind receiver that has no path cannot report a sounding. It passes with a try that it sent after our
+// answer should have come.
+void SenderPath::on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived) {
+  Auditions::Subject* subject = audition.subject(probe.car);
+  if (subject == nullptr || !peers_.contains(probe.car)) return;
+  const Peer& peer = peers_.at(probe.car);
+  subject->tried = !peer.news.blind || !peer.missed();
+  if (!subject->tried)
+    subject->passed =
+        peer.answered == kLongAgo || arrived - probe.held > peer.missed_since + round_trip().wait();
 }
 
 void SenderPath::on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now) {
   if (!peers_.contains(probe.car)) return;
   Peer& peer = peers_.at(probe.car);
   Seat& seat = peer.seats[relay_];
-  if (!seat.invited) return;  // it is from the car's earlier run, whose counter must not bar this one's
+  // Until the relay has replied to an invitation, a probe may be from the car's earlier run, whose counter
+  // must not bar this one's.
+  if (seat.heard == kLongAgo && (probe.urgent || delivery.asked < seat.invited)) return;
   const bool repeated = probe.counter < seat.counter_min;
   seat.heard = now;
   seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
@@ -187,6 +282,9 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   const bool lost = std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.lost != kNever; });
   const bool hidden = trouble_ == kAstray || (trouble_ == kUnfit && lost);
   if (leaving && (failed || lost)) search_.shun(relay_, now + (hidden ? kShunTimeLong : kShunTime));
+  const auto ill_served = [&](const Peer& peer) { return is_astray(peer, now) || is_late(peer); };
+  if (leaving) search_.note_left(relay_, hidden || std::ranges::any_of(values(peers_), ill_served));
+  search_.note_entered(site);
   for (auto& [car, peer] : peers_) {
     if (leaving && peer.news.blind) tell({.car = car, .elsewhere = site}, now);
     peer = {peer.news, std::move(peer.seats), now};
@@ -198,6 +296,7 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
               : took < 2 * kFrameDeadline ? now + kAnswerWait
                                           : kLongAgo};
   leader_ = {};
+  auditions_.clear();
   if (contact_.slow_since > now) contact_.call_at = contact_.slow_since + kRepeatGap / 2;  // was it a spike?
   trouble_ = kNone;
 }
@@ -246,6 +345,13 @@ void SenderPath::tick(Instant now) {
   // The relay must hear from the car's new address before it can send anything more.
   if (moved && session(relay_) != nullptr) call(relay_, now);
   if (is_due(leader_.wins, now)) move_to(leader_.site, leader_.trip.took, now);
+  auditions_.expire(now);
+  if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
+      won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
+      (won->needs_all || trouble_ != kNone)) {
+    trouble_ = won->needs_all ? kMisplaced : kAstray;
+    move_to(won->site, won->took, now);
+  }
   const auto awaited = [&](const Peer& peer) {
     return peer.answered == kLongAgo && reaches(peer.news.car, now);
   };
@@ -257,6 +363,7 @@ void SenderPath::tick(Instant now) {
   trouble_ = trouble;
   if (trouble != kNone) search(now);
   if (trouble == kSilent) return;
+  run_auditions(now);
   run_round(now);
   link_.fetch_revocations({place(relay_), budget_, failover_bytes(context_, peers_.size())}, now);
 }
@@ -265,7 +372,8 @@ Trouble SenderPath::find_trouble(Instant now) {
   if (session(relay_) == nullptr || session(relay_)->channel.counter() >= wire::kCounterWorn ||
       is_due(contact_.asked + reply_wait() + kAnswerWait, now))
     return kSilent;
-  const auto lost = [&](const Peer& peer) { return is_due(peer.lost + kRoundGap, now); };
+  // If the receiver is missed too, it takes an audition to find a better relay.
+  const auto lost = [&](const Peer& peer) { return !peer.missed() && is_due(peer.lost + kRoundGap, now); };
   if (now < contact_.unfit_until || std::ranges::any_of(values(peers_), lost)) return kUnfit;
   if (contact_.slow_since == kLongAgo) return kSlow;
   const auto doubts = [&](const Peer& peer) {
@@ -273,15 +381,30 @@ Trouble SenderPath::find_trouble(Instant now) {
   };
   if (is_due(contact_.asked + reply_wait(), now) || std::ranges::any_of(values(peers_), doubts))
     return kDoubted;
-  const auto astray = [&](const Peer& peer) {
-    return peer.missed() && is_due(peer.missed_since + (peer.news.blind ? 2 * kMoveWait : kMoveWait), now);
-  };
-  if (std::ranges::any_of(values(peers_), astray)) return kAstray;
+  const auto ill_served = [&](const Peer& peer) { return is_astray(peer, now) || is_late(peer); };
+  if (std::ranges::any_of(values(peers_), ill_served)) return kAstray;
   return search_.misplaced(relay_, now) ? kMisplaced : kNone;
 }
 
+// A blind receiver needs a round more to find a relay that the stream has moved to.
+bool SenderPath::is_astray(const Peer& peer, Instant now) {
+  const bool finding = peer.news.blind && peer.answered == kLongAgo;
+  return peer.missed() && is_due(peer.missed_since + (finding ? 2 * kMoveWait : kMoveWait), now);
+}
+
+bool SenderPath::is_late(const Peer& peer) const {
+  const Lateness& lateness = peer.news.lateness;
+  return !peer.missed() && !peer.news.offline &&
+         lateness.until - kLateFor >= std::max(lateness.from, contact_.began);
+}
+
 void SenderPath::search(Instant now) {
-  const auto [site, due] = search_.next_try(relay_, trouble_, trouble_since_, now);
+  // Padded soundings are dear, and it is seldom the relay that minds a datagram's size.
+  const auto cheap = [&](const Peer& peer) {
+    return is_astray(peer, now) || (is_late(peer) && !peer.news.lateness.of_size);
+  };
+  const bool dear = trouble_ == kAstray && std::ranges::none_of(values(peers_), cheap);
+  const auto [site, due] = search_.next_try(relay_, trouble_, dear, trouble_since_, now);
   if (!is_due(due, now) || leader_.wins < now + kTryGap) return;
   is_due(now + kTryGap, now);
   // A receiver may stay astray for good, so a long search for it leaves what the rest of the window needs.
@@ -308,22 +431,48 @@ void SenderPath::run_round(Instant now) {
   }
   // A call waits for the reply to the last. That is repeated once, in case it was only lost.
   if (contact_.asked != kNever) call_at = contact_.called + reply_wait();
-  if (contact_.asked == kNever && contact_.collect_at == kNever && is_due(summon_at, now))
-    summon(relay_, now);
+  // In a slow cell some call is always open, so only a relay that is in doubt holds a summons back.
+  if ((contact_.asked == kNever || trouble_ != kDoubted) && contact_.collect_at == kNever &&
+      is_due(std::max(summon_at, summoned_ + kSummonsGap), now)) {
+    ++summons_count_;
+    for (Peer& peer : values(peers_)) {
+      if (peer.missed()) summon(peer, relay_, now);
+    }
+    contact_.summoned = now;
+    contact_.collect_at = now + gathering_time();
+  }
   if (contact_.called != now && is_due(call_at, now)) call(relay_, now);
-  if (is_due(contact_.collect_at, now)) call(summons_.site, now);
+  if (is_due(contact_.collect_at, now)) call(relay_, now);
 }
 
-void SenderPath::summon(SiteId site, Instant now) {
-  summons_ = {site, static_cast<uint8_t>(summons_.number + 1)};
-  contact_.summoned = now;
-  is_due(contact_.collect_at = now + gathering_time(), now);
+void SenderPath::run_auditions(Instant now) {
+  for (Auditions::Audition& audition : auditions_.open()) {
+    if (audition.summoned == kNever && is_due(summoned_ + kSummonsGap, now)) {
+      audition.summoned = now;
+      ++summons_count_;
+      for (auto& [car, peer] : peers_) {
+        if (audition.subject(car) == nullptr) continue;
+        summon(peer, audition.site, now);
+        if (peer.news.blind && !peer.missed()) tell({.car = car, .elsewhere = audition.site}, now);
+      }
+    }
+    if (audition.summoned != kNever && !audition.collected &&
+        is_due(audition.summoned + gathering_time(), now))
+      call(audition.site, now);
+  }
+}
+
+void SenderPath::summon(Peer& peer, SiteId site, Instant now) {
+  peer.summons = {site, summons_count_};
+  peer.summoned = summoned_ = now;
 }
 
 void SenderPath::call(SiteId site, Instant now) {
   wire::UpMessage message{{.reply_wanted = true}};
+  Auditions::Audition* audition = auditions_.at(site);
   for (auto& [car, peer] : peers_) {
-    if (!peer.missed() || message.invitations.size() == kReceiversMax) continue;
+    const bool wanted = audition ? audition->subject(car) != nullptr : peer.missed();
+    if (!wanted || message.invitations.size() == kReceiversMax) continue;
     const Seat& seat = peer.seats[site];
     message.invitations.push_back({car, peer.news.writer, seat.counter_min,
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
@@ -332,10 +481,12 @@ void SenderPath::call(SiteId site, Instant now) {
   if (!link_.post({place(site), budget_}, message, now)) return;
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
-    seat.invited = seat.introduced = true;
+    seat.invited = std::min(seat.invited, now);
+    seat.introduced = true;
   }
-  if (site == summons_.site && now >= contact_.collect_at) contact_.collect_at = kNever;
+  if (audition) audition->collected = true;
   if (site != relay_) return;
+  if (now >= contact_.collect_at) contact_.collect_at = kNever;
   contact_.asked = std::min(contact_.asked, now);
   contact_.called = now;
   if (now >= contact_.call_at) contact_.call_at = kNever;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "car/common/path_state.h"
+#include "car/path/auditions.h"
 #include "car/path/relay_search.h"
 #include "car/path/upkeep.h"
 
@@ -22,11 +23,17 @@ class SenderPath {
     bool blind = false;          // the direct link does not reach it
     bool searching = false;      // it has no path
     Instant said_at = kLongAgo;  // on the direct link
+    Lateness lateness;
   };
   // The sender's wish for a try at that relay.
   struct Summons {
     SiteId site = kNoSite;
     uint8_t number = 0;
+  };
+  struct Sounding {
+    CarId car{};
+    SiteId site{};
+    bool padded = false;
   };
 
   SenderPath(Context& context, RelayLink& link, StreamId stream, Allowance& budget,
@@ -45,6 +52,16 @@ class SenderPath {
   bool send_answers(const wire::Answers& answers, Instant now);
   void tell(const wire::Answer& news, Instant now);  // outside the rounds
 
+  // Whether a blind receiver should be told a notice. It may have spent its credit, and then cannot ask for
+  // more.
+  bool take_reminder(CarId car, Instant now);
+
+  // A sounding only measures the way to a receiver, and the caller adds the notice that pads it. It gives the
+  // number under which the receiver will report it, or none if it could not be paid for.
+  std::vector<Sounding> soundings_owed();
+  std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
+  void note_arrival(CarId car, uint16_t number, Instant arrived, Instant now);  // of any answer
+
   // For repairs, at site(). The path must be usable, and the caller has paid.
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
   void note_granted(CarId car, FrameNumber frame, Instant now);
@@ -62,7 +79,8 @@ class SenderPath {
   }
   std::optional<SiteId> site() const { return usable() ? std::optional(serving_) : std::nullopt; }
   SiteId named() const { return usable() ? relay_ : kNoSite; }
-  const Summons& summons() const { return summons_; }  // the last
+  std::optional<Summons> summons(CarId car, Instant now) const;  // the last, while it stands
+  uint8_t summons_count() const { return summons_count_; }       // the number of the newest
   bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
   bool reaches(CarId car, Instant now) const;  // a repair would get to it
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
@@ -72,8 +90,8 @@ class SenderPath {
   struct Seat {
     Instant heard = kLongAgo;
     uint32_t counter_min = 0;
-    bool invited = false;
-    bool introduced = false;  // the relay should have its credential
+    Instant invited = kNever;  // the first time
+    bool introduced = false;   // the relay should have its credential
   };
   struct Grant {
     uint16_t frame = 0;
@@ -83,6 +101,9 @@ class SenderPath {
     ReceiverNews news;
     std::map<SiteId, Seat> seats;
     Instant missed_since = kNever;
+    Summons summons;
+    Instant summoned = kLongAgo;
+    Instant reminded = kLongAgo;
     Instant due = kLongAgo;  // a call from then on should find its next probe
     Instant answered = kLongAgo;
     std::optional<std::pair<uint32_t, Instant>> owed;  // an unanswered probe's counter, and when it was left
@@ -116,12 +137,17 @@ class SenderPath {
   Duration reply_wait() const { return std::clamp(5 * contact_.took / 4, round_trip().wait(), kMoveWait); }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
   void on_rival(const RelayLink::Delivery& delivery, Instant now);
+  void audition(SiteId site, Duration took, Instant now);
+  void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
   void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
   void move_to(SiteId site, Duration took, Instant now);
   Trouble find_trouble(Instant now);
   void search(Instant now);
   void run_round(Instant now);
-  void summon(SiteId site, Instant now);
+  void run_auditions(Instant now);
+  void summon(Peer& peer, SiteId site, Instant now);
+  bool is_astray(const Peer& peer, Instant now);
+  bool is_late(const Peer& peer) const;
   void call(SiteId site, Instant now);
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
 
@@ -139,7 +165,10 @@ class SenderPath {
   SiteId serving_ = kNoSite;  // the same, or the last one while it works and the receivers are on their way
   Contact contact_;
   Leader leader_;
-  Summons summons_;
+  Auditions auditions_;
+  Instant summoned_ = kLongAgo;  // anyone, to any relay
+  uint8_t summons_count_ = 0;
+  uint16_t soundings_count_ = 0;
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;
 };

@@ -58,7 +58,7 @@ void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welco
   credit_ = {};
   credit_.renew(welcome.credit, now);
   clock_ = SenderClock(welcome.timing.clock);
-  joined_at_ = last_notice_ = feedback_at_ = wakeup_ = now;
+  joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
 }
 
 void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
@@ -108,9 +108,17 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   const wire::Answer& answer = *delivery.message.answer;
   wakeup_ = kLongAgo;
   path_.on_answer(delivery.place.site, answer, now);
-  notices_by_cellular_ = !answer.notice.empty();
   if (answer.echo) cellular_arrivals_.note_answer(*answer.echo, delivery.arrived);
   if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
+  if (answer.is_sounding()) return report_sounding(now);
+  notices_by_cellular_ = !answer.notice.empty();
+}
+
+// At once, because only the newest arrival is reported, and the next relay's may follow soon.
+void Receiver::report_sounding(Instant now) {
+  send_direct(compose(now), now);
+  if (const Bytes feedback = feedback_for_probe(now); !feedback.empty())
+    path_.request(feedback, false, context_.for_headers(kCreditKept) / 4, now);
 }
 
 Circumstances Receiver::circumstances(Instant now) const {
@@ -251,11 +259,12 @@ Journey Receiver::journey() const {
 }
 
 wire::Feedback Receiver::compose_request(Instant now) const {
-  const Policy& policy = context_.policy();
   wire::Feedback feedback = compose(now);
-  // No repair is quicker than a request and a resend on the direct link, or than the quickest round trip.
+  // No repair is quicker than a request and a resend on the direct link, or than half a round trip. But the
+  // sender must hear of the repairs that a slow relay would make late, or it would never look for another.
+  const RoundTrip& trip = path_.round_trip();
   const Duration journey_min =
-      policy.direct_resend || !path_.round_trip().known() ? 4ms : path_.round_trip().mean() / 2;
+      context_.policy().direct_resend || !trip.known() ? 4ms : std::min<Duration>(trip.mean() / 2, 10ms);
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   if (feedback.requests.empty()) return feedback;
   feedback.rescues = rescues_;
@@ -287,7 +296,8 @@ void Receiver::ask(bool fresh, Instant now) {
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
-    if (path_.usable(now) && router_.worth_cellular(feedback, sender, now)) {
+    const bool in_reach = !detector_.requests(path_.round_trip().mean() / 2 + decode_time_, now).empty();
+    if (path_.usable(now) && in_reach && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
       const int64_t kept = context_.for_headers(kCreditKept);
       paid.notice_wanted = credit_.available(now) < kept + kCreditForRequests / 2 && !path_.awaits_answer();

@@ -43,13 +43,14 @@ class Receiver {
   Circumstances circumstances(Instant now) const;
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
-  Instant last_heard() const { return std::max(last_direct_, last_notice_); }
+  Instant last_in_range() const { return last_direct_; }
   // Long ago if it must join again.
   Instant last_notice() const { return clock_.wants_join() ? kLongAgo : last_notice_; }
 
  private:
   Journey journey() const;
   void on_answer(const RelayLink::Delivery& delivery, Instant now);
+  void report_sounding(Instant now);
   Bytes feedback_for_probe(Instant now);
   wire::Feedback compose_request(Instant now) const;
   void ask(bool fresh, Instant now);

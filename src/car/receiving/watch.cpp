@@ -13,6 +13,8 @@ constexpr Duration kOfferLife = 3s;
 
 // A sender that is heard, but has not answered for this long, has forgotten us.
 constexpr Duration kForgottenAfter = 2s;
+
+// A sender that the direct link has not brought for this long is out of range, whatever cellular brings.
 constexpr Duration kSilenceMax = kCreditLease;
 
 // A join is answered with a frame, so there is no hurry while the sender says that it has none.
@@ -50,7 +52,7 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
       early_notice_ = {datagram.stream, arrived, Bytes(datagram.body.begin(), datagram.body.end())};
   } else if (watching) {
     // After a long pause the clock bound is too old to trust, and tick() is about to drop the receiver.
-    if (now - receiver_->last_heard() < 2 * kSilenceMax)
+    if (now - receiver_->last_in_range() < 2 * kSilenceMax)
       receiver_->on_packet(datagram.kind, datagram.body, arrived);
   } else if (datagram.kind == wire::Kind::kVideo &&
              (joining || (!join_ && (!receiver_ || receiver_->ended())))) {
@@ -121,7 +123,7 @@ void Watch::drop_invalid(Instant now) {
 }
 
 void Watch::tick(Instant now) {
-  if (receiver_ && now - receiver_->last_heard() > kSilenceMax) stop(now);
+  if (receiver_ && now - receiver_->last_in_range() > kSilenceMax) stop(now);
   if (receiver_) receiver_->tick(now);
   if (receiver_ && now >= receiver_->over_at()) stop(now);
   if (now >= wakeup_) wakeup_ = keep_joining(now);

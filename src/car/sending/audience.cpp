@@ -10,9 +10,11 @@ constexpr size_t kKeyHoldersMax = 256;
 
 constexpr size_t kJoinsRemembered = 256;
 constexpr Duration kPendingLife = 6s;
+
+// A receiver that has been out of radio range for this long has left, whatever cellular brings from it.
 constexpr Duration kSilenceMax = 15s;
 
-// A receiver this quiet gives up its place to a car that wants it. A collision burst is shorter.
+// After this long it gives up its place to a car that wants it. A collision burst is shorter.
 constexpr Duration kSilenceYields = 6s;
 
 // A notice can be this long on its way, and the lease runs from its arrival.
@@ -30,6 +32,8 @@ constexpr int64_t kHeldDivisor = 11;
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
+constexpr int64_t kCreditAdvance = 150;
+
 // Each receiver may be lent this share of the stream's income for its requests.
 constexpr double kRequestShare = 0.16;
 
@@ -37,7 +41,7 @@ constexpr double kRequestShare = 0.16;
 
 bool Audience::has_room_for(CarId car, Instant now) const {
   return watchers_.size() < kReceiversMax || std::ranges::any_of(watchers_, [&](const Watcher& watcher) {
-           return watcher.car == car || now - watcher.last_heard > kSilenceYields;
+           return watcher.car == car || now - watcher.last_in_range > kSilenceYields;
          });
 }
 
@@ -146,7 +150,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
 
   if (std::ranges::count(key_holders_, peer) == 0) key_holders_.push_back(peer);
   const Instant arrived = applicant.arrived;
-  Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived};
+  Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
   watcher.shows_reduced = applicant.said.shows_reduced;
@@ -171,7 +175,7 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   if (Watcher* earlier = find(car)) earlier->state.leaving = true;
   remove(car, now);
   if (watchers_.size() == kReceiversMax)
-    remove(std::ranges::min_element(watchers_, {}, &Watcher::last_heard)->car, now);
+    remove(std::ranges::min_element(watchers_, {}, &Watcher::last_in_range)->car, now);
   proved->watcher.proved = true;
   watchers_.push_back(std::move(proved->watcher));
   pending_.erase(proved);
@@ -284,6 +288,14 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
       lend(std::min({wanted, budget_.available_for_repairs(now), static_cast<int64_t>(watcher.renewable)})));
 }
 
+bool Audience::advance_credit(Watcher& watcher, Instant now) {
+  const int64_t advance = context_.for_headers(kCreditAdvance);
+  if (budget_.spare(now) < advance) return false;
+  budget_.lend(advance);
+  watcher.credit += advance;
+  return true;
+}
+
 void Audience::remove(CarId car, Instant now) {
   const auto watcher = std::ranges::find(watchers_, car, &Watcher::car);
   if (watcher == watchers_.end()) return;
@@ -332,7 +344,7 @@ void Audience::expire(Instant now) {
   while (!pending_.empty() && now - pending_.front().watcher.last_heard > kPendingLife)
     drop_oldest_pending(now);
   const auto silent = std::ranges::find_if(
-      watchers_, [&](const Watcher& watcher) { return now - watcher.last_heard > kSilenceMax; });
+      watchers_, [&](const Watcher& watcher) { return now - watcher.last_in_range > kSilenceMax; });
   if (silent != watchers_.end()) remove(silent->car, now);
   std::erase_if(debts_, [&](const Debt& debt) {
     if (now >= debt.lapses) budget_.settle(debt.bytes);

@@ -23,6 +23,7 @@ struct Watcher {
   uint64_t join_name = 0;
   Instant last_heard;
   Instant last_direct;
+  Instant last_in_range;  // it was heard on the direct link, or said over cellular that it hears us
   Instant welcomed;
   bool proved = false;
   Instant last_notice = kLongAgo;
@@ -69,6 +70,8 @@ class Audience {
 
   bool is_short_of_credit(const Watcher& watcher, Instant now) const;
   void renew_credit(Watcher& watcher, Instant now);
+  // Lends it a try or two beyond what it seems to hold, since it cannot report what it has spent.
+  bool advance_credit(Watcher& watcher, Instant now);
   void leave(CarId car, Instant now);
   void remove_all(Instant now);
   void expire(Instant now);

@@ -18,6 +18,8 @@ constexpr double kChanceCounted = 0.25;
 constexpr int kMissesMin = 3;
 constexpr Duration kAskingFor = 1s;
 
+constexpr Duration kSoundingGap = 2 * kRoundGap;
+
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
 }
@@ -133,7 +135,29 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
 }
 
 void Granter::note_answer(const Watcher& watcher, uint32_t counter, Instant now) {
-  fortune_of(watcher).journeys.note_sent(false, counter, watcher.its_time(now), now);
+  fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kAnswer, counter, watcher.its_time(now), now);
+}
+
+bool Granter::take_sounding_due(const Watcher& watcher, Instant now) {
+  Fortune& fortune = fortune_of(watcher);
+  if (!fortune.journeys.wants_sounding(now) || !path_.usable() || !path_.reaches(watcher.car, now) ||
+      budget_.below_floor() || budget_.spare(now) < static_cast<int64_t>(2 * wire::kDatagramBytesMax) ||
+      (fortune.sounded_through == path_.site() && now - fortune.sounded_at < kSoundingGap))
+    return false;
+  fortune.sounded_at = now;
+  fortune.sounded_through = *path_.site();
+  return true;
+}
+
+void Granter::note_sounding(const Watcher& watcher, uint16_t number, Instant now) {
+  fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kSounding, number, watcher.its_time(now),
+                                         now);
+}
+
+Lateness Granter::lateness(const Watcher& watcher, Instant now) const {
+  const auto found = fortunes_.find(watcher.car);
+  const bool known = found != fortunes_.end() && found->second.join_name == watcher.join_name;
+  return known ? found->second.journeys.lateness(now) : Lateness{};
 }
 
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
@@ -165,6 +189,7 @@ void Granter::decide(Instant now) {
     Asks asks;
     for (Ask& ask : frame.asks) {
       if (ask.wanted.empty() || resender_.try_first(frame, ask, now) || !path_.repairs()) continue;
+      fortunes_[ask.car].journeys.note_asked(frame.number, frame.time_left(ask, now), now);
       if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
@@ -251,7 +276,8 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   budget_.spend(static_cast<int64_t>(bytes));
   for (const Watcher& watcher : audience_.watchers()) {
     if (std::ranges::count(asks, watcher.car, &Ask::car) > 0)
-      fortune_of(watcher).journeys.note_sent(true, frame.number, watcher.its_time(now), now);
+      fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kRepair, frame.number,
+                                             watcher.its_time(now), now);
   }
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, frame.number, now);

@@ -46,6 +46,11 @@ class Granter {
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
   void note_answer(const Watcher& watcher, uint32_t counter, Instant now);
 
+  // While its repairs are stopped for being late, a padded sounding must show when they can resume.
+  bool take_sounding_due(const Watcher& watcher, Instant now);
+  void note_sounding(const Watcher& watcher, uint16_t number, Instant now);
+  Lateness lateness(const Watcher& watcher, Instant now) const;
+
   // Acts on the requests that came since the last call. Those that came together are judged together.
   void decide(Instant now);
   bool has_news() const { return std::ranges::any_of(frames_, &SentFrame::has_news); }
@@ -66,6 +71,8 @@ class Granter {
     int cheap_misses = 0;  // frames that lacked little, since a repair last saved it one
     Instant missed_at;
     Instant rescued_at = kLongAgo;
+    Instant sounded_at = kLongAgo;
+    SiteId sounded_through = kNoSite;
   };
 
   Fortune& fortune_of(const Watcher& watcher);

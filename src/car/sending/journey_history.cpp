@@ -1,6 +1,8 @@
 #include "car/sending/journey_history.h"
 
 #include <cmath>
+#include <functional>
+#include <ranges>
 
 namespace sidelink::car {
 namespace {
@@ -25,25 +27,48 @@ constexpr double kGuessSamples = 8;
 constexpr int kSharper = 6;
 
 // Repairs stop after this many samples in a row were too slow, unless that could still be a spike. The first
-// quick answer starts them again.
+// quick answer starts them again. They also stop after kUnprovedMax frames, whatever the answers say, and
+// then only something of their own size can start them again.
 constexpr int kLateRunMax = 4;
+constexpr int kUnprovedMax = 5;
+constexpr int kUnprovedLate = 3;
 constexpr Duration kSpikeMax = 700ms;
-static_assert(kLateRunMax <= 5 && kSpikeMax + kAlike < 1s, "the promise is five late frames, or a second");
+static_assert(kLateRunMax <= 5 && kUnprovedMax <= 5 && kSpikeMax + kAlike < 1s,
+              "the promise is five late frames, or a second");
+
+constexpr size_t kAskedKept = 8;
+constexpr Duration kAskingFor = 3s;
+constexpr Duration kAllowedMin = 5ms;  // with less time, no relay is quick enough
+
+// Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
+constexpr std::ptrdiff_t kSpellSamples = 16;
 
 double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kFresh), -kAgePower) + kWeightMin; }
 
 }  // namespace
 
-void JourneyHistory::note_sent(bool repair, uint32_t number, wire::Stamp sent, Instant now) {
-  const Sent added{repair, static_cast<uint16_t>(number), sent, now};
+void JourneyHistory::note_asked(FrameNumber frame, Duration left, Instant now) {
+  asked_at_ = now;
+  if (std::ranges::count(std::views::keys(asked_), frame) > 0) return;
+  if (asked_.size() == kAskedKept) asked_.pop_front();
+  asked_.emplace_back(frame, left);
+  allowed_ = std::ranges::max(std::views::values(asked_));
+}
+
+void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now) {
+  const Sent added{cargo, static_cast<uint16_t>(number), sent, now};
   // The receiver tells only of a frame's first repair.
-  if (!under_way_.empty() && under_way_.back().repair == repair && under_way_.back().number == added.number)
+  if (!under_way_.empty() && under_way_.back().cargo == cargo && under_way_.back().number == added.number)
     return;
   // A relay may pass a probe on twice, and the first answer's arrival would make the second seem quick.
-  if (!repair) {
+  if (cargo == Cargo::kAnswer) {
     if (std::ranges::count(answered_, number) > 0) return;
     if (answered_.size() == kAnswersKept) answered_.pop_front();
     answered_.push_back(number);
+  }
+  if (cargo == Cargo::kRepair) {
+    unproved_.since = std::min(unproved_.since, now);
+    ++unproved_.frames;
   }
   if (under_way_.size() == kSamplesMax) under_way_.pop_front();
   under_way_.push_back(added);
@@ -52,16 +77,48 @@ void JourneyHistory::note_sent(bool repair, uint32_t number, wire::Stamp sent, I
 void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stamp told) {
   spacing_ = newest.spacing;
   const auto found = std::ranges::find_if(under_way_, [&](const Sent& each) {
-    return each.repair == newest.repair && each.number == newest.number && newest.arrived - each.sent > 0us;
+    return (each.cargo == Cargo::kRepair) == newest.repair && each.number == newest.number &&
+           newest.arrived - each.sent > 0us;
   });
   if (found != under_way_.end()) {
-    add(found->at, newest.arrived - found->sent - (found->repair ? spacing_ : 0us));
+    const Sent sent = *found;
     // The receiver reports only the newest arrival, so the earlier journeys are dropped unmeasured.
     under_way_.erase(under_way_.begin(), found + 1);
+    conclude(sent, newest.arrived - sent.sent);
   }
   // A relay drops what would be late, so what has not come by now counts as late.
   for (; !under_way_.empty() && told - under_way_.front().sent > kFrameDeadline; under_way_.pop_front())
-    add(under_way_.front().at, 2 * kFrameDeadline);
+    conclude(under_way_.front(), 2 * kFrameDeadline);
+}
+
+void JourneyHistory::conclude(const Sent& sent, Duration took) {
+  add(sent.at, took - (sent.cargo == Cargo::kAnswer ? 0us : spacing_));
+  const bool small = sent.cargo == Cargo::kAnswer;
+  if (small) answer_quick_ = took < allowed_;
+  if (took >= allowed_) {
+    if (small && unproved_.frames > 0) unproved_.slow_answer = true;
+    if (sent.cargo == Cargo::kRepair) ++unproved_.late;
+    if (sent.cargo == Cargo::kSounding) unproved_.sounded_late = sent.at;
+  } else if (!small || (unproved_.slow_answer && unproved_.sounded_late == kLongAgo)) {
+    unproved_ = {};
+    for (const Sent& later : under_way_) {
+      if (later.cargo != Cargo::kRepair) continue;
+      unproved_.since = std::min(unproved_.since, later.at);
+      ++unproved_.frames;
+    }
+  }
+  forget_slow_spell();
+}
+
+// Else its samples would outweigh the new ones for many seconds, since few repairs are bought to add any.
+void JourneyHistory::forget_slow_spell() {
+  const auto quick = [&](const Sample& each) { return is_quick(each); };
+  const std::ptrdiff_t earlier = std::min(std::ssize(samples_) - 2, kSpellSamples);
+  if (earlier < kLateRunMax) return;
+  const auto last_two = samples_.end() - 2;
+  if (std::all_of(last_two, samples_.end(), quick) &&
+      std::count_if(last_two - earlier, last_two, quick) <= earlier / 8)
+    std::erase_if(samples_, std::not_fn(quick));
 }
 
 void JourneyHistory::add(Instant at, Duration took) {
@@ -71,18 +128,46 @@ void JourneyHistory::add(Instant at, Duration took) {
   samples_.push_back({at, took, weight});
 }
 
-bool JourneyHistory::hopeless(Instant now) const {
-  const auto quick = std::find_if(samples_.rbegin(), samples_.rend(),
-                                  [&](const Sample& each) { return each.took < left_max_; });
+bool JourneyHistory::all_too_slow(Instant now) const {
+  const auto quick =
+      std::find_if(samples_.rbegin(), samples_.rend(), [&](const Sample& each) { return is_quick(each); });
   const auto slow = quick - samples_.rbegin();
   // After a slow one, those still under way are likely to be slow too.
-  return slow > 0 && slow + std::ranges::count(under_way_, true, &Sent::repair) >= kLateRunMax &&
+  return slow > 0 && slow + std::ranges::count(under_way_, Cargo::kRepair, &Sent::cargo) >= kLateRunMax &&
          (quick == samples_.rend() || now - quick->at > kSpikeMax);
 }
 
-double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) {
-  left_max_ = std::max(left_max_, left);
-  if (hopeless(now)) return 0;
+bool JourneyHistory::stopped(Instant now) const {
+  return unproved_.frames >= kUnprovedMax && unproved_.late >= kUnprovedLate &&
+         now - unproved_.since > kSpikeMax;
+}
+
+bool JourneyHistory::is_asking(Instant now) const {
+  return now - asked_at_ < kAskingFor && allowed_ >= kAllowedMin;
+}
+
+bool JourneyHistory::wants_sounding(Instant now) const {
+  return stopped(now) && is_asking(now) && answer_quick_;
+}
+
+Lateness JourneyHistory::lateness(Instant now) const {
+  Lateness lateness{allowed_, samples_.empty() ? 0us : samples_.back().took};
+  if (!is_asking(now)) return lateness;
+  if (wants_sounding(now)) {
+    lateness.of_size = true;
+    lateness.from = unproved_.since;
+    lateness.until = unproved_.sounded_late;
+    return lateness;
+  }
+  for (auto sample = samples_.rbegin(); sample != samples_.rend() && !is_quick(*sample); ++sample) {
+    lateness.from = sample->at;
+    lateness.until = samples_.back().at;
+  }
+  return lateness;
+}
+
+double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) const {
+  if (all_too_slow(now) || stopped(now)) return 0;
   left -= static_cast<int64_t>(packets) * spacing_;
   double weights = kGuessWeight / (1 + static_cast<double>(samples_.size()) / kGuessSamples);
   double in_time = weights * chance_in_time(guess, left);

@@ -7,16 +7,22 @@
 #include <utility>
 
 #include "car/common/pricing.h"
+#include "car/path/auditions.h"
 #include "wire/direct.h"
 
 namespace sidelink::car {
 
 class JourneyHistory {
  public:
-  // The answer to the probe with that counter, or a repair of that frame, has left. `sent` is on the
+  enum class Cargo : uint8_t { kAnswer, kSounding, kRepair };  // the last two have a packet's size
+
+  // A request for that frame leaves so much time for its repair.
+  void note_asked(FrameNumber frame, Duration left, Instant now);
+
+  // The answer or sounding with that number, or a repair of that frame, has left. `sent` is on the
   // receiver's clock, by the bound that its deadlines follow, so a journey includes the time that the bound
   // gives away.
-  void note_sent(bool repair, uint32_t number, wire::Stamp sent, Instant now);
+  void note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now);
 
   // The newest that the receiver had when its clock read `told`.
   void observe(const wire::Feedback::Delivered& newest, wire::Stamp told);
@@ -25,11 +31,15 @@ class JourneyHistory {
   bool is_new_repair(uint16_t newest) { return std::exchange(repaired_, newest) != newest; }
 
   // That the last of so many packets arrives within `left`. `guess` stands in for what is not yet known.
-  double chance(Duration left, size_t packets, const Journey& guess, Instant now);
+  double chance(Duration left, size_t packets, const Journey& guess, Instant now) const;
+
+  // Repairs are stopped, though small messages are in time.
+  bool wants_sounding(Instant now) const;
+  Lateness lateness(Instant now) const;
 
  private:
   struct Sent {
-    bool repair = false;
+    Cargo cargo{};
     uint16_t number = 0;
     wire::Stamp sent{};
     Instant at;
@@ -39,16 +49,33 @@ class JourneyHistory {
     Duration took{};  // by a datagram of no size
     double weight = 0;
   };
+  // The repairs since anything of their size was last known to be in time.
+  struct Unproved {
+    Instant since = kNever;
+    int frames = 0;
+    int late = 0;                     // of those, known to be
+    bool slow_answer = false;         // so their size may not be the cause
+    Instant sounded_late = kLongAgo;  // the last sounding that was late too
+  };
 
+  void conclude(const Sent& sent, Duration took);
   void add(Instant at, Duration took);
-  bool hopeless(Instant now) const;
+  void forget_slow_spell();
+  bool is_quick(const Sample& sample) const { return sample.took < allowed_; }
+  bool is_asking(Instant now) const;
+  bool all_too_slow(Instant now) const;
+  bool stopped(Instant now) const;
 
   std::deque<Sent> under_way_;
   std::deque<uint32_t> answered_;  // the counters of the last few probes
   std::deque<Sample> samples_;
+  std::deque<std::pair<FrameNumber, Duration>> asked_;  // the last few frames, and the time that each left
+  Instant asked_at_ = kLongAgo;
+  Duration allowed_ = kFrameDeadline;  // the most of those times
+  Unproved unproved_;
+  bool answer_quick_ = true;  // the last one
   uint16_t repaired_ = 0;
-  Duration left_max_{};  // the most time that any request has left
-  Duration spacing_{};   // what each full packet adds
+  Duration spacing_{};  // what each full packet adds
 };
 
 }  // namespace sidelink::car

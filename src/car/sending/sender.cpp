@@ -155,6 +155,14 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   if (!path_.repairs()) return;
   update_path(now);
   answer_probes(now);
+  for (Watcher& watcher : audience_.watchers()) {
+    if (path_.take_reminder(watcher.car, now) && audience_.advance_credit(watcher, now))
+      path_.tell({.car = watcher.car, .elsewhere = path_.named(), .notice = seal(watcher, {}, false, now)},
+                 now);
+    if (!granter_.take_sounding_due(watcher, now)) continue;
+    if (const std::optional<uint16_t> number = sound(watcher, {watcher.car, *path_.site(), true}, now))
+      granter_.note_sounding(watcher, *number, now);
+  }
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   // A shared channel's ration passes only the first notices, so each receiver is first by turns.
   std::vector<Watcher*> in_turn = audience_.welcomed(now);
@@ -238,6 +246,16 @@ void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);
   update_path(now);
   answer_probes(now);
+  for (const SenderPath::Sounding& sounding : path_.soundings_owed()) {
+    for (Watcher* watcher : audience_.welcomed(now)) {
+      if (watcher->car == sounding.car) sound(*watcher, sounding, now);
+    }
+  }
+}
+
+std::optional<uint16_t> Sender::sound(Watcher& watcher, const SenderPath::Sounding& sounding, Instant now) {
+  const Bytes notice = sounding.padded ? seal(watcher, {}, false, now, wire::kSealedBytesMax) : Bytes{};
+  return path_.sound(sounding, notice, now);
 }
 
 void Sender::on_probe(const wire::Probe& probe, Instant arrived, Instant now) {
@@ -257,6 +275,9 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   direct ? watcher->clock.observe_steady(sample) : watcher->clock.observe(sample);
   const Instant sent = arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent);
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
+  // A probe's feedback wants a notice whenever the direct link has brought none for a round.
+  if (direct || (feedback->requests.empty() && !feedback->notice_wanted))
+    watcher->last_in_range = std::max(watcher->last_in_range, arrived);
   if (direct) {
     watcher->last_direct = arrived;
     if (feedback->notice_wanted) watcher->clock_gain = feedback->clock_gain;
@@ -264,6 +285,8 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
   }
   if (feedback->counter == watcher->channel.newest()) path_.note_repaired(car, feedback->repaired, sent, now);
+  if (const auto& newest = feedback->delivered; newest && !newest->repair)
+    path_.note_arrival(car, newest->number, now - (watcher->its_time(now) - newest->arrived), now);
 
   if (!feedback->requests.empty()) context_.channel.note_damage(feedback->requests.back().frame);
   granter_.on_feedback(*watcher, *feedback, direct);
@@ -299,7 +322,7 @@ void Sender::answer_probes(Instant now) {
   }
 }
 
-Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now) {
+Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now, size_t padded_to) {
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
@@ -307,9 +330,9 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  const bool summoned = path_.usable() && path_.misses(watcher.car) && path_.summons().site != kNoSite;
-  notice.site = summoned ? path_.summons().site : path_.named();
-  if (summoned) notice.summons = path_.summons().number;
+  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car, now);
+  notice.site = summons ? summons->site : path_.named();
+  if (summons) notice.summons = summons->number;
   if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
     large_refused_ = granter_.large_refused(now);
     large_judged_at_ = now;
@@ -324,6 +347,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   const size_t start = datagram.size();
   ByteWriter out(datagram);
   wire::put_notice(out, notice);
+  if (padded_to > 0) datagram.resize(padded_to - wire::kTagBytes);
   watcher.channel.seal(datagram, start);
   watcher.last_notice = now;
   return datagram;
@@ -355,7 +379,8 @@ void Sender::update_path(Instant now) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
     receivers.push_back({watcher->car, watcher->writer, watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind, said.searching, watcher->last_direct});
+                         said.unreachable && !said.searching, blind, said.searching, watcher->last_direct,
+                         granter_.lateness(*watcher, now)});
   }
   path_.set_receivers(receivers, now);
   budget_.set_upkeep(path_bytes_per_s(context_, receivers.size()),
@@ -405,9 +430,10 @@ void Sender::tick(Instant now) {
     }
   }
   path_.tick(now);
-  if (std::exchange(summons_told_, path_.summons().number) == path_.summons().number) return;
+  if (std::exchange(summons_told_, path_.summons_count()) == path_.summons_count()) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (path_.misses(watcher->car)) notify(*watcher, now);
+    const std::optional<SenderPath::Summons> summons = path_.summons(watcher->car, now);
+    if (summons && summons->number == summons_told_) notify(*watcher, now);
   }
 }
 

@@ -57,7 +57,8 @@ class Sender {
   void answer_joins(Instant now);
   void on_feedback(CarId car, ByteView sealed, bool direct, Instant arrived, Instant now);
   void on_probe(const wire::Probe& probe, Instant arrived, Instant now);
-  Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now);
+  Bytes seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now, size_t padded_to = 0);
+  std::optional<uint16_t> sound(Watcher& watcher, const SenderPath::Sounding& sounding, Instant now);
   void notify_ahead(Instant now);
   void notify(Watcher& watcher, Instant now);  // on the direct link, in its next gap
   void send_notice(Watcher& watcher, const wire::Notice& notice, Instant now);

@@ -15,7 +15,7 @@ namespace sidelink::node {
 
 class RelayProcess {
  public:
-  static constexpr Duration kHandOverMax = 5s;
+  static constexpr Duration kHandOverMax = 4500ms;     // so that the process is gone within 5 s
   static constexpr int kSocketBufferBytes = 16 << 20;  // for the socket behind its port
 
   // All that it is given by reference must outlive it.

@@ -1,0 +1,301 @@
+// Repairs resume within 2 s whatever stopped them: a relay that is of no use to one receiver, or a trouble
+// that has passed and must be forgotten.
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+using Path = Datagram::Path;
+
+bool is_cellular(const Datagram& datagram) {
+  return datagram.path != Path::kDirect && !wire::is_backhaul(datagram.kind());
+}
+bool goes_down(const Datagram& datagram, CarId car) {
+  return datagram.path == Path::kToCar && Street::car_at(datagram.to) == car;
+}
+bool goes_up(const Datagram& datagram, CarId car) {
+  return is_cellular(datagram) && datagram.path == Path::kToRelay && Street::car_at(datagram.from) == car;
+}
+bool is_on_leg(const Datagram& datagram, CarId car) {
+  return goes_up(datagram, car) || goes_down(datagram, car);
+}
+bool touches(const Datagram& datagram, SiteId site) {
+  return datagram.to == Street::address_of(site) || datagram.from == Street::address_of(site);
+}
+
+struct Recovery : TripTest {
+  static constexpr SiteId kMiddle{4};  // of nine sites, so that all are in reach
+
+  // One packet of every fifth frame is lost from then on.
+  void begin_with(size_t relays, uint64_t seed = 1) {
+    Plan plan = Trip::plan();
+    plan.relays = relays;
+    plan.seed = seed;
+    begin(plan);
+    if (relays == 9) {
+      for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+      trip->run(1s);
+    }
+    lose_a_packet_of_every(5);
+    ASSERT_EQ(trip->run_counting_missed(1s), 0);
+  }
+
+  void expect_repairs_to_resume_for(Duration span) {
+    trip->run(1800ms);  // and the next damaged frame follows within 200
+    EXPECT_EQ(trip->run_counting_missed(span), 0);
+  }
+
+  uint64_t moves() {
+    const auto& counters = trip->car(kSender).counters();
+    return counters[car::Counter::kFailovers] + counters[car::Counter::kHandoffs];
+  }
+
+  // Runs until that receiver has had an answer to a probe that it sent from now on, and gives how long that
+  // took.
+  Duration time_to_round_trip(CarId car) {
+    const Instant began = trip->now();
+    std::set<uint16_t> probes;
+    bool answered = false;
+    trip->after_delivery = [&](const Datagram& datagram) {
+      const auto cellular = wire::parse_cellular(datagram.bytes);
+      if (goes_up(datagram, car) && trip->now() > began + kCellularDelay) probes.insert(cellular->counter);
+      if (datagram.kind() != Kind::kAnswerDown || !goes_down(datagram, car)) return;
+      const std::optional<uint16_t> echo = wire::parse_down_message(*cellular).value().answer.value().echo;
+      answered = answered || (echo && probes.contains(*echo));
+    };
+    while (!answered && trip->now() < began + 6s) trip->run(1ms);
+    trip->after_delivery = [](const Datagram&) {};
+    return trip->now() - began;
+  }
+
+  void black_out() {
+    trip->hears = [](CarId, const Datagram&) { return false; };
+  }
+};
+
+// The sender's round trip takes 48 ms, and so does a repair, which has about 45.
+TEST_F(Recovery, ARelayThatMakesEveryRepairJustLateIsLeftAndNotReturnedTo) {
+  begin_with(3);
+  trip->extra_delay = [](const Datagram& datagram) {
+    return is_cellular(datagram) && touches(datagram, SiteId{0}) ? 16ms : 0ms;
+  };
+  expect_repairs_to_resume_for(25s);
+}
+
+TEST_F(Recovery, ARelayThatLagsTowardOneReceiverIsLeftUntilItIsWell) {
+  for (const Duration lag : {35ms, 60ms, 120ms, 400ms}) {
+    SCOPED_TRACE(to_ms(lag));
+    begin_with(3);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && touches(datagram, SiteId{0}) ? lag : 0ms;
+    };
+    expect_repairs_to_resume_for(15s);
+    trip->extra_delay = [](const Datagram&) { return 0ms; };
+    EXPECT_EQ(trip->run_counting_missed(12s), 0);
+    EXPECT_EQ(trip->car(kSender).relay(), SiteId{0});
+  }
+}
+
+enum class Harm { kCutBothWays, kCutDown, kCutUp, kLagDown };
+
+struct EightOfNine : Recovery, testing::WithParamInterface<Harm> {};
+
+TEST_P(EightOfNine, RelaysAreOfNoUseToOneReceiverAndTheNinthIsFoundAndKept) {
+  for (const uint64_t left : {0, 3, 5, 8}) {
+    SCOPED_TRACE(left);
+    begin_with(9, left + 1);
+    const Harm harm = GetParam();
+    const auto struck = [=](const Datagram& datagram) {
+      return !touches(datagram, SiteId(left)) &&
+             ((harm != Harm::kCutUp && goes_down(datagram, kFar)) ||
+              ((harm == Harm::kCutUp || harm == Harm::kCutBothWays) && goes_up(datagram, kFar)));
+    };
+    trip->drops = [=](const Datagram& datagram) { return harm != Harm::kLagDown && struck(datagram); };
+    trip->extra_delay = [=](const Datagram& datagram) { return struck(datagram) ? 60ms : 0ms; };
+    expect_repairs_to_resume_for(left == 0 ? 22s : 1s);
+    EXPECT_EQ(trip->car(kSender).relay(), SiteId(left));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, EightOfNine,
+                         testing::Values(Harm::kCutBothWays, Harm::kCutDown, Harm::kCutUp, Harm::kLagDown));
+
+TEST_F(Recovery, AReceiversOwnSlowCellMovesNoStreamAndCostsTheOtherNothing) {
+  begin_with(3);
+  trip->extra_delay = [](const Datagram& datagram) { return is_on_leg(datagram, kFar) ? 40ms : 0ms; };
+  EXPECT_EQ(trip->run_counting_missed(10s, {kNear}), 0);
+  EXPECT_EQ(moves(), 0);
+}
+
+TEST_F(Recovery, ASlowSpellIsForgottenHoweverSlowItWasAndWhicheverCarHadIt) {
+  for (const CarId car : {kSender, kFar}) {
+    for (const Duration slower : {35ms, 40ms, 70ms}) {
+      SCOPED_TRACE(testing::Message() << "car " << raw(car) << ", " << to_ms(slower) << " ms");
+      begin_with(1);
+      // The loss is in a piece that leaves 20 ms after the capture, as from a real camera.
+      trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 20ms}; };
+      trip->loses = [](const wire::PacketHeader& header) {
+        return header.frame % 5 == 0 && header.index == 12;
+      };
+      trip->extra_delay = [=](const Datagram& datagram) { return is_on_leg(datagram, car) ? slower : 0ms; };
+      trip->run(45s);
+      trip->extra_delay = [](const Datagram&) { return 0ms; };
+      expect_repairs_to_resume_for(2s);
+    }
+  }
+}
+
+// As on a thin uplink, or in a cell that drops large datagrams.
+TEST_F(Recovery, RepairsStopWhileOnlySmallMessagesAreInTimeAndThenResume) {
+  for (const bool lost : {false, true}) {
+    SCOPED_TRACE(lost);
+    begin_with(3);
+    const auto is_large = [](const Datagram& datagram) {
+      return goes_up(datagram, kSender) && datagram.bytes.size() > 600;
+    };
+    trip->drops = [=](const Datagram& datagram) { return lost && is_large(datagram); };
+    trip->extra_delay = [=](const Datagram& datagram) { return is_large(datagram) ? 60ms : 0ms; };
+    trip->run(1s);
+    const size_t uploads = trip->sent[Kind::kUpload];
+    trip->run(15s);
+    EXPECT_EQ(trip->sent[Kind::kUpload], uploads);
+    EXPECT_LE(moves(), 2);
+    trip->drops = [](const Datagram&) { return false; };
+    trip->extra_delay = [](const Datagram&) { return 0ms; };
+    expect_repairs_to_resume_for(2s);
+  }
+}
+
+TEST_F(Recovery, ARelayThatIsCutOffOnlyTowardABlindReceiverIsLeftWheneverThatBegins) {
+  for (Duration phase{}; phase < 700ms; phase += 50ms) {
+    begin_with(5);
+    black_out();
+    trip->extra_delay = [](const Datagram& datagram) { return is_cellular(datagram) ? 12ms : 0ms; };
+    trip->run(1500ms + phase);
+    trip->drops = [](const Datagram& datagram) {
+      return goes_down(datagram, kNear) && touches(datagram, SiteId{0});
+    };
+    trip->run(12ms);
+    EXPECT_LE(time_to_round_trip(kNear), 1900ms) << "phase " << to_ms(phase);
+  }
+}
+
+TEST_F(Recovery, ARelayThatDiesWhileTheSendersCellIsSlowIsReplacedInTime) {
+  for (Duration phase{}; phase < 700ms; phase += 140ms) {
+    begin_with(9);
+    trip->extra_delay = [](const Datagram& datagram) { return is_on_leg(datagram, kSender) ? 112ms : 0ms; };
+    trip->run(3s + phase);
+    trip->stop_relay(trip->car(kSender).relay().value());
+    EXPECT_LE(time_to_round_trip(kFar), 2s) << "phase " << to_ms(phase);
+  }
+}
+
+TEST_F(Recovery, ABlindReceiverThatHasSpentItsCreditInAnOutageGetsAPathAgain) {
+  for (const bool relays_restart : {false, true}) {
+    for (const Duration outage : {3s, 8s}) {
+      begin_with(9);
+      black_out();
+      trip->drops = [&](const Datagram& datagram) {
+        return relays_restart ? is_cellular(datagram) : is_on_leg(datagram, kNear);
+      };
+      trip->run(outage);
+      trip->drops = [](const Datagram&) { return false; };
+      for (const wire::Site& site : trip->city.sites) {
+        if (relays_restart) trip->start_relay(site.id);
+      }
+      EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(outage) << " ms, restart " << relays_restart;
+    }
+  }
+}
+
+TEST_F(Recovery, AProbeOfAReceiversEarlierRunDoesNotBarItsNextRun) {
+  begin_with(2);
+  trip->stop_relay(SiteId{1});
+  trip->loses = [](const wire::PacketHeader&) { return false; };
+  trip->run(20s);
+  // The relay passes the old run's last probe on, but it is held up until the new run has been invited.
+  bool probed = false;
+  trip->after_delivery = [&](const Datagram& datagram) { probed = probed || goes_up(datagram, kNear); };
+  while (!probed) trip->run(250us);
+  trip->after_delivery = [](const Datagram&) {};
+  const Instant wakes = trip->now() + 1200ms;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    return goes_down(datagram, kSender) ? std::max<Duration>(wakes - trip->now(), 0ms) : 0ms;
+  };
+  trip->run(60ms);
+  trip->start_car(trip->car_identities.at(kNear));
+  const size_t shown = trip->frames_shown(kNear);
+  while (trip->frames_shown(kNear) < shown + 2) trip->run(1ms);
+  ASSERT_LT(trip->now(), wakes - 100ms);
+  trip->run(3s);
+  trip->start_relay(SiteId{0});
+  EXPECT_LE(time_to_round_trip(kNear), 2s);
+}
+
+TEST_F(Recovery, ANewStreamPassesOverARelayThatIsStopping) {
+  trip.emplace();
+  trip->core(SiteId{0}).relay().drain(trip->now());
+  size_t calls = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    calls += goes_up(datagram, kSender) && touches(datagram, SiteId{0}) && datagram.kind() != Kind::kAttach;
+    return false;
+  };
+  trip->run(4s);
+  EXPECT_EQ(trip->car(kNear).relay(), SiteId{1});
+  EXPECT_EQ(calls, 0);
+}
+
+TEST_F(Recovery, ANewStreamMakesDoWithAStoppingRelayIfThereIsNoOther) {
+  trip.emplace();
+  trip->core(SiteId{0}).relay().drain(trip->now());
+  trip->stop_relay(SiteId{1});
+  trip->run(1s);
+  EXPECT_EQ(trip->car(kNear).relay(), SiteId{0});
+}
+
+struct RadioRange : Recovery {
+  static constexpr CarId kThird{4}, kBehind{5};
+
+  void drive_off(const std::set<CarId>& cars) {
+    trip->hears = [=](CarId listener, const Datagram& datagram) {
+      return !cars.contains(listener) && !cars.contains(Street::car_at(datagram.from));
+    };
+  }
+};
+
+TEST_F(RadioRange, ReceiversThatHaveLeftItMakeRoomThoughTheyHaveCellular) {
+  begin();
+  trip->add_car(kThird, kSender, SiteId{0});
+  trip->run(1s);
+  drive_off({kNear, kFar, kThird});
+  trip->add_car(kBehind, kSender, SiteId{0});
+  trip->run(5500ms);
+  EXPECT_EQ(trip->frames_shown(kBehind), 0);
+  trip->run(2500ms);
+  EXPECT_GT(trip->frames_shown(kBehind), 0);
+}
+
+TEST_F(RadioRange, AStreamWhoseReceiversHaveAllLeftItStopsSpending) {
+  begin();
+  drive_off({kNear, kFar});
+  trip->keeps_floor = false;
+  trip->run(18s);
+  const auto sent = trip->sent;
+  trip->run(5s);
+  for (const Kind kind : {Kind::kVideo, Kind::kProbeUp, Kind::kHeartbeat, Kind::kAttach, Kind::kUpload})
+    EXPECT_EQ(trip->sent[kind], sent.at(kind));
+}
+
+TEST_F(RadioRange, NeitherALongBurstNorASenderThatIsDeafEndsAWatch) {
+  begin();
+  const size_t welcomes = trip->sent[Kind::kWelcome];
+  drive_off({kNear, kFar});
+  trip->run(10s);
+  trip->hears = [](CarId listener, const Datagram&) { return listener != kSender; };
+  trip->run(1s);
+  EXPECT_EQ(trip->run_counting_missed(20s), 0);
+  EXPECT_EQ(trip->sent[Kind::kWelcome], welcomes);
+}
+
+}  // namespace
+}  // namespace sidelink::test
