@@ -43,6 +43,7 @@ struct Troubles {
   struct Repairs {
     uint64_t granted = 0;
     uint64_t came = 0;
+    bool stopped_for_size = false;  // only small messages reach some receiver in time
   };
 
   void note_receiver(CarId car, ViewTrouble kind, Instant now) {

@@ -109,6 +109,10 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
     frame.airtime_spare = usual_bytes - static_cast<double>(bytes);
   }
   resender_.earn(bytes, budget_.stream_bytes_per_s());
+  context_.troubles.repairs.stopped_for_size = std::ranges::any_of(fortunes_, [&](const auto& each) {
+    const Lateness lateness = each.second.journeys.lateness(now);
+    return lateness.of_size && lateness.until > lateness.from;
+  });
 }
 
 void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct) {

@@ -13,9 +13,9 @@ constexpr uint64_t kRepairsJudged = 12;
 
 std::string PathMonitor::trouble(const car::Car& core) const {
   const std::optional<SiteId> relay = core.relay();
-  if (repairs_vanish_ && silent_looks_ < kSilentLooks && core.path_state() != kOffline)
+  if ((repairs_vanish_ || repairs_stopped_) && silent_looks_ < kSilentLooks && core.path_state() != kOffline)
     return "small messages pass, but repairs do not arrive: the cell of this car or of a receiver may drop "
-           "large datagrams, so check the modems' MTU";
+           "large datagrams, or be too slow for them, so check the modems' MTU and signal";
   switch (core.path_state()) {
     case kOff:
       return "the car that it watches has repairs switched off";
@@ -24,6 +24,8 @@ std::string PathMonitor::trouble(const car::Car& core) const {
     case kOffline:
       return "the modem is down";
     case kSlow:
+      if (core.last_round_trip()->took < kFrameDeadline)
+        return "repairs take too long to reach a receiver, and no other relay has been quicker";
       return fmt::format("a round trip to the relay takes {:.0f} ms, and a frame has only {:.0f} ms in all",
                          to_ms(core.last_round_trip()->took), to_ms(kFrameDeadline));
     case kWaiting:
@@ -50,10 +52,11 @@ void PathMonitor::look(const car::Car& core, car::Troubles::Repairs repairs, uin
     const uint64_t came = repairs.came - std::exchange(judged_, repairs).came;
     repairs_vanish_ = state != kIdle && 3 * came < granted;
   }
+  repairs_stopped_ = state != kIdle && repairs.stopped_for_size;
   const std::optional<SiteId> relay = core.relay();
   any_answered_ = any_answered_ || relay.has_value();
   const bool lasting = std::exchange(seen_, state) == state;
-  if ((state >= kSlow && lasting) || repairs_vanish_) {
+  if ((state >= kSlow && lasting) || repairs_vanish_ || repairs_stopped_) {
     if (const std::string text = trouble(core); said_.is_news(text, system_now()))
       spdlog::warn("repair path {}: {}", name_of(state), text);
     troubled_ = true;

@@ -27,6 +27,7 @@ class PathMonitor {
   int silent_looks_ = 0;
   car::Troubles::Repairs judged_;
   bool repairs_vanish_ = false;
+  bool repairs_stopped_ = false;
   bool any_answered_ = false;
 };
 
