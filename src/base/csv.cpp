@@ -137,13 +137,13 @@ std::optional<double> parse_grouped(std::string_view text, DecimalMark mark) {
   const char point = mark == DecimalMark::kComma ? ',' : '.';
   const std::array<char, 3> grouping{point == ',' ? '.' : ',', ' ', '\''};
   const size_t whole = std::min(text.find(point), text.size());
+  const bool grouped = std::ranges::find_first_of(text, grouping) != text.end();
+  if (grouped && text.starts_with('0')) return {};
   std::string plain;
   for (size_t at = 0; at < text.size(); ++at) {
-    if (std::ranges::count(grouping, text[at]) == 0) {
-      plain += text[at] == point ? '.' : text[at];
-    } else if (at == 0 || at >= whole || (whole - at) % 4 != 0 || text.starts_with('0')) {
-      return {};
-    }
+    const bool is_mark = std::ranges::count(grouping, text[at]) != 0;
+    if (is_mark != (grouped && at < whole && (whole - at) % 4 == 0) || (is_mark && at == 0)) return {};
+    if (!is_mark) plain += text[at] == point ? '.' : text[at];
   }
   return plain.starts_with('-') ? std::nullopt : parse_number<double>(plain);
 }
@@ -231,9 +231,7 @@ Result<double> CsvFile::number(const CsvRow& row, size_t column, DecimalMark mar
       absl::StrReplaceAll(typed, {{"\u2212", "-"}, {"\u00a0", " "}, {"\u202f", " "}, {"\u2019", "'"}});
   std::string_view digits = ascii;
   const bool negative = take_sign(digits);
-  // Semicolons come from countries where a point marks thousands. Tabs say nothing of the country.
-  if (mark == DecimalMark::kUnknown && could_mark_thousands(digits) &&
-      (separator_ == ';' || digits.find(',') != std::string::npos))
+  if (mark == DecimalMark::kUnknown && could_mark_thousands(digits))
     return fail(error(row, column, fmt::format("'{}' could be thousands or a fraction; {}", typed, advice)));
   const std::optional<double> value =
       parse_grouped(digits, mark == DecimalMark::kUnknown ? evident_mark(digits) : mark);

@@ -32,6 +32,7 @@ class CsvFile {
   static Result<CsvFile> parse(std::string_view text, std::string name, std::string_view heading);
 
   const std::vector<std::string>& header() const { return header_.fields; }
+  char separator() const { return separator_; }
   // Visits the rows that have not been read yet, up to the first error.
   Result<> for_each_row(const std::function<Result<>(const CsvRow&)>& visit);
 

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "cli/command.h"
+#include "cli/typed_values.h"
 
 namespace sidelink::cli {
 
@@ -11,10 +12,9 @@ std::vector<Command>& commands() {
   return all;
 }
 
-}  // namespace sidelink::cli
+namespace {
 
-int main(int argc, char** argv) {
-  using namespace sidelink::cli;
+int run(int argc, char** argv) {
   CLI::App app("Live video between cars on the direct radio, with only its losses repaired over cellular.",
                "sidelink");
   app.set_version_flag("--version", "sidelink " SIDELINK_VERSION);
@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
     options->footer(fmt::format("Example:\n  {}", command.example));
     actions[options] = command.define(*options);
   }
+  read_values_as_typed(app, {argv + 1, argv + argc});
 
   try {
     app.parse(argc, argv);
@@ -37,8 +38,20 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "{}", app.help());
     return kExitBadInput;
   }
-  const sidelink::Result<int> outcome = actions.at(app.get_subcommands().front())();
+  const Result<int> outcome = actions.at(app.get_subcommands().front())();
   if (outcome) return *outcome;
   fmt::print(stderr, "sidelink: {}\n", outcome.error().message);
   return kExitBadInput;
+}
+
+}  // namespace
+}  // namespace sidelink::cli
+
+int main(int argc, char** argv) {
+  try {
+    return sidelink::cli::run(argc, argv);
+  } catch (const std::system_error& error) {  // such as a message that cannot be written
+    std::fprintf(stderr, "sidelink: %s\n", error.what());
+    return sidelink::cli::kExitBadInput;
+  }
 }

@@ -133,10 +133,11 @@ TEST(Csv, FindsTheHeaderAndItsSeparatorBelowTitles) {
 }
 
 TEST(Csv, DoesNotGuessWhetherAMarkMeansThousands) {
-  for (const char* text : {"a;b\n6.881;", "a;b\n-6,881;", "a\tb\n6,881\t", "a,b\n\"6,881\","})
+  for (const char* text :
+       {"a;b\n6.881;", "a;b\n-6,881;", "a\tb\n6,881\t", "a,b\n\"6,881\",", "a\tb\n6.881\t", "a,b\n6.881,"})
     EXPECT_THAT(number_in(text).error().message, HasSubstr("881' could be thousands or a fraction")) << text;
   EXPECT_EQ(number_in("a;b\n0,125;").value(), 0.125);
-  EXPECT_EQ(number_in("a,b\n6.125,").value(), 6.125);
+  EXPECT_EQ(number_in("a,b\n6.125,", DecimalMark::kPoint).value(), 6.125);
   EXPECT_EQ(number_in("a;b\n6,125;", DecimalMark::kComma).value(), 6.125);
   EXPECT_EQ(number_in("a;b\n6,125;", DecimalMark::kPoint).value(), 6125);
   EXPECT_FALSE(number_in("a;b\n0,125;", DecimalMark::kPoint));
@@ -151,7 +152,7 @@ TEST(Csv, ReadsNumbersOfAnyCountryThatCanBeReadOnlyOneWay) {
   }
   EXPECT_EQ(number_in("a;b\n1.204.000").value(), 1'204'000);
   EXPECT_EQ(number_in("a;b\n2,5E-1").value(), 0.25);
-  for (const std::string text : {"1,20,4", "1.2.3", "--5", "-", "()", "nan", "1,2.5", "5 MB"})
+  for (const std::string text : {"1250.000,5", "1,20,4", "1.2.3", "--5", "-", "()", "nan", "1,2.5", "5 MB"})
     EXPECT_FALSE(number_in("a;b\n" + text)) << text;
 }
 

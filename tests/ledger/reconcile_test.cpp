@@ -91,6 +91,42 @@ TEST(Reconcile, ADateThatCouldBeEitherOfTwoNeedsTheOrder) {
   EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kDayFirst}), "0");
 }
 
+TEST(Reconcile, ADateOfAnUnknownFormIsNeverAddedUnasked) {
+  for (const std::string date : {"2027-04-21 12:00:00 CET", "2027-04-21 12:00 UTC", "20270421120000",
+                                 "Apr-27", "21.04.2027 kl 12", "04.21.2027"}) {
+    const std::string file = "sim,when,bytes\na," + date + ",5\n";
+    EXPECT_THAT(used(file), HasSubstr("f.csv:2: when: '" + date + "' may be a date outside")) << date;
+    EXPECT_EQ(used(file, {.date = "none"}), "5");
+  }
+  for (const std::string date : {"202704", "46498", "1808000000"})
+    EXPECT_THAT(used("sim,Usage date,bytes\na," + date + ",5\n"), HasSubstr("may be a date")) << date;
+  std::string late = "sim,date,bytes\n";
+  for (int row = 0; row < 200; ++row) late += "a,,1\n";
+  EXPECT_THAT(used(late + "a,2027-04-01,1"), HasSubstr("may be outside the period"));
+  EXPECT_EQ(used("sim,data plan,data_up,invoice,bytes\na,5 GB,46498,20270421,5\n"), "5");
+}
+
+TEST(Reconcile, TheOrderThatIsGivenHoldsForDatesWithPoints) {
+  const std::string file = "sim,day,bytes\na,03.12.2027,5\na,12.03.27,70\n";
+  EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kMonthFirst}), "5");
+  EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kDayFirst}), "70");
+}
+
+TEST(Reconcile, AnAmountThatCouldBeThousandsNeedsAnotherCellToSettleIt) {
+  for (const char* separator : {",", ";", "\t"}) {
+    const auto with = [&](const char* other) {
+      return used(fmt::format("sim{0}bytes\na{0}\"750.000\"\na{0}\"{1}\"\n", separator, other));
+    };
+    EXPECT_THAT(with("1"), HasSubstr("f.csv:2: bytes: '750.000' could be thousands or a fraction"));
+    EXPECT_EQ(with("1.250.000"), "2000000");
+    EXPECT_EQ(with("1,0"), "750001");
+    EXPECT_EQ(with("1250.000"), "2000");
+    EXPECT_THAT(with("1 MB"), HasSubstr("is not a number"));
+  }
+  EXPECT_THAT(used("sim;bytes\na;750.000\na;1.5\na;1,5\n"), HasSubstr("could be thousands"));
+  EXPECT_EQ(used("sim;bytes\na;1.0\na;2,0\n"), "3");
+}
+
 TEST(Reconcile, TotalsHeadersAndFootersAreLeftOutAndCreditsSubtracted) {
   EXPECT_EQ(
       used(
@@ -114,6 +150,8 @@ TEST(Reconcile, ASimThatMovedCountsForEachCarOnItsOwnDays) {
 TEST(Reconcile, BadFilesGetTheLineAndTheCause) {
   EXPECT_THAT(sims_in("car,sim\n1,a\n2,a\n").error().message,
               HasSubstr("f.csv:3: sim: this SIM already belongs to car 1"));
+  const Result<SimMap> doubled = sims_in("car,sim,to,to\n1,a,2027-01-01,2027-01-01\n");
+  EXPECT_THAT(doubled ? "" : doubled.error().message, HasSubstr("more than one column 'to'"));
   EXPECT_THAT(used("sim,bytes\na,x\n"), HasSubstr("f.csv:2: bytes"));
   EXPECT_THAT(used("sim;bytes\na;2,774\n"), HasSubstr("give --decimal-mark"));
   EXPECT_THAT(used("sim,bytes\n8.94607E+18,5\n"),

@@ -8,6 +8,14 @@ namespace {
 
 constexpr size_t kRowsMax = 50'000'000;
 
+// Programs write traces, with a decimal point and often three digits after it. Semicolons or a comma show
+// that a spreadsheet has saved the file since.
+Result<double> number_in(const CsvFile& csv, const CsvRow& row, size_t column) {
+  const Result<double> evident = csv.number(row, column);
+  const bool as_written = csv.separator() != ';' && row.fields[column].find(',') == std::string::npos;
+  return evident || !as_written ? evident : csv.number(row, column, DecimalMark::kPoint);
+}
+
 }  // namespace
 
 Result<Trace> load_trace(const std::filesystem::path& file, TraceKind kind) {
@@ -26,7 +34,7 @@ Result<Trace> load_trace(const std::filesystem::path& file, TraceKind kind) {
   const Result<> read = csv->for_each_row([&](const CsvRow& row) -> Result<> {
     if (unreadable) return fail(*unreadable);
     last_line = row.line;
-    const auto ms = csv->number(row, *time_column);
+    const auto ms = number_in(*csv, row, *time_column);
     if (!ms) return fail(ms.error());
     if (trace.times.empty()) first_ms = *ms;
     if (*ms - first_ms > kMsMax)
@@ -37,7 +45,7 @@ Result<Trace> load_trace(const std::filesystem::path& file, TraceKind kind) {
       return fail(csv->error(row, *time_column, "is before the row above"));
     trace.times.push_back(from_ms(*ms - first_ms));
 
-    const auto value = csv->number(row, *value_column);
+    const auto value = number_in(*csv, row, *value_column);
     if (!value) unreadable = value.error();
     if (!value) return row.fields[*value_column].empty() ? Result<>() : fail(value.error());
     if (*value < 0 || *value > (direct ? 1 : kMsMax))

@@ -21,10 +21,34 @@ bool says_total(const std::string& cell) {
   return std::ranges::find_first_of(words, kWords) != words.end();
 }
 
+bool names_dates(const std::string& heading) {
+  static constexpr std::array kWords{"day",   "month", "period", "monat", "tag",
+                                     "fecha", "mes",   "jour",   "mois"};
+  const std::string lower = absl::AsciiStrToLower(heading);
+  const std::vector<std::string> words = absl::StrSplit(lower, absl::ByAnyChar(" _-.()/"));
+  const auto has = [&](const char* part) { return absl::StrContains(lower, part); };
+  return has("date") || has("datum") || has("timestamp") ||
+         std::ranges::find_first_of(words, kWords) != words.end();
+}
+
+// A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
+// last.
+struct Reading {
+  DecimalMark mark;
+  bool possible = true;
+  CarrierUsage usage;
+};
+
 class Reader {
  public:
   Reader(const CsvFile& file, const CarrierColumns& columns, const SimMap& sims, const Period& period)
-      : file_(file), columns_(columns), sims_(sims), period_(period), has_dates_(file.header().size()) {}
+      : file_(file), columns_(columns), sims_(sims), period_(period) {
+    for (const std::string& heading : file.header()) has_dates_.push_back(names_dates(heading));
+    for (const DecimalMark mark : {DecimalMark::kPoint, DecimalMark::kComma}) {
+      if (columns.decimal_mark == mark || columns.decimal_mark == DecimalMark::kUnknown)
+        readings_.push_back({mark});
+    }
+  }
 
   Result<> find_columns() {
     const auto find = [&](const std::string& name, size_t& place) {
@@ -39,7 +63,7 @@ class Reader {
 
   Result<> take(const CsvRow& row) {
     if (!is_record(row)) {
-      ++usage_.rows_of_totals;
+      ++rows_of_totals_;
       return {};
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
@@ -47,15 +71,21 @@ class Reader {
     const Result<Period> days = days_of(row);
     if (!days) return fail(days.error());
     if (!overlap(period_, *days)) {
-      ++usage_.rows_outside_period;
+      ++rows_outside_period_;
       return {};
     }
     if (!covers(period_, *days))
       return fail(file_.error(row, *date_column_, "only a part of this month is in the period"));
-    return account_of(row, *sim, *days).and_then([&](Usage* sum) { return add(row, *sum); });
+    return car_of(row, *sim, *days).and_then([&](std::optional<CarId> car) { return add(row, *sim, car); });
   }
 
-  CarrierUsage finish() { return std::move(usage_); }
+  Result<CarrierUsage> finish() {
+    if (doubt_ && std::ranges::count(readings_, true, &Reading::possible) != 1) return fail(*doubt_);
+    CarrierUsage usage = std::move((readings_.front().possible ? readings_.front() : readings_.back()).usage);
+    usage.rows_of_totals = rows_of_totals_;
+    usage.rows_outside_period = rows_outside_period_;
+    return usage;
+  }
 
  private:
   bool is_record(const CsvRow& row) const {
@@ -68,7 +98,7 @@ class Reader {
     return row.fields != file_.header() && !(no_usage && text);
   }
 
-  const std::vector<Period>& readings(const std::string& text) {
+  const std::vector<Period>& dates_in(const std::string& text) {
     if (const auto known = dates_.find(text); known != dates_.end()) return known->second;
     if (dates_.size() == kDatesRemembered) dates_.clear();
     return dates_[text] = readings_of(text, columns_.date_order);
@@ -77,7 +107,7 @@ class Reader {
   Result<Period> days_of(const CsvRow& row) {
     if (!date_column_)
       return (columns_.date.empty() ? check_other_dates(row) : Result<>()).map([&] { return period_; });
-    const std::vector<Period>& read = readings(row.fields[*date_column_]);
+    const std::vector<Period>& read = dates_in(row.fields[*date_column_]);
     return read.size() == 1 ? read[0] : read_date(file_, row, *date_column_, columns_.date_order);
   }
 
@@ -88,11 +118,19 @@ class Reader {
       if (!searching && !has_dates_[column]) continue;
       const std::string& text = row.fields[column];
       const std::string& name = file_.header()[column];
-      const bool named_so = absl::StrContains(absl::AsciiStrToLower(name), "dat");
-      if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0 ||
-          (std::ranges::all_of(text, absl::ascii_isdigit) && !named_so))
-        continue;
-      for (const Period& days : readings(text)) {
+      if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
+      const bool any_number = std::ranges::all_of(text, absl::ascii_isdigit) && !has_dates_[column] &&
+                              !absl::StrContains(absl::AsciiStrToLower(name), "dat");
+      const std::vector<Period>& read = dates_in(any_number ? "" : text);
+      if (read.empty() && std::ranges::any_of(text, absl::ascii_isdigit) &&
+          (has_dates_[column] || resembles_date(text))) {
+        return fail(
+            file_.error(row, column,
+                        fmt::format("'{}' may be a date outside the period, and cannot be read; write "
+                                    "dates as 2027-01-05, or give --date-column",
+                                    text)));
+      }
+      for (const Period& days : read) {
         has_dates_[column] = true;
         if (covers(period_, days)) continue;
         return fail(file_.error(
@@ -105,7 +143,7 @@ class Reader {
     return {};
   }
 
-  Result<Usage*> account_of(const CsvRow& row, const std::string& sim, const Period& days) {
+  Result<std::optional<CarId>> car_of(const CsvRow& row, const std::string& sim, const Period& days) const {
     std::optional<CarId> car;
     if (const auto known = find_sim(sims_, sim); known != sims_.end()) {
       for (const SimAssignment& assignment : known->second) {
@@ -116,24 +154,36 @@ class Reader {
         car = assignment.car;
       }
     }
-    if (car) return &usage_.by_car[*car];
-    if (usage_.without_car.size() == kSimsMax)
+    if (!car && readings_.front().usage.without_car.size() == kSimsMax)
       return fail(file_.error(row, sim_column_, fmt::format("over {} SIMs have no car", kSimsMax)));
-    return &usage_.without_car[sim];
+    return car;
   }
 
-  Result<> add(const CsvRow& row, Usage& sum) const {
-    ++sum.records;
-    for (const size_t column : usage_columns_) {
-      const Result<double> amount = file_.number(row, column, columns_.decimal_mark,
-                                                 "give --decimal-mark point or --decimal-mark comma");
-      if (!amount) return fail(amount.error());
-      const double bytes = *amount * columns_.unit_bytes;
-      if (std::abs(static_cast<double>(sum.bytes) + bytes) > static_cast<double>(kTotalMax))
-        return fail(file_.error(row, column, "usage must be under 280 TB a car"));
-      sum.bytes += std::llround(bytes);
+  Result<> add(const CsvRow& row, const std::string& sim, std::optional<CarId> car) {
+    for (Reading& reading : readings_) {
+      Usage& sum = car ? reading.usage.by_car[*car] : reading.usage.without_car[sim];
+      ++sum.records;
+      for (const size_t column : usage_columns_) {
+        const Result<double> amount = amount_in(row, column, reading);
+        if (!amount) return fail(amount.error());
+        const double bytes = *amount * columns_.unit_bytes;
+        if (std::abs(static_cast<double>(sum.bytes) + bytes) > static_cast<double>(kTotalMax))
+          return fail(doubt_.value_or(file_.error(row, column, "usage must be under 280 TB a car")));
+        sum.bytes += std::llround(bytes);
+      }
     }
     return {};
+  }
+
+  // A cell that has one meaning counts so in both readings. One that has two is the file's doubt.
+  Result<double> amount_in(const CsvRow& row, size_t column, Reading& reading) {
+    if (!reading.possible && doubt_) return 0;
+    const Result<double> marked = file_.number(row, column, reading.mark);
+    const Result<double> evident =
+        file_.number(row, column, columns_.decimal_mark, "give --decimal-mark point or --decimal-mark comma");
+    reading.possible = reading.possible && marked;
+    if (marked && !evident && !doubt_) doubt_ = evident.error();
+    return marked ? marked : evident;
   }
 
   const CsvFile& file_;
@@ -146,7 +196,10 @@ class Reader {
   std::vector<bool> has_dates_;  // by column
   size_t rows_checked_ = 0;
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
-  CarrierUsage usage_;
+  std::vector<Reading> readings_;
+  std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
+  size_t rows_of_totals_ = 0;
+  size_t rows_outside_period_ = 0;
 };
 
 }  // namespace
@@ -156,7 +209,7 @@ Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& col
   Reader reader(file, columns, sims, period);
   return reader.find_columns()
       .and_then([&] { return file.for_each_row([&](const CsvRow& row) { return reader.take(row); }); })
-      .map([&] { return reader.finish(); });
+      .and_then([&] { return reader.finish(); });
 }
 
 }  // namespace sidelink::ledger

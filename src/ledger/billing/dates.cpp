@@ -1,5 +1,6 @@
 #include "ledger/billing/dates.h"
 
+#include <absl/strings/match.h>
 #include <absl/time/time.h>
 
 namespace sidelink::ledger {
@@ -11,6 +12,7 @@ struct Form {
   const char* pattern;
   DateOrder order = DateOrder::kUnknown;  // unless the form says it itself
   bool month = false;
+  bool rare = false;  // it is read only when its order is asked for
 };
 
 // The library's %Y would take "27" for a year, so those of four digits are %E4Y.
@@ -19,8 +21,10 @@ constexpr auto kMonth = DateOrder::kMonthFirst;
 constexpr auto kForms = std::to_array<Form>({{"%E4Y-%m-%d"},
                                              {"%E4Y/%m/%d"},
                                              {"%E4Y.%m.%d"},
-                                             {"%d.%m.%E4Y"},
-                                             {"%d.%m.%y"},
+                                             {"%d.%m.%E4Y", kDay},
+                                             {.pattern = "%m.%d.%E4Y", .order = kMonth, .rare = true},
+                                             {"%d.%m.%y", kDay},
+                                             {.pattern = "%m.%d.%y", .order = kMonth, .rare = true},
                                              {"%d/%m/%E4Y", kDay},
                                              {"%m/%d/%E4Y", kMonth},
                                              {"%d-%m-%E4Y", kDay},
@@ -38,6 +42,8 @@ constexpr auto kForms = std::to_array<Form>({{"%E4Y-%m-%d"},
 constexpr std::array kTimesOfDay{"%ET%H:%M:%E*S%Ez", "%ET%H:%M:%E*S",   " %H:%M:%E*S", " %H:%M",
                                  " %H:%M:%E*S %Ez",  " %H:%M:%E*S UTC", "%ET%H:%M%Ez", "%ET%H:%M",
                                  " %I:%M:%S %p",     " %I:%M %p"};
+
+constexpr size_t kDateLettersMax = 20;
 
 std::optional<sys_days> read(std::string_view text, const std::string& pattern) {
   absl::Time time;
@@ -65,11 +71,26 @@ std::vector<Period> readings_of(std::string_view text, DateOrder order) {
   std::vector<Period> readings;
   for (const Form& form : kForms) {
     if (!readings.empty() && form.order != kMonth) break;
-    if (order != DateOrder::kUnknown && form.order != DateOrder::kUnknown && form.order != order) continue;
+    if (order == DateOrder::kUnknown ? form.rare : form.order != DateOrder::kUnknown && form.order != order)
+      continue;
     const std::optional<Period> period = read(text, form);
     if (period && (readings.empty() || readings[0].first != period->first)) readings.push_back(*period);
   }
   return readings;
+}
+
+bool resembles_date(std::string_view text) {
+  const auto begins_date = [&](size_t end) {
+    const std::string_view head = text.substr(0, end);
+    return head.find_first_not_of("0123456789") != std::string_view::npos &&
+           !(readings_of(head, kDay).empty() && readings_of(head, kMonth).empty());
+  };
+  for (size_t end = 0; end < std::min(text.size(), kDateLettersMax); ++end) {
+    if (absl::StrContains(" T_,", text[end]) && begins_date(end)) return true;
+  }
+  constexpr size_t kStampDigits = 14;
+  return begins_date(text.size()) || read(text, "%b-%y") || read(text, "%b %y") ||
+         (text.size() == kStampDigits && text.starts_with("20") && read(text.substr(0, 8), "%E4Y%m%d"));
 }
 
 }  // namespace sidelink::ledger

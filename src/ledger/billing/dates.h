@@ -11,4 +11,7 @@ enum class DateOrder : uint8_t { kUnknown, kDayFirst, kMonthFirst };
 // unknown order. A month stands for all its days. A time without an offset is in UTC.
 std::vector<Period> readings_of(std::string_view text, DateOrder order);
 
+// Whether text that has no reading looks like a date all the same, such as one with a time zone's name.
+bool resembles_date(std::string_view text);
+
 }  // namespace sidelink::ledger

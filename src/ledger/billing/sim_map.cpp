@@ -26,8 +26,10 @@ char luhn_digit(std::string_view digits) {
 Result<Period> read_days(const CsvFile& file, const CsvRow& row, DateOrder order) {
   Period days{std::chrono::sys_days::min(), std::chrono::sys_days::max()};
   for (const auto& [name, end] : {std::pair{"from", &Period::first}, std::pair{"to", &Period::last}}) {
+    if (!file.has_column(name)) continue;
     const Result<size_t> column = file.column(name);
-    if (!column || row.fields[*column].empty()) continue;
+    if (!column) return fail(column.error());
+    if (row.fields[*column].empty()) continue;
     Result<Period> date = read_date(file, row, *column, order);
     if (!date) return date;
     days.*end = (*date).*end;
