@@ -42,7 +42,7 @@ if(CMAKE_CROSSCOMPILING)
 else()
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 endif()
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")  # the units reload with /bin/kill
 # Only video files and unusual cameras need ffmpeg, and only sidelink-play needs the rest. apt would install a
 # recommended package on every relay too.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "ffmpeg, python3-gi, gir1.2-gstreamer-1.0, gstreamer1.0-plugins-bad, gstreamer1.0-libav")

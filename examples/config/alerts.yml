@@ -75,7 +75,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} cars expire within 14 days and have taken no renewal; sidelink expiring lists them"}
       - alert: CityFilesDiffer
-        expr: max(sidelink_relay_city_version) != min(sidelink_relay_city_version)
+        expr: >
+          max(sidelink_relay_city_version) != min(sidelink_relay_city_version)
+          or max(sidelink_relay_city_digest) != min(sidelink_relay_city_digest)
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Some relays have not reloaded the newest city file"}

@@ -22,7 +22,7 @@ Result<> check_replaceable(FleetFolder& folder, wire::Role role, uint32_t id) {
     if (!identity) return fail(identity.error());
     known.push_back(identity->credential);
   }
-  if (std::ranges::none_of(known, [&](const auto& each) { return folder.fleet().trust().issued(each); }))
+  if (std::ranges::none_of(known, [&](const auto& each) { return folder.fleet().trust().once_issued(each); }))
     return {};
   return fail("{} {} is already enrolled; renew it, or revoke it first to give it new keys", name_of(role),
               id);
@@ -38,15 +38,18 @@ Result<int> run(const Options& options) {
   for (const uint32_t id : *ids) {
     if (const Result<> free = check_replaceable(*folder, role, id); !free) return fail(free.error());
   }
-  if (const Result<> issued = folder->issue_all(role, *ids, options.days); !issued)
-    return fail(issued.error());
+  const Result<> done =
+      folder->issue_all(role, *ids, options.days)
+          .and_then(
+              [&] { return options.radio.empty() ? Result<>() : write_car_config(*folder, options.radio); })
+          .and_then([&] { return folder->save_credentials(); });
+  if (!done) return fail(done.error());
   if (ids->size() <= kListedMax) {
     for (const uint32_t id : *ids) fmt::print("{}\n", folder->key_path(role, id).string());
   } else {
     fmt::print("Wrote {} key files, from {} to {}\n", ids->size(),
                folder->key_path(role, ids->front()).string(), folder->key_path(role, ids->back()).string());
   }
-  if (!options.radio.empty()) return write_car_config(*folder, options.radio).map([] { return kExitOk; });
   return kExitOk;
 }
 

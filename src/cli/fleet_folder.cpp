@@ -1,7 +1,6 @@
 #include "cli/fleet_folder.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
+#include <fmt/format.h>
 
 #include <mutex>
 #include <set>
@@ -9,25 +8,39 @@
 #include "base/file.h"
 #include "base/number.h"
 #include "base/parallel.h"
+#include "ledger/layout.h"
+#include "wire/renewal.h"
 
 namespace sidelink::cli {
 namespace {
 
 constexpr const char* kCityName = "city.toml";
 constexpr const char* kFleetKeyName = "fleet.key";
-// A new fleet key waits here until the city file announces it, so a crash between the two loses neither.
+constexpr const char* kRevokedKeysName = "revoked.csv";
+// Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
-
-Result<Descriptor> lock_folder(const std::filesystem::path& path) {
-  Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || flock(folder.get(), LOCK_EX) != 0)
-    return fail("{}: cannot open the fleet's folder: {}", path.string(), last_error());
-  return folder;
-}
 
 Result<> adopt_next_key(const std::filesystem::path& folder) {
   if (rename((folder / kNextFleetKeyName).c_str(), (folder / kFleetKeyName).c_str()) == 0) return {};
   return fail("{}: cannot replace it: {}", (folder / kFleetKeyName).string(), last_error());
+}
+
+// Other programs write in the folder too, so only the drafts that hold secret keys are removed.
+void remove_key_drafts(const std::filesystem::path& folder) {
+  const auto is_draft = [](const std::string& name) { return name.find(".key.draft-") != std::string::npos; };
+  for (std::error_code ignored; const std::filesystem::path& path : files_at(folder, is_draft))
+    std::filesystem::remove(path, ignored);
+}
+
+// Relays that refused the old file have an older one still, so the step from it cannot be judged.
+Result<> check_relays_take(const wire::City& old, const wire::City& next) {
+  const ledger::Membership known =
+      old.sites.empty()
+          ? ledger::Membership{}
+          : ledger::change_membership({}, ledger::layout_of(old)).value_or(ledger::Membership{});
+  if (const auto changed = ledger::change_membership(known, ledger::layout_of(next)); !changed)
+    return fail("nothing was changed, because relays would refuse that city: {}", changed.error().message);
+  return {};
 }
 
 }  // namespace
@@ -36,17 +49,17 @@ Result<FleetFolder> FleetFolder::create(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return fail("{}: cannot make the folder: {}", path.string(), error.message());
-  Result<Descriptor> lock = lock_folder(path);
-  if (!lock) return fail(lock.error());
+  Result<FolderChange> change = FolderChange::begin(path);
+  if (!change) return fail(change.error());
   if (!std::filesystem::is_empty(path, error))
     return fail("{}: is not empty; a new fleet needs a new folder", path.string());
   SystemEntropy entropy;
-  return FleetFolder(path, std::move(*lock), {.version = 0}, wire::Fleet(entropy));
+  return FleetFolder(path, std::move(*change), {.version = 0}, wire::Fleet(entropy));
 }
 
 Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
-  Result<Descriptor> lock = lock_folder(path);
-  if (!lock) return fail(lock.error());
+  Result<FolderChange> change = FolderChange::begin(path);
+  if (!change) return fail(change.error());
   Result<wire::City> city = wire::load_city(path / kCityName);
   if (!city) return fail("{} (--fleet names the folder that `sidelink init` made)", city.error().message);
   if (wire::load_fleet(path / kNextFleetKeyName, city->trust)) {
@@ -54,35 +67,80 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   }
   Result<wire::Fleet> fleet = wire::load_fleet(path / kFleetKeyName, city->trust);
   if (!fleet) return fail(fleet.error());
-  FleetFolder folder(path, std::move(*lock), std::move(*city), std::move(*fleet));
-  return folder.load_credentials().map([&] { return std::move(folder); });
+  remove_key_drafts(path);
+  FleetFolder folder(path, std::move(*change), std::move(*city), std::move(*fleet));
+  return folder.load_credentials()
+      .and_then([&] { return folder.load_revoked_keys(); })
+      .and_then([&] { return folder.list_key_files(); })
+      .map([&] { return std::move(folder); });
 }
 
-// A folder of release 0.2.0 has no list, and gets one from its key files.
 Result<> FleetFolder::load_credentials() {
-  if (std::error_code error; std::filesystem::exists(credentials_path(), error)) {
-    return wire::load_credential_list(credentials_path()).map([&](wire::CredentialList list) {
-      credentials_ = std::move(list);
-    });
+  if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
+  return wire::load_credential_list(credentials_path()).map([&](wire::CredentialList list) {
+    credentials_ = std::move(list);
+  });
+}
+
+// The list keeps a revoked credential only until its member has new keys.
+Result<> FleetFolder::load_revoked_keys() {
+  if (std::error_code error; std::filesystem::exists(path_ / kRevokedKeysName, error) || error) {
+    const Result<std::vector<wire::Listed>> lines = wire::read_credentials(path_ / kRevokedKeysName);
+    if (!lines) return fail(lines.error());
+    for (const wire::Listed& line : *lines)
+      revoked_keys_.emplace(std::pair(line.credential.role, line.credential.id), line);
   }
-  const std::vector<std::filesystem::path> files = files_at(path_, is_key_file_name);
-  std::vector<Result<wire::Credential>> found(files.size());
+  for (const auto& [member, listed] : credentials_.members()) {
+    const wire::Credential& held = listed.credential;
+    const auto same = [&](const wire::Credential& other) { return wire::same_keys(held, other); };
+    if (fleet_.trust().revoked(held.role, held.id, held.serial) &&
+        std::ranges::none_of(revoked_keys(held.role, held.id), same))
+      revoked_keys_.emplace(member, listed);
+  }
+  return {};
+}
+
+// A member that the list lacks would never be renewed. The list may have been lost, or an earlier release may
+// have been interrupted before it wrote it.
+Result<> FleetFolder::list_key_files() {
+  std::set<std::filesystem::path> listed;
+  for (const auto& [member, line] : credentials_.members()) {
+    if (!fleet_.trust().revoked(member.first, member.second, line.credential.serial))
+      listed.insert(key_path(member.first, member.second));
+  }
+  std::vector<std::filesystem::path> files = files_at(path_, is_key_file_name);
+  std::erase_if(files, [&](const std::filesystem::path& file) { return listed.contains(file); });
+  std::vector<Result<wire::Identity>> found(files.size());
   std::ignore = for_each_index(files.size(), kKeyFilesAtOnce, [&](size_t i) {
-    found[i] = wire::load_identity(files[i]).and_then([&](const wire::Identity& identity) {
-      return check_ours(identity.credential, files[i]).map([&] { return identity.credential; });
-    });
+    found[i] = wire::load_identity(files[i]);
     return Result<>();
   });
-  for (const Result<wire::Credential>& credential : found) {
-    credential ? credentials_.add(*credential)
-               : fmt::print(stderr, "sidelink: left out of {}: {}\n", wire::kCredentialListName,
-                            credential.error().message);
+  std::error_code error;
+  const bool anew = !std::filesystem::exists(credentials_path(), error);
+  bool changed = anew;
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (found[i] && fleet_.trust().once_issued(found[i]->credential)) {
+      const wire::Credential& own = found[i]->credential;
+      if (listed.contains(key_path(own.role, own.id))) continue;
+      credentials_.add(own);
+      changed = true;
+    } else if (anew) {
+      fmt::print(stderr, "sidelink: left out of {}: {}\n", wire::kCredentialListName,
+                 (found[i] ? check_ours(found[i]->credential, files[i]).error() : found[i].error()).message);
+    }
   }
-  return save_credentials();
+  return changed ? save_credentials() : Result<>();
 }
 
-Result<> FleetFolder::save_credentials() const {
-  return write_file_atomically(credentials_path(), wire::to_csv(credentials_));
+Result<> FleetFolder::save_credentials() {
+  credentials_.set_records(fleet_.trust().records_to_newest_key());
+  Result<> written = write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_));
+  std::vector<wire::Listed> lines;
+  lines.reserve(revoked_keys_.size());
+  for (const auto& [member, line] : revoked_keys_) lines.push_back(line);
+  if (written && !lines.empty())
+    written = write_file_atomically(draft_of(kRevokedKeysName), wire::to_csv(lines));
+  return written.and_then([&] { return change_.commit(); });
 }
 
 std::filesystem::path FleetFolder::credentials_path() const {
@@ -104,28 +162,29 @@ Result<wire::Identity> FleetFolder::write_new_keys(wire::Role role, uint32_t id,
   SystemEntropy entropy;
   wire::Identity identity = fleet_.issue(role, id, entropy, expiry_after(days));
   identity.previous_exchange = previous;
-  return wire::save_identity(key_path(role, id), identity).map([&] { return identity; });
+  return write_key_file(identity).map([&] { return identity; });
+}
+
+Result<> FleetFolder::write_key_file(const wire::Identity& identity) const {
+  return wire::save_identity(draft_of(key_path(identity.credential.role, identity.credential.id)), identity);
 }
 
 Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days,
                                           const std::optional<wire::ExchangeKeys>& previous) {
-  return write_new_keys(role, id, days, previous).and_then([&](const wire::Identity& identity) {
+  return write_new_keys(role, id, days, previous).map([&](const wire::Identity& identity) {
     credentials_.add(identity.credential);
-    return save_credentials().map([&] { return identity; });
+    return identity;
   });
 }
 
-// After a failure, the key files that were written are listed all the same.
 Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days) {
   std::mutex mutex;
-  const Result<> written = for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
+  return for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
     return write_new_keys(role, ids[i], days, {}).map([&](const wire::Identity& identity) {
       const std::scoped_lock lock(mutex);
       credentials_.add(identity.credential);
     });
   });
-  const Result<> listed = save_credentials();
-  return written ? listed : written;
 }
 
 Result<> FleetFolder::issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous) {
@@ -140,9 +199,28 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
   if (fleet_.trust().revoked(credential.role, credential.id, credential.serial))
     return fail("{}: {} {} was revoked, and needs new keys", source.string(), name_of(credential.role),
                 credential.id);
-  if (!fleet_.trust().issued(credential))
-    return fail("{}: is another fleet's, or was signed by a fleet key that is now retired", source.string());
-  return {};
+  const wire::Listed* listed = credentials_.find(credential.role, credential.id);
+  if (listed != nullptr && wire::same_keys(credential, listed->credential) &&
+      credential.serial == listed->credential.serial && fleet_.trust().once_issued(listed->credential))
+    return {};
+  if (fleet_.trust().issued(credential)) return {};
+  return fail("{}: is another fleet's, or was signed by a fleet key that is now retired and is not in {}",
+              source.string(), wire::kCredentialListName);
+}
+
+void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
+  for (const uint32_t id : ids) {
+    if (const wire::Listed* listed = credentials_.find(role, id))
+      revoked_keys_.emplace(std::pair(role, id), *listed);
+  }
+  fleet_.revoke(role, ids);
+}
+
+std::vector<wire::Credential> FleetFolder::revoked_keys(wire::Role role, uint32_t id) const {
+  std::vector<wire::Credential> keys;
+  for (auto [each, end] = revoked_keys_.equal_range({role, id}); each != end; ++each)
+    keys.push_back(each->second.credential);
+  return keys;
 }
 
 Result<wire::Site*> FleetFolder::site(uint32_t id) {
@@ -152,22 +230,24 @@ Result<wire::Site*> FleetFolder::site(uint32_t id) {
 }
 
 Result<> FleetFolder::save() {
+  if (city_.sites.size() != saved_city_.sites.size()) {
+    if (Result<> taken = check_relays_take(saved_city_, city_); !taken) return taken;
+  }
   const bool key_is_new =
       city_.trust.keys().empty() || city_.trust.keys().back().key != fleet_.keys().public_key;
   city_.trust = fleet_.trust();
   ++city_.version;
-  if (!key_is_new) return wire::save_city(city_path(), city_);
-  return wire::save_fleet(path_ / kNextFleetKeyName, fleet_)
-      .and_then([&] { return wire::save_city(city_path(), city_); })
-      .and_then([&] { return adopt_next_key(path_); });
+  return (key_is_new ? wire::save_fleet(draft_of(kFleetKeyName), fleet_) : Result<>())
+      .and_then([&] { return wire::save_city(draft_of(kCityName), city_); })
+      .and_then([&] { return save_credentials(); });
 }
 
 WallTime expiry_after(int days) {
   return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + std::chrono::days(days);
 }
 
-wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& credential, int days) {
-  return fleet.renew(credential, expiry_after(days));
+wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& listed, int days) {
+  return fleet.renew(listed, std::max(expiry_after(days), listed.expiry + 1s));
 }
 
 std::vector<std::filesystem::path> files_at(const std::filesystem::path& path,
@@ -184,6 +264,15 @@ std::vector<std::filesystem::path> files_at(const std::filesystem::path& path,
 
 bool is_key_file_name(const std::string& name) {
   return name.ends_with(".key") && wire::role_named(name.substr(0, name.find('-')));
+}
+
+std::string name_members(const std::vector<wire::Credential>& members) {
+  std::vector<std::string> names;
+  for (const wire::Credential& each : std::span(members).first(std::min(members.size(), kListedMax)))
+    names.push_back(fmt::format("{} {}", name_of(each.role), each.id));
+  return fmt::format(
+      "{}{}", fmt::join(names, ", "),
+      members.size() > kListedMax ? fmt::format(" and {} more", members.size() - kListedMax) : "");
 }
 
 void add_fleet_option(CLI::App& options, std::filesystem::path& path) {

@@ -1,13 +1,15 @@
 // The folder in which an operator keeps a fleet: the city file, the fleet's key, the list of credentials, and
-// the key and config files made for its members. The key commands all work on one.
+// the key and config files made for its members. The key commands all work on one. What a command writes
+// takes effect together, when it saves.
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
-#include "base/descriptor.h"
 #include "cli/command.h"
+#include "cli/folder_change.h"
 #include "wire/city_file.h"
 #include "wire/credential_list.h"
 
@@ -33,6 +35,7 @@ class FleetFolder {
   std::filesystem::path credentials_path() const;
   std::filesystem::path key_path(wire::Role role, uint32_t id) const;
   std::filesystem::path config_path(wire::Role role, uint32_t id) const;
+  std::filesystem::path draft_of(const std::filesystem::path& path) const { return change_.draft_of(path); }
 
   // New keys for a member, in its key file and the list of credentials.
   Result<wire::Identity> issue(wire::Role role, uint32_t id, int days,
@@ -40,37 +43,56 @@ class FleetFolder {
   Result<> issue_all(wire::Role role, const std::vector<uint32_t>& ids, int days);
   // The same for a site's relay, whose entry in the city it also sets.
   Result<> issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous = {});
-  // An error unless this fleet signed the credential, and has not since withdrawn it. It may have expired.
+  Result<> write_key_file(const wire::Identity& identity) const;
+  // An error unless this fleet vouches for the credential's keys, by that credential or by its list, and has
+  // not revoked them. It may have expired.
   Result<> check_ours(const wire::Credential& credential, const std::filesystem::path& source) const;
+
+  void revoke(wire::Role role, const std::vector<uint32_t>& ids);
+  // The credentials that the member had when it was revoked, once for each time, as far as this folder knows.
+  std::vector<wire::Credential> revoked_keys(wire::Role role, uint32_t id) const;
 
   Result<wire::Site*> site(uint32_t id);
 
-  // Writes the city's next version, and the fleet's key if that has changed.
+  // Writes the city's next version with the rest. It refuses a city that relays would refuse.
   Result<> save();
-  Result<> save_credentials() const;
+  Result<> save_credentials();  // with the rest, but for the city
 
  private:
-  FleetFolder(std::filesystem::path path, Descriptor lock, wire::City city, wire::Fleet fleet)
-      : path_(std::move(path)), lock_(std::move(lock)), city_(std::move(city)), fleet_(std::move(fleet)) {}
+  FleetFolder(std::filesystem::path path, FolderChange change, wire::City city, wire::Fleet fleet)
+      : path_(std::move(path)),
+        change_(std::move(change)),
+        city_(std::move(city)),
+        saved_city_(city_),
+        fleet_(std::move(fleet)) {}
 
   Result<> load_credentials();
+  Result<> list_key_files();
+  Result<> load_revoked_keys();
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
                                         const std::optional<wire::ExchangeKeys>& previous) const;
 
   std::filesystem::path path_;
-  Descriptor lock_;
+  FolderChange change_;
   wire::City city_;
+  wire::City saved_city_;
   wire::Fleet fleet_;
   wire::CredentialList credentials_;
+  std::multimap<std::pair<wire::Role, uint32_t>, wire::Listed> revoked_keys_;
 };
 
 WallTime expiry_after(int days);
-wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& credential, int days);
+// Members take a renewal only if it outlasts what they hold, so it does, even if it is only for a new fleet
+// key.
+wire::Credential renewed(const wire::Fleet& fleet, const wire::Credential& listed, int days);
 
 // The file itself; or, for a folder, the files in it whose names are wanted.
 std::vector<std::filesystem::path> files_at(const std::filesystem::path& path,
                                             bool (*wanted)(const std::string&));
 bool is_key_file_name(const std::string& name);
+
+// Such as "car 3, car 7 and 12 more".
+std::string name_members(const std::vector<wire::Credential>& members);
 
 // Options that several key commands have.
 void add_fleet_option(CLI::App& options, std::filesystem::path& path);

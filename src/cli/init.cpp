@@ -79,7 +79,6 @@ Result<> enrol_members(FleetFolder& folder, const Options& options) {
         !done)
       return done;
   }
-  if (Result<> saved = folder.save(); !saved) return saved;
   std::vector<uint32_t> cars(options.cars);
   std::iota(cars.begin(), cars.end(), 1);
   if (Result<> issued = folder.issue_all(Role::kCar, cars, options.days); !issued) return issued;
@@ -99,7 +98,8 @@ Result<int> run(const Options& options) {
   Result<FleetFolder> folder = FleetFolder::create(options.folder);
   if (!folder) return fail(folder.error());
   folder->city().sites = *sites;
-  if (const Result<> done = enrol_members(*folder, options); !done) return fail(done.error());
+  if (const Result<> done = enrol_members(*folder, options).and_then([&] { return folder->save(); }); !done)
+    return fail(done.error());
 
   fmt::print("Made a fleet in {} (sites: {}, cars: {}). Its credentials last {} days.\n",
              options.folder.string(), sites->size(), options.cars, options.days);

@@ -19,12 +19,14 @@ constexpr uint32_t kTrialRelayHttpPort = 9900;
 constexpr uint32_t kTrialSiteIdMax = 2000;
 
 // A file that is already there may have been edited, so it stays.
-Result<> write_config(const std::filesystem::path& path, Role role, std::string_view rest) {
+Result<> write_config(const FleetFolder& folder, const std::filesystem::path& path, Role role,
+                      std::string_view rest) {
   if (std::error_code error; std::filesystem::exists(path, error)) return {};
   return write_file_atomically(
-      path, fmt::format("# Run it with: sidelink {0} {1}.toml\n# Paths are relative to this file.\n"
-                        "city = \"city.toml\"\nidentity = \"{1}.key\"\ndata = \"data/{1}\"\n{2}",
-                        name_of(role), path.stem().string(), rest));
+      folder.draft_of(path),
+      fmt::format("# Run it with: sidelink {0} {1}.toml\n# Paths are relative to this file.\n"
+                  "city = \"city.toml\"\nidentity = \"{1}.key\"\ndata = \"data/{1}\"\n{2}",
+                  name_of(role), path.stem().string(), rest));
 }
 
 std::string loopback(uint32_t port) {
@@ -40,7 +42,7 @@ Result<> write_relay_config(FleetFolder& folder, const wire::Site& site) {
                                 return other.id != site.id && other.address.ip == site.address.ip;
                               });
   return write_config(
-      folder.config_path(Role::kRelay, id), Role::kRelay,
+      folder, folder.config_path(Role::kRelay, id), Role::kRelay,
       shares_machine ? fmt::format("http = {}\n", loopback(kTrialRelayHttpPort + id % kTrialSiteIdMax)) : "");
 }
 
@@ -49,7 +51,7 @@ std::filesystem::path car_config_path(const FleetFolder& folder) {
 }
 
 Result<> write_car_config(const FleetFolder& folder, const std::string& radio) {
-  return write_config(car_config_path(folder), Role::kCar,
+  return write_config(folder, car_config_path(folder), Role::kCar,
                       fmt::format("\n[direct]\ninterface = {}\n\n[video]\n# source = "
                                   "\"/dev/video0\"\n# capture_delay_ms = 20  # measure "
                                   "it\n\n[[outputs]]\nname = \"ahead\"\n# watch = \"ahead\"\n",
@@ -69,7 +71,7 @@ Result<> write_trial_car_config(FleetFolder& folder, uint32_t id, uint32_t cars)
                   loopback(kTrialDirectPort + id), fmt::join(peers, ", "));
   text += id == sender ? "[video]\nsource = \"road\"\nautostart = true\n"
                        : fmt::format("[[outputs]]\nname = \"ahead\"\nwatch = {}\n", sender);
-  return write_config(folder.config_path(Role::kCar, id), Role::kCar, text);
+  return write_config(folder, folder.config_path(Role::kCar, id), Role::kCar, text);
 }
 
 }  // namespace sidelink::cli

@@ -16,30 +16,23 @@ Result<wire::Credential> renew(FleetFolder& folder, const std::filesystem::path&
   Result<wire::Identity> identity = wire::load_identity(path);
   if (!identity) return fail(identity.error());
   if (const Result<> ours = folder.check_ours(identity->credential, path); !ours) return fail(ours.error());
-  identity->credential = renewed(folder.fleet(), identity->credential, days);
+  identity->credential = folder.fleet().renew(identity->credential, expiry_after(days));
   return wire::save_identity(path, *identity).map([&] { return identity->credential; });
 }
-
-// Members take a renewal only if it outlasts what they hold, so it must, even if it is only for a new fleet
-// key.
-WallTime outlasting(const wire::Credential& listed) { return listed.expiry + 1s; }
 
 Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {
   const std::string source =
       fmt::format("{}: {} {}", folder.credentials_path().string(), name_of(listed.role), listed.id);
-  return folder.check_ours(listed, source).map([&] {
-    return folder.fleet().renew(listed, std::max(expiry_after(days), outlasting(listed)));
-  });
+  return folder.check_ours(listed, source).map([&] { return renewed(folder.fleet(), listed, days); });
 }
 
 // The list may have a credential for the same keys that lasts longer than a renewed key file's. That one is
 // signed again too, or the list would be left with a signature that a rotation of the fleet's key voids.
-void list_renewed_file(FleetFolder& folder, const wire::Credential& renewed) {
-  const wire::Listed* listed = folder.credentials().find(renewed.role, renewed.id);
-  const bool outlasted = listed != nullptr && wire::same_keys(listed->credential, renewed) &&
-                         listed->credential.expiry >= renewed.expiry;
-  folder.credentials().add(outlasted ? folder.fleet().renew(renewed, outlasting(listed->credential))
-                                     : renewed);
+void list_renewed_file(FleetFolder& folder, const wire::Credential& in_file) {
+  const wire::Listed* listed = folder.credentials().find(in_file.role, in_file.id);
+  const bool outlasted = listed != nullptr && wire::same_keys(listed->credential, in_file) &&
+                         listed->credential.expiry >= in_file.expiry;
+  folder.credentials().add(outlasted ? renewed(folder.fleet(), listed->credential, 0) : in_file);
 }
 
 Result<int> renew_list(FleetFolder& folder, int days) {

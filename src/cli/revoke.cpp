@@ -15,7 +15,7 @@ Result<int> run(const Options& options) {
   if (!ids) return fail(ids.error());
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  folder->fleet().revoke(wire::role_named(options.role).value(), *ids);
+  folder->revoke(wire::role_named(options.role).value(), *ids);
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
   fmt::print(
       "Revoked {} of role {}. It takes effect once the relays have {} (version {}).\n"

@@ -19,13 +19,30 @@ struct Options {
 // Each step gives what the operator must do next.
 using NextStep = std::string_view;
 
+Result<> check_all_renewed(const FleetFolder& folder) {
+  const wire::Trust& trust = folder.fleet().trust();
+  std::vector<wire::Credential> left;
+  for (const auto& [member, listed] : folder.credentials().members()) {
+    const wire::Credential& held = listed.credential;
+    if (held.issuer != trust.keys().back().number && !trust.revoked(held.role, held.id, held.serial))
+      left.push_back(held);
+  }
+  if (left.empty()) return {};
+  return fail(
+      "this would shut out {}, whose credentials only the old key has signed. First run `sidelink renew` and "
+      "deliver {}, or revoke them",
+      name_members(left), wire::kCredentialListName);
+}
+
 Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
   if (finish) {
     if (folder.fleet().trust().keys().size() == 1) return fail("no rotation of the fleet key is under way");
+    if (const Result<> safe = check_all_renewed(folder); !safe) return fail(safe.error());
     folder.fleet().retire_old_keys();
     return folder.save().map([] {
       return NextStep(
-          "Give the city file to every relay. Credentials that were not renewed then stop working.");
+          "Give the city file to every relay. A car that has not taken its renewal then needs "
+          "credentials.csv.");
     });
   }
   SystemEntropy entropy;
@@ -56,7 +73,7 @@ Result<std::vector<Rotation>> load_relays(FleetFolder& folder, const std::vector
   return relays;
 }
 
-// The key that cars address now. It is the file's previous one if an earlier attempt was cut short.
+// The key that cars address now. It is the file's previous one if an earlier release was cut short.
 Result<wire::ExchangeKeys> keys_in_city(const wire::Identity& identity, const wire::Site& site) {
   if (identity.previous_exchange && identity.previous_exchange->public_key == site.key)
     return *identity.previous_exchange;
@@ -90,20 +107,20 @@ Result<NextStep> begin_relays(FleetFolder& folder, const std::vector<Rotation>& 
 
 Result<NextStep> finish_relays(FleetFolder& folder, std::vector<Rotation>& relays) {
   std::map<uint32_t, std::vector<uint32_t>> by_serial;
-  for (const auto& [site, identity] : relays) {
-    if (!identity || !identity->previous_exchange || identity->credential.exchange_key != site->key)
+  for (auto& [site, identity] : relays) {
+    if (!identity || identity->credential.exchange_key != site->key)
       return fail("no rotation of relay {}'s key is under way", raw(site->id));
+    if (!identity->previous_exchange) continue;
+    identity->previous_exchange.reset();
+    if (const Result<> written = folder.write_key_file(*identity); !written) return fail(written.error());
     by_serial[site->key_serial].push_back(raw(site->id));
   }
+  if (by_serial.empty()) return fail("no rotation of these relays' keys is under way");
   for (const auto& [serial, ids] : by_serial) folder.fleet().revoke_before(serial, Role::kRelay, ids);
-  if (const Result<> saved = folder.save(); !saved) return fail(saved.error());
-  for (auto& [site, identity] : relays) {
-    identity.value().previous_exchange.reset();
-    const Result<> saved =
-        wire::save_identity(folder.key_path(Role::kRelay, raw(site->id)), identity.value());
-    if (!saved) return fail(saved.error());
-  }
-  return "The old keys are void. Give each of these relays its key file, and the city file to every relay.";
+  return folder.save().map([] {
+    return NextStep(
+        "The old keys are void. Give each of these relays its key file, and the city file to every relay.");
+  });
 }
 
 Result<NextStep> rotate(FleetFolder& folder, const Options& options) {

@@ -11,6 +11,7 @@ struct Options {
   std::filesystem::path folder;
   std::vector<std::filesystem::path> paths;
   std::filesystem::path out;
+  std::vector<uint32_t> new_keys;
   int days = 0;
 };
 
@@ -35,31 +36,53 @@ Result<std::vector<Request>> read_requests(const std::vector<std::filesystem::pa
   return requests;
 }
 
-// A request that is repeated gets the credential that it already has.
-Result<wire::Credential> answer(const FleetFolder& folder, const Request& request, int days) {
+// A request has no date, so only its keys can show that it is from before a revocation.
+Result<> check_never_revoked(const FleetFolder& folder, const wire::Credential& asked,
+                             const Options& options) {
+  const std::vector<wire::Credential> revoked = folder.revoked_keys(asked.role, asked.id);
+  if (std::ranges::any_of(revoked, [&](const auto& old) { return wire::same_keys(asked, old); }))
+    return fail("these keys were revoked; delete its key file, and make new ones");
+  const wire::Listed* listed = folder.credentials().find(asked.role, asked.id);
+  if (revoked.size() >= folder.fleet().trust().times_revoked(asked.role, asked.id) ||
+      (listed != nullptr && wire::same_keys(asked, listed->credential)) ||
+      std::ranges::count(options.new_keys, asked.id) > 0)
+    return {};
+  return fail(
+      "it was revoked, and this folder does not have the keys that were. If it made this request's keys "
+      "since then, give --new-keys {}",
+      asked.id);
+}
+
+// A request that is repeated gets the credential that it already has, if that is still good.
+Result<wire::Credential> answer(const FleetFolder& folder, const Request& request, const Options& options) {
   wire::Credential asked = request.credential;
+  const wire::Trust& trust = folder.fleet().trust();
   const std::string who = fmt::format("{}: {} {}", request.source.string(), name_of(asked.role), asked.id);
   if (asked.role == wire::Role::kRelay || !wire::is_request(asked))
     return fail("{}: this is not a request from `sidelink keygen`, or it is damaged", who);
-  if (const wire::Listed* listed = folder.credentials().find(asked.role, asked.id)) {
-    const bool revoked = folder.fleet().trust().revoked(asked.role, asked.id, listed->credential.serial);
-    const bool same = wire::same_keys(asked, listed->credential);
-    if (same && !revoked) return listed->credential;
-    if (same) return fail("{}: these keys were revoked; delete its key file, and make new ones", who);
-    if (!revoked) return fail("{} is already enrolled with other keys; revoke it first", who);
+  if (const Result<> fresh = check_never_revoked(folder, asked, options); !fresh)
+    return fail("{}: {}", who, fresh.error().message);
+  const wire::Listed* listed = folder.credentials().find(asked.role, asked.id);
+  if (listed == nullptr || trust.revoked(asked.role, asked.id, listed->credential.serial)) {
+    asked.serial = folder.fleet().serial();
+    return folder.fleet().renew(asked, expiry_after(options.days));
   }
-  asked.serial = folder.fleet().serial();
-  return renewed(folder.fleet(), asked, days);
+  const wire::Credential& held = listed->credential;
+  if (!wire::same_keys(asked, held))
+    return fail("{} is already enrolled with other keys; revoke it first", who);
+  const bool good = held.issuer == trust.keys().back().number && held.expiry > expiry_after(0);
+  return good ? held : renewed(folder.fleet(), held, options.days);
 }
 
 Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::vector<Request>& requests,
-                                        int days) {
+                                        const Options& options) {
   std::vector<wire::Credential> answers(requests.size());
   const Result<> done = for_each_index(requests.size(), kKeyFilesAtOnce, [&](size_t i) {
-    return answer(folder, requests[i], days).map([&](const wire::Credential& made) { answers[i] = made; });
+    return answer(folder, requests[i], options).map([&](const wire::Credential& made) { answers[i] = made; });
   });
   if (!done) return fail(done.error());
   wire::CredentialList list;
+  list.set_records(folder.fleet().trust().records_to_newest_key());
   for (const wire::Credential& each : answers) {
     const wire::Listed* other = list.find(each.role, each.id);
     if (other != nullptr && !wire::same_keys(each, other->credential))
@@ -75,7 +98,7 @@ Result<int> run(const Options& options) {
   if (std::error_code error; std::filesystem::equivalent(options.out, folder->credentials_path(), error))
     return fail("--out {} is the fleet's own list; name another file", options.out.string());
   const Result<wire::CredentialList> made = read_requests(options.paths).and_then([&](const auto& requests) {
-    return answer_all(*folder, requests, options.days);
+    return answer_all(*folder, requests, options);
   });
   if (!made) return fail("{}. Nothing was signed", made.error().message);
   for (const auto& [member, listed] : made->members()) folder->credentials().add(listed);
@@ -95,6 +118,10 @@ Action define(CLI::App& app) {
       ->type_name("PATH");
   app.add_option("--out", options->out, "Also write a file with only these members' credentials")
       ->type_name("PATH");
+  app.add_option("--new-keys", options->new_keys,
+                 "Revoked members whose requests you know to be for new keys, where the folder cannot tell")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };

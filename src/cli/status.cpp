@@ -7,6 +7,7 @@
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
 #include "ledger/billing/sheet.h"
+#include "wire/city_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -20,6 +21,19 @@ struct Options {
   double timeout_s = 3;
 };
 
+// Empty if it has the operator's. A relay of 0.4.0 gives only the version.
+std::string how_city_differs(const node::RelayStatus& status, const wire::City& city,
+                             const std::string& digest) {
+  if (status.city_digest.empty() ? status.city_version == city.version : status.city_digest == digest)
+    return {};
+  const char* how = "it has a different city file of the same version";
+  if (status.city_version < city.version) how = "it has an older city file";
+  if (status.city_version > city.version || status.city_records > city.trust.revocation_version())
+    how = "it has a newer city file than yours; copy that back before you change anything";
+  return status.reload_error.empty() ? how
+                                     : fmt::format("{}, and refused a reload: {}", how, status.reload_error);
+}
+
 // Troubles that a relay cannot see for itself. With the last two it serves well, but the next change of the
 // city must wait for it.
 void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
@@ -27,13 +41,14 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
   for (const RelayReport& report : reports) {
     if (report.status) twins.insert(report.status->twins.begin(), report.status->twins.end());
   }
+  const std::string digest = fmt::format("{:016x}", wire::digest_of(city));
   for (RelayReport& report : reports) {
     const auto twin = twins.find(raw(report.site));
     if (twin != twins.end() && !report.status) report.status = fail("{}; {}", report.reason(), twin->second);
     if (!report.status) continue;
     std::string& trouble = report.status->trouble;
     if (twin != twins.end()) trouble = twin->second;
-    if (trouble.empty() && report.status->city_version < city.version) trouble = "it has an older city file";
+    if (trouble.empty()) trouble = how_city_differs(*report.status, city, digest);
     if (trouble.empty() && report.status->moving)
       trouble = "a change of sites has not finished on every relay";
   }

@@ -31,11 +31,13 @@ std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const S
     const CarId id{member.second};
     if (member.first != wire::Role::kCar || revoked(id, listed.credential.serial)) continue;
     ExpiringCar& car = cars.try_emplace(id, ExpiringCar{id, listed.first_expiry}).first->second;
-    if (listed.credential.expiry > car.expiry) car.renewal = listed.credential.expiry;
+    const bool listed_is_void = !trust.still_valid(listed.credential, listed.credential.expiry);
+    if (listed.credential.expiry > car.expiry && !listed_is_void) car.renewal = listed.credential.expiry;
+    car.is_void = listed_is_void || (trust.keys().size() == 1 && car.expiry <= listed.old_key_expiry);
   }
   std::vector<ExpiringCar> expiring;
   for (const auto& [id, car] : cars) {
-    if (car.expiry <= until) expiring.push_back(car);
+    if (car.is_void || car.expiry <= until) expiring.push_back(car);
   }
   std::ranges::stable_sort(expiring, {}, &ExpiringCar::expiry);
   return expiring;

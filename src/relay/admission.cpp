@@ -27,10 +27,21 @@ void Admission::on_attach(const Uplink& uplink) {
   if (!parsed) return context_.counters.add(Counter::kMalformed);
   const bool ready = parsed->credential ? known_cars_.is_ready(*parsed->credential)
                                         : !known_cars_.lacks_secrets(parsed->car);
-  if (uplink.moment.now - uplink.moment.arrived > kWaitMax || (!ready && attaches_.size() >= kAttachesMax))
+  if (uplink.moment.now - uplink.moment.arrived > kWaitMax)
     return context_.counters.add(Counter::kAttachesShed);
   if (ready) return attach(uplink, *parsed);
-  attaches_.push_back({uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
+  // A known car with another credential, as after a renewal, cannot be a forgery, and goes before strangers.
+  const bool known = !answered_.contains(wire::attach_name(uplink.bytes)) &&
+                     known_cars_.sealed_by_known_keys(*parsed, uplink.bytes);
+  if ((known ? known_attaches_ : attaches_.size()) >= kAttachesMax)
+    return context_.counters.add(Counter::kAttachesShed);
+  attaches_.insert(known ? attaches_.begin() + static_cast<ptrdiff_t>(known_attaches_++) : attaches_.end(),
+                   {uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
+}
+
+void Admission::drop_first_attach() {
+  attaches_.pop_front();
+  if (known_attaches_ > 0) --known_attaches_;
 }
 
 // The answer is billed at once, since only the relay knows of an answer that is lost.
@@ -53,7 +64,8 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .revocation_version = attach.revocation_version,
                                     .writer = attach.writer,
                                     .attach_number = attach.number,
-                                    .credential = proof->credential},
+                                    .credential = proof->credential,
+                                    .relay_key = proof->secret.relay_key},
                                    now);
   if (session == nullptr) return;
   remember(name);
@@ -63,7 +75,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   reply.strangers = stranger;
   Bytes datagram = wire::begin_cellular(
       {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = parsed.site, .day = session->day});
-  session->channel = proof->secret.write_attached(name, reply, datagram);
+  session->channel = proof->secret.shared.write_attached(name, reply, datagram);
   session->echo = UINT16_MAX;
   accounts_.count_handshake(session->payer(), parsed.stream_on_day(), {uplink.bytes.size(), datagram.size()},
                             now);
@@ -183,10 +195,11 @@ bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
   if (car == nullptr || counter < seat.counter_min || (seat.channel && counter <= seat.channel->newest()))
     return false;
   const wire::SeatName name{seat.stream, seat.sender, seat.writer};
-  for (const wire::PairSecret& secret : car->secrets) {
+  for (const auto& [secret, relay_key] : car->secrets) {
     wire::Channel channel({secret.downlink_key(name, salt_last_ + 1), secret.probe_key(name)});
     if (!channel.open(uplink.bytes, counter)) continue;
     seat.channel = std::move(channel);
+    seat.relay_key = relay_key;
     seat.name = ++salt_last_;
     seat.counter_min = counter;
     sessions_.note_opened(seat, uplink);
@@ -208,7 +221,7 @@ void Admission::admit_next(Instant now) {
     const auto& [from, datagram, arrived] = attaches_.front();
     const wire::CellularDatagram parsed = *wire::parse_cellular(datagram);
     attach({from, datagram, parsed, {arrived, now}}, *wire::parse_attach(parsed.body));
-    attaches_.pop_front();
+    drop_first_attach();
   } else {
     invite_next(now);
   }
@@ -238,7 +251,7 @@ void Admission::prepare_next() {
 }
 
 void Admission::tick(bool behind, Instant now) {
-  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; attaches_.pop_front())
+  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach())
     context_.counters.add(Counter::kAttachesShed);
   const bool busy = behind && now < worked_at_ + kBusyGap;
   if (!busy && now >= next_wakeup()) {

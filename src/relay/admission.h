@@ -60,6 +60,7 @@ class Admission {
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
   void attach(const Uplink& uplink, const wire::Attach& attach);
+  void drop_first_attach();
   void admit_next(Instant now);
   void invite_next(Instant now);
   void prepare_next();
@@ -76,6 +77,7 @@ class Admission {
   WaitingRoom waiting_room_{context_.entropy.next()};
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
+  size_t known_attaches_ = 0;  // the first of those
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
   std::deque<OwedReply> replies_;

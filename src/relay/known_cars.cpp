@@ -16,8 +16,8 @@ std::optional<KnownCars::Proof> KnownCars::check(const wire::Attach& attach, Byt
 
 std::optional<KnownCars::Proof> KnownCars::check(Car& car, ByteView datagram) const {
   work_out_secrets(car);
-  for (const wire::PairSecret& secret : car.secrets) {
-    if (secret.sealed_attach(datagram)) return Proof{car.credential, secret};
+  for (const Secret& secret : car.secrets) {
+    if (secret.shared.sealed_attach(datagram)) return Proof{car.credential, secret};
   }
   return {};
 }
@@ -27,7 +27,7 @@ void KnownCars::work_out_secrets(Car& car) const {
   const wire::Identity& ours = context_.config.identity;
   for (const auto& keys : {std::optional(ours.exchange_keys()), ours.previous_exchange}) {
     const auto secret = keys ? wire::PairSecret::agree(*keys, car.credential.exchange_key) : std::nullopt;
-    if (secret) car.secrets.push_back(*secret);
+    if (secret) car.secrets.push_back({*secret, keys->public_key});
   }
 }
 
@@ -48,6 +48,14 @@ bool KnownCars::is_ready(const wire::Credential& credential) const {
   const auto known = cars_.find(CarId{credential.id});
   return known != cars_.end() && known->second.credential == credential && !known->second.secrets.empty() &&
          context_.config.city->trust.still_valid(credential, context_.wall);
+}
+
+bool KnownCars::sealed_by_known_keys(const wire::Attach& attach, ByteView datagram) const {
+  const auto known = cars_.find(attach.car);
+  return known != cars_.end() &&
+         context_.config.city->trust.still_valid(known->second.credential, context_.wall) &&
+         std::ranges::any_of(known->second.secrets,
+                             [&](const Secret& secret) { return secret.shared.sealed_attach(datagram); });
 }
 
 bool KnownCars::lacks_secrets(CarId id) const {

@@ -15,14 +15,18 @@ namespace sidelink::relay {
 
 class KnownCars {
  public:
+  struct Secret {
+    wire::PairSecret shared;
+    wire::PublicKey relay_key{};
+  };
   struct Car {
     wire::Credential credential;
-    absl::InlinedVector<wire::PairSecret, 1> secrets;  // one for each of the relay's keys, once worked out
+    absl::InlinedVector<Secret, 1> secrets;  // one for each of the relay's keys, once worked out
     bool met = false;
   };
   struct Proof {
     wire::Credential credential;
-    wire::PairSecret secret;
+    Secret secret;
   };
 
   explicit KnownCars(const Context& context) : context_(context) {}
@@ -35,6 +39,9 @@ class KnownCars {
 
   // Whether that credential has been checked, so that letting its car in takes no public-key work.
   bool is_ready(const wire::Credential& credential) const;
+  // Whether a known or listed car's keys sealed the attach, whichever credential it shows. It takes only
+  // hashes.
+  bool sealed_by_known_keys(const wire::Attach& attach, ByteView datagram) const;
   bool lacks_secrets(CarId id) const;  // as a known car does after a change of the relay's keys
   void prepare(const wire::Credential& listed);
 

@@ -40,12 +40,23 @@ struct Relay::Parts {
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
 
+  void set_city(const wire::City& city, const wire::Trust& trust);
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
   bool would_shed(const wire::CellularDatagram& datagram) const;
   bool shed(const wire::CellularDatagram& datagram);
   bool is_stale(Moment moment);
   bool on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment);
 };
+
+// An older file must not bring a revoked key back.
+void Relay::Parts::set_city(const wire::City& city, const wire::Trust& trust) {
+  auto merged = std::make_shared<wire::City>(city);
+  merged->trust = trust;
+  merged->trust.catch_up_with(context.config.city->trust);
+  context.config.city = std::move(merged);
+  backhaul.follow_city();
+  sessions.end_invalid();
+}
 
 bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment moment) {
   const std::optional<wire::CellularDatagram> parsed = wire::parse_cellular(datagram);
@@ -140,13 +151,10 @@ Relay::~Relay() = default;
 void Relay::set_wall_time(WallTime wall) { parts_->context.wall = wall; }
 
 void Relay::set_city(const std::shared_ptr<const wire::City>& city, Instant /*now*/) {
-  // An older file must not bring a revoked key back.
-  auto merged = std::make_shared<wire::City>(*city);
-  merged->trust.catch_up_with(parts_->context.config.city->trust);
-  parts_->context.config.city = std::move(merged);
-  parts_->backhaul.follow_city();
-  parts_->sessions.end_invalid();
+  parts_->set_city(*city, city->trust);
 }
+
+void Relay::set_trust(const wire::Trust& trust) { parts_->set_city(*parts_->context.config.city, trust); }
 
 void Relay::set_credentials(std::shared_ptr<const wire::CredentialList> credentials) {
   parts_->context.config.credentials = std::move(credentials);
@@ -158,6 +166,7 @@ void Relay::set_identity(const wire::Identity& identity) {
   if (std::exchange(parts_->context.config.identity, identity).credential != identity.credential)
     parts_->backhaul.note_new_identity();
   parts_->admission.forget_secrets();
+  parts_->sessions.end_under_withdrawn_keys();
 }
 
 void Relay::expect(std::span<const ByteView> datagrams) {

@@ -107,7 +107,8 @@ void Sessions::prove(Session& session) {
 
 wire::Reply Sessions::status(const Session& session, Instant now) const {
   wire::Reply reply{
-      .unfit = context_.draining || context_.backlog.starved(now),
+      .unfit = context_.draining || context_.backlog.starved(now) ||
+               !context_.config.city->trust.still_valid(context_.config.identity.credential, context_.wall),
       .more_revocations = context_.config.city->trust.revocation_version() > session.revocation_version ||
                           session.renewal_waits,
       .echo = session.echo,
@@ -218,6 +219,16 @@ void Sessions::review_renewals() {
 void Sessions::end_invalid() {
   for (const auto& [due, id] : rounds_) {
     if (const Session* session = find(id)) end_if_invalid(*session);
+  }
+}
+
+void Sessions::end_under_withdrawn_keys() {
+  const auto [current, previous] = context_.config.identity.exchange_public_keys();
+  for (const auto& [due, id] : rounds_) {
+    const Session* session = find(id);
+    if (session != nullptr && session->channel && session->relay_key != current &&
+        session->relay_key != previous)
+      erase(id);
   }
 }
 

@@ -66,6 +66,7 @@ struct Session {
   WriterId writer{};
   uint32_t attach_number = 0;
   wire::Credential credential;
+  wire::PublicKey relay_key{};  // from which its channel's keys came
 
   bool is_seat() const { return car != sender; }
   Accounts::Payer payer() const { return {car, id, name, writer}; }
@@ -109,7 +110,8 @@ class Sessions {
   void close(Session& session);  // its car has left the stream, but may yet be sent a receipt
   void erase(uint32_t id);
   void end_invalid();
-  void review_renewals();  // after the list of credentials has changed
+  void end_under_withdrawn_keys();  // whoever has a relay's key can pass for any car under it
+  void review_renewals();           // after the list of credentials has changed
   void tick(Instant now);
   Instant next_wakeup() const;
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "base/toml_table.h"
 
 namespace sidelink::wire {
@@ -138,6 +139,18 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
   text += "]\n";
   for (const Site& site : city.sites) text += format_site(site);
   return write_file_atomically(path, text);
+}
+
+uint64_t digest_of(const City& city) {
+  std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
+                                 to_base64(city.trust.root().key));
+  for (uint32_t version = 0; const auto record = city.trust.revocations_after(version); ++version)
+    text += to_base64(*record);
+  for (Site site : city.sites) {
+    site.query = site.address;
+    text += format_site(site);
+  }
+  return content_hash(bytes_of(text));
 }
 
 Result<Identity> load_identity(const std::filesystem::path& path) {

@@ -11,6 +11,8 @@ namespace sidelink::wire {
 
 Result<City> load_city(const std::filesystem::path& path);
 Result<> save_city(const std::filesystem::path& path, const City& city);
+// The same for two cities that differ at most in the addresses for queries, which may lead through tunnels.
+uint64_t digest_of(const City& city);
 
 // An identity file holds secrets, so it is written with mode 600, and refused if everyone can read it.
 Result<Identity> load_identity(const std::filesystem::path& path);

@@ -49,6 +49,10 @@ struct Identity {
   std::optional<ExchangeKeys> previous_exchange;
 
   ExchangeKeys exchange_keys() const { return {exchange_secret, credential.exchange_key}; }
+  std::pair<PublicKey, std::optional<PublicKey>> exchange_public_keys() const {
+    return {credential.exchange_key,
+            previous_exchange ? std::optional(previous_exchange->public_key) : std::nullopt};
+  }
   Signature sign(ByteView message) const;
 };
 
@@ -73,9 +77,13 @@ class Trust {
   bool accepts(const Credential& credential, WallTime now) const;
   // The same, whether or not it has expired.
   bool issued(const Credential& credential) const { return accepts(credential, credential.expiry); }
+  // The same, even if the fleet key that signed it has been retired. Whoever stole that key can make such a
+  // one.
+  bool once_issued(const Credential& credential) const;
   // As accepts() without the signature, for a credential that was accepted earlier. It is cheap.
   bool still_valid(const Credential& credential, WallTime now) const;
   bool revoked(Role role, uint32_t id, uint32_t serial) const;
+  uint32_t times_revoked(Role role, uint32_t id) const;
 
   // The genuine credentials that accepts() has refused only for their age, in all copies together.
   struct Expired {
@@ -92,6 +100,8 @@ class Trust {
   bool apply_revocations(ByteView record);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
+  bool extends(const Trust& other) const;  // its chain begins with all of the other's
+  std::vector<Bytes> records_to_newest_key() const;
 
   const FleetKey& root() const;               // where the chain starts; it may since have been retired
   const std::vector<FleetKey>& keys() const;  // those in force, oldest first

@@ -1,8 +1,12 @@
 #include "wire/credential_list.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <map>
 
 #include "base/csv.h"
+#include "base/number.h"
 #include "wire/city_file.h"
 #include "wire/renewal.h"
 
@@ -11,6 +15,10 @@ namespace {
 
 // The other columns only repeat, for people, what this one holds: the credential and then the first expiry.
 constexpr const char* kColumn = "credential";
+// These are there only after a rotation of the fleet's key. The records are spread over the first lines.
+constexpr const char* kOldKeyColumn = "old_key_expiry_s";
+constexpr const char* kRecordsColumn = "fleet_records";
+constexpr size_t kRecordsPerLine = 100;
 
 std::optional<Listed> decode(const std::string& text) {
   std::string bytes;
@@ -28,6 +36,39 @@ std::string encode(const Listed& listed) {
   return absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
 }
 
+struct Lines {
+  std::vector<Listed> listed;
+  std::map<uint32_t, Bytes> records;  // by version, since a spreadsheet may have sorted the lines
+};
+
+// A record that is damaged is left for Trust to refuse.
+void take_records(const std::string& cell, Lines& lines) {
+  for (const auto word : absl::StrSplit(cell, ' ', absl::SkipEmpty())) {
+    if (std::string bytes; absl::Base64Unescape(word, &bytes))
+      lines.records.try_emplace(ByteReader(bytes_of(bytes)).get<uint32_t>(), bytes.begin(), bytes.end());
+  }
+}
+
+Result<Lines> read_lines(const std::filesystem::path& path) {
+  Result<CsvFile> file = CsvFile::load(path, kColumn);
+  if (!file) return fail(file.error());
+  const Result<size_t> found = file->column(kColumn);
+  if (!found) return fail(found.error());
+  const size_t column = *found;
+  const Result<size_t> old_key = file->column(kOldKeyColumn), records = file->column(kRecordsColumn);
+  Lines lines;
+  const auto read = [&](const CsvRow& row) -> Result<> {
+    if (row.fields[column] == file->header()[column]) return {};
+    std::optional<Listed> listed = decode(row.fields[column]);
+    if (!listed) return fail(file->error(row, column, "it is damaged or cut short"));
+    if (old_key) listed->old_key_expiry += 1s * parse_number<uint32_t>(row.fields[*old_key]).value_or(0);
+    if (records) take_records(row.fields[*records], lines);
+    lines.listed.push_back(*listed);
+    return {};
+  };
+  return file->for_each_row(read).map([&] { return std::move(lines); });
+}
+
 }  // namespace
 
 void CredentialList::add(const Listed& listed) {
@@ -36,6 +77,7 @@ void CredentialList::add(const Listed& listed) {
   if (!same_keys(known.credential, next)) {
     if (next.serial >= known.credential.serial) known = listed;
   } else if (next.expiry > known.credential.expiry) {
+    if (next.issuer != known.credential.issuer) known.old_key_expiry = known.credential.expiry;
     known.credential = next;
   }
 }
@@ -46,38 +88,44 @@ const Listed* CredentialList::find(Role role, uint32_t id) const {
 }
 
 Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path) {
-  Result<CsvFile> file = CsvFile::load(path, kColumn);
-  if (!file) return fail(file.error());
-  const Result<size_t> found = file->column(kColumn);
-  if (!found) return fail(found.error());
-  const size_t column = *found;
-  std::vector<Listed> all;
-  const auto read = [&](const CsvRow& row) -> Result<> {
-    if (row.fields[column] == file->header()[column]) return {};
-    const std::optional<Listed> listed = decode(row.fields[column]);
-    if (!listed) return fail(file->error(row, column, "it is damaged or cut short"));
-    all.push_back(*listed);
-    return {};
-  };
-  return file->for_each_row(read).map([&] { return std::move(all); });
+  return read_lines(path).map([](Lines lines) { return std::move(lines.listed); });
 }
 
 Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
-  return read_credentials(path).map([](const std::vector<Listed>& all) {
+  return read_lines(path).map([](const Lines& lines) {
     CredentialList list;
-    for (const Listed& listed : all) list.add(listed);
+    for (const Listed& listed : lines.listed) list.add(listed);
+    std::vector<Bytes> records;
+    records.reserve(lines.records.size());
+    for (const auto& [version, record] : lines.records) records.push_back(record);
+    list.set_records(std::move(records));
     return list;
   });
 }
 
-std::string to_csv(const CredentialList& list) {
-  std::string text = fmt::format("role,id,good_until,{}\n", kColumn);
-  for (const auto& [member, listed] : list.members()) {
-    const WallTime expiry = listed.credential.expiry;
-    text += fmt::format("{},{},{},{}\n", name_of(member.first), member.second,
-                        expiry == WallTime{} ? "" : date_of(expiry), encode(listed));
+// If the records need more lines than there are, the last is repeated.
+std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records) {
+  const bool rotated = !records.empty();
+  std::string text = fmt::format("role,id,good_until,{}{}\n", kColumn,
+                                 rotated ? fmt::format(",{},{}", kOldKeyColumn, kRecordsColumn) : "");
+  for (size_t i = 0; i < lines.size() || (!lines.empty() && !records.empty()); ++i) {
+    const Listed& listed = lines[std::min(i, lines.size() - 1)];
+    const Credential& credential = listed.credential;
+    text += fmt::format("{},{},{},{}", name_of(credential.role), credential.id,
+                        credential.expiry == WallTime{} ? "" : date_of(credential.expiry), encode(listed));
+    if (rotated) text += fmt::format(",{},", listed.old_key_expiry.time_since_epoch().count());
+    for (size_t count = 0; count < kRecordsPerLine && !records.empty(); ++count, records = records.subspan(1))
+      text += (count == 0 ? "" : " ") + absl::Base64Escape(std::string(records[0].begin(), records[0].end()));
+    text += '\n';
   }
   return text;
+}
+
+std::string to_csv(const CredentialList& list) {
+  std::vector<Listed> lines;
+  lines.reserve(list.members().size());
+  for (const auto& [member, listed] : list.members()) lines.push_back(listed);
+  return to_csv(lines, list.records());
 }
 
 }  // namespace sidelink::wire

@@ -1,5 +1,8 @@
 // The newest credential of each member, and the CSV file that holds them. Nothing in it is secret, and a
 // line proves nothing until Trust has checked it. A file of requests has the same form.
+//
+// Once the fleet's key has been rotated, the file also has the records that lead to the newest key, because a
+// parked car's city file does not.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -16,7 +19,8 @@ inline constexpr const char* kCredentialListName = "credentials.csv";
 
 struct Listed {
   Credential credential;
-  WallTime first_expiry{};  // of the first credential for these keys, which the member is taken to hold
+  WallTime first_expiry{};    // of the first credential for these keys, which the member is taken to hold
+  WallTime old_key_expiry{};  // of the last that an earlier fleet key signed. Any later one has the newer key
 };
 
 class CredentialList {
@@ -30,13 +34,18 @@ class CredentialList {
   const Listed* find(Role role, uint32_t id) const;
   const Members& members() const { return members_; }
 
+  void set_records(std::vector<Bytes> records) { records_ = std::move(records); }
+  const std::vector<Bytes>& records() const { return records_; }  // in order, and not yet checked
+
  private:
   Members members_;
+  std::vector<Bytes> records_;
 };
 
 // Files that were joined end to end, each with its header, read like one.
 Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path);
 Result<CredentialList> load_credential_list(const std::filesystem::path& path);
 std::string to_csv(const CredentialList& list);
+std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records = {});
 
 }  // namespace sidelink::wire

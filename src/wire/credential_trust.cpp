@@ -10,10 +10,17 @@
 namespace sidelink::wire {
 
 struct Trust::State {
+  struct Revoked {
+    uint32_t serial_min = 0;
+    uint32_t times = 0;
+  };
+
   FleetKey root;
   std::vector<FleetKey> keys;
+  std::vector<FleetKey> retired;
   std::vector<Bytes> records;
-  absl::flat_hash_map<std::pair<Role, uint32_t>, uint32_t> serial_min;
+  size_t records_to_newest_key = 0;
+  absl::flat_hash_map<std::pair<Role, uint32_t>, Revoked> revoked;
 
   const FleetKey* key(uint8_t number) const {
     const auto found = std::ranges::find(keys, number, &FleetKey::number);
@@ -26,14 +33,16 @@ struct Trust::State {
       const auto role = body.get<Role>();
       const auto serial = body.get<uint32_t>();
       while (body.remaining() >= sizeof(uint32_t)) {
-        uint32_t& least = serial_min[{role, body.get<uint32_t>()}];
-        least = std::max(least, serial);
+        Revoked& member = revoked[{role, body.get<uint32_t>()}];
+        member = {std::max(member.serial_min, serial), member.times + 1};
       }
     } else if (kind == RecordKind::kAddKey) {
       const FleetKey next{static_cast<uint8_t>(keys.back().number + 1), body.get_array<sizeof(PublicKey)>()};
       std::erase_if(keys, [&](const FleetKey& old) { return old.number == next.number; });  // numbers wrap
       keys.push_back(next);
+      records_to_newest_key = records.size() + 1;
     } else if (kind == RecordKind::kRetireOldKeys) {
+      retired.insert(retired.end(), keys.begin(), keys.end() - 1);
       keys.erase(keys.begin(), keys.end() - 1);
     }
   }
@@ -92,6 +101,14 @@ bool Trust::accepts(const Credential& credential, WallTime now) const {
   return false;
 }
 
+bool Trust::once_issued(const Credential& credential) const {
+  const auto signed_it = [&](const FleetKey& old) {
+    return old.number == credential.issuer && verify(old.key, signed_part(credential), credential.signature);
+  };
+  return issued(credential) || (!revoked(credential.role, credential.id, credential.serial) &&
+                                std::ranges::any_of(state_->retired, signed_it));
+}
+
 Trust::Expired Trust::expired() const { return verified_->expired(); }
 
 bool Trust::still_valid(const Credential& credential, WallTime now) const {
@@ -100,8 +117,13 @@ bool Trust::still_valid(const Credential& credential, WallTime now) const {
 }
 
 bool Trust::revoked(Role role, uint32_t id, uint32_t serial) const {
-  const auto found = state_->serial_min.find(std::pair(role, id));
-  return found != state_->serial_min.end() && serial < found->second;
+  const auto found = state_->revoked.find(std::pair(role, id));
+  return found != state_->revoked.end() && serial < found->second.serial_min;
+}
+
+uint32_t Trust::times_revoked(Role role, uint32_t id) const {
+  const auto found = state_->revoked.find(std::pair(role, id));
+  return found == state_->revoked.end() ? 0 : found->second.times;
 }
 
 uint32_t Trust::revocation_version() const { return static_cast<uint32_t>(state_->records.size()); }
@@ -133,6 +155,16 @@ void Trust::catch_up_with(const Trust& other) {
   while (const auto record = other.revocations_after(revocation_version())) {
     if (!apply_revocations(*record)) return;
   }
+}
+
+bool Trust::extends(const Trust& other) const {
+  const std::vector<Bytes>& theirs = other.state_->records;
+  return root() == other.root() && std::ranges::mismatch(theirs, state_->records).in1 == theirs.end();
+}
+
+std::vector<Bytes> Trust::records_to_newest_key() const {
+  const auto wanted = std::span(state_->records).first(state_->records_to_newest_key);
+  return {wanted.begin(), wanted.end()};
 }
 
 const FleetKey& Trust::root() const { return state_->root; }

@@ -233,11 +233,11 @@ TEST_F(KeyCommands, TheFleetKeyRotatesEvenIfTheCommandDiesHalfWay) {
   ASSERT_EQ(error_of("renew car-1.key relay-0.key"), "");
   EXPECT_TRUE(admits(member("car-1"), city()));
   EXPECT_TRUE(admits(member("car-2"), city()));
+  ASSERT_EQ(error_of("renew"), "");
   ASSERT_EQ(error_of("rotate fleet --finish"), "");
   EXPECT_TRUE(admits(member("car-1"), city()));
   EXPECT_FALSE(admits(member("car-2"), city()));
-  EXPECT_THAT(error_of("renew car-2.key"), HasSubstr("retired"));
-  ASSERT_EQ(error_of("enrol car 2"), "");
+  ASSERT_EQ(error_of("renew car-2.key"), "");
   EXPECT_TRUE(admits(member("car-2"), city()));
 }
 

@@ -44,5 +44,23 @@ TEST(Standings, ACarIsExpiringUntilItHasTakenItsRenewal) {
   EXPECT_EQ(found, (decltype(found){{9, false}, {2, true}, {3, false}}));
 }
 
+TEST(Standings, ACarThatMissedARotationOfTheFleetsKeyIsListedWhateverItsDate) {
+  SeededEntropy entropy(1);
+  wire::Fleet fleet(entropy);
+  wire::CredentialList list;
+  for (const uint32_t id : {1, 2, 3})
+    list.add(fleet.issue(wire::Role::kCar, id, entropy, day(90)).credential);
+  fleet.rotate_key(entropy);
+  for (const uint32_t id : {1, 2})
+    list.add(fleet.renew(list.find(wire::Role::kCar, id)->credential, day(100)));
+  const Standings standings{{CarId{1}, {CarId{1}, 0, day(100)}}};
+  EXPECT_THAT(expiring_cars(list, standings, fleet.trust(), day(14)), testing::IsEmpty());
+  fleet.retire_old_keys();
+  std::vector<std::pair<uint32_t, bool>> found;
+  for (const ExpiringCar& car : expiring_cars(list, standings, fleet.trust(), day(14)))
+    found.emplace_back(raw(car.car), car.renewal.has_value());
+  EXPECT_EQ(found, (decltype(found){{2, true}, {3, false}}));
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

@@ -79,6 +79,11 @@ class Member:
         self.send(number)
         return self.process.wait(PATIENCE_S)
 
+    def reload(self, outcome: str = "reloaded") -> None:
+        before = self.log.read_text().count(f"] {outcome}")
+        self.send(signal.SIGHUP)
+        until(f"{self.name} logs: {outcome}", lambda: self.log.read_text().count(f"] {outcome}") > before)
+
     def call(self, method: str, path: str, body: str = "", header: str = "Accept: */*") -> tuple[int, str]:
         command = [
             "curl",

@@ -1,7 +1,5 @@
 """The key rotations of docs/security.md, step by step, on a running fleet."""
 
-import signal
-
 from fleet import GENERATED, FleetTest, Member, until, watching
 
 
@@ -15,9 +13,7 @@ class Rotation(FleetTest):
 
     def deliver(self, members: list[Member]) -> None:
         for member in members:
-            reloads = member.log.read_text().count("] reloaded")
-            member.send(signal.SIGHUP)
-            until(f"{member.name} has reloaded", lambda: member.log.read_text().count("] reloaded") > reloads)
+            member.reload()
 
     def assert_served_at(self, site: int) -> None:
         """A move needs a new handshake, so it shows that the keys work now."""

@@ -131,6 +131,56 @@ TEST_F(Crowd, AKnownCarQueuesOnceAfterTheRelaysKeysHaveChanged) {
   EXPECT_TRUE(is_answered_at_once(attach_of(known, false)));
 }
 
+// Whoever has the relay's secret key can work out what it shares with any car, from the public list.
+TEST_F(Crowd, AKeyThatIsWithdrawnPassesForNoCarAndItsSessionsEnd) {
+  const Identity old = identity, honest = car(1);
+  Identity next = fleet.issue(Role::kRelay, 0, entropy);
+  next.previous_exchange = old.exchange_keys();
+  relay.set_identity(next);
+  const wire::Credential victim = car(2).credential;
+  const wire::PairSecret stolen = wire::PairSecret::agree(old.exchange_keys(), victim.exchange_key).value();
+  const auto forge = [&] {
+    const Bytes datagram = stolen.write_attach(StreamId{2}, day_of(kWall), kSite,
+                                               {.car = CarId{2}, .number = ++attaches, .credential = victim});
+    feed(datagram);
+    relay.tick(now);
+    const std::vector<Send> sends = take_sends();
+    return sends.empty() ? std::nullopt : stolen.read_attached(wire::attach_name(datagram), sends[0].bytes);
+  };
+  Sender thief{StreamId{2}, forge().value()};
+  identity = next;
+  Sender sender = attach(honest);
+  ASSERT_TRUE(invite(thief, honest));
+
+  next.previous_exchange.reset();
+  relay.set_identity(next);
+  run(10ms);
+  EXPECT_FALSE(invite(thief, honest, false));
+  EXPECT_FALSE(forge());
+  EXPECT_TRUE(invite(sender, honest, false));
+}
+
+TEST_F(Crowd, ARelayWhoseOwnCredentialHasLapsedSaysThatItIsUnfit) {
+  identity.credential = fleet.renew(identity.credential, kWall - 23h);
+  relay.set_identity(identity);
+  const Identity own = car(1);
+  Sender sender = attach(own);
+  EXPECT_FALSE(invite(sender, own).value().unfit);
+  relay.set_wall_time(kWall + 2h);
+  EXPECT_TRUE(invite(sender, own).value().unfit);
+}
+
+TEST_F(Crowd, AListedCarThatHasNotTakenItsRenewalPassesAFloodOfForgeries) {
+  const Identity parked = car(1);
+  list({fleet.renew(parked.credential, kWall + 48h)});
+  Bytes forged = attach_of(parked);
+  forged.back() ^= 1;
+  for (int count = 0; count < 3000; ++count) feed(forged);
+  feed(attach_of(parked));
+  relay.tick(now);
+  EXPECT_EQ(take(wire::Kind::kAttached).size(), 1);
+}
+
 TEST_F(Crowd, ARelayThatIsBehindLetsInFewStrangersButSome) {
   for (uint32_t id = 1; id <= 50; ++id) feed(attach_of(car(id)));
   for (int turn = 0; turn < 100; ++turn, now += 200us) {

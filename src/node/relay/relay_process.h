@@ -31,6 +31,7 @@ class RelayProcess {
   void set_credentials(std::shared_ptr<const wire::CredentialList> list) {
     core_->relay().set_credentials(std::move(list));
   }
+  void set_trust(const wire::Trust& trust) { core_->relay().set_trust(trust); }
   void set_identity(const wire::Identity& identity) { core_->relay().set_identity(identity); }
 
   // Sends its cars elsewhere and saves its entries, serving all the while. `done` is told, within

@@ -9,6 +9,7 @@
 #include "node/io/ask.h"
 #include "node/io/usage.h"
 #include "node/service/monitoring.h"
+#include "wire/city_file.h"
 
 namespace sidelink::node {
 namespace {
@@ -141,6 +142,7 @@ Result<> RelayService::start_servers() {
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
+  keep_city_in_use();
   if (!config_.member.http) return {};
   const auto routes = monitoring_routes(
       loop_, [this] { return readiness(); }, [this] { return metrics(); });
@@ -156,15 +158,31 @@ std::string RelayService::describe() const {
 }
 
 void RelayService::reload() {
+  if (++reloads_asked_ > 1) return;
   files_.loop().post([this, running = member_files_] {
     const Result<MemberFiles> loaded =
         load_member_files(config_.member, wire::Role::kRelay, clock_.wall(), &running);
-    loop_.post([this, loaded] {
-      const Result<> outcome = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
-      reloaded_ = outcome.has_value();
-      log_reload(outcome);
+    loop_.post([this, loaded, if_refused = with_records_on_disk(config_.member, *running.city)] {
+      finish_reload(loaded, if_refused);
     });
   });
+}
+
+void RelayService::finish_reload(const Result<MemberFiles>& loaded,
+                                 const std::shared_ptr<const wire::City>& if_refused) {
+  reloaded_ = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
+  if (!reloaded_) {
+    member_files_.city = if_refused;
+    process_->set_trust(if_refused->trust);
+    queries_->set_trust(if_refused->trust);
+  }
+  keep_city_in_use();
+  log_reload(reloaded_);
+  if (std::exchange(reloads_asked_, 0) > 1) reload();
+}
+
+void RelayService::keep_city_in_use() {
+  files_.loop().post([this, city = member_files_.city] { keep_city(config_.member, *city); });
 }
 
 Result<> RelayService::adopt(const MemberFiles& member_files) {
@@ -178,7 +196,8 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
     return fail("{}: {}", name, taken.error().message);
   process_->set_credentials(member_files.credentials);
   queries_->set_trust(member_files.city->trust);
-  if (member_files.identity.credential != member_files_.identity.credential) {
+  if (member_files.identity.credential != member_files_.identity.credential ||
+      member_files.identity.exchange_public_keys() != member_files_.identity.exchange_public_keys()) {
     process_->set_identity(member_files.identity);
     queries_->set_identity(member_files.identity);
   }
@@ -266,6 +285,9 @@ RelayStatus RelayService::status() const {
           .cars_by_version = census_.by_version,
           .cars_expiring = census_.expiring,
           .city_version = member_files_.city->version,
+          .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),
+          .city_records = member_files_.city->trust.revocation_version(),
+          .reload_error = reloaded_ ? "" : reloaded_.error().message,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
           .time_s = clock_.wall().time_since_epoch() / 1s,
           .cars = load.cars,
@@ -292,7 +314,7 @@ Metrics RelayService::metrics() const {
   Metrics out("sidelink_relay_");
   out.catalogue(relay.counters());
   out.port("all", socket_->counters());
-  out.member_files(member_files_, reloaded_);
+  out.member_files(member_files_, reloaded_.has_value());
   clock_monitor_.add_metrics(out);
   census_.add_metrics(out);
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", process_->hold());

@@ -25,7 +25,7 @@ class RelayService {
   static Result<std::unique_ptr<RelayService>> open(EventLoop& loop, RelayConfig config);
 
   // Reads the city file and the identity again, off the loop, and logs the outcome. On an error the old ones
-  // stay in use.
+  // stay in use, with any new revocations.
   void reload();
   void hand_over(std::function<void(bool complete)> done) { process_->hand_over(std::move(done)); }
 
@@ -45,6 +45,8 @@ class RelayService {
   Result<> start_core();
   Result<> start_servers();
   Result<> adopt(const MemberFiles& member_files);
+  void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
+  void keep_city_in_use();
   const wire::Site& site() const { return *member_files_.city->find(site_); }
 
   std::vector<relay::Twins> twins() const { return process_->core().relay().twins(clock_.now()); }
@@ -63,7 +65,8 @@ class RelayService {
   const Instant started_ = system_now();
   MemberFiles member_files_;
   const SiteId site_;
-  bool reloaded_ = true;
+  Result<> reloaded_;
+  size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;

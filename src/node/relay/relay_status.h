@@ -16,6 +16,9 @@ struct RelayStatus {
   std::map<std::string, uint64_t> cars_by_version;  // its part of the city's cars, as is the next
   uint64_t cars_expiring = 0;
   uint32_t city_version = 0;
+  std::string city_digest;
+  uint32_t city_records = 0;
+  std::string reload_error;  // of the last reload
   uint64_t uptime_s = 0;
   int64_t time_s = 0;  // by its own clock, since 1970
   uint64_t cars = 0;
@@ -38,9 +41,10 @@ struct RelayStatus {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
-                                                city_version, uptime_s, time_s, cars, streams, peers,
-                                                peers_reachable, shards, shards_caught_up, entries_waiting,
-                                                moving, disk_failing, missing, past_cover, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes)
+                                                city_version, city_digest, city_records, reload_error,
+                                                uptime_s, time_s, cars, streams, peers, peers_reachable,
+                                                shards, shards_caught_up, entries_waiting, moving,
+                                                disk_failing, missing, past_cover, twins, datagrams_per_s,
+                                                cpu_share, hold_ms_p99, resident_bytes)
 
 }  // namespace sidelink::node

@@ -44,9 +44,16 @@ void warn_if_foreign(const wire::CredentialList& list, const wire::Trust& trust,
                 list_path(config).string(), config.city.string());
 }
 
-Result<> check_credential(const wire::Credential& credential, const wire::Trust& trust,
-                          const MemberConfig& config, WallTime wall) {
+Result<> check_credential(const wire::Credential& credential, const wire::Listed* listed,
+                          const wire::Trust& trust, const MemberConfig& config, WallTime wall) {
+  if (trust.accepts(credential, wall)) return {};
   const std::string name = config.identity.string();
+  if (listed != nullptr && wire::same_keys(credential, listed->credential) &&
+      listed->credential.expiry > credential.expiry && !trust.once_issued(listed->credential) &&
+      !trust.revoked(credential.role, credential.id, listed->credential.serial))
+    return fail(
+        "{} has a credential for {}, from a fleet key that {} does not know; copy the newest city file too",
+        list_path(config).string(), name, config.city.string());
   if (credential.expiry == WallTime{})
     return fail(
         "{}: these keys have no credential yet. Have them signed with `sidelink sign`, and put the result at "
@@ -59,9 +66,24 @@ Result<> check_credential(const wire::Credential& credential, const wire::Trust&
         "{}: this credential has expired: it lasted until {}, and this machine's clock reads {}. If that is "
         "right, put a list from `sidelink renew` at {}",
         name, text_of(credential.expiry), text_of(wall), list_path(config).string());
-  if (!trust.accepts(credential, wall))
-    return fail("{}: not signed by the fleet of {}", name, config.city.string());
-  return {};
+  if (trust.once_issued(credential))
+    return fail(
+        "{}: the fleet key that signed this credential is retired; put a list from `sidelink renew` at {}",
+        name, list_path(config).string());
+  return fail("{}: not signed by the fleet of {}", name, config.city.string());
+}
+
+std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
+
+// A relay that is started with an older city file than it has had must not let revoked keys back in.
+void restore_kept_records(const MemberConfig& config, wire::Trust& trust) {
+  if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return;
+  const Result<wire::City> kept = wire::load_city(kept_city_path(config));
+  if (!kept) return spdlog::warn("{}; it is passed over", kept.error().message);
+  if (kept->trust.root() != trust.root() || trust.extends(kept->trust)) return;
+  spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
+                kept_city_path(config).string());
+  trust = kept->trust;
 }
 
 }  // namespace
@@ -97,6 +119,21 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
   return fail(table->finish().error());
 }
 
+std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config,
+                                                       const wire::City& running) {
+  auto city = std::make_shared<wire::City>(running);
+  const Result<wire::City> on_disk = wire::load_city(config.city);
+  if (on_disk && on_disk->trust.extends(running.trust)) city->trust = on_disk->trust;
+  return city;
+}
+
+void keep_city(const MemberConfig& config, const wire::City& city) {
+  if (city.trust.revocation_version() == 0) return;
+  if (const Result<> saved = wire::save_city(kept_city_path(config), city); !saved)
+    spdlog::error("{}; until a reload writes it, start this relay with no older city file",
+                  saved.error().message);
+}
+
 void log_reload(const Result<>& outcome) {
   if (outcome)
     spdlog::info("reloaded the city file and the identity");
@@ -128,14 +165,24 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (city->version < running->city->version)
       return fail("{}: version {} is older than the one in use, {}", config.city.string(), city->version,
                   running->city->version);
+    if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
+      return fail(
+          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}",
+          config.city.string(), kept_city_path(config).string());
+    city->trust.catch_up_with(running->city->trust);
+  } else if (role == wire::Role::kRelay) {
+    restore_kept_records(config, city->trust);
   }
   Result<wire::CredentialList> list = load_list(config);
   if (!list) return fail(list.error());
+  if (role != wire::Role::kRelay) {
+    for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
+  }
   const std::optional<wire::Credential> stored = load_renewal(config.data, city->trust);
   if (stored) take_if_better(credential, *stored, city->trust);
-  if (const wire::Listed* listed = list->find(role, credential.id))
-    take_if_better(credential, listed->credential, city->trust);
-  if (const Result<> good = check_credential(credential, city->trust, config, wall); !good)
+  const wire::Listed* listed = list->find(role, credential.id);
+  if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
+  if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good)
     return fail(good.error());
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) *list = {};

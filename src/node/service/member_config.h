@@ -40,6 +40,10 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 // what it is to replace: the member must stay the same, and the city must not go back.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running = nullptr);
+// For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
+std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
+// A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.
+void keep_city(const MemberConfig& config, const wire::City& city);
 void log_reload(const Result<>& outcome);
 
 // What a carrier bills for the IP and UDP headers of each datagram in that city.

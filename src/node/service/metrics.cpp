@@ -8,6 +8,7 @@
 
 #include "base/version.h"
 #include "node/io/usage.h"
+#include "wire/city_file.h"
 
 namespace sidelink::node {
 
@@ -58,6 +59,8 @@ void Metrics::port(const std::string& link, const PortCounters& counters) {
 void Metrics::member_files(const MemberFiles& member, bool reloaded) {
   gauge("build_info", "The release that is running.", 1, {{"version", to_string(this_version())}});
   gauge("city_version", "The version of the city file in use.", member.city->version);
+  gauge("city_digest", "A number that differs between city files of one version.",
+        static_cast<uint32_t>(wire::digest_of(*member.city)));
   gauge("credential_expiry_timestamp_seconds", "When the credential in use expires.",
         member.identity.credential.expiry.time_since_epoch().count());
   gauge("last_reload_successful", "Whether the files on disk were accepted when last read.", reloaded);

@@ -1,0 +1,203 @@
+// The manual's key procedures let no revoked key back in, and shut no honest member out.
+#include "keys/key_commands.h"
+#include "wire/renewal.h"
+
+namespace sidelink::wire {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+struct Procedures : KeyCommands {
+  void run(std::initializer_list<const char*> commands) const {
+    for (const char* command : commands) ASSERT_EQ(error_of(command), "") << command;
+  }
+
+  CredentialList list() const { return load_credential_list(folder / "credentials.csv").value(); }
+  Fleet fleet() const { return load_fleet(folder / "fleet.key", city().trust).value(); }
+
+  // As an earlier release did, whoever had not been renewed.
+  void retire_old_keys() const {
+    City changed = city();
+    Fleet authority = fleet();
+    authority.retire_old_keys();
+    changed.trust = authority.trust();
+    ASSERT_TRUE(save_city(folder / "city.toml", changed));
+  }
+};
+
+TEST_F(Procedures, KeysThatWereRevokedLongAgoAreNeverSignedAgain) {
+  for (const char* home : {"first", "second", "third"}) make_own_keys(home, 17);
+  run({"sign first.csv", "revoke car 17", "sign second.csv", "revoke car 17"});
+  EXPECT_THAT(error_of("sign first.csv"), HasSubstr("these keys were revoked"));
+  std::filesystem::remove(folder / "credentials.csv");
+  EXPECT_THAT(error_of("sign second.csv --new-keys 17"), HasSubstr("these keys were revoked"));
+  run({"sign third.csv --out third/credentials.csv"});
+  EXPECT_TRUE(admits(car_in("third").value(), city()));
+}
+
+TEST_F(Procedures, AFolderThatDoesNotKnowWhichKeysWereRevokedAsks) {
+  for (const char* home : {"first", "second", "third"}) make_own_keys(home, 17);
+  run({"sign first.csv", "revoke car 17", "sign second.csv", "revoke car 17"});
+  std::filesystem::remove(folder / "revoked.csv");
+  EXPECT_THAT(error_of("sign first.csv"), HasSubstr("give --new-keys 17"));
+  run({"sign third.csv --new-keys 17", "sign third.csv"});
+}
+
+TEST_F(Procedures, ACarThatIsParkedThroughARotationNeedsOnlyTheList) {
+  make_own_keys("parked", 17);
+  make_own_keys("stolen", 18);
+  make_own_keys("unsold", 19);
+  run({"sign parked.csv --out parked/credentials.csv", "sign stolen.csv --out stolen/credentials.csv",
+       "revoke car 18", "revoke car 1000-9000", "rotate fleet", "renew --days 200", "rotate fleet --finish",
+       "sign unsold.csv --out unsold/credentials.csv --days 200"});
+  for (const char* home : {"parked", "stolen"}) hand(home, "credentials.csv");
+  for (const int days_later : {0, 150}) {
+    for (const char* home : {"parked", "unsold"}) {
+      const Result<Identity> car = car_in(home, days_later);
+      EXPECT_TRUE(car && admits(*car, city(), days_later)) << home << ' ' << days_later;
+    }
+  }
+  EXPECT_FALSE(car_in("stolen"));
+}
+
+TEST_F(Procedures, AListWithoutTheNewKeyAsksForTheCityFile) {
+  make_own_keys("van", 17);
+  run({"rotate fleet", "sign van.csv"});
+  CredentialList bare;
+  bare.add(*list().find(Role::kCar, 17));
+  ASSERT_TRUE(write_file_atomically(folder / "van/credentials.csv", to_csv(bare)));
+  EXPECT_THAT(car_in("van").error().message, HasSubstr("copy the newest city file too"));
+}
+
+TEST_F(Procedures, ARotationDoesNotFinishWhileItWouldShutMembersOut) {
+  run({"rotate fleet", "renew relay-0.key relay-1.key relay-2.key car-1.key operator-1.key", "revoke car 3"});
+  EXPECT_THAT(error_of("rotate fleet --finish"), HasSubstr("would shut out car 2, car 4, whose"));
+  EXPECT_TRUE(admits(member("car-2"), city()));
+}
+
+TEST_F(Procedures, KeyFilesAreRenewedAndListedAfterARotation) {
+  run({"rotate fleet", "renew", "rotate fleet --finish"});
+  std::filesystem::remove(folder / "credentials.csv");
+  run({"renew"});
+  EXPECT_EQ(list().members().size(), 3 + 4 + 1);
+  run({"renew ."});
+  EXPECT_TRUE(admits(member("car-2"), city()));
+}
+
+TEST_F(Procedures, AFleetThatAnEarlierReleaseVoidedIsRenewed) {
+  make_own_keys("van", 17);
+  run({"sign van.csv", "rotate fleet"});
+  retire_old_keys();
+  run({"sign van.csv --out van/credentials.csv"});
+  const Result<Identity> van = car_in("van");
+  EXPECT_TRUE(van && admits(*van, city()));
+  run({"renew"});
+  EXPECT_TRUE(city().trust.issued(list().find(Role::kCar, 2)->credential));
+}
+
+TEST_F(Procedures, WhatAStolenFleetKeySignedIsNotRenewedOnceThatKeyIsRetired) {
+  SystemEntropy entropy;
+  const Fleet stolen = fleet();
+  std::filesystem::create_directory(folder / "inbox");
+  for (const uint32_t id : {2, 50})
+    ASSERT_TRUE(
+        save_identity(folder / fmt::format("inbox/car-{}.key", id), stolen.issue(Role::kCar, id, entropy)));
+  run({"rotate fleet", "renew", "rotate fleet --finish"});
+  EXPECT_THAT(error_of("renew inbox"), AllOf(HasSubstr("retired"), HasSubstr("key files not renewed: 2")));
+}
+
+TEST_F(Procedures, KeyFilesThatTheListLacksAreListedByTheNextCommand) {
+  const std::string before = read_file(folder / "credentials.csv").value();
+  run({"enrol car 5-9"});
+  ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", before));
+  run({"renew --days 200"});
+  EXPECT_EQ(list().members().size(), 3 + 9 + 1);
+}
+
+TEST_F(Procedures, TwoKeygensAtOnceAskForTheSameKeys) {
+  for (int trial = 0; trial < 20; ++trial) {
+    const std::string keygen = fmt::format("keygen car 7 {}.key", trial);
+    ASSERT_EQ(error_of(fmt::format("--version >/dev/null && {{ '{0}' {1} >a.csv & '{0}' {1} >b.csv; wait; }}",
+                                   SIDELINK_PROGRAM, keygen)),
+              "");
+    ASSERT_EQ(read_file(folder / "a.csv").value(), read_file(folder / "b.csv").value());
+  }
+}
+
+TEST_F(Procedures, NoCommandWritesACityThatRelaysRefuse) {
+  const auto init = [&](const std::string& name) {
+    std::string text = "id,address,latitude,longitude,domain\n";
+    for (size_t site = 0; site < name.size(); ++site)
+      text += fmt::format("{0},127.0.0.1:740{0},59.3{0},18.0{1},{2}\n", site, site % 2, name[site]);
+    EXPECT_TRUE(write_file_atomically(folder / "sites.csv", text));
+    return error_of("init " + name + " --sites sites.csv");
+  };
+  EXPECT_THAT(init("aaabbb"), HasSubstr("relays would refuse that city: the failure domain"));
+  EXPECT_TRUE(std::filesystem::is_empty(folder / "aaabbb"));
+  ASSERT_EQ(init("aaabbc"), "");
+  EXPECT_THAT(error_of("site retire 5 --fleet aaabbc"), HasSubstr("relays would refuse that city"));
+  EXPECT_EQ(load_city(folder / "aaabbc/city.toml").value().sites.size(), 6);
+}
+
+struct Interruption {
+  const char* before;
+  const char* command;
+
+  friend std::ostream& operator<<(std::ostream& out, const Interruption& each) { return out << each.command; }
+};
+
+// Each command is killed, or finds the disk full, at each of its writes in turn.
+struct Interrupted : Procedures, testing::WithParamInterface<Interruption> {
+  void expect_whole_folder() const {
+    const CredentialList listed = list();
+    for (const auto& entry : std::filesystem::directory_iterator(folder.path())) {
+      const std::string name = entry.path().filename();
+      EXPECT_TRUE(!name.starts_with('.') && name.find("key.draft") == std::string::npos) << name;
+      if (!name.ends_with(".key") || name == "fleet.key") continue;
+      const Credential own = load_identity(entry.path()).value().credential;
+      const Listed* line = listed.find(own.role, own.id);
+      EXPECT_TRUE(line != nullptr && same_keys(line->credential, own)) << name;
+    }
+    const City now = city();
+    for (const Site& site : now.sites) {
+      const Identity relay = member(fmt::format("relay-{}", raw(site.id)));
+      EXPECT_EQ(relay.credential.exchange_key, site.key);
+      EXPECT_FALSE(now.trust.revoked(Role::kRelay, raw(site.id), 0) && relay.previous_exchange)
+          << raw(site.id);
+    }
+  }
+};
+
+TEST_P(Interrupted, ACommandThatIsRunAgainLeavesTheFolderWhole) {
+  run({GetParam().before});
+  const ScratchFolder first;
+  std::filesystem::copy(folder.path(), first.path());
+  size_t interruptions = 0;
+  for (const char* fault : {"/^rename:signal=KILL", "fsync:signal=KILL", "fsync:error=ENOSPC"}) {
+    for (int when = 1;; ++when, ++interruptions) {
+      std::filesystem::remove_all(folder.path());
+      std::filesystem::copy(first.path(), folder.path());
+      const std::string traced = fmt::format(
+          "cd '{}' && ASAN_OPTIONS=detect_leaks=0 strace -f -o /dev/null -e inject={}:when={} '{}' {}",
+          folder.path().string(), fault, when, SIDELINK_PROGRAM, GetParam().command);
+      if (std::system(("exec >/dev/null 2>&1; " + traced).c_str()) == 0) break;
+      ASSERT_LT(when, 40) << traced;
+      SCOPED_TRACE(traced);
+      SCOPED_TRACE(error_of(GetParam().command));
+      expect_whole_folder();
+    }
+  }
+  EXPECT_GE(interruptions, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    KeyCommands, Interrupted,
+    testing::Values(Interruption{"renew", "enrol car 5"}, Interruption{"revoke car 1", "enrol car 1"},
+                    Interruption{"renew", "revoke car 1"}, Interruption{"renew", "rotate relay 0-1"},
+                    Interruption{"rotate relay 0-1", "rotate relay 0-1 --finish"},
+                    Interruption{"renew", "rotate fleet"}, Interruption{"renew", "renew car-1.key"},
+                    Interruption{"renew", "site add 5 --address 127.0.0.1:7405 --position 0.1,0.1"}));
+
+}  // namespace
+}  // namespace sidelink::wire

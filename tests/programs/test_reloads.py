@@ -1,0 +1,103 @@
+"""What a relay does with old, edited and refused files, and what `status` then says."""
+
+import os
+import re
+import shutil
+import signal
+import time
+
+from fleet import GENERATED, FleetTest, until, watching
+
+
+class Reloads(FleetTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.found_city(cars=2)
+        self.city = self.folder / "city.toml"
+        self.first_city = self.city.read_text()
+        (self.folder / "stale.toml").write_text(self.first_city)
+
+    def deliver(self, outcome: str = "reloaded") -> None:
+        for relay in self.relays:
+            relay.reload(outcome)
+
+    def test_an_older_copy_of_the_city_file_undoes_no_revocation(self) -> None:
+        self.start_relays()
+        self.sidelink("enrol", "operator", "2")
+        thief = ("ledger", "--city", "stale.toml", "--identity", "operator-2.key")
+        self.sidelink(*thief)
+        self.sidelink("revoke", "operator", "2")
+        self.deliver()
+        self.city.write_text(self.first_city.replace("version = 1", "version = 2"))
+        self.deliver("not reloaded")
+        self.sidelink(*thief, expect=1)
+        for relay in self.relays:
+            relay.stop()
+            until("it is ready again", relay.start().ready)
+        self.sidelink(*thief, expect=1)
+        self.assertIn("a newer city file than yours", self.sidelink("status", expect=1))
+        shutil.copy(self.folder / "data/relay-0/city-in-use.toml", self.city)
+        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+        self.sidelink("status")
+
+    def test_a_reload_that_is_refused_still_brings_its_revocations(self) -> None:
+        self.start_relays()
+        self.loopback_car(1, GENERATED, "site = 0").start()
+        viewer = self.loopback_car(2, watching(1), "site = 0").start()
+        until("it has a path", lambda: viewer.api("GET", "status")["path"] == "working")
+        self.sidelink("revoke", "car", "2")
+        (self.folder / "credentials.csv").write_text("role,credential\ncar,damaged\n")
+        self.deliver("not reloaded")
+        until("its seat ends", lambda: any(relay.metric("sessions_revoked_total") for relay in self.relays))
+
+        def has_lost_the_picture() -> bool:
+            before = viewer.metric("frames_received_total")
+            time.sleep(1)
+            return viewer.metric("frames_received_total") == before
+
+        until("the viewer has no picture", has_lost_the_picture)
+
+    def test_status_fails_unless_the_relays_have_the_very_same_file(self) -> None:
+        self.start_relays()
+        self.sidelink("status")
+        self.city.write_text(re.sub(r"(?m)^id = \d+$", '\\g<0>\ndomain = "north"', self.first_city))
+        self.assertIn("a different city file of the same version", self.sidelink("status", expect=1))
+        self.city.write_text(self.first_city)
+        self.sidelink("revoke", "car", "2")
+        self.deliver()
+        self.assertIn("newer city file", self.sidelink("status", "--city", "stale.toml", expect=1))
+
+    def test_a_finished_rotation_ends_the_old_key_without_a_restart(self) -> None:
+        def attaches() -> float:
+            return sum(relay.metric("attaches_total") for relay in self.relays)
+
+        self.start_relays()
+        car = self.loopback_car(1, GENERATED, "site = 0").start()
+        self.loopback_car(2, watching(1), "site = 0").start()
+        self.sidelink("rotate", "relay", "0-2")
+        self.deliver()
+        until("the old key works", lambda: car.api("GET", "status")["path"] == "working")
+        self.sidelink("rotate", "relay", "0-2", "--finish")
+        self.deliver()
+        before = attaches()
+        for relay in self.relays:
+            relay.await_more("unauthentic_total", 2)
+        self.assertEqual(attaches(), before)
+        car.reload()
+        until("the new key works", lambda: attaches() > before)
+
+    def test_signals_that_come_during_a_reload_ask_for_one_more(self) -> None:
+        relay = self.member("relay", 0).start()
+        listed = self.folder / "credentials.csv"
+        kept = listed.rename(self.folder / "kept.csv")
+        os.mkfifo(listed)
+        relay.send(signal.SIGHUP)
+        with listed.open("w") as slow:
+            kept.rename(listed)
+            for _ in range(20):
+                relay.send(signal.SIGHUP)
+                relay.ready()  # which its loop answers only after it has taken the signal
+            slow.write(listed.read_text())
+        until("it has reloaded", lambda: relay.log.read_text().count("] reloaded") >= 2)
+        time.sleep(1)
+        self.assertEqual(relay.log.read_text().count("] reloaded"), 2)
