@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 @contextmanager
 def known_bug() -> Iterator[None]:
-    """Passes while an assertion inside fails, and fails once they all hold, so that a fix must remove the mark.
+    """Passes while an assertion inside fails, and fails once they all hold, so a fix must remove the mark.
 
     The scene is set up outside, where a failure is still a failure.
     """
