@@ -49,6 +49,7 @@ class ReplicaTest(FleetTest):
     def rewire(self, cut: Collection[int] = (), moved: str = "") -> None:
         """Cuts those sites off from all others. `moved` is where site 0 is now."""
         self.version += 1
+        self.write_city("city.toml", (), "")
         for site, relay in enumerate(self.relays):
             others = set(range(len(self.relays))) - {site}
             self.write_city(f"city-{site}.toml", others if site in cut else cut, moved)

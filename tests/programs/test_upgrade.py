@@ -44,9 +44,19 @@ class FromVersion3(FleetTest):
 
     def test_rotations_that_were_begun_can_be_finished(self) -> None:
         self.sidelink("rotate", "relay", "1", "--finish")
+        refusal = self.sidelink("rotate", "fleet", "--finish", expect=2)
+        self.assertIn("would shut out car 1, car 3, relay 0", refusal)
+        self.sidelink("renew")
         self.sidelink("rotate", "fleet", "--finish")
+        self.assertIn("no rotation", self.sidelink("rotate", "fleet", "--finish", expect=2))
         self.sidelink("renew", "car-2.key")
-        self.assertIn("now retired", self.sidelink("renew", "car-1.key", expect=2))
+        (self.folder / "elsewhere").mkdir()
+        for name in ("city.toml", "car-1.key"):
+            shutil.copy(self.folder / name, self.folder / "elsewhere")
+        config = self.folder / "elsewhere/car.toml"
+        config.write_text('city = "city.toml"\nidentity = "car-1.key"\ndata = "data"\n[direct]\n'
+                          f'listen = "127.0.0.1:{free_port()}"\npeers = ["127.0.0.1:{free_port()}"]\n')
+        self.assertIn("signed this credential is retired", self.sidelink("car", str(config), expect=2))
 
     def test_the_first_renewal_lists_every_member_that_has_a_key_file(self) -> None:
         self.sidelink("renew")
