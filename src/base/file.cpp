@@ -77,13 +77,24 @@ void remove_drafts(const std::filesystem::path& folder) {
     if (path.extension().string().starts_with(kDraftMark)) std::filesystem::remove(path, ignored);
 }
 
+// Only root can give a file away, so anyone else's replacement is their own.
+void inherit_access(const std::filesystem::path& old, const std::filesystem::path& replacement) {
+  struct stat was {};
+  struct stat is {};
+  if (stat(old.c_str(), &was) != 0 || stat(replacement.c_str(), &is) != 0) return;
+  if (chown(replacement.c_str(), was.st_uid, was.st_gid) == 0)
+    chmod(replacement.c_str(), (is.st_mode | (was.st_mode & S_IRWXG)) & ALLPERMS);
+}
+
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,
                                FileAccess access) {
   std::string draft = fmt::format("{}{}XXXXXX", path.string(), kDraftMark);
   const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file) return system_failure(path, "write it");
-  if (fchmod(file.get(), access == FileAccess::kOwnerOnly ? 0600 : 0644) != 0 ||
-      !write_all(file.get(), content) || fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+  const bool guarded = fchmod(file.get(), access == FileAccess::kOwnerOnly ? 0600 : 0644) == 0;
+  if (guarded) inherit_access(path, draft);
+  if (!guarded || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
+      rename(draft.c_str(), path.c_str()) != 0) {
     auto failure = system_failure(path, "write it");
     unlink(draft.c_str());
     return failure;

@@ -7,6 +7,8 @@
 
 #include <vector>
 
+#include "base/file.h"
+
 namespace sidelink::cli {
 namespace {
 
@@ -64,6 +66,7 @@ Result<> FolderChange::move_into_place() const {
       std::filesystem::directory_iterator(folder_ / kDecidedName, error), {});
   if (error) return unfinished(error.message());
   for (const std::filesystem::path& file : files) {
+    inherit_access(folder_ / file.filename(), file);
     if (rename(file.c_str(), (folder_ / file.filename()).c_str()) != 0) return unfinished(last_error());
   }
   if (fsync(lock_.get()) != 0 || unlinkat(lock_.get(), kDecidedName, AT_REMOVEDIR) != 0)

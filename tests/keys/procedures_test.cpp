@@ -1,4 +1,6 @@
 // The manual's key procedures let no revoked key back in, and shut no honest member out.
+#include <sys/stat.h>
+
 #include "keys/key_commands.h"
 #include "wire/renewal.h"
 
@@ -113,6 +115,21 @@ TEST_F(Procedures, KeyFilesThatTheListLacksAreListedByTheNextCommand) {
   ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", before));
   run({"renew --days 200"});
   EXPECT_EQ(list().members().size(), 3 + 9 + 1);
+}
+
+TEST_F(Procedures, AKeyFileThatIsReplacedStaysReadableByItsService) {
+  const uid_t owner = geteuid() == 0 ? 65534 : geteuid();
+  for (const auto& [name, command] :
+       {std::pair{"car-1.key", "renew car-1.key"}, {"relay-0.key", "rotate relay 0"}}) {
+    const std::filesystem::path file = folder / name;
+    ASSERT_EQ(chown(file.c_str(), owner, getegid()), 0);
+    ASSERT_EQ(chmod(file.c_str(), 0640), 0);
+    run({command});
+    struct stat is {};
+    ASSERT_EQ(stat(file.c_str(), &is), 0);
+    EXPECT_EQ(is.st_uid, owner) << name;
+    EXPECT_EQ(is.st_mode & ALLPERMS, 0640) << name;
+  }
 }
 
 TEST_F(Procedures, TwoKeygensAtOnceAskForTheSameKeys) {
