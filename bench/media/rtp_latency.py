@@ -105,7 +105,7 @@ def main() -> None:
         fleet.found_city(cars=2)
         fleet.start_relays()
         video = f'rtp = "127.0.0.1:{camera_port}"\nrtcp = "127.0.0.1:{camera_port}"\nautostart = true'
-        video += "\nreencode = false"
+        video += "\nreencode = false\nrequire_reports = false"
         video += "\ncapture_delay_ms = 0"  # the clip is stamped as it is sent
         output = f'name = "ahead"\nwatch = 1\nrtp = "127.0.0.1:{player.getsockname()[1]}"\ncodec = "h264"'
         fleet.loopback_car(1, f"[video]\n{video}", "site = 0").start()

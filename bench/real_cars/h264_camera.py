@@ -26,6 +26,7 @@ CAMERA = (
     " ! x264enc tune=zerolatency speed-preset=ultrafast threads=1 bitrate=4000 vbv-buf-capacity=100"
     " key-int-max=30 ! rtph264pay config-interval=-1 ! bin.send_rtp_sink_0 bin.send_rtp_src_0"
     " ! udpsink host=127.0.0.1 port=5004 sync=false async=false"
+    " bin.send_rtcp_src_0 ! udpsink host=127.0.0.1 port=5004 sync=false async=false"
     " udpsrc address=127.0.0.1 port={rtcp} ! bin.recv_rtcp_sink_0"
 )
 PLAYER = 'rtp = "127.0.0.1:6004"\ncodec = "{}"'

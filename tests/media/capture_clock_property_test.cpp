@@ -23,6 +23,13 @@ class Camera {
   double one_of(std::initializer_list<double> all) { return all.begin()[entropy_.next() % all.size()]; }
 
   void send_reports() { report_at_ = 0; }
+  // Its timestamps jitter, come from a clock that ticks coarsely, or now and then repeat the one before.
+  void spoil_stamps() {
+    const double kind = one_of({0, 1, 2});
+    stamp_jitter_ = kind == 0 ? between(1, 4) : 0;
+    tick_ = kind == 1 ? one_of({1, 4, 10}) : 0;
+    repeats_ = kind == 2 ? one_of({0.003, 0.03}) : 0;
+  }
   void film(double span) {
     for (const double end = taken_ + span; taken_ < end;) frame(interval_, interval_);
   }
@@ -71,7 +78,10 @@ class Camera {
     arrived_ = std::max(taken_ + lag_ + between(0, jitter_) + hiccup, arrived_ + 0.01);
     if (between(0, 1) < loss_) return clock_.note_break();
     const Instant arrived{from_ms(arrived_)};
-    const double age = to_ms(arrived - clock_.time_of(ticks(stamp_), arrived).capture);
+    if (repeats_ == 0 || between(0, 1) >= repeats_)
+      told_ = stamp_ - (tick_ > 0 ? std::fmod(stamp_, tick_) : 0) +
+              (stamp_jitter_ > 0 ? between(-stamp_jitter_, stamp_jitter_) : 0);
+    const double age = to_ms(arrived - clock_.time_of(ticks(told_), arrived).capture);
     if (arrived_ >= report_at_) report();
     age_least_ = std::min(age_least_, age);
     // A frame that is known to be far too old is withheld, whatever its exact age.
@@ -85,6 +95,10 @@ class Camera {
   double jitter_ = one_of({0, 0.3, 1, 4});
   double loss_ = one_of({0, 0, 0.002});
   double stamp_ = std::pow(2, 32) / 90 - between(0, 100'000);  // it wraps
+  double stamp_jitter_ = 0;
+  double tick_ = 0;
+  double repeats_ = 0;
+  double told_ = 0;  // the last frame's timestamp
   double taken_ = 0;
   double report_at_ = INFINITY;
   double lag_ = 0;
@@ -112,6 +126,22 @@ TEST(CaptureClockProperty, NoLagOfATruthfulCameraIsHiddenAndVideoIsBackWhenItEnd
       camera.film(camera.between(2000, 20'000));
     }
     EXPECT_LT(camera.hidden_most(), camera.error_max()) << "seed " << seed;
+  }
+}
+
+TEST(CaptureClockProperty, InexactTimestampsWearNoLagAway) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Camera camera(seed);
+    camera.spoil_stamps();
+    if (seed % 2 == 0) camera.send_reports();
+    camera.film(camera.spread_over(3000, 60'000));
+    EXPECT_LT(camera.age_least_of(1000), camera.error_max()) << "seed " << seed;
+    const double lag = camera.spread_over(70, 2000);
+    camera.move_lag(lag, 1e6);
+    EXPECT_GT(camera.age_least_of(300'000), lag - camera.error_max()) << "seed " << seed;
+    camera.move_lag(0, 1);
+    camera.film(6000);
+    EXPECT_LT(camera.age_least_of(1000), camera.error_max()) << "seed " << seed;
   }
 }
 

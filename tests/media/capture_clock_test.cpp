@@ -74,10 +74,9 @@ TEST(CaptureClock, ABacklogIsStale) {
   }
 }
 
-TEST(CaptureClock, APauseInTheTimestampsIsALagUnlessItIsLongOrTheyAreKnownToCount) {
+TEST(CaptureClock, APauseInTheTimestampsIsALagUnlessItIsLong) {
   const auto paused = [](double pause) { return [=](int n) { return nominal(n) + (n < 10 ? 0 : pause); }; };
   EXPECT_GT(least_from(ages(900, paused(2500)), 10), 2494);
-  EXPECT_LT(most_from(ages(900, paused(2500), nominal, {.counted = true}), 13), 1);
   EXPECT_LT(most_from(ages(900, paused(60'000)), 13), 1);
 }
 
@@ -230,17 +229,39 @@ TEST(CaptureClock, TheWarningNamesWhatIsKnown) {
   clock.on_report({0, 0, ticks(270), Instant{270ms}});
   clock.time_of(ticks(nominal(9)), Instant{from_ms(nominal(9))});
   EXPECT_THAT(clock.explain(80ms), HasSubstr("the camera or its network is behind"));
-  EXPECT_THAT(CaptureClock({.counted = true}).explain(80ms), testing::Not(HasSubstr("counted_timestamps")));
 }
 
-TEST(CaptureClock, CountedFramesMayComeUnevenly) {
-  for (const int kept : {2, 4, 5}) {  // of the sensor's frames, before it leaves one out
-    const auto arrival = [&](int n) { return nominal(n + n / kept) + (n > 40 ? 100 : 0); };
-    const auto all =
-        ages(300, arrival, [&](int n) { return nominal(n) * (kept + 1) / kept; }, {.counted = true});
-    EXPECT_GT(all[41], 60) << "a pause may be the start of a backlog";
-    EXPECT_LT(most_from(all, 48), 1) << kept;
-  }
+TEST(CaptureClock, NoFrameIsCalledFreshWithoutARecentReportOfItsOwnTimestamps) {
+  CaptureClock clock;
+  int n = 0;
+  // Gives how many of them were in doubt.
+  const auto film = [&](int frames, double offset) {
+    int doubted = 0;
+    for (const int end = n + frames; n < end; ++n) {
+      clock.time_of(ticks(nominal(n) + offset), Instant{from_ms(nominal(n))});
+      doubted += clock.doubt().empty() ? 0 : 1;
+    }
+    return doubted;
+  };
+  const auto report = [&](double offset) {
+    clock.on_report({0, 0, ticks(nominal(n) + offset - 5), Instant{from_ms(nominal(n) - 5)}});
+  };
+  EXPECT_EQ(film(300, 0), 300);
+  EXPECT_THAT(std::string(clock.doubt()), testing::HasSubstr("require_reports"));
+  report(0);
+  EXPECT_EQ(film(300, 0), 0);
+  EXPECT_EQ(film(30, 1e6), 30) << "the timestamps have jumped";
+  report(1e6);
+  EXPECT_EQ(film(1000, 1e6), 100) << "the reports have stopped";
+  EXPECT_EQ(CaptureClock({.require_reports = false}).doubt(), "");
+}
+
+TEST(CaptureClock, TheFirstReportTellsASlipBeforeItFromALag) {
+  const auto arrival = [](int n) { return nominal(n) + (n < 6 ? 0 : 67); };
+  EXPECT_LT(most_from(ages(600, arrival, nominal, {}, {{arrival, nominal}}), 11), 1);
+  EXPECT_GT(least_from(ages(600, arrival, nominal, {}, {{arrival, arrival}}), 6), 63);
+  const auto understated = [&](int n) { return arrival(n) - 40; };
+  EXPECT_GT(least_from(ages(600, arrival, nominal, {}, {{arrival, understated}}), 6), 63);
 }
 
 TEST(CaptureClock, OnlyAGapThatIsUnusualMayHideFrames) {
@@ -256,35 +277,34 @@ TEST(CaptureClock, OnlyAGapThatIsUnusualMayHideFrames) {
 TEST(CaptureClock, ALowerRateThatLastsIsFollowedOnlyIfItCannotBeALag) {
   const auto dusk = [](int n) { return nominal(n) + nominal(std::max(n - 60, 0)); };
   EXPECT_GT(least_from(ages(600, dusk), 140), 2000);
-  EXPECT_LT(most_from(ages(600, dusk, nominal, {.counted = true}), 64), 1);
   EXPECT_LT(most_from(ages(600, dusk, dusk), 0), 1) << "with truthful timestamps";
 }
 
-TEST(CaptureClock, CountedTimestampsStillShowABacklog) {
-  const auto backlog = [](int n) { return n < 60 ? nominal(n) : std::max(nominal(n), 2500.0 + (n - 60)); };
-  const auto all = ages(90, backlog, nominal, {.counted = true});
-  for (int n = 60; n < 90; ++n) EXPECT_NEAR(all[n], backlog(n) - nominal(n), 3) << n;
-}
-
-TEST(CaptureClock, TimestampsThatStandStillShowABacklogToo) {
+TEST(CaptureClock, TimestampsThatStandStillShowNoFrameToBeFresh) {
   const auto backlog = [](int n) { return n < 60 ? nominal(n) : std::max(nominal(n), 3000.0 + (n - 60)); };
   const auto all = ages(150, backlog, [](int) { return 7.0; });
-  EXPECT_LT(*std::max_element(all.begin(), all.begin() + 60), 1);
-  for (int n = 60; n < 90; ++n) EXPECT_GT(all[n], backlog(n) - nominal(n) - 3) << n;
-  EXPECT_LT(most_from(all, 100), 1);
+  for (int n = 0; n < 150; ++n) EXPECT_GT(all[n], backlog(n) - nominal(n) - 3) << n;
+  EXPECT_GT(least_from(all, 2), 50);
 }
 
-TEST(CaptureClock, AJumpOfTheCamerasClockChangesNoAge) {
-  for (const double jump : {-1e6, -100.0, -30.0, -20.0, -5.0, 500.0, 5000.0, 1e7})
+// A small step back is taken for a lag until then.
+TEST(CaptureClock, AJumpOfTheCamerasClockHidesNoLagAndLeavesNoneAfterTheNextReport) {
+  for (const double jump : {-1e6, -200.0, -100.0, -30.0, -20.0, -5.0, 500.0, 5000.0, 1e7})
     for (const double lag : {0, 80}) {
-      const auto all = ages(
-          300, [&](int n) { return nominal(n) + (n < 30 ? 0 : lag); },
-          [&](int n) { return nominal(n) + (n < 100 ? 0 : jump); });
+      const auto arrival = [&](int n) { return nominal(n) + (n < 30 ? 0 : lag); };
+      const auto offset = [&](int n) { return n < 100 ? 0 : jump; };
+      const auto stamp = [&](int n) { return nominal(n) + offset(n); };
+      EXPECT_NEAR(least_from(ages(300, arrival, stamp), 30), lag, 3) << jump;
+      const auto all =
+          ages(300, arrival, stamp, {}, {{arrival, [&](int n) { return arrival(n) + offset(n); }}});
       EXPECT_NEAR(least_from(all, 30), lag, 3) << jump;
-      EXPECT_NEAR(most_from(all, 101), lag, 3) << jump;
-      EXPECT_NEAR(all[100], lag, jump < 0 && jump > -nominal(1) ? 3 - jump : 3)
-          << "a short step is known a frame later";
+      EXPECT_NEAR(most_from(all, std::abs(jump) > 150 ? 100 : 165), lag, 5) << jump;
     }
+}
+
+TEST(CaptureClock, ALagThatBeginsAtAJumpIsALag) {
+  const auto stamp = [](int n) { return nominal(n) + (n < 60 ? 0 : 1e6); };
+  EXPECT_GT(least_from(ages(300, behind(100), stamp), 60), 96);
 }
 
 TEST(CaptureClock, AJumpAfterAFrameThatWasHeldUpLeavesNoLag) {
@@ -366,8 +386,8 @@ TEST(CaptureClock, ABacklogIsWithheldHoweverSlowlyItDrains) {
 }
 
 TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownOnlyIfThoseAreKnownToBeFast) {
-  const auto shown = [](CaptureTiming timing, bool reports) {
-    CaptureClock clock(timing);
+  const auto shown = [](bool reports) {
+    CaptureClock clock;
     std::vector<bool> all;
     for (uint32_t n = 0; n < 400; ++n) {
       const Instant arrived{n * 16'667us};
@@ -377,12 +397,10 @@ TEST(CaptureClock, FramesThatAlwaysOutrunTheirTimestampsAreShownOnlyIfThoseAreKn
     }
     return all;
   };
-  const std::vector<bool> unknown = shown({}, false);
-  const std::vector<bool> counted = shown({.counted = true}, false);
-  const std::vector<bool> reported = shown({}, true);
+  const std::vector<bool> unknown = shown(false);
+  const std::vector<bool> reported = shown(true);
   for (int n = 3; n < 400; ++n) {
     EXPECT_FALSE(unknown[n]) << n;
-    EXPECT_EQ(counted[n], n >= 300) << n;
     EXPECT_EQ(reported[n], n >= 300) << n;
   }
 }

@@ -63,7 +63,7 @@ struct Outcome {
 // come.
 inline Outcome decode(const VideoDescription& video, const std::vector<Sent>& sent,
                       std::optional<size_t> last = {}) {
-  RtpDecoder decoder(video, {}, {}, 1);
+  RtpDecoder decoder(video, {.require_reports = false}, {}, 1);
   Outcome outcome;
   const auto collect = [&](Instant now) {
     if (const std::optional<TimedPicture> timed = decoder.take_picture()) {

@@ -23,7 +23,8 @@ struct Outcome {
   std::vector<Instant> key_requests;
 };
 
-Outcome feed(const std::vector<Sent>& sent, const RtpInputSettings& settings = {}) {
+Outcome feed(const std::vector<Sent>& sent, RtpInputSettings settings = {}, bool require_reports = false) {
+  settings.timing.require_reports = require_reports;
   RtpInput input(settings);
   Outcome outcome;
   Instant previous;

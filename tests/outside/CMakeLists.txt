@@ -4,7 +4,7 @@ sidelink_python_test(outside.promises 8 ${PROJECT_SOURCE_DIR}/tests
 set_tests_properties(outside.promises PROPERTIES TIMEOUT 600)
 
 # Its scenes, each with its own doctoring.
-foreach(scene weeks pictures channel slews rejoins ahead)
+foreach(scene weeks pictures channel slews rejoins ahead lags)
   sidelink_python_test(outside.${scene} 4 ${PROJECT_SOURCE_DIR}/tests outside.test_${scene})
 endforeach()
 

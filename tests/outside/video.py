@@ -27,6 +27,7 @@ _DARK, _LIGHT = 40, 210
 _SIZES = 25
 _PARAMETER_SETS = [bytes.fromhex("6742c01fda79"), bytes.fromhex("68ce3c80")]
 _FRAGMENT, _AGGREGATE, _FRAGMENT_BYTES = 28, 24, 1400
+_SENDER_REPORT, _SECONDS_FROM_1900 = 200, 2_208_988_800
 # The declared delay must be no less than the true one, and the send call takes a moment.
 _SEND_ALLOWANCE = 0.0002
 _CREEP = 0.1
@@ -86,6 +87,12 @@ def rtp_payloads(unit: bytes) -> list[bytes]:
     return [bytes([unit[0] & 0xE0 | _FRAGMENT,
                    (start == 1) << 7 | (start + _FRAGMENT_BYTES >= len(unit)) << 6 | unit[0] & 0x1F])
             + unit[start:start + _FRAGMENT_BYTES] for start in range(1, len(unit), _FRAGMENT_BYTES)]
+
+
+def sender_report(wall: float, stamp: float) -> bytes:
+    """Both are in seconds: the present by the camera's wall clock, and by that of its timestamps."""
+    return struct.pack(">BBHIQIII", 0x80, _SENDER_REPORT, 6, 7, round((_SECONDS_FROM_1900 + wall) * 2**32),
+                       round(stamp * 90_000) % 2**32, 0, 0)
 
 
 def _sei(user_data: bytes) -> bytes:
@@ -160,6 +167,8 @@ class Camera:
         self.key_wanted, self._since_key = False, 0 if key else self._since_key + 1
         units = self._units(key)
         payloads = [payload for unit in units for payload in rtp_payloads(unit)]
+        now = self._clock.now()
+        self._out.sendto(sender_report(now, now + 1), ("127.0.0.1", self._port))
         captured = self._clock.now() - lag - CAPTURE_DELAY + _SEND_ALLOWANCE
         handed = []
         for index, payload in enumerate(payloads):

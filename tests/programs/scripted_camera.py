@@ -80,7 +80,8 @@ class Camera:
         self.stalled_until = 0.0
         self.ticks_added = 0  # to each timestamp
         self.ticks_lost_per_frame = 0  # as when timestamps count frames, and the sensor slows down
-        self.report_to: Callable[[bytes], object] = len  # a sender report follows every tenth frame
+        # A sender report follows every tenth frame.
+        self.report_to: Callable[[bytes], object] = lambda report: self.output(report)
         self.last_packets: list[tuple[int, float]] = []  # when each frame's left
         self.ended = threading.Event()
         threading.Thread(target=self.run, daemon=True).start()

@@ -148,7 +148,8 @@ class V4l2(CameraTest):
 class Rtsp(CameraTest):
     def start_rtsp(self, camera: RtspCamera, user: str = "") -> Screen:
         self.addCleanup(camera.close)
-        self.start_cars(f'source = "rtsp://{user}127.0.0.1:{camera.port}/main"')
+        camera.report_to = len  # so its timestamps alone must show a lag
+        self.start_cars(f'source = "rtsp://{user}127.0.0.1:{camera.port}/main"\nrequire_reports = false')
         screen = self.open_screen()
         self.assertLess(statistics.median(screen.ages_ms(10)), 50)
         return screen
@@ -204,7 +205,7 @@ class Rtsp(CameraTest):
 
 class Rtp(CameraTest):
     def test_jpeg_is_recognised_and_so_is_a_change_to_h265(self) -> None:
-        self.start_cars(f'rtp = "127.0.0.1:{self.port}"')
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"\nrequire_reports = false')
         pipeline = (
             f"videotestsrc is-live=true pattern=white ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT}"
             f" ! jpegenc ! rtpjpegpay ! udpsink host=127.0.0.1 port={self.port} sync=false"
@@ -232,6 +233,16 @@ class Rtp(CameraTest):
         camera.behind_s = 0
         self.receiver.await_more("frames_shown_total", 10)
         until("the reason is gone", lambda: not self.receiver.api("GET", "status")["watching"][0]["reason"])
+
+    def test_a_camera_is_withheld_until_it_sends_a_report(self) -> None:
+        camera = Camera(shoot())
+        report_to, camera.report_to = camera.report_to, len
+        self.start_rtp(camera)
+        self.expect_trouble("until the camera sends an RTCP sender report")
+        until("it has sent more", lambda: len(camera.last_packets) > 60)
+        self.assertEqual(self.sender.metric("frames_sent_total"), 0)
+        camera.report_to = report_to
+        self.receiver.await_more("frames_shown_total", 10)
 
     def test_an_rtp_output_at_its_defaults_plays_a_sender_at_its_defaults(self) -> None:
         self.start_rtp(Camera(shoot()), output=f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"')

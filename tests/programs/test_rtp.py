@@ -44,6 +44,7 @@ CAMERA_WITH_KEYS_ONLY_ON_REQUEST = (
     f" ! video/x-raw,format=I420,width={WIDTH},height={HEIGHT},framerate=30/1"
     " ! x264enc tune=zerolatency speed-preset=ultrafast key-int-max=100000 option-string=scenecut=0"
     " ! rtph264pay ! bin.send_rtp_sink_0 bin.send_rtp_src_0 ! udpsink host=127.0.0.1 port={port} sync=false"
+    " bin.send_rtcp_src_0 ! udpsink host=127.0.0.1 port={port} sync=false async=false"
     " udpsrc address=127.0.0.1 port={rtcp} ! bin.recv_rtcp_sink_0"
 )
 
@@ -124,12 +125,12 @@ class Rtp(FleetTest):
         places = self.make_clip()
         self.start_receiver()
         if camera == "gstreamer":
-            self.start_sender()
+            self.start_sender("require_reports = false")
         source = self.launch(CAMERAS[camera])
         if camera == "ffmpeg":
             sdp = self.folder / "camera.sdp"
             until("the camera has written its SDP", lambda: sdp.exists() and "sprop" in sdp.read_text())
-            self.start_sender('sdp = "camera.sdp"')
+            self.start_sender('sdp = "camera.sdp"\nrequire_reports = false')
 
         shown: list[int | None] = []
         strangers: set[int] = set()

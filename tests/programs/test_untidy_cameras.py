@@ -101,7 +101,6 @@ class Rtsp(CameraTest):
 
     def test_reports_over_tcp_tell_a_slip_from_a_lag(self) -> None:
         camera = RtspCamera(shoot())
-        camera.report_to = lambda report: camera.output(report)
         expect_slip_shown_and_lag_withheld(self, camera, self.start_rtsp(camera))
 
 

@@ -99,8 +99,9 @@ std::optional<FrameTime> RtpDecoder::capture_of(bool bidirectional) {
   if (bidirectional && clock_.is_behind_last(timestamp_)) return std::nullopt;
   const Instant arrived = std::exchange(began_, std::nullopt).value_or(arrived_);
   const FrameTime time = clock_.time_of(timestamp_, arrived);
-  if (clock_.in_backlog()) note(fail("{}", kBacklog));
-  if (!clock_.settled() || clock_.in_backlog()) {
+  const std::string_view doubt = clock_.doubt();
+  if (!doubt.empty()) note(fail("{}", doubt));
+  if (!clock_.settled() || !doubt.empty()) {
     settled_from_ = kNever;
     return time;
   }

@@ -10,7 +10,8 @@
 namespace sidelink::media {
 namespace {
 
-// A timestamp has jumped if it is this far ahead of the time that has passed.
+// A timestamp has jumped if it is this far ahead of the time that has passed, or behind the last. Any smaller
+// step is believed, so that the errors of jittered, coarse or repeated timestamps cancel out.
 constexpr Duration kJumpMin = 100ms;
 
 constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend, the stream is a new one
@@ -19,24 +20,8 @@ constexpr Duration kReportWait = 10s;  // twice the usual time between reports
 constexpr int kCalmFrames = 6;         // that show a backlog to have drained
 // Some servers begin a session with the frames since their last key frame.
 constexpr Duration kReplayMax = 2s;
+constexpr Duration kReportError = 5ms;
 constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseconds
-
-// One short step between two even ones, though that frame came no sooner than usual, is the camera's clock
-// being set back. A lag would have shown in the arrivals instead.
-Duration clock_set_back(const FrameSpacing& steps, const FrameSpacing& gaps) {
-  const Duration usual = std::min(steps[0], steps[2]);
-  if (steps[1] <= 0us || std::chrono::abs(steps[0] - steps[2]) > kRounding || gaps[1] < usual * 3 / 4)
-    return {};
-  const Duration lost = std::min(gaps[1], usual) - steps[1];
-  return lost > kRounding ? lost : 0us;
-}
-
-// The last frames were neither held up nor hurrying to catch up.
-bool keep_a_pace(const FrameSpacing& gaps, Duration step) {
-  const auto [least, most] = std::minmax({gaps[0], gaps[1], gaps[2]});
-  return least >= step / 2 && most <= gaps.usual_most() * 5 / 4 &&
-         gaps[0] + gaps[1] + gaps[2] >= step * 21 / 8;
-}
 
 }  // namespace
 
@@ -47,8 +32,8 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   if (afresh) start_afresh(step, arrived);
   std::shift_right(timestamps_.begin(), timestamps_.end(), 1);
   timestamps_[0] = timestamp;
-  const bool reported = read_report();
   const Duration lag_last = lag();
+  const bool reported = read_report();
   const uint32_t skipped = afresh ? UINT32_MAX : follow(step, arrived);
   broken_ = false;
   // Whatever holds up the frames around a report may have held it up too.
@@ -61,12 +46,14 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
 }
 
 // A report that only repeats a frame's timestamp tells when that frame was sent, and not what time it is, so
-// it would excuse any lag. Reports that run with the wall clock would convict counted timestamps.
+// it would excuse any lag.
 bool CaptureClock::read_report() {
   const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
-  const bool usable = report && !counted() && std::ranges::count(timestamps_, report->timestamp) == 0;
-  if (usable) reports_.add(*report);
-  return usable;
+  const bool usable = report && std::ranges::count(timestamps_, report->timestamp) == 0;
+  if (!usable) return false;
+  lag_unjudged_ = reports_.empty() ? lag() : 0us;
+  reports_.add(*report);
+  return true;
 }
 
 // A report that was held up can make frames older, but never younger.
@@ -91,12 +78,20 @@ bool CaptureClock::is_behind_last(uint32_t timestamp) const {
 
 bool CaptureClock::in_backlog() const {
   if (!settled_) return gained_ > kFrameDeadline;
-  return outrun_ > kFrameDeadline && !counted() && !reports_.run_fast();
+  return outrun_ > kFrameDeadline && !reports_.run_fast();
+}
+
+std::string_view CaptureClock::doubt() const {
+  if (in_backlog()) return kBacklog;
+  if (!timing_.require_reports || reports_.age_of(timestamps_[0], due_)) return "";
+  return "frames are withheld until the camera sends an RTCP sender report, since nothing else shows that "
+         "they "
+         "are fresh; if it cannot send any, measure its delay and set require_reports = false";
 }
 
 bool CaptureClock::is_jump(Duration step, Duration gap) const {
   const bool may_hide_lag = broken_ && gap > kCaptureGapMax && drift_.lag_stands();
-  return step <= (may_hide_lag ? -kReplayMax : 0us) || step > gap + lag() + kJumpMin;
+  return step <= (may_hide_lag ? -kReplayMax : -kJumpMin) || step > gap + lag() + kJumpMin;
 }
 
 void CaptureClock::start_afresh(Duration step, Instant arrived) {
@@ -121,11 +116,10 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
   const Duration gap = arrived - arrived_;
   const Duration lag_last = lag();
   gaps_.add(gap);
-  if (counted() && step == 0us) {
-    step = std::max(gaps_.median(), kFrameIntervalMin);
-  } else if (is_jump(step, gap)) {
-    // Such a timestamp says nothing of this frame, so the frame is taken to be no later than the last was.
-    step = std::max(gap, std::min(steps_[0], kCaptureGapMax));
+  if (is_jump(step, gap)) {
+    // Such a timestamp says nothing of this frame, so it is taken to follow the last at the usual distance.
+    // Only if frames are missing can they account for a longer wait.
+    step = std::max(broken_ ? gap : 0us, std::clamp(steps_.median(), 0us, kCaptureGapMax));
     reports_.note_jump();
   }
   steps_.add(step);
@@ -141,11 +135,12 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
   return skipped;
 }
 
+// A slip shows between two reports. One that came before the first shows when that calls a late frame fresh.
 Duration CaptureClock::find_slip() {
-  if (counted()) return keep_a_pace(gaps_, steps_[0]) ? lag() : 0us;
-  const Duration set_back = clock_set_back(steps_, gaps_);
-  reports_.note_excused(set_back, from_ms(to_ms(steps_[0]) * drift_.likely()));
-  return set_back + reports_.take_slip(timestamps_[0], steps_[0]);
+  reports_.note_excused({}, from_ms(to_ms(steps_[0]) * drift_.likely()));
+  const std::optional<Duration> age = reports_.age_of(timestamps_[0], arrived_);
+  const bool fresh = age && *age >= -kReportError && *age <= timing_.delay_min + kReportError;
+  return (fresh ? std::exchange(lag_unjudged_, {}) : 0us) + reports_.take_slip(timestamps_[0], steps_[0]);
 }
 
 // A frame that comes before it was due shows that those before it were older than they seemed. While that
@@ -164,9 +159,7 @@ void CaptureClock::settle(Duration lag_last) {
   const auto paced = [this](size_t back) {
     return steps_[back] > 0us && gaps_[back] >= steps_[back] * 3 / 4;
   };
-  // Frames that are counted evenly and sent unevenly keep their pace only over several.
-  const bool paced_unevenly = counted() && keep_a_pace(gaps_, steps_[0]);
-  const bool at_pace = (paced(0) && paced(1)) || paced_unevenly;
+  const bool at_pace = paced(0) && paced(1);
   if (!at_pace && arrived_ - began_ < kSettlingMax) return;
   settled_ = true;
   if (at_pace) outrun_ = {};
@@ -176,9 +169,9 @@ void CaptureClock::settle(Duration lag_last) {
 }
 
 std::string CaptureClock::explain(Duration age) const {
-  constexpr std::string_view kRemedy = "; if its timestamps only count frames, set counted_timestamps = true";
+  constexpr std::string_view kRemedy =
+      "; if its timestamps only count frames, have it stamp each with the time of its capture";
   const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
-  if (counted()) return fact + ": the camera or its network held them up";
   if (delay_reported_ > age / 2)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);

@@ -2,12 +2,10 @@
 // their place on our clock. The quickest frame gives that: it is taken to have spent the declared least delay
 // in the encoder. A frame that lags behind its timestamp is older by as much, for as long as the lag lasts.
 //
-// Only what is known to be the fault of the timestamps is taken out of a lag:
+// Only the camera's sender reports show that the quickest frame was quick at all, so no frame is called fresh
+// before one has come. And only two things are taken out of a lag:
 // - the drift of the camera's clock (see ClockDrift);
-// - a slip that the camera's reports prove (see SenderReports);
-// - a step of the timestamps alone, while the frames themselves kept coming at their pace;
-// - any lag of timestamps that stand still or are declared only to count frames, once frames come at a steady
-// pace again.
+// - a slip that the reports prove (see SenderReports).
 #pragma once
 
 #include <array>
@@ -22,10 +20,9 @@ namespace sidelink::media {
 
 struct CaptureTiming {
   Duration delay_min{};  // from capture to a frame's first packet
-  // Timestamps are known only to count frames, so video resumes three frames after a slip, without a report.
-  // It is off because a lasting lag is then forgiven too, and shown stale. Turn it on only for a camera that
-  // is known to count, and has been measured never to stay behind. See journal/capture-clock.md.
-  bool counted = false;
+  // Without reports, a camera that lags from its start, or creeps, is shown stale. Turn this off only for one
+  // that cannot send them, and has been measured. See journal/bug-K3-lags-without-evidence.md.
+  bool require_reports = true;
 };
 
 class CaptureClock {
@@ -46,6 +43,8 @@ class CaptureClock {
   bool settled() const { return settled_; }
   // Whether they show themselves to be one, by coming faster than their timestamps.
   bool in_backlog() const;
+  // Why the last frame's age is not known, so that it must be withheld. Empty if it is known.
+  std::string_view doubt() const;
   // For the log, of a frame that was too old when it arrived.
   std::string explain(Duration age) const;
 
@@ -58,10 +57,6 @@ class CaptureClock {
   Duration find_slip();
   void note_gain(Duration gain, Duration gap);
   void settle(Duration lag_last);
-  // Timestamps that stand still say no more than a count would.
-  bool counted() const {
-    return timing_.counted || (timestamps_[0] == timestamps_[1] && timestamps_[1] == timestamps_[2]);
-  }
   Duration lag() const { return arrived_ - due_; }
 
   CaptureTiming timing_;
@@ -85,11 +80,13 @@ class CaptureClock {
   SenderReports reports_{rtp_};
   std::optional<SenderReport> report_new_;  // since the last frame
   Duration delay_reported_{};               // of even the quickest frame, by the last report that could tell
+  Duration lag_unjudged_{};                 // that stood when the first report came
   Instant delay_lapses_ = kNever;           // if that report was of an earlier session
 };
 
 inline constexpr std::string_view kBacklog =
-    "the camera's frames come faster than their timestamps, so they are withheld as a backlog; if that lasts "
-    "and its timestamps only count frames, set counted_timestamps = true";
+    "the camera's frames come faster than their timestamps, so they are withheld as a backlog; if that "
+    "lasts, "
+    "have the camera stamp each frame with the time of its capture";
 
 }  // namespace sidelink::media

@@ -182,8 +182,9 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
   if (Result<> chained = chain_.begin_frame(start[0], *count, frame_.key || !reference_, time.skipped);
       !chained)
     return chained;
-  if (clock_.in_backlog())
-    report(std::string(kBacklog));
+  const std::string_view doubt = clock_.doubt();
+  if (!doubt.empty())
+    report(std::string(doubt));
   else if (!frame_.key && !reference_)
     report(std::string(kKeyAwaited));
   else if (const Duration age = now_ - time.capture; age > kFrameDeadline)
@@ -192,7 +193,7 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
   // seemed.
   const bool overtaken = time.capture <= capture_newest_;
   capture_newest_ = std::max(capture_newest_, time.capture);
-  if (sets_lost || overtaken || clock_.in_backlog() || (!frame_.key && !reference_)) withhold();
+  if (sets_lost || overtaken || !doubt.empty() || (!frame_.key && !reference_)) withhold();
   return {};
 }
 

@@ -21,6 +21,7 @@ class SenderReports {
   static constexpr double kSteadyRateMax = 0.025;
 
   void add(const SenderReport& report);
+  bool empty() const { return !last_; }
   void note_held_up() { held_up_ = true; }
   void note_jump() { *this = SenderReports(clock_); }  // earlier reports are of another clock
   void note_excused(Duration slip, Duration drift) {

@@ -1,5 +1,7 @@
 #include "node/car/car_config.h"
 
+#include <spdlog/spdlog.h>
+
 #include "car/car.h"
 #include "node/io/socket_address.h"
 #include "node/service/unit_folder.h"
@@ -69,16 +71,20 @@ VideoConfig read_video(const TomlTable& table) {
                     .rtcp = optional_address(table, "rtcp"),
                     .reencode = table.boolean("reencode", true),
                     .timing = {from_ms(table.number("capture_delay_ms", kCaptureDelayMs, 0, 40)),
-                               table.boolean("counted_timestamps", false)},
+                               table.boolean("require_reports", true)},
                     .autostart = table.boolean("autostart", false),
                     .table = table};
   if (video.source != "road" && video.source != kGeneratedSource &&
       video.source.find("://") == std::string::npos)
     video.source = table.path("source", "");
+  if (table.boolean("counted_timestamps", false))
+    spdlog::warn(
+        "counted_timestamps is ignored, since it showed stale frames: have the camera stamp each frame "
+        "with the time of its capture");
   if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
   for (const char* key : {"sdp", "rtcp", "reencode"})
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
-  const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.starts_with("rtsp://");
+  const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.find("://") != std::string::npos;
   if (remote && !table.has("capture_delay_ms"))
     table.reject(
         video.rtp ? "rtp" : "source",

@@ -18,8 +18,7 @@ from ..verdict import Verdict
 from .links import HOST, UNHEARD_PORT
 from .town import founded
 
-_RTP_CLOCK, _SOURCE, _SENDER_REPORT = 90_000, 7, 200
-_SECONDS_FROM_1900 = 2_208_988_800
+_RTP_CLOCK, _SOURCE = 90_000, 7
 _LATER_LAG_BEGINS = 10
 
 
@@ -66,10 +65,7 @@ def _datagrams(camera: Camera, frames: int, noise: bytes) -> Iterator[tuple[floa
         yield handed, [header + payload for header, payload in zip(headers, payloads)]
         if camera.reports and number % FPS == 0:
             at = handed + 0.010
-            stamp = at - lag if camera.forwarded else at
-            yield at, [struct.pack(">BBHIQIII", 0x80, _SENDER_REPORT, 6, _SOURCE,
-                                   round((_SECONDS_FROM_1900 + at) * 2**32), round(stamp * _RTP_CLOCK),
-                                   sequence, 0)]
+            yield at, [video.sender_report(at, at - lag if camera.forwarded else at)]
 
 
 def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
@@ -111,7 +107,9 @@ def judge(scene: Lags) -> Verdict:
         if stale := [age for age in ages if age > LIFE]:
             verdict.fail("frames.stale", 0, f"{camera}: {len(stale)} of {len(ages)} frames that were shown, "
                          f"up to {max(stale) * 1000:.0f} ms old")
-        if not camera.lag and not camera.creep:
+        if not camera.forwarded:
+            verdict.keep_worst("frames.age_ms_max", max(ages, default=0) * 1000)
+        if camera.reports and not camera.lag and not camera.creep:
             verdict.keep_least("frames.shown_of_a_prompt_camera", len(ages))
     verdict.demand("frames.shown_of_a_prompt_camera")
     for case in scene.bad_exits:
