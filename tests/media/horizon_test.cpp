@@ -74,18 +74,21 @@ TEST(HorizonFinder, FogTeachesItNothing) {
   EXPECT_TRUE(is_sure_of(after(5, finder, fog), 0.65));
 }
 
-TEST(HorizonFinder, AHairpinDoesNotMoveItAndALongSlopeOnlyWidensIt) {
+TEST(HorizonFinder, ASteepHillWidensItWithinASecondAndAHairpinLeavesNoMark) {
   HorizonFinder finder;
-  after(40, finder, {{0.5, 0.6}});
-  EXPECT_TRUE(is_sure_of(after(3, finder, {{0.5, 0.32}}), 0.6));
-  const HorizonRows rows = after(10, finder, {{0.5, 0.32}});
-  EXPECT_TRUE(holds(rows, 0.6) && holds(rows, 0.32));
+  after(180, finder, {{0.5, 0.6}});
+  for (const int seconds : {1, 2}) {
+    const HorizonRows rows = after(seconds, finder, {{0.5, 0.32}});
+    EXPECT_TRUE(holds(rows, 0.6) && holds(rows, 0.32));
+  }
+  EXPECT_TRUE(is_sure_of(after(4, finder, {{0.5, 0.6}}), 0.6));
 }
 
 TEST(HorizonFinder, ACarThatStandsForMinutesDoesNotForgetTheRoad) {
   HorizonFinder finder;
   after(90, finder, {{0.5, 0.6}});
-  EXPECT_TRUE(is_sure_of(after(300, finder, {{0.5, 0.3}}, false), 0.6));
+  EXPECT_NEAR(after(300, finder, {{0.5, 0.3}}, false).bottom, 0.6, 0.045);
+  EXPECT_TRUE(is_sure_of(after(4, finder, {{0.5, 0.6}}), 0.6));
 }
 
 TEST(HorizonFinder, BeginsWithWhatItRemembersAndSoonNoticesACameraThatWasMoved) {

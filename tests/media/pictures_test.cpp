@@ -48,6 +48,17 @@ TEST(Pictures, AClipLoopsAtOurRateAndIsNeverEnlarged) {
   expect_ramp(path, {.size = {64, 64}, .fps = 15}, {64, 48}, 1);
 }
 
+TEST(Pictures, APipeIsNoClip) {
+  const Scratch scratch;
+  ASSERT_EQ(mkfifo(scratch.path("live.h264").c_str(), 0600), 0);
+  EXPECT_THAT(open_pictures(scratch.path("live.h264"), {}).error().message, testing::HasSubstr("rtp port"));
+}
+
+TEST(Ffmpeg, ACommandThatReadsNothingIsGivenUp) {
+  const auto ffmpeg = Ffmpeg::start({"-re", "-f", "lavfi", "-i", "nullsrc", "-f", "null", "-"}, {}).value();
+  EXPECT_FALSE(ffmpeg->write(Bytes(1 << 24), 100ms));
+}
+
 TEST(Pictures, AClipWithWidePixelsKeepsItsShape) {
   const Scratch scratch;
   write_ramp(scratch.path("a.mp4"), 30);
@@ -89,7 +100,8 @@ TEST(Pictures, AStopEndsTheWaitForASilentSource) {
   ASSERT_EQ(mkfifo(scratch.path("silent").c_str(), 0600), 0);
   std::stop_source stop;
   stop.request_stop();
-  EXPECT_THAT(open_pictures(scratch.path("silent"), {}, stop.get_token()).error().message,
+  const std::string playlist = scratch.write("list", bytes_of("ffconcat version 1.0\nfile silent\n"));
+  EXPECT_THAT(open_pictures(playlist, {}, stop.get_token()).error().message,
               HasSubstr("stopped"));
 }
 

@@ -86,6 +86,48 @@ TEST_P(EitherCodec, ParameterSetsMayComeOutOfBandOrGluedToASlice) {
   EXPECT_THAT(decode(send(film)).problems, Contains(HasSubstr("give its SDP")));
 }
 
+// The index of a key frame's PPS among its units.
+size_t pps_in(const Film& film) { return film.codec == CameraCodec::kH264 ? 1 : 2; }
+
+TEST_P(EitherCodec, AKeyFrameIsWithheldIfItsChangedPpsMayHaveBeenLost) {
+  const bool h264 = GetParam() == CameraCodec::kH264;
+  Film film = shoot(GetParam(), h264 ? "cabac=0:qp=30" : "cbqpoffs=0");
+  const Film later = shoot(GetParam(), h264 ? "cabac=0:qp=22" : "cbqpoffs=6");
+  ASSERT_NE(film.frames[10][pps_in(film)], later.frames[10][pps_in(film)]);
+  std::copy(later.frames.begin() + 10, later.frames.end(), film.frames.begin() + 10);
+  std::copy(later.pictures.begin() + 10, later.pictures.end(), film.pictures.begin() + 10);
+  std::vector<Sent> sent = send(film);
+  EXPECT_EQ(shown(decode(sent), film), all_but());
+  sent.erase(std::ranges::find(sent, 10U, &Sent::frame) + pps_in(film));
+  EXPECT_EQ(shown(decode(sent), film), all_but(10, 20));
+}
+
+TEST_P(EitherCodec, AGarbledSetThatNothingNamesDoesNoHarm) {
+  Film film = shoot(GetParam(), "ref=1");
+  Bytes garbled = film.frames[10][pps_in(film)];
+  garbled[pps_in(film)] ^= 0x80;
+  film.frames[10].insert(film.frames[10].begin(), garbled);
+  std::vector<Sent> sent = send(film);
+  sent.erase(std::ranges::find(sent, 15U, &Sent::frame));
+  const Indices indices = shown(decode(sent), film);
+  EXPECT_THAT(indices, testing::IsSupersetOf({20, 30, 39}));
+}
+
+TEST(RtpDecoder, AnUnusedSpsDoesNotHideTheCamerasOwn) {
+  Film film = shoot(CameraCodec::kH264, "ref=1");
+  const Bytes other = shoot(CameraCodec::kH264, "sps-id=1", "scale=128:72").frames[0][0];
+  for (size_t key = 0; key < 40; key += 10) film.frames[key].insert(film.frames[key].begin() + 1, other);
+  EXPECT_EQ(shown(decode({}, send(film)), film), all_but());
+}
+
+TEST(RtpDecoder, AFrameThatEndsInFillerIsWholeForTheFfmpegCommandToo) {
+  Film film = shoot(CameraCodec::kH264, "ref=1", "format=yuv422p");
+  for (Units& frame : film.frames) frame.push_back({12, 0xff, 0x80});
+  const Outcome outcome = decode({}, send(film), 39);
+  EXPECT_THAT(shown(outcome, film), Contains(39));
+  EXPECT_THAT(outcome.problems, IsEmpty());
+}
+
 TEST_P(EitherCodec, ABurstOfOldFramesAtTheStartIsNotShown) {
   const Film film = sliced();
   std::vector<Sent> sent = send(film);

@@ -94,19 +94,13 @@ TEST(TileCodec, AWrongReferenceWouldShowInThePixelsAndAMissingOneIsRefused) {
   }
 }
 
-TEST(TileCodec, WhatASenderOfTheLastReleaseLeavesOutCannotPassForRoad) {
+TEST(TileCodec, AFrameThatLeavesPartOfTheViewOutGivesNoPicture) {
   const SentFrame frame = TiledStream(kSmall).encode(road_picture(0));
   TileDecoder decoder;
-  const DecodedFrame decoded = decoder.decode(0, {}, frame.pieces.front().bytes).value();
-  ASSERT_NE(decoded.window, whole_of(kSmall.format.size));
-  for (int y = 0; y < decoded.picture->height(); ++y) {
-    for (int x = 0; x < decoded.picture->width(); ++x) {
-      const Window pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y), 1, 1};
-      if (joined(decoded.window, pixel) == decoded.window) continue;
-      ASSERT_EQ(decoded.picture->row(0, y)[x], kNoView[0]);
-      ASSERT_EQ(decoded.picture->row(1, y / 2)[x / 2], kNoView[1]);
-    }
-  }
+  EXPECT_TRUE(is_partial(frame.pieces.front().bytes));
+  EXPECT_FALSE(decoder.decode(0, {}, frame.pieces.front().bytes));
+  EXPECT_FALSE(is_partial(frame.bytes));
+  EXPECT_TRUE(decoder.decode(1, {}, frame.bytes));
 }
 
 TEST(TileCodec, AnEarlyPieceOfAnotherStreamDoesNoHarm) {
@@ -140,13 +134,13 @@ TEST(TileCodec, TilesThatOverlapOrLeaveAHoleAreRefused) {
     for (const size_t index : indices) ByteWriter(bytes).put_bytes(frame.pieces.at(index).bytes);
     return bytes;
   };
-  EXPECT_TRUE(TileDecoder().decode(0, {}, frame_of({1, 0})));
-  EXPECT_FALSE(TileDecoder().decode(0, {}, frame_of({0, 0})));
-  EXPECT_FALSE(TileDecoder().decode(0, {}, frame_of({1, 2})));
+  EXPECT_TRUE(TileDecoder().decode_piece(0, {}, frame_of({1, 0})));
+  EXPECT_FALSE(TileDecoder().decode_piece(0, {}, frame_of({0, 0})));
+  EXPECT_FALSE(TileDecoder().decode_piece(0, {}, frame_of({1, 2})));
   EXPECT_FALSE(TileDecoder().decode(0, {}, {}));
   TilePiece misfit = read_pieces(frame.bytes)->front();
   misfit.tile.window.width -= kBlockSide;
-  EXPECT_FALSE(TileDecoder().decode(0, {}, write_piece(misfit))) << "its VP8 frame has another size";
+  EXPECT_FALSE(TileDecoder().decode_piece(0, {}, write_piece(misfit))) << "its VP8 frame has another size";
   misfit.tile.window.x = 18 * kBlockSide;
   EXPECT_FALSE(read_pieces(write_piece(misfit))) << "it lies beyond the picture";
 }
@@ -229,7 +223,7 @@ TEST(ReferenceStore, KeepsTheReferenceAndTheLastFewFrames) {
   ReferenceStore store;
   for (FrameNumber n = 0; n < 40; ++n) {
     store.draft({16, 16});
-    store.keep(n, n == 0 ? std::nullopt : std::optional<FrameNumber>(0), {0, 0, 16, 16});
+    store.keep(n, n == 0 ? std::nullopt : std::optional<FrameNumber>(0));
   }
   for (FrameNumber n = 0; n < 40; ++n)
     EXPECT_EQ(store.find(n) != nullptr, n == 0 || n >= 40 - kFramesKept) << n;

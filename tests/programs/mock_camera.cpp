@@ -4,6 +4,8 @@
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
 // silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old pictures, and with
 // FOLDER/unstamped every buffer bears the time of the start.
+// With FOLDER/ahead the stamps lie in the future, with slow it takes 1.5 ms to hand a buffer over, and with
+// stacked it insists on two fields, one above the other.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/videodev2.h>
@@ -77,7 +79,13 @@ struct Camera {
     if (out.type != type()) return refuse(EINVAL);
     const auto size = static_cast<uint32_t>(picture.size());
     if (planes == 0)
-      out.fmt.pix = {width, height, format, V4L2_FIELD_NONE, stride, size, V4L2_COLORSPACE_SMPTE170M};
+      out.fmt.pix = {width,
+                     height,
+                     format,
+                     is("stacked") ? V4L2_FIELD_SEQ_TB : V4L2_FIELD_NONE,
+                     stride,
+                     size,
+                     V4L2_COLORSPACE_SMPTE170M};
     if (planes > 0)
       out.fmt.pix_mp = {.width = width,
                         .height = height,
@@ -122,6 +130,7 @@ struct Camera {
 
   int dequeue(v4l2_buffer& out) {
     while (is("stuck")) usleep(10'000);
+    if (is("slow")) usleep(1500);
     if (is("unplugged")) return refuse(ENODEV);
     const long now = now_ns();
     if (now < next_ns || queued.empty()) return refuse(EAGAIN);
@@ -137,7 +146,7 @@ struct Camera {
     out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;
-    const long told = is("unstamped") ? began_ns : stamp;
+    const long told = is("unstamped") ? began_ns : stamp + (is("ahead") ? kIntervalNs / 2 : 0);
     out.timestamp = {told / kSecondNs, told % kSecondNs / 1000};
     return describe(out);
   }

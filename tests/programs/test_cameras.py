@@ -111,6 +111,7 @@ class V4l2(CameraTest):
 
     def test_a_driver_whose_timestamps_stand_still(self) -> None:
         (self.folder / "unstamped").touch()
+        (self.folder / "slow").touch()
         screen = self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo")
         screen.await_more(30)
         # What it queues while the car is stopped bears no sign of its age.
@@ -118,6 +119,23 @@ class V4l2(CameraTest):
         threading.Timer(0.5, self.sender.send, [signal.SIGCONT]).start()
         until("the queue is withheld", lambda: re.search(r"\d{3} ms old before", self.sender.log.read_text()))
         screen.await_more(3)
+
+    def test_two_fields_one_above_the_other_are_refused(self) -> None:
+        screen = self.start_mock("NV12 256 144 320 0", "-pix_fmt nv12 -f rawvideo")
+        for fault in "stacked", "unplugged":
+            (self.folder / fault).touch()
+        self.expect_trouble("unplugged")
+        (self.folder / "unplugged").unlink()
+        self.expect_trouble("two fields one above the other")
+        (self.folder / "stacked").unlink()
+        screen.await_more(3)
+
+    def test_stamps_that_run_ahead_are_not_taken_for_the_length_of_a_suspend(self) -> None:
+        suspended = "unshare", "--time", "--boottime", "600"
+        if subprocess.run([*suspended, "true"], stderr=subprocess.DEVNULL).returncode != 0:
+            self.skipTest("it needs a time namespace")
+        (self.folder / "ahead").touch()
+        self.start_mock("NV12 256 144 320 0", "-pix_fmt nv12 -f rawvideo", *suspended)
 
     def test_a_stuck_driver_starves_the_watchdog(self) -> None:
         systemd = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))

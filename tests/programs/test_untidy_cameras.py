@@ -111,6 +111,17 @@ class Rtp(CameraTest):
         self.start_rtp(camera, "reencode = true")
         expect_slip_shown_and_lag_withheld(self, camera, self.open_screen())
 
+    def test_a_second_camera_of_another_codec_is_ignored_while_the_first_sends(self) -> None:
+        small_slices = "-c:v libx264 -x264-params aud=1:scenecut=0:slice-max-size=1000 -f h264"
+        first = self.start_rtp(Camera(shoot(options=small_slices)))
+        screen, second = self.open_screen(), Camera(shoot(options="-c:v libx265 -f hevc"))
+        self.addCleanup(second.close)
+        screen.await_more(5)
+        second.report_to = len
+        second.output = lambda packet: first.output(packet[:11] + b"\2" + packet[12:])
+        screen.await_more(60)
+        self.assertNotIn("H.265", self.sender.log.read_text())
+
     def test_sound_that_looks_like_h264_does_not_hide_an_h265_camera(self) -> None:
         camera = self.start_rtp(Camera(shoot(options="-c:v libx265 -f hevc")))
         send_video = camera.output

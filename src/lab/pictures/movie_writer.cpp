@@ -22,7 +22,8 @@ Result<> MovieWriter::write(const media::Picture& picture) {
     ffmpeg_ = std::move(*started);
   }
   SIDELINK_ASSERT(picture.size() == size_);
-  if (Result<> written = ffmpeg_->write(picture.bytes()); !written) return fail(named(written.error()));
+  if (Result<> written = ffmpeg_->write(picture.bytes(), 10min); !written)
+    return fail(named(written.error()));
   return {};
 }
 

@@ -61,6 +61,12 @@ constexpr double kOutlierShare = 0.1;
 constexpr double kMargin = 12.0 / 720;
 constexpr double kMoveMin = 8.0 / 720;
 
+// Of the last so many sure finds, so many may lie beyond the rows on each side. The band's own margin holds
+// one that is beyond them by the leeway.
+constexpr size_t kRecentFinds = 30;
+constexpr size_t kRecentOutliers = 2;
+constexpr double kRecentLeeway = 16.0 / 720;
+
 double squared(double value) { return value * value; }
 
 }  // namespace
@@ -95,6 +101,8 @@ void HorizonFinder::learn(const Picture& picture) {
   for (double& weight : finds_) weight *= 1 - 1 / kFindsRemembered;
   const double doubt = (1 - found->sureness) * kWeakFindDoubt;
   add_finds({last_->y - doubt, last_->y + doubt}, 1);
+  if (found->sureness >= 1) recent_.push_back(last_->y);
+  if (recent_.size() > kRecentFinds) recent_.pop_front();
   const HorizonRows likely = likely_rows();
   if (std::max(std::abs(likely.top - rows_.top), std::abs(likely.bottom - rows_.bottom)) > kMoveMin)
     rows_ = likely;
@@ -114,7 +122,12 @@ double HorizonFinder::quantile(double share) const {
 }
 
 HorizonRows HorizonFinder::likely_rows() const {
-  return {quantile(kOutlierShare) - kMargin, quantile(1 - kOutlierShare) + kMargin};
+  const HorizonRows usual{quantile(kOutlierShare) - kMargin, quantile(1 - kOutlierShare) + kMargin};
+  if (recent_.size() <= kRecentOutliers) return usual;
+  std::vector<double> rows(recent_.begin(), recent_.end());
+  std::ranges::sort(rows);
+  return {std::min(usual.top, rows[kRecentOutliers] + kRecentLeeway),
+          std::max(usual.bottom, rows.rbegin()[kRecentOutliers] - kRecentLeeway)};
 }
 
 // Each cell's direction comes from its structure tensor, over Scharr's gradients.

@@ -3,9 +3,11 @@
 //
 // One picture can be far off, as on a hairpin. But the camera is bolted to its car, so the answer is the rows
 // among which nearly all finds of the last minutes lie. It begins as most of the picture, and closes in.
+// A hill moves the road at once, though, so the rows also take in the sure finds of the last seconds.
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -59,6 +61,7 @@ class HorizonFinder {
   std::vector<float> from_right_;
   std::optional<Horizon> last_;
   std::array<double, kBinsDown> finds_{};  // for each row of bins; they fade
+  std::deque<double> recent_;              // the rows of the last sure finds
   HorizonRows rows_;
 };
 

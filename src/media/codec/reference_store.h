@@ -6,7 +6,6 @@
 // why a frame that is never finished spoils nothing.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
@@ -22,9 +21,8 @@ class ReferenceStore {
   // The picture to which the next frame's tiles are written. Its pixels are arbitrary at first.
   Picture& draft(PictureSize size);
 
-  // Keeps the draft as that frame. What a frame of 0.3.0 leaves out gets its reference's pixels, or else
-  // black, as it does at the sender. Those pixels are never shown.
-  void keep(FrameNumber number, std::optional<FrameNumber> reference, Window window);
+  // Keeps the draft as that frame.
+  void keep(FrameNumber number, std::optional<FrameNumber> reference);
 
  private:
   struct Frame {
@@ -35,9 +33,5 @@ class ReferenceStore {
   std::vector<Frame> frames_;  // the oldest first
   Picture draft_;
 };
-
-// Gives the picture, outside the window, the pixels of `source`, or that colour if it is null.
-void fill_around(Picture& picture, Window window, const Picture* source,
-                 std::array<uint8_t, Picture::kPlanes> colour);
 
 }  // namespace sidelink::media

@@ -32,6 +32,11 @@ double area_of_piece(ByteView piece) {
   return share;
 }
 
+bool is_partial(ByteView frame) {
+  const Result<std::vector<TilePiece>> pieces = read_pieces(frame);
+  return pieces && window_of(*pieces) != whole_of(pieces->front().picture);
+}
+
 struct TileDecoder::State {
   // A tile of the current frame that has been decoded, both into its future reference picture and into
   // `shown`.
@@ -140,6 +145,9 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
   State& state = *state_;
   const Result<std::vector<TilePiece>> pieces = read_pieces(frame);
   if (!pieces) return fail(pieces.error());
+  const Window window = window_of(*pieces);
+  if (window != whole_of(pieces->front().picture))
+    return fail("frame {} leaves part of the view out", number);
   state.turn_to(number, reference);
   // An early piece that turns out to be no part of the frame may have overwritten one that is.
   const auto belongs = [&](const State::DecodedTile& tile) {
@@ -149,9 +157,7 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
   if (Result<> done = state.decode(*pieces); !done) return fail(done.error());
   state.decoded.clear();
 
-  const Window window = window_of(*pieces);
-  state.references.keep(number, reference, window);
-  fill_around(state.shown, window, nullptr, kNoView);
+  state.references.keep(number, reference);
   return DecodedFrame{&state.shown, window};
 }
 

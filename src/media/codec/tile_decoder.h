@@ -3,7 +3,6 @@
 // the pixels that a loss-free decoder would.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <optional>
 
@@ -12,18 +11,17 @@
 
 namespace sidelink::media {
 
-// No road has this colour, by day or by night.
-inline constexpr std::array<uint8_t, Picture::kPlanes> kNoView{56, 176, 140};
-
 struct DecodedFrame {
   // It is a copy on which the caller may draw, and is valid until the next call.
   Picture* picture = nullptr;
-  // What the tiles cover. A frame of 0.3.0 may leave a part out, which then has kNoView's colour.
-  Window window;
+  Window window;  // what the tiles cover
 };
 
 // The share of a whole picture's work that one piece or more take, or 0 if they cannot be read.
 double area_of_piece(ByteView piece);
+
+// A sender of 0.3.0 makes a frame small by leaving part of the view out. Such a frame is not decoded.
+bool is_partial(ByteView frame);
 
 class TileDecoder {
  public:

@@ -76,7 +76,7 @@ struct TileEncoder::State {
     const SourceFrame header{.number = number++, .reference = reference, .capture = request.capture};
     Result<EncodedFrame> frame = encoding.send(header, sink);
     if (!frame) return frame;
-    references.keep(header.number, reference, whole_of(size));
+    references.keep(header.number, reference);
     reference_planner.sent(header.number, reference, request.capture);
     budgeter.spend(frame->bytes);
     if (static_cast<double>(frame->bytes) < budget.floor) vouched_for = 0;

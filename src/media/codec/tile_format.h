@@ -11,7 +11,7 @@
 // (see reference_store.h), shrunk as the tile is, as VP8's last frame. Beyond that rectangle its edge pixels
 // repeat, even where they end inside a macroblock. A halved tile is spread into its own reference picture,
 // and enlarged for the screen. The tile leaves no state for the next one, and takes none from the one before.
-// A frame's tiles do not overlap, and together make the whole picture, or from 0.3.0 any rectangle of it.
+// A frame's tiles do not overlap, and together make the whole picture.
 #pragma once
 
 #include <vector>

@@ -17,6 +17,7 @@ namespace sidelink::media {
 namespace {
 
 constexpr Duration kDecodeWait = 30ms;
+constexpr Duration kPatience = 3s;  // with a command that reads nothing
 constexpr Duration kForever = 24h;
 constexpr size_t kUnansweredMax = 256;
 
@@ -63,7 +64,7 @@ class FfmpegDecoder final : public SliceDecoder {
       outcome_ = outcome;
       changed_.notify_one();
     });
-    return ffmpeg_->write(ivf_header());
+    return ffmpeg_->write(ivf_header(), kPatience);
   }
 
   Result<> add_unit(ByteView unit) override {
@@ -73,17 +74,21 @@ class FfmpegDecoder final : public SliceDecoder {
 
   Result<bool> decode(const Slice& slice) override {
     h264::append_unit(frame_, slice.unit);
-    if (!slice.marked) return false;
+    return slice.marked ? end_picture(slice.capture) : false;
+  }
+
+  Result<bool> end_picture(Instant capture) override {
     Bytes header;
     put_little_endian(header, static_cast<uint32_t>(frame_.size()));
     put_little_endian(header, ++sent_);
     std::unique_lock lock(mutex_);
-    captures_[sent_] = slice.capture;
+    captures_[sent_] = capture;
     if (captures_.size() > kUnansweredMax) captures_.erase(captures_.begin());
     // While it starts, or if it holds pictures back, a wait would only make us fall behind.
     const bool in_step = sent_ > 1 && answered_ + 2 >= sent_;
     lock.unlock();
-    const Result<> written = ffmpeg_->write(header).and_then([this] { return ffmpeg_->write(frame_); });
+    const Result<> written =
+        ffmpeg_->write(header, kPatience).and_then([this] { return ffmpeg_->write(frame_, kPatience); });
     frame_.clear();
     lock.lock();
     if (in_step) changed_.wait_for(lock, kDecodeWait, [this] { return answered_ == sent_ || !outcome_; });

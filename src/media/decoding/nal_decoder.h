@@ -3,12 +3,13 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <set>
 #include <string>
 
 #include "media/decoding/slice_decoder.h"
 #include "media/rtp/frame_spacing.h"
 #include "media/syntax/frame_chain.h"
+#include "media/syntax/parameter_sets.h"
 
 namespace sidelink::media {
 
@@ -19,9 +20,11 @@ class NalDecoder {
 
   NalDecoder(CameraCodec codec, PictureSize most) : codec_(codec), most_(most) {}
 
+  void describe(ByteView set) { sets_.add(set, true); }  // from an SDP
+
   // `marked`: the camera says that its picture ends here. An error says why pictures are being withheld.
   Result<> push(ByteView unit, bool marked, const CaptureOf& capture_of);
-  void note_loss();
+  void note_loss();  // of something that the camera sent
 
   std::optional<TimedPicture> take();  // the newest, once
   bool needs_key() const { return decoder_ == nullptr; }
@@ -33,22 +36,26 @@ class NalDecoder {
     bool key = false;
     bool bidirectional = false;
     bool needless = false;  // nothing that we could show builds on it
+    uint32_t pps = 0;
   };
 
-  Result<> add_parameter_set(int type, ByteView unit);
+  Result<> add_parameter_set(ByteView unit);
+  Result<> end_picture();
+  Result<> give_up(std::string_view cause);
+  Result<> tell_sets(uint32_t pps);
   Result<> push_slice(ByteView unit, bool marked, const CaptureOf& capture_of);
   Result<SliceKind> kind_of(ByteView slice) const;
   Result<> begin_picture(const SliceKind& kind);
   Result<> check_chain(ByteView slice, const SliceKind& kind, bool opens, uint32_t skipped);
-  Result<> start_decoder(bool key, ByteView recovery_point);
+  Result<> start_decoder(const SliceKind& kind, ByteView recovery_point);
 
   CameraCodec codec_;
   PictureSize most_;
-  std::map<std::pair<int, uint32_t>, Bytes> sets_;  // by type and id
-  Bytes sps_;                                       // the newest
-  bool sps_changed_ = false;
+  ParameterSets sets_{codec_ == CameraCodec::kH265};
 
   std::unique_ptr<SliceDecoder> decoder_;
+  Bytes sps_;                     // that it was started with
+  std::set<uint32_t> sets_told_;  // to it, by the id of the PPS
   bool began_at_key_ = false;
   StreamForm form_;
   h264::FrameChain chain_;

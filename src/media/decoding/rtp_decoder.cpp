@@ -14,8 +14,7 @@ RtpDecoder::RtpDecoder(const VideoDescription& video, CaptureTiming timing, Pict
       mpeg4_decoder_(video.parameter_sets, most),
       jpeg_decoder_(most) {
   if (codec_ == CameraCodec::kMpeg4) return;
-  for (const Bytes& unit : video.parameter_sets)
-    note(nal_decoder_.push(unit, false, [](bool) { return std::nullopt; }));
+  for (const Bytes& unit : video.parameter_sets) nal_decoder_.describe(unit);
 }
 
 void RtpDecoder::resume(const CaptureClock& clock) {

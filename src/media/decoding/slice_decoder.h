@@ -29,6 +29,8 @@ class SliceDecoder {
   virtual Result<> add_unit(ByteView unit) = 0;  // that is no slice
   // Whether that slice completed its picture.
   virtual Result<bool> decode(const Slice& slice) = 0;
+  // The camera says that its picture ends after the last slice. A decoder that counts blocks knows better.
+  virtual Result<bool> end_picture(Instant /*capture*/) { return false; }
   // The newest picture, once.
   virtual std::optional<TimedPicture> take() = 0;
 };

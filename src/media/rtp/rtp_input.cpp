@@ -21,7 +21,7 @@ RtpInput::RtpInput(const RtpInputSettings& settings)
     : settings_(settings),
       clock_(settings.timing, settings.video.clock),
       sequence_(*this, CameraCodec::kH264, settings.video.payload_type) {
-  for (const Bytes& unit : settings.video.parameter_sets) sets_.add(unit);
+  for (const Bytes& unit : settings.video.parameter_sets) sets_.add(unit, true);
 }
 
 SourceInfo RtpInput::info() const {
@@ -65,6 +65,7 @@ void RtpInput::on_new_source(bool after_video, Instant now) {
   after_video ? clock_.note_break() : clock_.forget();
   withhold();
   depacketiser_.reset();
+  sets_.note_loss();
   prelude_ = {};
   frame_ = {};
   timestamp_arrived_ = kLongAgo;
@@ -84,6 +85,7 @@ void RtpInput::on_packet(const RtpPacket& packet, Instant arrived) {
 void RtpInput::on_loss(std::string_view cause) {
   prove();
   depacketiser_.reset();
+  sets_.note_loss();
   damage(cause);
 }
 
@@ -102,13 +104,12 @@ void RtpInput::on_unit(ByteView unit) {
   if (type == UnitType::kSps || type == UnitType::kPps) {
     // The waiting slice is checked first, while the parameter sets are still those that it was made with.
     prove();
-    const h264::ParameterSets::Change change = sets_.add(unit);
-    if (change == h264::ParameterSets::Change::kInvalid) return damage("an SPS or PPS is malformed");
-    if (change == h264::ParameterSets::Change::kChanged) end_finder_.note_sets_changed();
-    prelude_.sps |= type == UnitType::kSps;
+    const ParameterSets::Change change = sets_.add(unit);
+    if (change == ParameterSets::Change::kInvalid) return on_loss("an SPS or PPS is malformed");
+    if (change == ParameterSets::Change::kChanged) end_finder_.note_sets_changed();
     prelude_.pps |= type == UnitType::kPps;
     // Some cameras repeat them before every slice, and ffmpeg's players would end the frame there.
-    if (change == h264::ParameterSets::Change::kNone && frame_.state == State::kArriving) return;
+    if (change == ParameterSets::Change::kNone && frame_.state == State::kArriving) return;
   }
   if (fits(prelude_.bytes.size() + unit.size())) h264::append_unit(prelude_.bytes, unit);
 }
@@ -160,9 +161,6 @@ void RtpInput::begin_slice(ByteView start) {
 
 // An error is damage. A frame that is only withheld is not one.
 Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
-  // What was lost came before this picture, and matters only if it was the picture's own parameter sets.
-  const bool own_sets = prelude_.sps && prelude_.pps;
-  const bool sets_lost = prelude_.lossy && keys_bring_sets_ && !own_sets;
   if (frame_.state == State::kArriving) damage("the camera left out part of a frame");
   const Instant arrived = std::exchange(timestamp_arrived_, kLongAgo);  // the next frame may share it
   const FrameTime time = clock_.time_of(timestamp_, arrived == kLongAgo ? now_ : arrived);
@@ -170,7 +168,7 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
             .timestamp = timestamp_,
             .capture = time.capture,
             .key = h264::type_of(start[0]) == UnitType::kKeySlice};
-  if (frame_.key) keys_bring_sets_ = own_sets;
+  const bool sets_lost = frame_.key && !sets_.admit_key_frame(slice.pps);
   // Parameter sets that come with each key frame are rightly missing before the first.
   if (!frame_.key && !reference_ && !sets_.cover(slice.pps)) {
     report(std::string(kKeyAwaited));
@@ -185,6 +183,8 @@ Result<> RtpInput::begin_frame(ByteView start, const h264::SliceStart& slice) {
   const std::string_view doubt = clock_.doubt();
   if (!doubt.empty())
     report(std::string(doubt));
+  else if (sets_lost)
+    report(std::string(kSetsLost));
   else if (!frame_.key && !reference_)
     report(std::string(kKeyAwaited));
   else if (const Duration age = now_ - time.capture; age > kFrameDeadline)
@@ -209,7 +209,7 @@ Result<h264::FrameCount> RtpInput::count_of(ByteView start, const h264::SliceSta
   if (slice.bidirectional) return fail("{}", kNoBFrames);
   if (!sets_.cover(slice.pps))
     return fail("its SPS or PPS has not come: have the encoder repeat them, or give its SDP");
-  const ByteView sps = sets_.pair_for(slice.pps).sps;
+  const ByteView sps = sets_.named_by(slice.pps).sps;
   const std::optional<StreamForm> form = h264::parse_form(sps);
   const std::optional<h264::FrameCount> count = h264::parse_frame_count(start, sps);
   if (!form || !count) return fail("an SPS or a slice's header is malformed");
@@ -257,7 +257,6 @@ bool RtpInput::fits(size_t frame_bytes) {
 
 void RtpInput::damage(std::string_view cause) {
   report(fmt::format("dropping frames until the next key frame: {}", cause));
-  prelude_.lossy = true;
   clock_.note_break();
   withhold();
 }

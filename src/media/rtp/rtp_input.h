@@ -65,9 +65,7 @@ class RtpInput : RtpSequence::Reader {
   // The units since the last slice. They belong to the next one, whatever their timestamp.
   struct Prelude {
     Bytes bytes;
-    bool sps = false;
     bool pps = false;
-    bool lossy = false;
   };
 
   void on_new_source(bool after_video, Instant now) override;
@@ -94,7 +92,7 @@ class RtpInput : RtpSequence::Reader {
   CaptureClock clock_;
   RtpSequence sequence_;
   Depacketiser depacketiser_;
-  h264::ParameterSets sets_;
+  ParameterSets sets_;
   h264::FrameChain chain_;
   SliceStamps slice_stamps_;
   FrameEndFinder end_finder_;
@@ -106,7 +104,6 @@ class RtpInput : RtpSequence::Reader {
   Instant prove_at_ = kNever;             // set while the last slice is whole, and has not been read
 
   Prelude prelude_;
-  bool keys_bring_sets_ = false;
   Frame frame_;
   FrameNumber number_ = 0;
   Instant capture_newest_ = kLongAgo;

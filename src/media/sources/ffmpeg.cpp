@@ -101,12 +101,18 @@ Result<std::string> Ffmpeg::read_line(Duration patience) {
   return line;
 }
 
-Result<> Ffmpeg::write(ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = send(data_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return fail(failure("ffmpeg stopped reading"));
-    bytes = bytes.subspan(count);
+Result<> Ffmpeg::write(ByteView bytes, Duration patience) {
+  for (Duration waited{}; !bytes.empty();) {
+    const ssize_t count = send(data_, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (count >= 0) {
+      bytes = bytes.subspan(count);
+      waited = {};
+      continue;
+    }
+    if ((errno != EAGAIN && errno != EINTR) || waited >= patience || stop_.stop_requested())
+      return fail(failure("ffmpeg stopped reading"));
+    pollfd watched{.fd = data_, .events = POLLOUT};
+    if (poll(&watched, 1, kStopCheckEvery / 1ms) == 0) waited += kStopCheckEvery;
   }
   return {};
 }

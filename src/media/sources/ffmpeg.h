@@ -31,7 +31,7 @@ class Ffmpeg {
   // Fills `out`. An error quotes what ffmpeg said, and ends the run.
   Result<> read(std::span<uint8_t> out, Duration patience);
   Result<std::string> read_line(Duration patience);
-  Result<> write(ByteView bytes);  // may be called while another thread reads
+  Result<> write(ByteView bytes, Duration patience);  // may be called while another thread reads
 
   // Ends its input, and waits for it to exit.
   Result<> finish();

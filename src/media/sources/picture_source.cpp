@@ -1,5 +1,7 @@
 #include "media/sources/picture_source.h"
 
+#include <filesystem>
+
 #include "media/sources/ffmpeg.h"
 #include "media/sources/road.h"
 
@@ -66,6 +68,10 @@ Result<std::unique_ptr<PictureSource>> open_pictures(const std::string& name, co
                                                      std::stop_token stop) {
   if (Result<> usable = check_size(format.size); !usable) return fail(usable.error());
   if (name == "road") return std::make_unique<Road>(format);
+  // A clip's pictures are dated as they are sent, so live video would be shown at any age.
+  if (std::error_code ignored; std::filesystem::is_other(name, ignored))
+    return fail("{} is not a file but a pipe, a socket or a device: send live video to the rtp port instead",
+                name);
   auto source = std::make_unique<Clip>(name, format, std::move(stop));
   if (Result<> opened = source->open(); !opened) return fail(opened.error());
   return source;

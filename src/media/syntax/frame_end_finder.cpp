@@ -10,7 +10,7 @@ void FrameEndFinder::Release::operator()(ISVCDecoder* parser) const {
   WelsDestroyDecoder(parser);
 }
 
-void FrameEndFinder::read_ahead(ByteView so_far, const h264::ParameterSets& sets) {
+void FrameEndFinder::read_ahead(ByteView so_far, const ParameterSets& sets) {
   if (!cavlc_ && h264::is_slice(so_far[0]))
     if (const auto start = h264::parse_slice(so_far); start && sets.cover(start->pps))
       begin_slice(*start, sets);
@@ -18,7 +18,7 @@ void FrameEndFinder::read_ahead(ByteView so_far, const h264::ParameterSets& sets
 }
 
 bool FrameEndFinder::completes_picture(ByteView slice, const h264::SliceStart& start,
-                                       const h264::ParameterSets& sets) {
+                                       const ParameterSets& sets) {
   const uint32_t counted = std::exchange(counted_, 0);
   if (!cavlc_) begin_slice(start, sets);
   const std::unique_ptr<h264::CavlcSlice> cavlc = std::move(cavlc_);
@@ -29,14 +29,14 @@ bool FrameEndFinder::completes_picture(ByteView slice, const h264::SliceStart& s
   return counted_ == cavlc->format().macroblocks;
 }
 
-void FrameEndFinder::begin_slice(const h264::SliceStart& start, const h264::ParameterSets& sets) {
-  const auto [sps, pps] = sets.pair_for(start.pps);
+void FrameEndFinder::begin_slice(const h264::SliceStart& start, const ParameterSets& sets) {
+  const auto [sps, pps, vps] = sets.named_by(start.pps);
   if (const auto format = h264::parse_cavlc_format(sps, pps))
     cavlc_ = std::make_unique<h264::CavlcSlice>(*format);
 }
 
 bool FrameEndFinder::parser_completes(ByteView slice, const h264::SliceStart& start,
-                                      const h264::ParameterSets& sets) {
+                                      const ParameterSets& sets) {
   const bool starts_picture = start.first_macroblock == 0;
   // Macroblocks that were counted for one picture must never help to complete another.
   if (state_ != (starts_picture ? State::kBetweenPictures : State::kInsidePicture)) state_ = State::kLost;
@@ -47,7 +47,7 @@ bool FrameEndFinder::parser_completes(ByteView slice, const h264::SliceStart& st
   Bytes units;
   // Only those in use: it would stumble over a garbled set that nothing names.
   if (sets_told_.insert(start.pps).second) {
-    const auto [sps, pps] = sets.pair_for(start.pps);
+    const auto [sps, pps, vps] = sets.named_by(start.pps);
     h264::append_unit(units, h264::with_known_level(sps));
     h264::append_unit(units, pps);
   }

@@ -8,6 +8,7 @@
 
 #include "media/syntax/cavlc_slice.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/parameter_sets.h"
 
 class ISVCDecoder;
 
@@ -19,11 +20,11 @@ class FrameEndFinder {
 
   // A unit that comes in fragments is read as it comes. Say when each one begins, fragmented or not.
   void note_unit_begins() { cavlc_.reset(); }
-  void read_ahead(ByteView so_far, const h264::ParameterSets& sets);
+  void read_ahead(ByteView so_far, const ParameterSets& sets);
 
   // Takes each slice in turn, and says whether its picture is now whole. After a slice that was left out or
   // that it cannot read, it says no until the next picture, or with CABAC the next key frame.
-  bool completes_picture(ByteView slice, const h264::SliceStart& start, const h264::ParameterSets& sets);
+  bool completes_picture(ByteView slice, const h264::SliceStart& start, const ParameterSets& sets);
 
  private:
   enum class State : uint8_t { kBetweenPictures, kInsidePicture, kLost };
@@ -32,8 +33,8 @@ class FrameEndFinder {
     void operator()(ISVCDecoder* parser) const;
   };
 
-  void begin_slice(const h264::SliceStart& start, const h264::ParameterSets& sets);
-  bool parser_completes(ByteView slice, const h264::SliceStart& start, const h264::ParameterSets& sets);
+  void begin_slice(const h264::SliceStart& start, const ParameterSets& sets);
+  bool parser_completes(ByteView slice, const h264::SliceStart& start, const ParameterSets& sets);
   void restart();
   State parse(ByteView units);
 

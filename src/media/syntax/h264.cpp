@@ -8,9 +8,6 @@ namespace sidelink::media::h264 {
 namespace {
 
 constexpr std::array<uint8_t, 4> kStartCode{0, 0, 0, 1};
-constexpr uint32_t kSpsIdMax = 31;
-constexpr uint32_t kPpsIdMax = 255;
-constexpr size_t kSetBytesMax = 1024;
 constexpr size_t kSliceStartBytesMax = 40;  // three of the longest codes, escaped
 
 constexpr ByteView kShortCode = ByteView(kStartCode).subspan(1);
@@ -70,40 +67,6 @@ std::vector<ByteView> split_units(ByteView frame, bool begun) {
     if (inside && !unit.empty()) units.push_back(unit);
   }
   return units;
-}
-
-ParameterSets::Change ParameterSets::add(ByteView unit) {
-  if (unit.empty() || unit.size() > kSetBytesMax) return Change::kInvalid;
-  const bool sps = type_of(unit[0]) == UnitType::kSps;
-  if (!sps && type_of(unit[0]) != UnitType::kPps) return Change::kInvalid;
-  BitReader in(unit);
-  if (sps) in.get(24);  // profile, constraints and level
-  const uint32_t id = in.get_golomb();
-  if (!in.ok() || id > (sps ? kSpsIdMax : kPpsIdMax)) return Change::kInvalid;
-  Bytes& held = (sps ? sps_ : pps_)[id];
-  if (std::ranges::equal(held, unit)) return Change::kNone;
-  held.assign(unit.begin(), unit.end());
-  return Change::kChanged;
-}
-
-std::optional<uint32_t> ParameterSets::sps_of(uint32_t pps) const {
-  const auto found = pps_.find(pps);
-  if (found == pps_.end()) return std::nullopt;
-  BitReader in(found->second);
-  in.get_golomb();  // its own id
-  const uint32_t sps = in.get_golomb();
-  return in.ok() && sps_.contains(sps) ? std::optional(sps) : std::nullopt;
-}
-
-bool ParameterSets::cover(uint32_t pps) const { return sps_of(pps).has_value(); }
-
-ParameterSets::Pair ParameterSets::pair_for(uint32_t pps) const {
-  return {sps_.at(sps_of(pps).value()), pps_.at(pps)};
-}
-
-void ParameterSets::append_to(Bytes& frame) const {
-  for (const auto* sets : {&sps_, &pps_})
-    for (const auto& [id, unit] : *sets) append_unit(frame, unit);
 }
 
 }  // namespace sidelink::media::h264

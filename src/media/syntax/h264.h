@@ -1,7 +1,6 @@
 // As much of H.264's syntax as it takes to find frames and parameter sets. Nothing here decodes.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -53,28 +52,5 @@ void append_unit(Bytes& frame, ByteView unit);
 size_t unit_length(ByteView bytes);
 // With `begun`, what comes before the first start code is a unit too.
 std::vector<ByteView> split_units(ByteView frame, bool begun = false);
-
-// The newest SPS and PPS of each id.
-class ParameterSets {
- public:
-  enum class Change : uint8_t { kInvalid, kNone, kChanged };
-  Change add(ByteView unit);
-
-  // Whether that PPS is here, and the SPS that it names.
-  bool cover(uint32_t pps) const;
-  void append_to(Bytes& frame) const;
-
-  struct Pair {
-    ByteView sps;
-    ByteView pps;
-  };
-  Pair pair_for(uint32_t pps) const;  // which it must cover
-
- private:
-  std::optional<uint32_t> sps_of(uint32_t pps) const;
-
-  std::map<uint32_t, Bytes> sps_;
-  std::map<uint32_t, Bytes> pps_;
-};
 
 }  // namespace sidelink::media::h264

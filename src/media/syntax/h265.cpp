@@ -1,8 +1,6 @@
 // Clause numbers are those of ITU-T H.265.
 #include "media/syntax/h265.h"
 
-#include "media/syntax/h264_bits.h"
-
 namespace sidelink::media::h265 {
 namespace {
 
@@ -56,10 +54,10 @@ void skip_reference_sets(BitReader& in) {
 SliceStart parse_slice(ByteView unit) {
   BitReader in(unit.first(std::min<size_t>(unit.size(), 16)));
   in.skip(8);  // the header's second byte
-  if (!in.get_flag()) return {};
-  if (is_key(unit[0])) return {.first = true};
+  const bool first = in.get_flag();
+  if (is_key(unit[0])) in.skip(1);  // whether earlier pictures are still output
   const uint32_t pps = in.get_golomb();
-  return {.first = true, .bidirectional = in.get_golomb() == 0, .pps = pps};
+  return {.first = first, .bidirectional = first && !is_key(unit[0]) && in.get_golomb() == 0, .pps = pps};
 }
 
 // 7.3.2.3.1 and 7.3.6.1
@@ -79,13 +77,18 @@ uint32_t parse_order_count(ByteView slice, ByteView pps, const StreamForm& form)
   return in.get(std::countr_zero(form.count_modulus));
 }
 
+uint32_t skip_to_sps_id(BitReader& in) {
+  const uint32_t sub_layers = in.get(3);
+  in.skip(1);
+  skip_profiles(in, sub_layers);
+  return sub_layers;
+}
+
 // 7.3.2.2
 std::optional<StreamForm> parse_form(ByteView sps) {
   BitReader in(sps);
   in.skip(12);  // the header's second byte, and the VPS
-  const uint32_t sub_layers = in.get(3);
-  in.skip(1);
-  skip_profiles(in, sub_layers);
+  const uint32_t sub_layers = skip_to_sps_id(in);
   in.get_golomb(15);  // id
   const uint32_t chroma = in.get_golomb(3);
   if (chroma == 3 && in.get_flag()) in.reject();  // planes that are coded apart, which no profile allows

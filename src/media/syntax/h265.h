@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "media/syntax/h264_bits.h"
 #include "media/syntax/video_signal.h"
 
 namespace sidelink::media::h265 {
@@ -25,12 +26,15 @@ constexpr bool is_leading(uint8_t header) { return type_of(header) >= 6 && type_
 struct SliceStart {
   bool first = false;
   bool bidirectional = false;  // known only of a first slice
-  uint32_t pps = 0;            // likewise, unless it is of a key frame
+  uint32_t pps = 0;
 };
 SliceStart parse_slice(ByteView unit);
 
 // The low bits of the order count of a picture that is no key frame, from its first slice.
 uint32_t parse_order_count(ByteView slice, ByteView pps, const StreamForm& form);
+
+// From just after the id of its VPS. Gives the number of sub-layers beyond the first.
+uint32_t skip_to_sps_id(h264::BitReader& in);
 
 // None if the SPS is malformed.
 std::optional<StreamForm> parse_form(ByteView sps);

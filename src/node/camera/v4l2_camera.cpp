@@ -15,6 +15,9 @@ namespace {
 
 constexpr int kSkippedMax = 32;
 constexpr Duration kLookEvery = 2ms;  // at the queue of a driver that gives no timestamps
+// A wait for the sensor takes so many frame intervals. Handing a buffer over takes less.
+constexpr double kWaitIntervalsMin = 0.25;
+constexpr double kWaitIntervalsMax = 1.5;
 
 class V4l2Camera final : public LiveCamera {
  public:
@@ -42,8 +45,11 @@ class V4l2Camera final : public LiveCamera {
       const V4l2Buffer& buffer = **next;
       heard_ = system_now();
       stamped_ = buffer.stamp.has_value();
-      // A driver that made us wait has nothing newer, whatever poll says.
-      if (heard_ - asked >= 1ms) empty_at_ = heard_;
+      // A driver that made us wait for its sensor has nothing newer, whatever poll says. One slow call shows
+      // nothing, since we may have been stalled inside it.
+      const double intervals = to_seconds(heard_ - asked) * settings_.format.fps;
+      const bool waited = intervals >= kWaitIntervalsMin && intervals < kWaitIntervalsMax;
+      if (std::exchange(waited_, waited) && waited) empty_at_ = heard_;
       // A buffer without a timestamp may have been filled at any time since the queue was last seen empty.
       const Instant stamp = buffer.stamp.value_or(empty_at_);
       const bool queued_up = empty_at_ != heard_ && heard_ - stamp > from_seconds(0.5 / settings_.format.fps);
@@ -123,6 +129,7 @@ class V4l2Camera final : public LiveCamera {
   uint32_t sequence_ = 0;
   media::FrameSpacing spacing_;
   Instant capture_last_ = kLongAgo;
+  bool waited_ = false;   // for the last buffer, inside the driver
   bool stamped_ = false;  // the last buffer was
   Instant empty_at_ = system_now();
   Instant heard_ = system_now() + kStartAllowance;

@@ -37,22 +37,26 @@ struct BufferQuery {
 };
 
 // A driver that flags its stamps as monotonic is believed, however old they are. For one that does not, or
-// whose stamp is in that clock's future, the clock is guessed.
+// whose stamp is in that clock's future, the clock is the one that reads nearest to it. A stamp in the future
+// of that clock is of no use.
 std::optional<Instant> to_system(const v4l2_buffer& buffer) {
   const timeval& stamp = buffer.timestamp;
   const bool flagged = (buffer.flags & V4L2_BUF_FLAG_TIMESTAMP_MASK) == V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC;
   if (stamp.tv_sec == 0) return std::nullopt;
   const auto steady = std::chrono::steady_clock::now();
-  for (const clockid_t clock : {CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_REALTIME}) {
+  const auto seconds_since = [&stamp](clockid_t clock) {
     timespec reading{};
     clock_gettime(clock, &reading);
     const auto seconds = [](auto whole, double part) { return static_cast<double>(whole) + part; };
-    const double since_s =
-        seconds(reading.tv_sec, 1e-9 * reading.tv_nsec) - seconds(stamp.tv_sec, 1e-6 * stamp.tv_usec);
-    if (since_s >= 0 && ((flagged && clock == CLOCK_MONOTONIC) || since_s < to_seconds(kStampAgeMax)))
-      return from_steady(steady - from_seconds(since_s));
+    return seconds(reading.tv_sec, 1e-9 * reading.tv_nsec) - seconds(stamp.tv_sec, 1e-6 * stamp.tv_usec);
+  };
+  double since_s = seconds_since(CLOCK_MONOTONIC);
+  if (!flagged || since_s < 0) {
+    since_s = std::ranges::min({since_s, seconds_since(CLOCK_BOOTTIME), seconds_since(CLOCK_REALTIME)}, {},
+                               [](double each) { return std::abs(each); });
+    if (since_s < 0 || since_s >= to_seconds(kStampAgeMax)) return std::nullopt;
   }
-  return std::nullopt;
+  return from_steady(steady - from_seconds(since_s));
 }
 
 template <typename Format>
@@ -195,6 +199,10 @@ Result<> V4l2Device::set_mode(const V4l2Mode& mode) {
                  4 * kSideMax)));
   if (!is_readable(mode_.pixel_format))
     return fail("it insists on {}, which we cannot read", name_of_format(mode_.pixel_format));
+
+  if (const uint32_t field = multi_planar() ? format.fmt.pix_mp.field : format.fmt.pix.field;
+      field == V4L2_FIELD_SEQ_TB || field == V4L2_FIELD_SEQ_BT)
+    return fail("it insists on two fields one above the other, which would show the road twice");
 
   // Not every driver has these two.
   v4l2_streamparm rate{.type = type_};

@@ -1,7 +1,5 @@
 #include "node/car/renderer.h"
 
-#include "media/codec/layout.h"
-
 namespace sidelink::node {
 
 // Two streams may use the same numbers, so half a frame of one must not be taken for the other's.
@@ -19,11 +17,10 @@ void Renderer::decode_piece(const ReceivedPiece& piece, bool encodes_again) {
 
 Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, std::string caption,
                                                std::string warning) {
-  media::Overlay overlay{marking_.of(frame.coverage, frame.deadline), std::move(caption), std::move(warning)};
+  const media::Overlay overlay{marking_.of(frame.coverage, frame.deadline), std::move(caption),
+                               std::move(warning)};
   if (frame.codec == Codec::kVp8) return render_plain(frame.bytes, overlay);
   const auto draw = [&](const media::DecodedFrame& decoded) -> const media::Picture* {
-    if (decoded.window != media::whole_of(decoded.picture->size()) && overlay.warning.empty())
-      overlay.warning = "PART OF THE VIEW IS MISSING";  // the sender runs 0.3.0
     media::draw_overlay(*decoded.picture, overlay);
     return decoded.picture;
   };

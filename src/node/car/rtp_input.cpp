@@ -54,14 +54,17 @@ class RtpPort final : public RtpTransport {
       // Sound may come to this port too, and may look like video but for the start of a key frame.
       const std::optional<media::RtpPacket> packet = media::parse_rtp(arrival.bytes);
       const bool key = seen && media::begins_key_frame(*seen, packet->payload);
-      if (key && seen == codec_) video_ssrc_ = packet->ssrc;
-      const bool video = packet && packet->ssrc == video_ssrc_;
-      if (video || now - codec_seen_ > kCaptureGapMax) encoder_ = arrival.from;
-      if (video && seen == codec_) codec_seen_ = now;
+      // A second camera counts only once the first has been silent.
+      const bool vacant = now - video_heard_ > kCaptureGapMax;
+      if (!packet || (packet->ssrc != video_ssrc_ && !vacant)) continue;
+      if (key) video_ssrc_ = packet->ssrc;
+      encoder_ = arrival.from;
+      if (packet->ssrc != video_ssrc_) continue;
+      video_heard_ = now;
+      if (seen == codec_) codec_seen_ = now;
       // MPEG-4 is known only from an SDP, and its packets may look like anything.
       if (!key || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
       codec_ = *seen;
-      video_ssrc_ = packet->ssrc;
       codec_seen_ = now;
       keep(batch.arrivals.subspan(i));
       return fail("the camera has changed to {}", name_of(codec_));
@@ -95,6 +98,7 @@ class RtpPort final : public RtpTransport {
   CameraCodec codec_;
   Instant codec_seen_ = kLongAgo;
   std::optional<uint32_t> video_ssrc_;  // of the last key frame
+  Instant video_heard_ = kLongAgo;
   Address encoder_;
   Instant heard_ = system_now();
   bool changed_ = false;

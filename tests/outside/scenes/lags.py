@@ -52,7 +52,7 @@ class Lags:
 
 
 def _datagrams(camera: Camera, frames: int, noise: bytes) -> Iterator[tuple[float, list[bytes]]]:
-    """Frame n is captured at n / FPS. A report gives the time at which it is sent, on both clocks."""
+    """Frame n is captured at n / FPS. No datagrams stand for a report, which is made as it is sent."""
     sequence = 0
     for number in range(frames):
         lag = 0 if (camera.forwarded or camera.counted) and number < _LATER_LAG_BEGINS * FPS else camera.lag
@@ -64,8 +64,7 @@ def _datagrams(camera: Camera, frames: int, noise: bytes) -> Iterator[tuple[floa
         sequence += len(payloads)
         yield handed, [header + payload for header, payload in zip(headers, payloads)]
         if camera.reports and number % FPS == 0:
-            at = handed + 0.010
-            yield at, [video.sender_report(at, at - lag if camera.forwarded else at)]
+            yield handed + 0.010, []
 
 
 def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
@@ -90,7 +89,9 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
         out, start = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)), town.clock.now() + 1
         for at, port, datagrams in schedule:
             town.clock.sleep_until(start + at)
-            for datagram in datagrams:
+            camera, now = CAMERAS[(port - video.CAMERA_PORT) // 2], town.clock.now() - start
+            hidden = camera.lag if camera.forwarded and at > _LATER_LAG_BEGINS + camera.lag else 0
+            for datagram in datagrams or [video.sender_report(now, now - hidden)]:
                 out.sendto(datagram, (HOST, port))
             displays[(port - video.CAMERA_PORT) // 2].read()
         log.close()
