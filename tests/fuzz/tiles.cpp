@@ -60,13 +60,13 @@ class Script {
     return picture;
   }
 
-  // Where tiles begin and end along one side.
+  // Where tiles begin and end along one side. Now and then they leave a part out.
   std::vector<int> edges(int length) {
-    std::vector<int> all{kBlockSide * below(length / kBlockSide)};
+    std::vector<int> all{one_in(32) ? kBlockSide * below(length / kBlockSide) : 0};
     do {
-      const int next = all.back() + kBlockSide * (1 + below(4));
+      const int next = all.back() + kBlockSide * (one_in(4) ? 1 + below(2) : 3 + below(4));
       all.push_back(next + kBlockSide > length ? length : next);
-    } while (all.back() < length && !one_in(4));
+    } while (all.back() < length && !one_in(32));
     return all;
   }
 

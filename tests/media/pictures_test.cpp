@@ -101,8 +101,7 @@ TEST(Pictures, AStopEndsTheWaitForASilentSource) {
   std::stop_source stop;
   stop.request_stop();
   const std::string playlist = scratch.write("list", bytes_of("ffconcat version 1.0\nfile silent\n"));
-  EXPECT_THAT(open_pictures(playlist, {}, stop.get_token()).error().message,
-              HasSubstr("stopped"));
+  EXPECT_THAT(open_pictures(playlist, {}, stop.get_token()).error().message, HasSubstr("stopped"));
 }
 
 TEST(Pictures, TheRoadMovesAndRepeatsExactlyAtAnySize) {

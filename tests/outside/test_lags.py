@@ -1,10 +1,14 @@
 """Has cameras hold their frames back, and demands that none is shown stale."""
 
-from programs.known_bug import known_bug
+import sys
+from pathlib import Path
 
 from . import judge
 from .doctoring import SceneTest
 from .scenes.lags import Lags
+
+sys.path.append(str(Path(__file__).parents[1] / "programs"))
+from known_bug import known_bug  # noqa: E402
 
 
 class LaggingCameras(SceneTest[Lags]):
