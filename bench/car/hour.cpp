@@ -66,8 +66,10 @@ class Street {
 
     car::Output output = std::exchange(car.output(), {});
     frames += output.frames.size();
-    for (car::CellularSend& send : output.cellular)
+    for (car::CellularSend& send : output.cellular) {
+      car.settle(send.charge, true, now_);
       flights_.emplace(now_ + kLegDelay, Flight{id, kRelay, std::move(send.bytes)});
+    }
     for (const Bytes& datagram : output.direct) {
       radio_free_[id] = std::max(radio_free_[id], now_) + kPacketTime;
       for (size_t to = 0; to < kCars; ++to)
@@ -80,8 +82,10 @@ class Street {
     relay_->tick(now_);
     for (const relay::Submission& saved : std::exchange(relay_->output().submissions, {}))
       relay_->on_ledger_saved(saved.ticket, now_);
-    for (relay::Send& send : std::exchange(relay_->output().sends, {}))
+    for (relay::Send& send : std::exchange(relay_->output().sends, {})) {
+      if (send.charge) relay_->note_left(*send.charge, now_);
       flights_.emplace(now_ + kLegDelay, Flight{kRelay, send.to.port - 1U, std::move(send.bytes)});
+    }
   }
 
   void deliver(const Flight& flight) {

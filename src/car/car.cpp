@@ -30,7 +30,10 @@ struct Car::Parts {
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {
     context.trust = context.config.city->trust;
+    review_headers();
   }
+
+  void review_headers() { context.own_header_bytes = link.header_bytes_max(); }
 
   Watch* find_watch(CarId car) {
     const auto found = std::ranges::find(watches, car, &Watch::sender);
@@ -149,6 +152,7 @@ void Car::set_wall_time(WallTime wall) {
 void Car::set_city(std::shared_ptr<const wire::City> city, Instant now) {
   parts_->context.trust.catch_up_with(city->trust);
   parts_->context.config.city = std::move(city);
+  parts_->review_headers();
   parts_->trust_version_enforced.reset();
   parts_->enforce_trust(now);
 }
@@ -165,9 +169,14 @@ void Car::set_identity(const wire::Identity& identity) {
 void Car::set_site(SiteId site, Instant /*now*/) {
   parts_->usage.set_home(site);
   parts_->link.set_home(site);
+  parts_->review_headers();
 }
 
-void Car::set_overhead_bytes(size_t bytes) { parts_->context.config.policy.overhead_bytes = bytes; }
+void Car::set_bearers(const Bearers& bearers) {
+  parts_->context.bearers = bearers;
+  parts_->review_headers();
+}
+
 void Car::set_pose(const Pose& pose) { parts_->context.pose = pose; }
 const std::optional<Pose>& Car::pose() const { return parts_->context.pose; }
 void Car::set_modem_up(bool up, Instant /*now*/) { parts_->link.set_modem_up(up); }
@@ -184,7 +193,7 @@ void Car::start_streaming(const SourceInfo& source) {
   parts_->source = source;
   Context& context = parts_->context;
   context.channel.set_source(source.nominal_bytes_per_s, context.policy().adaptive,
-                             least_bytes_per_s(context));
+                             least_bytes_per_s({context.own_header_bytes}, context.policy()));
 }
 
 void Car::stop_streaming(Instant now) {
@@ -330,7 +339,14 @@ Instant Car::next_wakeup() const {
 
 Output& Car::output() { return parts_->context.output; }
 
-void Car::note_unsent(const CellularSend& send) { parts_->usage.take_back(send); }
+// An uplink that a stuck modem has held is billed in later windows than those that paid for it.
+void Car::settle(const Charge& charge, bool left, Instant now) {
+  parts_->usage.settle(charge, left);
+  std::optional<Sender>& sender = parts_->sender;
+  if (left && now - charge.paid_at > 2 * kFrameDeadline && sender &&
+      same_stream(sender->stream(), charge.stream))
+    sender->pay_again(static_cast<int64_t>(charge.bytes));
+}
 
 std::vector<HeardOffer> Car::offers(Instant now) const { return parts_->offers.list(now); }
 
@@ -362,6 +378,12 @@ SharedClockState Car::shared_clock_state() const {
 
 std::vector<LedgerEntry> Car::held_entries() const { return parts_->usage.held(); }
 std::vector<LedgerEntry> Car::entries_to_store() { return parts_->usage.to_store(); }
+
+void Car::restore(const std::vector<LedgerEntry>& entries, const std::vector<Bytes>& revocations) {
+  parts_->usage.restore(entries);
+  for (const Bytes& record : revocations) parts_->context.trust.apply_revocations(record);
+}
+
 bool Car::closed() const { return parts_->link.closed(); }
 std::optional<RoundTripSample> Car::last_round_trip() const {
   return parts_->link.sessions().round_trip().last();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/random.h"
+#include "base/tariff.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
 #include "car/common/path_state.h"
@@ -26,7 +27,7 @@ class Car {
   void set_city(std::shared_ptr<const wire::City> city, Instant now);
   void set_identity(const wire::Identity& identity);  // a renewed credential of the same car
   void set_site(SiteId site, Instant now);
-  void set_overhead_bytes(size_t bytes);  // in place of the policy's
+  void set_bearers(const Bearers& bearers);
   void set_pose(const Pose& pose);
   const std::optional<Pose>& pose() const;
   void set_modem_up(bool up, Instant now);  // while it is down, nothing is sent over cellular or counted
@@ -70,8 +71,9 @@ class Car {
   Output& output();
   Troubles& troubles();
 
-  // Takes back the ledger's count of a datagram from output() that the driver did not send.
-  void note_unsent(const CellularSend& send);
+  // For each datagram from output().cellular, once it is known whether it left the car. Only then is it
+  // counted.
+  void settle(const Charge& charge, bool left, Instant now);
 
   std::vector<HeardOffer> offers(Instant now) const;
   std::optional<WatchState> watch_state(CarId sender) const;
@@ -87,6 +89,8 @@ class Car {
   std::vector<LedgerEntry> held_entries() const;  // totals that no relay has acknowledged
   // The same, to be stored about once a second for Config::held_entries.
   std::vector<LedgerEntry> entries_to_store();
+  // More of those, and revocation records, from a file that could not be read at first.
+  void restore(const std::vector<LedgerEntry>& entries, const std::vector<Bytes>& revocations);
   bool closed() const;  // no stream is under way, and no closing report is still waiting for its answer
   std::optional<RoundTripSample> last_round_trip() const;  // to the relay
   // How far its wall clock is ahead of the time that other clocks agree on, once that is known.

@@ -43,58 +43,40 @@ Accounts::Account& Accounts::count(const Payer& payer, StreamId stream_on_day, u
     account.session = payer.id;
     account.run = payer.run;
     rounds_.emplace_back(now, found->first);
+  }
+  if (is_new && payer.id != 0) {
     auto& opened = opened_[payer.id];
     if (opened.size() == kIdleAccountsKept) opened.erase(opened.begin());
     opened.push_back(stream_on_day);
   }
   account.up += up;
   account.down += down;
-  if (context_.output.sends.empty()) ++batch_;
-  if (std::exchange(account.queued_batch, batch_) != batch_) account.down_queued = 0;
-  account.down_queued += down;
   account.last_counted = now;
   context_.counters.add(Counter::kCellularBytes, up + down);
   return account;
 }
 
-void Accounts::count_sent(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes, Instant now) {
-  count(payer, stream_on_day, 0, context_.billed(datagram_bytes), now);
-}
-
 // What a car sends before it knows the date is counted by that car alone, since it may yet give it one. Only
 // an attach or a probe can be sent before it has heard our clock.
-void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t datagram_bytes,
+void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes,
                               Instant now) {
   if (parsed.day == kNoDay && parsed.kind == wire::Kind::kProbeUp) return;
-  Account& account = count(payer, parsed.stream_on_day(), context_.billed(datagram_bytes), 0, now);
-  if (parsed.counter >= account.reported_until) account.cars_up += context_.billed(datagram_bytes);
-}
-
-void Accounts::take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes) {
-  const auto found = accounts_.find(key_of(payer, stream_on_day));
-  if (found != accounts_.end())
-    found->second.down -= std::min(context_.billed(datagram_bytes), found->second.down);
-}
-
-uint64_t Accounts::down_sent(const Account& account) const {
-  const bool queued = account.queued_batch == batch_ && !context_.output.sends.empty();
-  return account.down - std::min(queued ? account.down_queued : 0, account.down);
+  Account& account = count(payer, parsed.stream_on_day(), bytes, 0, now);
+  if (parsed.counter >= account.reported_until) account.cars_up += bytes;
 }
 
 uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const {
   const auto found = accounts_.find(key_of(payer, stream_on_day));
-  return found == accounts_.end() ? 0 : down_sent(found->second);
+  return found == accounts_.end() ? 0 : found->second.down;
 }
 
-void Accounts::count_handshake(const Payer& payer, StreamId stream_on_day, HandshakeBytes bytes,
-                               Instant now) {
-  const Day day = day_of(stream_on_day);
-  // A replay has the same name, and so the same account, whose totals merge with any that were saved before.
-  if (day != kNoDay && !accounts_.contains(key_of(payer, stream_on_day))) {
-    Account& account = count(payer, stream_on_day, context_.billed(bytes.up), 0, now);
-    account.cars_up = account.cars_up_safe = account.up;
-  }
-  count_sent(payer, on_day(stream_on_day, day_for(day)), bytes.down, now);
+// A replay has the same name, and so the same account, whose totals merge with any that were saved before.
+void Accounts::count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
+                            Instant now) {
+  if (day_of(stream_on_day) == kNoDay || accounts_.contains(key_of(payer, stream_on_day))) return;
+  Account& account = count(payer, stream_on_day, bytes, 0, now);
+  account.cars_up = counted_before + bytes;
+  account.cars_up_safe = bytes;
 }
 
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
@@ -146,6 +128,12 @@ void Accounts::submit_report(const Payer& payer, uint32_t counter, const wire::U
     if (routine && accounts_.size() > kAccountsBusy && now - reported.submitted < kReportGapBusy) return;
     reported.submitted = now;
   }
+  // The car has seen the fragments of downlinks that were sent before it could tell of them.
+  for (const wire::ReportEntry& entry : report.entries) {
+    if (entry.side != Side::kRelay || entry.writer != WriterId{payer.handshake}) continue;
+    if (const auto ours = accounts_.find(key_of(payer, entry.stream)); ours != accounts_.end())
+      ours->second.down = std::max(ours->second.down, entry.down);
+  }
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
 
   Submission& submission =
@@ -187,7 +175,6 @@ bool Accounts::may_grow(const Key& key, const Account& account, Instant now) con
 
 void Accounts::hand_over(Key key, Instant now) {
   Account& account = accounts_.at(key);
-  const uint64_t down = down_sent(account);
   const auto submit = [&](Side side, WriterId writer, uint64_t up_total, uint64_t down_total) {
     spare_from_ = std::clamp(spare_from_ + kEntryGap, now - kPeriodMin, now + kPeriodMax);
     const EntryKey entry{key.car, key.stream, context_.config.site, side, writer};
@@ -196,9 +183,9 @@ void Accounts::hand_over(Key key, Instant now) {
   const bool hidden = account.cars_up > account.up + account.up / kHiddenOneIn;
   if (account.cars_up > account.cars_up_safe && (hidden || account.up == account.up_handed_over))
     submit(Side::kCarriedOn, account.run, account.cars_up_safe = account.cars_up, 0);
-  if (account.up > account.up_handed_over || down > account.down_handed_over) {
+  if (account.up > account.up_handed_over || account.down > account.down_handed_over) {
     submit(Side::kRelay, WriterId{key.handshake}, account.up_handed_over = account.up,
-           account.down_handed_over = down);
+           account.down_handed_over = account.down);
   } else if (!may_grow(key, account, now)) {
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);

@@ -32,26 +32,19 @@ class Accounts {
     bool brief = false;  // its acknowledgement must not take the place of one that is waiting
   };
 
-  // A session.
-  struct Payer {
-    CarId car{};
-    uint32_t id = 0;
-    uint64_t handshake = 0;  // its name, which is the same for every replay
-    WriterId run{};          // the car's present one
-  };
-
   explicit Accounts(Context& context) : context_(context) {}
 
   // A datagram is filed under the day that it names, whichever that is. A car chooses the day, and what is
-  // sent to it names day_for() the last that it chose. Sizes are those of UDP payloads.
+  // sent to it names day_for() the last that it chose. Sizes are as billed. A downlink is counted
+  // only once it is known to have left, since the ledger never takes a total back.
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
   Day day_after_midnight(Day day,
                          Instant now) const;  // the next, if that one has just ended by the cars' clocks
-  void count_sent(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes, Instant now);
-  void count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t datagram_bytes,
-                      Instant now);
-  void take_back(const Payer& payer, StreamId stream_on_day, size_t datagram_bytes);  // counted, but not sent
-  uint64_t down_count(const Payer& payer, StreamId stream_on_day) const;  // without what is still queued
+  void count_sent(const Charge& charge, Instant now) {
+    count(charge.payer, charge.stream, 0, charge.bytes, now);
+  }
+  void count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes, Instant now);
+  uint64_t down_count(const Payer& payer, StreamId stream_on_day) const;
   void prefetch(const Payer& payer, StreamId stream_on_day) const {
     accounts_.prefetch_entry(key_of(payer, stream_on_day));
   }
@@ -59,11 +52,9 @@ class Accounts {
     reported_.prefetch_entry({car, stream_on_day});
   }
 
-  struct HandshakeBytes {
-    size_t up = 0;
-    size_t down = 0;
-  };
-  void count_handshake(const Payer& payer, StreamId stream_on_day, HandshakeBytes bytes, Instant now);
+  // `counted_before` is the car's own count of the uplinks before it.
+  void count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
+                    Instant now);
   void note_session_ended(uint32_t id);
 
   // `counter` is that of the datagram which brought it.
@@ -96,10 +87,6 @@ class Accounts {
     uint64_t up = 0;
     uint64_t down = 0;
     Instant last_counted;
-    // Of `down`, what was queued in the batch with that number. The driver may yet drop it, and the ledger
-    // never takes a total back.
-    uint64_t down_queued = 0;
-    uint64_t queued_batch = 0;
     uint64_t up_handed_over = 0;
     uint64_t down_handed_over = 0;
     WriterId run{};
@@ -124,7 +111,6 @@ class Accounts {
     return {payer.car, stream_on_day, payer.handshake};
   }
   Account& count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now);
-  uint64_t down_sent(const Account& account) const;
   bool may_grow(const Key& key, const Account& account, Instant now) const;
   void count_video(Video& known, const Video& reported);
   void note_clock_check(CarId car, const wire::ClockCheck& check, Instant now);
@@ -141,7 +127,6 @@ class Accounts {
   std::deque<std::pair<Instant, Key>> rounds_;  // every account once, by when it was last looked at
   std::deque<Ticket> tickets_;
   uint64_t ticket_first_ = 1;
-  uint64_t batch_ = 0;
   Instant spare_from_ = kLongAgo;  // until then, only entries that have waited their longest are submitted
 };
 

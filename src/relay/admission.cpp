@@ -7,6 +7,10 @@ constexpr size_t kAttachesMax = 2048;
 constexpr size_t kInvitationsMax = 16'384;
 constexpr size_t kAnsweredMax = 200'000;
 
+// Half of the least time between two attaches of one car.
+constexpr Duration kAttachGapMin = 30ms;
+constexpr uint32_t kHurriedMax = 3;
+
 // The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
 constexpr Duration kPreparingGap = 200us;
 constexpr int kListedPerTick = 64;
@@ -44,7 +48,22 @@ void Admission::drop_first_attach() {
   if (known_attaches_ > 0) --known_attaches_;
 }
 
-// The answer is billed at once, since only the relay knows of an answer that is lost.
+AttachPace Admission::pace_of(const wire::Attach& attach, const Uplink& uplink) {
+  AttachPace pace{attach.number, uplink.moment.arrived};
+  for (const Sessions::Member& member : sessions_.members(uplink.parsed.stream)) {
+    if (member.car != attach.car || member.session->is_seat() || member.session->writer != attach.writer)
+      continue;
+    AttachPace& last = member.session->attach_pace;
+    if (pace.number <= last.number) return {last.number, last.arrived};
+    if (pace.arrived - last.arrived < (pace.number - last.number) * kAttachGapMin)
+      pace.hurried = last.hurried + 1;
+    return last = pace;
+  }
+  return pace;
+}
+
+// The answer is billed without waiting for the session's proof, since only the relay knows of one that is
+// lost.
 void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const wire::CellularDatagram& parsed = uplink.parsed;
   const Instant now = uplink.moment.now;
@@ -53,10 +72,25 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const bool stranger = known_cars_.find(attach.car) == nullptr;
   const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
+  const Tariff said = attach.tariff.value_or(Tariff{0});
+  const auto count = [&](const Payer& payer) {
+    remember(name);
+    accounts_.count_attach(payer, parsed.stream_on_day(),
+                           uplink.bytes.size() + context_.tariff(uplink.from, said).header_bytes,
+                           attach.counted_up, now);
+  };
+  // A network that has held a car's attaches delivers them all at once. The car waits for none of their
+  // answers, and its stream's budget has kept room for only so many.
+  const AttachPace pace = pace_of(attach, uplink);
+  if (pace.hurried > kHurriedMax) {
+    context_.counters.add(Counter::kAttachesShed);
+    return count({attach.car, 0, name, attach.writer});
+  }
   Session* session = sessions_.add({.car = attach.car,
                                     .sender = attach.car,
                                     .stream = parsed.stream,
                                     .address = uplink.from,
+                                    .tariff = said,
                                     .day = accounts_.day_for(parsed.day),
                                     .name = name,
                                     .echo = static_cast<uint16_t>(attach.number),
@@ -64,11 +98,12 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .revocation_version = attach.revocation_version,
                                     .writer = attach.writer,
                                     .attach_number = attach.number,
+                                    .attach_pace = pace,
                                     .credential = proof->credential,
                                     .relay_key = proof->secret.relay_key},
                                    now);
   if (session == nullptr) return;
-  remember(name);
+  count(session->payer());
 
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
@@ -77,9 +112,8 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
       {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = parsed.site, .day = session->day});
   session->channel = proof->secret.shared.write_attached(name, reply, datagram);
   session->echo = UINT16_MAX;
-  accounts_.count_handshake(session->payer(), parsed.stream_on_day(), {uplink.bytes.size(), datagram.size()},
-                            now);
-  context_.send({.to = uplink.from, .bytes = std::move(datagram)});
+  const Charge charge = sessions_.charge(*session, datagram.size());
+  context_.send({.to = uplink.from, .bytes = std::move(datagram), .charge = charge});
 }
 
 void Admission::remember(uint64_t name) {
@@ -168,6 +202,7 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
     if (!open_with_new_keys(*seat, {each.from, each.bytes(), parsed, {each.arrived, now}})) continue;
     seat->echo = static_cast<uint16_t>(parsed.counter);
     seat->echo_arrived = each.arrived;
+    seat->tariff = wire::parse_up_message(parsed)->heartbeat.tariff.value_or(seat->tariff);
     forwarder_.on_probe(*seat, *try_in(parsed), {each.arrived, now});
     break;
   }

@@ -59,6 +59,7 @@ class Admission {
   bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
+  AttachPace pace_of(const wire::Attach& attach, const Uplink& uplink);
   void attach(const Uplink& uplink, const wire::Attach& attach);
   void drop_first_attach();
   void admit_next(Instant now);

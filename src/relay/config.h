@@ -9,6 +9,7 @@
 
 #include "base/address.h"
 #include "base/ledger_entry.h"
+#include "base/tariff.h"
 #include "wire/city.h"
 #include "wire/credential_list.h"
 
@@ -21,10 +22,25 @@ struct Config {
   wire::Identity identity;
   std::shared_ptr<const wire::City> city;
   std::shared_ptr<const wire::CredentialList> credentials;  // for renewing cars; may be null
-  size_t overhead_bytes = kIpv4HeaderBytes;                 // billed with each cellular datagram
+  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   size_t cars_max = 50'000;
   size_t cache_bytes_max = 64 << 20;
   bool overload_control = true;  // off only to measure what it is worth
+};
+
+// A session, as its accounts know it.
+struct Payer {
+  CarId car{};
+  uint32_t id = 0;         // 0 if it has ended, or was never begun
+  uint64_t handshake = 0;  // its name, which is the same for every replay
+  WriterId run{};          // the car's present one
+};
+
+// What a downlink costs if it leaves the relay.
+struct Charge {
+  Payer payer;
+  StreamId stream{};  // on the day that it names
+  uint64_t bytes = 0;
 };
 
 struct Send {
@@ -33,7 +49,7 @@ struct Send {
   Bytes bytes;
   Instant send_by = kNever;  // read the clock just before sending, and drop the datagram if this has passed
   Instant arrived = kNever;  // of the datagram that caused it, if one did: for measuring the hold
-  uint32_t session = 0;      // whose account it was entered in; 0 for none
+  std::optional<Charge> charge;  // for Relay::note_left(), if it is for a car
 };
 
 // Entries to save. A car's report has a ticket: answer with Relay::on_ledger_saved() once it is safe, or

@@ -34,7 +34,10 @@ struct Context {
   CellGauge cell;
   BufferPool buffers;
 
-  size_t billed(size_t datagram_bytes) const { return datagram_bytes + config.overhead_bytes; }
+  // For the datagrams of a car at that address, which may have said that it pays more.
+  Tariff tariff(const Address& car, const Tariff& said) const {
+    return Tariff::of(!is_ipv4(car), std::max(config.overhead_bytes, said.header_bytes), said.mtu);
+  }
 
   wire::CellRoom room(Instant now) const {
     if (!config.overload_control) return wire::kRoomFull;

@@ -55,7 +55,7 @@ void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment)
     Session* sender = route(seat, seat.sender);
     if (sender == nullptr) return;
     sessions_.send(*sender, {sessions_.take_reply(*sender, moment.now), {probe}},
-                   {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+                   {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived});
   } else if (probe.answer_wanted && (!seat.held || probe.counter > seat.held->counter)) {
     const ByteView feedback =
         probe.trying || probe.feedback.size() > wire::kHeldFeedbackBytesMax ? ByteView{} : probe.feedback;
@@ -82,7 +82,7 @@ void Forwarder::reply(Session& to, const wire::Reply& reply, Moment moment) {
                               .credit_wanted = held->credit_wanted,
                               .held = moment.now - held->arrived});
   }
-  sessions_.send(to, message, {.arrived = moment.arrived}, moment.now);
+  sessions_.send(to, message, {.arrived = moment.arrived});
 }
 
 void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Moment moment) {
@@ -91,7 +91,7 @@ void Forwarder::on_answer(const Session& from, const wire::Answer& answer, Momen
   wire::Reply reply = sessions_.take_reply(*seat, moment.now);
   if (answer.greeted) reply.greeting = {seat->name, context_.wall};
   sessions_.send(*seat, {.reply = reply, .answer = answer},
-                 {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived}, moment.now);
+                 {.send_by = moment.arrived + kWaitMax, .arrived = moment.arrived});
   if (seat->held && answer.echo == static_cast<uint16_t>(seat->held->counter)) seat->held.reset();
 }
 

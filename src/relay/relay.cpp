@@ -108,6 +108,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   const StreamId stream = datagram.stream;
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
+  if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
   if (heartbeat.report) {
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
@@ -212,7 +213,7 @@ void Relay::clear_sends() {
   output().sends.clear();
 }
 
-void Relay::note_unsent(const Send& send) { parts_->sessions.note_unsent(send); }
+void Relay::note_left(const Charge& charge, Instant now) { parts_->sessions.note_left(charge, now); }
 
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   const std::optional<Accounts::Receipt> receipt = parts_->accounts.on_saved(ticket);
@@ -220,7 +221,7 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   if (session == nullptr) return;
   if (!receipt->brief || !session->saved_report) session->saved_report = receipt->report;
   if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax)
-    parts_->sessions.send(*session, {parts_->sessions.take_reply(*session, now)}, {}, now);
+    parts_->sessions.send(*session, {parts_->sessions.take_reply(*session, now)}, {});
 }
 
 void Relay::send_ledger(SiteId to, ByteView message, Instant now) {

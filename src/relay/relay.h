@@ -37,8 +37,8 @@ class Relay {
   Output& output();
   void clear_sends();  // as output().sends.clear(), but their buffers are used again
 
-  // Takes back the ledger's count of a datagram from output() that the driver did not send.
-  void note_unsent(const Send& send);
+  // For each datagram from output() that has a charge, once it has left the machine. Only then is it counted.
+  void note_left(const Charge& charge, Instant now);
 
   // Both may add to output().sends at once; neither needs a tick after it.
   void on_ledger_saved(uint64_t ticket, Instant now);

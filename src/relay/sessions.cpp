@@ -91,7 +91,9 @@ void Sessions::note_opened(Session& session, const Uplink& uplink) {
   }
   session.last_heard = std::max(session.last_heard, arrived);
   last_heard_ = std::max(last_heard_, arrived);
-  accounts_.count_received(session.payer(), uplink.parsed, uplink.bytes.size(), now);
+  accounts_.count_received(session.payer(), uplink.parsed,
+                           uplink.bytes.size() + context_.tariff(uplink.from, session.tariff).header_bytes,
+                           now);
 }
 
 // Downlinks go to a sender's newest session, in whatever order its sessions were proved. That is the one
@@ -135,32 +137,35 @@ Bytes Sessions::begin(const Session& session, wire::Kind kind) const {
                               context_.buffers.take());
 }
 
-void Sessions::send(Session& session, const wire::DownMessage& message, Send send, Instant now) {
+void Sessions::send(Session& session, const wire::DownMessage& message, Send send) {
   send.bytes = begin(session, message.kind());
   ByteWriter out(send.bytes);
   wire::put_message(out, message);
-  seal_and_send(session, std::move(send), now);
+  seal_and_send(session, std::move(send));
 }
 
 void Sessions::send_repair(Session& session, ByteView packet, Send send, Instant now) {
   session.day = accounts_.day_after_midnight(session.day, now);
   send.bytes = begin(session, wire::Kind::kRepair);
   ByteWriter(send.bytes).put_bytes(packet);
-  seal_and_send(session, std::move(send), now);
+  seal_and_send(session, std::move(send));
 }
 
-void Sessions::seal_and_send(Session& session, Send send, Instant now) {
+void Sessions::seal_and_send(Session& session, Send send) {
   session.channel->seal(send.bytes);
-  accounts_.count_sent(session.payer(), on_day(session.stream, session.day), send.bytes.size(), now);
   send.to = session.address;
-  send.session = session.id;
+  send.charge = charge(session, send.bytes.size());
   context_.send(std::move(send));
 }
 
-void Sessions::note_unsent(const Send& send) {
-  const Session* session = find(send.session);
-  if (session == nullptr) return;
-  accounts_.take_back(session->payer(), wire::parse_cellular(send.bytes)->stream_on_day(), send.bytes.size());
+Charge Sessions::charge(const Session& session, size_t datagram_bytes) const {
+  return {session.payer(), on_day(session.stream, session.day),
+          context_.tariff(session.address, session.tariff).billed(datagram_bytes)};
+}
+
+void Sessions::note_left(Charge charge, Instant now) {
+  if (!sessions_.contains(charge.payer.id)) charge.payer.id = 0;
+  accounts_.count_sent(charge, now);
 }
 
 Session* Sessions::find(uint32_t id) {

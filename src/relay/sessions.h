@@ -37,6 +37,13 @@ struct HeldProbe {
   Bytes feedback;
 };
 
+// Of the newest attach that a relay has had from one car for one stream.
+struct AttachPace {
+  uint32_t number = 0;
+  Instant arrived = kLongAgo;
+  uint32_t hurried = 0;  // how many in a row have come faster than the car can have sent them
+};
+
 struct Session {
   uint32_t id = 0;
   CarId car{};
@@ -44,6 +51,7 @@ struct Session {
   StreamId stream{};
   std::optional<wire::Channel> channel;  // a seat has none until its first try
   Address address;
+  Tariff tariff{0};  // as its car has said
   Instant last_heard;
   Day day{};            // which its downlinks name
   bool routed = false;  // it is proved, and has neither been closed nor given way to a newer session
@@ -65,11 +73,12 @@ struct Session {
   bool served = false;  // it counts toward `cars_max`: it has neither been closed nor fallen silent
   WriterId writer{};
   uint32_t attach_number = 0;
+  AttachPace attach_pace;
   wire::Credential credential;
   wire::PublicKey relay_key{};  // from which its channel's keys came
 
   bool is_seat() const { return car != sender; }
-  Accounts::Payer payer() const { return {car, id, name, writer}; }
+  Payer payer() const { return {car, id, name, writer}; }
 };
 
 class Sessions {
@@ -93,9 +102,11 @@ class Sessions {
   wire::Reply take_reply(Session& session, Instant now) const;
   wire::Reply status(const Session& session, Instant now) const;  // only the part that is about the relay
 
-  void send(Session& session, const wire::DownMessage& message, Send send, Instant now);
+  void send(Session& session, const wire::DownMessage& message, Send send);
   void send_repair(Session& session, ByteView packet, Send send, Instant now);
-  void note_unsent(const Send& send);
+  // For a datagram of that size to that car, on the day that its downlinks name.
+  Charge charge(const Session& session, size_t datagram_bytes) const;
+  void note_left(Charge charge, Instant now);
 
   Session* find(uint32_t id);
   Session* route(StreamId stream, CarId sender, CarId car) const;  // the one that the car's downlinks go to
@@ -121,7 +132,7 @@ class Sessions {
   void make_room_for(const Session& session);
   bool end_if_invalid(const Session& session);
   Bytes begin(const Session& session, wire::Kind kind) const;
-  void seal_and_send(Session& session, Send send, Instant now);
+  void seal_and_send(Session& session, Send send);
 
   Context& context_;
   Accounts& accounts_;

@@ -16,8 +16,12 @@ std::optional<Attach> parse_attach(ByteView body) {
   Attach attach{in.get<CarId>(), in.get<WriterId>(), static_cast<uint32_t>(in.get_varint()),
                 static_cast<uint32_t>(in.get_varint())};
   bool has_credential = false;
-  get_flags(in, has_credential);
+  bool has_count = false;
+  bool has_tariff = false;
+  get_flags(in, has_credential, has_count, has_tariff);
   if (has_credential) attach.credential = get_credential(in);
+  if (has_count) attach.counted_up = get_total(in);
+  if (has_tariff) attach.tariff = get_tariff(in);
   if (!in.ok()) return {};
   return attach;
 }
@@ -27,8 +31,10 @@ void put_attach(ByteWriter& out, const Attach& attach) {
   out.put(attach.writer);
   out.put_varint(attach.number);
   out.put_varint(attach.revocation_version);
-  put_flags(out, attach.credential.has_value());
+  put_flags(out, attach.credential.has_value(), attach.counted_up > 0, attach.tariff.has_value());
   if (attach.credential) put_credential(out, *attach.credential);
+  if (attach.counted_up > 0) out.put_varint(attach.counted_up);
+  if (attach.tariff) put_tariff(out, *attach.tariff);
 }
 
 std::optional<PairSecret> PairSecret::agree(const ExchangeKeys& ours, const PublicKey& theirs) {

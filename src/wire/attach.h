@@ -20,6 +20,10 @@ struct Attach {
   uint32_t number = 0;  // counts the run's attaches, so that the newest session wins
   uint32_t revocation_version = 0;
   std::optional<Credential> credential;  // without it, only a relay that knows the car can answer
+  // The car's count of its earlier uplinks on this leg. A relay that has restarted had no keys for some of
+  // them.
+  uint64_t counted_up = 0;
+  std::optional<Tariff> tariff;  // as in a heartbeat
 };
 
 // The answer to an attach is a reply with a greeting and a status, which echoes the attach's number.

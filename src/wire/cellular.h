@@ -49,6 +49,9 @@ struct Heartbeat {
   std::optional<UsageReport> report;
   WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
   bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
+  // What the car is billed for a downlink, until the relay is known to have it. Only the car can tell of a
+  // translator or of fragments, and only the relay counts the downlinks that are lost.
+  std::optional<Tariff> tariff;
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

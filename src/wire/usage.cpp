@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wire/fields.h"
+#include "wire/format.h"
 
 namespace sidelink::wire {
 namespace {
@@ -15,12 +16,6 @@ constexpr int kCountMask = 0x1f;
 constexpr int kHasClock = 0x80;
 constexpr int kOwnClockWrong = 0x40;
 constexpr int kHasStanding = 0x20;
-
-uint64_t get_total(ByteReader& in) {
-  const uint64_t total = in.get_varint();
-  if (total > kTotalMax) in.reject();
-  return total;
-}
 
 // The frames missed travel in place of those shown, because they are fewer.
 Video swap_shown_and_missed(Video video) {
@@ -92,6 +87,23 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
 }
 
 }  // namespace
+
+uint64_t get_total(ByteReader& in) {
+  const uint64_t total = in.get_varint();
+  if (total > kTotalMax) in.reject();
+  return total;
+}
+
+Tariff get_tariff(ByteReader& in) {
+  const Tariff tariff{in.get_varint(), in.get_varint()};
+  if (std::max(tariff.header_bytes, tariff.mtu) > 2 * kDatagramBytesMax) in.reject();
+  return tariff;
+}
+
+void put_tariff(ByteWriter& out, const Tariff& tariff) {
+  out.put_varint(tariff.header_bytes);
+  out.put_varint(tariff.mtu);
+}
 
 WallTime get_wall_time(ByteReader& in) { return WallTime{std::chrono::seconds{in.get<uint32_t>()}}; }
 

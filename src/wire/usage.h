@@ -8,12 +8,17 @@
 #include "base/calendar.h"
 #include "base/car_standing.h"
 #include "base/ledger_entry.h"
+#include "base/tariff.h"
 
 namespace sidelink::wire {
 
 inline constexpr WallTime kWallTimeMax{std::chrono::seconds{UINT32_MAX}};
 WallTime get_wall_time(ByteReader& in);
 void put_wall_time(ByteWriter& out, WallTime time);
+
+uint64_t get_total(ByteReader& in);
+Tariff get_tariff(ByteReader& in);
+void put_tariff(ByteWriter& out, const Tariff& tariff);
 
 // One of the car's own totals, or a relay's count of downlinks that the car passes on. The car is not named:
 // it is the one that holds the session.

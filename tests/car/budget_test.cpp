@@ -125,10 +125,10 @@ struct SteadyBudget : testing::Test {
 };
 
 TEST_F(SteadyBudget, NothingIsBorrowedFromVideoNotYetSent) {
-  EXPECT_FALSE(budget.try_spend(1, now));
+  EXPECT_FALSE(budget.try_spend(1, 0, now));
   stream(40ms, 10'000);
-  EXPECT_FALSE(budget.try_spend(800, now));
-  EXPECT_TRUE(budget.try_spend(799, now));
+  EXPECT_FALSE(budget.try_spend(800, 0, now));
+  EXPECT_TRUE(budget.try_spend(799, 0, now));
 }
 
 TEST_F(SteadyBudget, ALongQuietSavesUpNoMoreThanOneWindow) {
@@ -189,10 +189,10 @@ TEST(Credit, ARepeatedOrOvertakenNoticeAddsNothingAndItLapses) {
   Credit credit;
   EXPECT_EQ(credit.available(kBegin), 0);
   credit.renew(3000, kBegin);
-  EXPECT_TRUE(credit.try_spend(1000, kBegin));
+  EXPECT_TRUE(credit.try_spend(1000, 0, kBegin));
   credit.renew(3000, kBegin);
   credit.renew(1200, kBegin - 1s);
-  EXPECT_FALSE(credit.try_spend(2001, kBegin));
+  EXPECT_FALSE(credit.try_spend(2001, 0, kBegin));
   EXPECT_EQ(credit.available(kBegin + kCreditLease - 1us), 2000);
   EXPECT_EQ(credit.available(kBegin + kCreditLease), 0);
 }

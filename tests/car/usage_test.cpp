@@ -36,12 +36,18 @@ struct Usage : testing::Test {
                           WriterId{7}, {});
   }
 
-  CellularSend send() {
-    CellularSend sent{
-        kSite, wire::begin_cellular({.kind = wire::Kind::kAttach, .stream = kStream, .day = usage->today()})};
-    sent.bytes.resize(kPayload);
-    usage->count_sent(sent);
-    return sent;
+  Charge queue(StreamId stream = kStream) {
+    Bytes datagram =
+        wire::begin_cellular({.kind = wire::Kind::kAttach, .stream = stream, .day = usage->today()});
+    datagram.resize(kPayload);
+    return usage->charge_for(kSite, datagram);
+  }
+  void send(StreamId stream = kStream) { usage->settle(queue(stream), true); }
+
+  void save(StreamId stream) {
+    const wire::UsageReport report = usage->report(on_day(stream, kToday), kSite, 0, 16);
+    usage->note_reported(report);
+    usage->note_saved(report.number);
   }
 
   uint64_t reported_up() const {
@@ -75,12 +81,14 @@ TEST_F(Usage, AStoredEntryKeepsItsKeyInEveryLaterRun) {
   }
 }
 
-TEST_F(Usage, AReportLeavesOutARepairThatMayYetBeDropped) {
+TEST_F(Usage, NeitherAReportNorTheDiskHasAnUplinkThatMayYetBeDropped) {
   attach(kToday + 1h);
   send();
   const uint64_t before = reported_up();
-  context.output.cellular.emplace_back(send()).send_by = now + 10ms;
+  const std::vector<LedgerEntry> stored = usage->to_store();
+  queue();
   EXPECT_EQ(reported_up(), before);
+  EXPECT_EQ(usage->to_store(), stored);
 }
 
 TEST_F(Usage, ASealThatAnEarlierReleaseStoredIsNeitherReportedNorKept) {
@@ -105,15 +113,14 @@ TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayNamed) {
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 200), std::tuple(kToday + days{1}, 100, 0)));
 }
 
-TEST_F(Usage, WhatWasNotSentComesOffItsOwnDayThoughTheDateHasChanged) {
-  const CellularSend undated = context.output.cellular.emplace_back(send());
+TEST_F(Usage, WhatWasNotSentIsCountedOnNoDayThoughTheDateHasChanged) {
+  const Charge undated = queue();
   attach(kToday + 1h);
-  const CellularSend dated = send();
+  const Charge dated = queue();
   attach(kToday + days{40});
   send();
-  usage->take_back(undated);
-  usage->take_back(dated);
-  context.output.cellular.clear();
+  usage->settle(undated, false);
+  usage->settle(dated, false);
   pass(1s);
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 0, 100), std::tuple(kToday + days{40}, 100, 100)));
 }
@@ -195,6 +202,47 @@ TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   frames.forget(kSender);
   EXPECT_EQ(usage->held().at(0).video, (Video{.due = 100, .shown = 2, .rescued = 1, .missed_slow_cell = 98}));
   EXPECT_EQ(context.counters[Counter::kFramesDue], 100);
+}
+
+TEST_F(Usage, ALegThatIsTakenUpAgainGoesOnFromItsSavedTotals) {
+  attach(kToday + 1h);
+  send();
+  usage->set_home(kSite);
+  usage->count_video(kStream, {.due = 30});
+  save(kStream);
+  for (uint64_t other = 1; other <= 5000; ++other) {
+    send(StreamId{other});
+    save(StreamId{other});
+    pass(10s);
+  }
+  ASSERT_THAT(filed(), testing::IsEmpty());
+  send();
+  send();
+  usage->count_video(kStream, {.due = 30});
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 300, 100)));
+  EXPECT_EQ(usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.at(0).video.due, 60);
+}
+
+TEST_F(Usage, ACarThatNeverReachesARelayCountsEveryFrameInABoundedState) {
+  attach(kToday + 1h);
+  usage->set_home(kSite);
+  for (uint64_t stream = 1; stream <= 10'000; ++stream)
+    usage->count_video(StreamId{stream}, {.due = 3, .shown = 2});
+  Video all;
+  for (const LedgerEntry& entry : usage->held()) all += entry.video;
+  EXPECT_EQ(all, (Video{.due = 30'000, .shown = 20'000}));
+  EXPECT_LT(usage->held().size(), 4200);
+}
+
+TEST_F(Usage, AStoredEntryThatIsTakenInTwiceCountsOnce) {
+  attach(kToday + 1h);
+  send();
+  const std::vector<LedgerEntry> stored = usage->to_store();
+  context.config.held_entries = stored;
+  context.writer = WriterId{5};
+  usage.emplace(context);
+  usage->restore(stored);
+  EXPECT_EQ(usage->to_store(), stored);
 }
 
 }  // namespace

@@ -82,12 +82,12 @@ TEST(LedgerRule, OneByteMoreThanWasSentIsCountedTwice) {
   EXPECT_THAT(drive.broken(), only(kDoubleCounted));
 }
 
-TEST(LedgerRule, OneAcknowledgementMayBeCountedAhead) {
+TEST(LedgerRule, NoDownlinkMayBeCountedAhead) {
   Drive drive = drive_with_report();
   uint64_t& down = high_answer(drive, 50'000).rows[0].down;
-  down = 100;
+  down = 0;
   EXPECT_THAT(drive.broken(), nothing());
-  down = 101;
+  down = 1;
   EXPECT_THAT(drive.broken(), only(kDoubleCounted));
 }
 

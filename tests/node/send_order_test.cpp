@@ -31,10 +31,11 @@ TEST(SendOrder, LosesNothingAndKeepsTheOrderForEachAddress) {
   for (uint64_t addresses = 1; addresses < 100; ++addresses) {
     std::vector<relay::Send> sends;
     for (uint32_t number = 0; number < 500; ++number)
-      sends.push_back({.to = loopback_address(entropy.next() % addresses), .session = number});
+      sends.push_back(
+          {.to = loopback_address(entropy.next() % addresses), .charge = relay::Charge{.bytes = number}});
     const auto by_address = [&] {
       std::map<uint16_t, std::vector<uint32_t>> numbers;
-      for (const relay::Send& send : sends) numbers[send.to.port].push_back(send.session);
+      for (const relay::Send& send : sends) numbers[send.to.port].push_back(send.charge->bytes);
       return numbers;
     };
     const auto before = by_address();

@@ -80,5 +80,53 @@ TEST(StateFile, RefusesASecondUserAndAnotherCarsBytes) {
   EXPECT_THAT(StateFile::open(folder.path(), CarId{8}).error().message, HasSubstr("bytes of car 7"));
 }
 
+// To read this process's memory at address 0 gives EIO, as a failing disk does.
+void make_unreadable(const std::filesystem::path& path) {
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink("/proc/self/mem", path);
+}
+
+std::filesystem::path unread_file(const std::filesystem::path& folder) {
+  for (const auto& entry : std::filesystem::directory_iterator(folder))
+    if (entry.path().filename().string().starts_with("state.unread-")) return entry.path();
+  return {};
+}
+
+TEST(StateFile, KeepsAFileThatCannotBeReadAndTakesItInOnceItCan) {
+  for (const bool restarted : {false, true}) {
+    const ScratchFolder folder;
+    ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
+    const std::string sound = *read_file(folder.path() / "state");
+    make_unreadable(folder.path() / "state");
+    std::optional file = StateFile::open(folder.path(), kCar).value();
+    CarState later{{{{kCar, StreamId{2}, SiteId{0}, Side::kCar, WriterId{12}}, 7, 8}}};
+    ASSERT_TRUE(file->save(later));
+    EXPECT_FALSE(file->recover());
+    const std::filesystem::path kept = unread_file(folder.path());
+    ASSERT_TRUE(std::filesystem::is_symlink(kept));
+
+    ASSERT_TRUE(write_file_atomically(kept, sound));
+    if (restarted) {
+      file.reset();
+      file = StateFile::open(folder.path(), kCar).value();
+    }
+    const CarState found = restarted ? file->state() : file->recover().value();
+    EXPECT_THAT(found.entries, testing::IsSupersetOf(some_state().entries));
+    EXPECT_EQ(found.revocations, some_state().revocations);
+    ++later.entries[0].up;
+    ASSERT_TRUE(file->save(later));
+    EXPECT_TRUE(std::filesystem::exists(kept)) << "no saved state has its entries yet";
+    ASSERT_TRUE(file->save(found));
+    EXPECT_FALSE(std::filesystem::exists(kept));
+  }
+}
+
+TEST(StateFile, TakesInASoundFileThatAnEarlierReleaseCalledDamaged) {
+  const ScratchFolder folder;
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
+  std::filesystem::rename(folder.path() / "state", folder.path() / "state.damaged");
+  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state().entries, some_state().entries);
+}
+
 }  // namespace
 }  // namespace sidelink::node

@@ -8,10 +8,13 @@ import json
 import os
 import subprocess
 import unittest
+from collections.abc import Sequence
 
 from fleet import FleetTest, Member
 
 LOSS_PERCENT = 1
+# As under the packaged units. Without these, the kernel's network code treats root as any other user.
+NO_CAPABILITIES = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs"]
 
 
 def can_make_namespaces() -> bool:
@@ -28,6 +31,11 @@ class NamespaceTest(FleetTest):
         prefix = ["ip", "netns", "exec", space]
         self.shell(prefix, "ip link set lo up; echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad")
         return prefix
+
+    def member(self, role: str, number: int, settings: str = "", prefix: Sequence[str] = ()) -> Member:
+        member = super().member(role, number, settings, prefix)
+        member.program[:0] = NO_CAPABILITIES
+        return member
 
     def shell(self, host: list[str], script: str) -> str:
         return subprocess.run(
@@ -86,12 +94,15 @@ class NamespaceTest(FleetTest):
         )
 
     def car(self, number: int, tables: str, keys: str = "") -> Member:
+        return self.parked_car(number, tables, keys).start()
+
+    def parked_car(self, number: int, tables: str, keys: str = "") -> Member:
         host = self.host(f"car{number}")
         self.plug_in(host, number)
         group = "" if self.ipv6 else 'group = "239.53.0.1:7401"'
         links = f'[direct]\ninterface = "radio0"\n{group}\n[cellular]\ninterface = "modem0"\n'
         site = number % len(self.relays)
-        return self.member("car", number, f"site = {site}\n{keys}\n{links}{tables}", host).start()
+        return self.member("car", number, f"site = {site}\n{keys}\n{links}{tables}", host)
 
     def carried(self) -> int:
         listing = json.loads(self.shell(self.hub, "nft -j list counter inet carrier billed"))

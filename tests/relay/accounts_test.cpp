@@ -87,12 +87,12 @@ TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy};
   relay::Accounts accounts(context);
-  const relay::Accounts::Payer session{CarId{1}, 2, 3, WriterId{8}};
+  const relay::Payer session{CarId{1}, 2, 3, WriterId{8}};
   const StreamId stream{4};
   Instant now{};
   const auto receive = [&](uint32_t counter) {
     accounts.count_received(session, {.kind = Kind::kUpload, .stream = stream, .counter = counter, .day = {}},
-                            72, now);
+                            100, now);
   };
   const auto report = [&](uint32_t counter, uint64_t up) {
     receive(counter);
@@ -122,7 +122,8 @@ TEST(Accounts, CountAnAttachThatNothingFollowsAndNoReplayOfIt) {
   relay::Accounts accounts(context);
   Instant now{};
   for (const uint32_t session : {2, 3}) {
-    accounts.count_handshake({CarId{1}, session, 7}, StreamId{4}, {172, 22}, now);
+    accounts.count_attach({CarId{1}, session, 7}, StreamId{4}, 200, 0, now);
+    accounts.count_sent({{CarId{1}, session, 7}, StreamId{4}, 50}, now);
     accounts.tick(now += 1s);
   }
   const LedgerEntry& entry = context.output.submissions.back().entries.at(0);
@@ -133,14 +134,14 @@ TEST(Accounts, GoOnFromTheirTotalsAfterALongSilenceAndGoWithTheirSession) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy};
   relay::Accounts accounts(context);
-  const relay::Accounts::Payer session{CarId{1}, 2, 3};
+  const relay::Payer session{CarId{1}, 2, 3};
   const StreamId stream{4};
   Instant now{};
   const auto wait_a_minute = [&] {
     for (int i = 0; i < 60; ++i) accounts.tick(now += 1s);
   };
   for (int visit = 0; visit < 2; ++visit) {
-    accounts.count_sent(session, stream, 72, now);
+    accounts.count_sent({session, stream, 100}, now);
     wait_a_minute();
   }
   EXPECT_EQ(context.output.submissions.back().entries.at(0).down, 200);

@@ -336,5 +336,27 @@ TEST_F(SmallRelay, HasRoomAgainSoonAfterItsCarsHaveGoneWithoutAWord) {
   EXPECT_TRUE(admits(car(4), 4));
 }
 
+TEST_F(Crowd, TheAnswerToAnAttachIsBilledOnlyOnceItHasLeft) {
+  const auto down_entered = [&] {
+    run(1s);
+    return relay.output().submissions.back().entries.at(0).down;
+  };
+  feed(attach_of(car(1)));
+  EXPECT_EQ(down_entered(), 0);
+  const Send answer = take_sends().at(0);
+  relay.note_left(answer.charge.value(), now);
+  EXPECT_EQ(down_entered(), answer.bytes.size() + kIpv4HeaderBytes);
+}
+
+TEST_F(Crowd, AttachesThatWereHeldUpGetAFewAnswersAndAreAllCounted) {
+  const Identity known = car(1);
+  attach(known);
+  for (int held = 0; held < 100; ++held, now += 1ms) feed(attach_of(known));
+  EXPECT_EQ(take_sends().size(), 3);
+  run(1s);
+  EXPECT_EQ(relay.output().submissions.size(), 101);
+  EXPECT_TRUE(is_answered_at_once(attach_of(known)));
+}
+
 }  // namespace
 }  // namespace sidelink::relay

@@ -227,17 +227,21 @@ void Street::settle() {
     const RelayHost& host = relays_.at(raw(site.id));
     if (!host.core || host.machine.paused) continue;
     tick_until_idle(*host.core, clock(host.machine));
-    for (relay::Send& send : std::exchange(host.core->sends(), {}))
+    for (relay::Send& send : std::exchange(host.core->sends(), {})) {
+      if (send.charge) host.core->relay().note_left(*send.charge, clock(host.machine));
       transmit({send.peer == kNoSite ? Path::kToCar : Path::kToRelay, site.address, send.to,
                 std::move(send.bytes)});
+    }
   }
 }
 
 void Street::collect(CarId id, CarHost& host) {
   car::Output output = std::exchange(host.car->output(), {});
   for (Bytes& bytes : output.direct) transmit({Path::kDirect, address_of(id), {}, std::move(bytes)});
-  for (car::CellularSend& send : output.cellular)
+  for (car::CellularSend& send : output.cellular) {
+    host.car->settle(send.charge, true, clock(host.machine));
     transmit({Path::kToRelay, host.address, address_of(send.site), std::move(send.bytes)});
+  }
   for (const ReceivedFrame& frame : output.frames) {
     const auto found = captured_.find({frame.stream, frame.number});
     const Captured source = found == captured_.end() ? Captured{} : found->second;

@@ -26,7 +26,7 @@ struct Policy {
   // less than that delay. Turn it on where GNSS keeps the clocks. See journal/shared-clock.md.
   bool shared_clock = false;
   double budget_share = 0.08;
-  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram
+  size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   ChannelSettings channel;
 };
 
@@ -61,10 +61,19 @@ struct RoundTripSample {
   Duration took{};
 };
 
+// What an uplink costs if it leaves the car.
+struct Charge {
+  StreamId stream{};  // on the day that it names
+  SiteId site{};
+  uint64_t bytes = 0;
+  Instant paid_at;
+};
+
 struct CellularSend {
   SiteId site{};
   Bytes bytes;
   Instant send_by = kNever;  // read the clock just before sending, and drop the datagram if this has passed
+  Charge charge;             // for Car::settle()
 };
 
 // The driver sends and delivers these, and clears them, after every call.

@@ -2,10 +2,13 @@
 #pragma once
 
 #include "base/random.h"
+#include "base/tariff.h"
 #include "car/channel/shared_channel.h"
+#include "car/common/allowance.h"
 #include "car/common/calendar.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/common/prices.h"
 #include "car/common/troubles.h"
 #include "wire/cellular.h"
 #include "wire/shared_time.h"
@@ -21,8 +24,10 @@ struct Context {
   wire::Trust trust;
   std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
-  size_t radio_queue_bytes = 0;     // as the driver last said
-  size_t peers_overhead_bytes = 0;  // the most that a car in one of our streams has said that it pays
+  size_t radio_queue_bytes = 0;  // as the driver last said
+  Bearers bearers;               // likewise
+  // The most that the car's carrier bills beyond a datagram's payload, to or from any relay in its reach.
+  size_t own_header_bytes = config.policy.overhead_bytes;
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
@@ -50,21 +55,20 @@ struct Context {
   void send_in_gap(const Bytes& datagram, Duration wait_max, Instant now) {
     if (!channel.keep_for_gap(datagram, wait_max, now)) output.direct.push_back(datagram);
   }
-  void note_peer_overhead(size_t bytes) { peers_overhead_bytes = std::max(peers_overhead_bytes, bytes); }
 
-  // The most that a carrier bills for a datagram's IP and UDP headers, and for a datagram with a body of that
-  // size, to us or to a peer.
-  size_t header_bytes() const { return std::max(policy().overhead_bytes, peers_overhead_bytes); }
-  size_t billed_up(size_t body_bytes) const { return body_bytes + wire::kUplinkWrapBytes + header_bytes(); }
-  size_t billed_down(size_t body_bytes) const {
-    return body_bytes + wire::kDownlinkWrapBytes + header_bytes();
+  // For the ledger: exactly what the car is billed for a datagram to or from that site.
+  Tariff tariff_up(SiteId site) const { return tariff(site, &Bearer::mtu_up); }
+  Tariff tariff_down(SiteId site) const { return tariff(site, &Bearer::mtu_down); }
+  Tariff tariff(SiteId site, size_t Bearer::*mtu) const {
+    const wire::Site* known = config.city ? config.city->find(site) : nullptr;
+    if (known == nullptr) return Tariff::of(false, policy().overhead_bytes);
+    const Bearer& bearer = bearers.to(known->address);
+    return Tariff::of(!is_ipv4(known->address) || bearer.translated, policy().overhead_bytes, bearer.*mtu);
   }
 
-  // Sums for upkeep are reckoned for IPv4. Its datagrams are small, so longer headers can double them.
-  int64_t for_headers(int64_t ipv4_bytes) const {
-    constexpr int64_t kUsualBodyBytes = 10;
-    constexpr int64_t kIpv4Bytes = kUsualBodyBytes + wire::kUplinkWrapBytes + 28;
-    return ipv4_bytes * std::max(static_cast<int64_t>(billed_up(kUsualBodyBytes)), kIpv4Bytes) / kIpv4Bytes;
+  // For the budget: the most that a datagram of that allowance's stream costs, to us or to a peer.
+  Prices prices(const Allowance& stream) const {
+    return {std::max(own_header_bytes, stream.peers_header_bytes)};
   }
 };
 

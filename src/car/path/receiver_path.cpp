@@ -107,7 +107,7 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
     probe_at_ = kNever;
     const Bytes carried = feedback();
     // Feedback must leave something for a search. A bare probe need not, or it could never afford a report.
-    const int64_t kept = carried.empty() ? 0 : context_.for_headers(kCreditKept) / 4;
+    const int64_t kept = carried.empty() ? 0 : context_.prices(credit_).for_headers(kCreditKept) / 4;
     if (!post(relay_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now) &&
         !post(relay_, {.probe = {{.answer_wanted = true}}}, 0, now))
       overdue_at_ = std::min(overdue_at_, now);
@@ -124,7 +124,7 @@ Instant ReceiverPath::due(SiteId site) const {
 
 // The relay's own reply is asked for only while most of a search's credit is left.
 bool ReceiverPath::affords_reply(int64_t credit) const {
-  return credit > context_.for_headers(kCreditKept) * 3 / 4;
+  return credit > context_.prices(credit_).for_headers(kCreditKept) * 3 / 4;
 }
 
 // Gives when it is next due.
@@ -147,7 +147,7 @@ Instant ReceiverPath::search(Instant now) {
   if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
   const bool sparing = now > overdue_at_ + kSearchGapMax && sites.size() > 2 &&
-                       credit_.available(now) < context_.for_headers(kCreditKept) / 3;
+                       credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
   if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
   if (now < due(site)) return due(site);
@@ -174,7 +174,8 @@ bool ReceiverPath::send_try(SiteId site, Instant now) {
 bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Instant now) {
   wire::Probe& probe = message.probe ? *message.probe : message.probe.emplace();
   // The direct link brings credit for nothing, but the last of it must not wait for that.
-  const int64_t low = context_.for_headers(kCreditKept) / (now - last_notice_ > kBlindAfter ? 2 : 6);
+  const int64_t low =
+      context_.prices(credit_).for_headers(kCreditKept) / (now - last_notice_ > kBlindAfter ? 2 : 6);
   probe.credit_wanted = credit_.available(now) < low;
   if (!link_.post({place(site), credit_, kept}, message, now)) return false;
   posted_at_ = now;
@@ -187,7 +188,7 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
 void ReceiverPath::wake_modem(Instant now) {
   if (!usable(now)) return;
   const Instant busy_at = std::max(posted_at_, link_.sessions().find(place(relay_))->last_heard);
-  if (now - busy_at >= kModemAwake) post(relay_, {}, context_.for_headers(kCreditKept), now);
+  if (now - busy_at >= kModemAwake) post(relay_, {}, context_.prices(credit_).for_headers(kCreditKept), now);
 }
 
 bool ReceiverPath::request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now) {

@@ -40,7 +40,7 @@ class ReceiverPath {
   bool usable(Instant now) const;     // a repair has a fair chance of reaching us
   bool searching(Instant now) const;  // an answer is overdue
   bool awaits_answer() const { return overdue_at_ != kNever; }
-  int64_t last_report_bytes() const { return link_.last_report_bytes(); }
+  int64_t last_report_bytes() const { return link_.last_report_bytes(credit_); }
   SiteId home() const { return link_.home(); }
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 

@@ -11,13 +11,44 @@ constexpr Duration kReportGap = 2 * kRoundGap - kRepeatGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;
 constexpr Duration kLastReportGap = 600ms;
+constexpr Duration kSettleGap = 1ms;
+constexpr Duration kSettleWaitMax = 50ms;
 constexpr size_t kSmallBodyBytes = 32;  // a report of two or three entries
+
+// The most that the downlinks which a message causes can be billed.
+size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
+  const size_t reply = prices.billed_down(wire::kReplyBytesMax);
+  const size_t probe_bytes = wire::kBareProbeBytesMax + wire::kTryBytesMax;
+  size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * probe_bytes : 0;
+  if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
+  if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
+  if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
+  if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
+  if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + probe_bytes;
+  if (message.probe && !message.probe->feedback.empty())
+    bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
+  for (const wire::Answer& answer : message.answers) {
+    bytes += reply + wire::kBareAnswerBytesMax + (answer.greeted ? wire::kGreetingBytes : 0);
+    if (!answer.notice.empty()) bytes += wire::kSealedLengthBytes + answer.notice.size();
+  }
+  return bytes;
+}
 
 }  // namespace
 
 bool RelayLink::in_reach(SiteId cell, SiteId relay) const {
   const wire::Site* site = context_.config.city->find(cell);
   return site == nullptr || cell == relay || std::ranges::count(site->neighbours, relay) != 0;
+}
+
+size_t RelayLink::header_bytes_max() const {
+  size_t most = Tariff::of(false, context_.policy().overhead_bytes).header_bytes;
+  for (const wire::Site& site : context_.config.city->sites) {
+    if (!in_reach(home_, site.id) || !context_.bearers.to(site.address).routed) continue;
+    for (const Tariff& tariff : {context_.tariff_up(site.id), context_.tariff_down(site.id)})
+      most = std::max(most, tariff.billed(wire::kDatagramBytesMax) - wire::kDatagramBytesMax);
+  }
+  return std::min<size_t>(most, UINT8_MAX);  // as a join can say it
 }
 
 // Hashing spreads a dead relay's streams over all its neighbours.
@@ -34,8 +65,10 @@ std::vector<SiteId> RelayLink::candidates(StreamId stream) const {
 bool RelayLink::attach(const Route& route, Instant now) {
   std::optional<Bytes> datagram = sessions_.write_attach(route.place);
   if (!datagram || !online()) return true;
-  const size_t cost = datagram->size() + wire::kAttachedBytes + 2 * context_.policy().overhead_bytes;
-  if (!route.allowance.try_spend(cost, now, route.kept)) return false;
+  const SiteId site = route.place.site;
+  if (!route.allowance.try_spend(context_.tariff_up(site).billed(datagram->size()),
+                                 context_.tariff_down(site).billed(wire::kAttachedBytes), now, route.kept))
+    return false;
   sessions_.send_attach(route.place, std::move(*datagram), now);
   return true;
 }
@@ -53,7 +86,8 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const bool waited = !is_call && reported_at_ != kLongAgo && now - reported_at_ > 2 * kReportGap;
   message.heartbeat.receipt_wanted = reports && (waited || (awaited_in_ && awaited_in_ != session->name));
   // A long report must not take what a search for a relay needs.
-  const bool spare = route.allowance.available(now) >= context_.for_headers(kCreditKept);
+  const bool spare =
+      route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
   if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
   message.heartbeat.receipt_wanted = false;
@@ -65,25 +99,6 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   return send(route, message, 0, now);
 }
 
-// The most that the downlinks which a message causes can be billed.
-size_t RelayLink::caused_bytes(const wire::UpMessage& message) const {
-  const size_t reply = context_.billed_down(wire::kReplyBytesMax);
-  const size_t probe_bytes = wire::kBareProbeBytesMax + wire::kTryBytesMax;
-  size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * probe_bytes : 0;
-  if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
-  if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
-  if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
-  if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
-  if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + probe_bytes;
-  if (message.probe && !message.probe->feedback.empty())
-    bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
-  for (const wire::Answer& answer : message.answers) {
-    bytes += reply + wire::kBareAnswerBytesMax + (answer.greeted ? wire::kGreetingBytes : 0);
-    if (!answer.notice.empty()) bytes += wire::kSealedLengthBytes + answer.notice.size();
-  }
-  return bytes;
-}
-
 bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now) {
   const StreamAt& place = route.place;
   if (place.sender != context_.id() && !message.probe) message.probe.emplace();
@@ -92,6 +107,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const RelaySession* session = sessions_.find(place);
   wire::Heartbeat& heartbeat = message.heartbeat;
   heartbeat.report.reset();
+  heartbeat.tariff = sessions_.tariff_to_tell(place);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
@@ -105,8 +121,8 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   }
   const size_t size = datagram->size() + wire::kTagBytes;
   if (size > wire::kDatagramBytesMax ||
-      !route.allowance.try_spend(size + context_.policy().overhead_bytes + caused_bytes(message), now,
-                                 route.kept))
+      !route.allowance.try_spend(context_.tariff_up(place.site).billed(size),
+                                 caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
     return false;
   if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report);
@@ -117,6 +133,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
     awaited_in_ = session->name;
   }
   sessions_.send(place, std::move(*datagram), now);
+  if (message.probe && message.probe->trying) sessions_.note_tried();
   return true;
 }
 
@@ -135,16 +152,16 @@ void RelayLink::enter(StreamId stream) {
   streams_.push_back(stream);
 }
 
-int64_t RelayLink::last_report_bytes() const {
+int64_t RelayLink::last_report_bytes(const Allowance& allowance) const {
+  const Prices prices = context_.prices(allowance);
   const size_t try_bytes =
-      context_.billed_up(kSmallBodyBytes) + caused_bytes({.heartbeat = {.closing = true}});
+      prices.billed_up(kSmallBodyBytes) + caused_bytes({.heartbeat = {.closing = true}}, prices);
   return static_cast<int64_t>(kLastReportTries * try_bytes);
 }
 
 void RelayLink::leave(const Route& route, Instant now) {
   std::erase(streams_, route.place.stream);
-  usage_.trim(streams_);
-  const int64_t fund = std::min(last_report_bytes(), route.allowance.available(now));
+  const int64_t fund = std::min(last_report_bytes(route.allowance), route.allowance.available(now));
   if (fund <= 0 || sessions_.find(route.place) == nullptr) return;
   route.allowance.spend(fund);
   last_reports_.push_back({route.place, {}, now, now});
@@ -176,6 +193,11 @@ void RelayLink::tick(Instant now) {
   });
   for (LastReport& report : last_reports_) {
     if (now < report.due) continue;
+    // It should include every uplink before it, and those are counted only once they have left.
+    if (!usage_.all_settled() && (now - report.began) % kLastReportGap < kSettleWaitMax) {
+      report.due = now + kSettleGap;
+      continue;
+    }
     report.due = now + (online() ? kLastReportGap : kAnswerWait);
     wire::UpMessage message{{.closing = true}};
     size_t entries_max = wire::kReportEntriesMax;

@@ -22,6 +22,7 @@ class RelayLink {
   RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
   void set_home(SiteId site) { address_changes_ += std::exchange(home_, site) != site ? 1 : 0; }
+  size_t header_bytes_max() const;  // to or from any relay in reach
   void set_modem_up(bool up) { address_changes_ += std::exchange(modem_up_, up) != up ? 1 : 0; }
   SiteId home() const { return home_; }
   bool online() const { return modem_up_ && home_ != kNoSite; }
@@ -44,7 +45,7 @@ class RelayLink {
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
   void enter(StreamId stream);
   void leave(const Route& route, Instant now);
-  int64_t last_report_bytes() const;
+  int64_t last_report_bytes(const Allowance& allowance) const;
   bool closed() const { return streams_.empty() && last_reports_.empty(); }
 
   std::optional<Delivery> on_datagram(ByteView datagram, Instant arrived);
@@ -63,7 +64,6 @@ class RelayLink {
   };
 
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now);
-  size_t caused_bytes(const wire::UpMessage& message) const;
 
   Context& context_;
   UsageLog& usage_;

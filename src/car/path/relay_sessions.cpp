@@ -1,5 +1,7 @@
 #include "car/path/relay_sessions.h"
 
+#include "car/path/timing.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -7,6 +9,7 @@ using wire::Kind;
 
 constexpr size_t kSessionsMax = 32;
 constexpr size_t kSentMax = 128;
+constexpr size_t kUnopenedMax = 32;
 
 }  // namespace
 
@@ -32,9 +35,25 @@ const std::optional<wire::PairSecret>& RelaySessions::secret_for(SiteId site) {
 std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place) {
   const auto& secret = secret_for(place.site);
   if (!secret) return {};
+  const Tariff tariff = context_.tariff_down(place.site);
   return secret->write_attach(place.stream, usage_.today(), place.site,
                               {context_.id(), context_.writer, attach_count_ + 1,
-                               context_.trust.revocation_version(), context_.config.identity.credential});
+                               context_.trust.revocation_version(), context_.config.identity.credential,
+                               usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
+                               tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff)});
+}
+
+// What a relay takes it to be until it is told.
+Tariff RelaySessions::plain_tariff(SiteId site) const {
+  const wire::Site* known = context_.config.city->find(site);
+  return Tariff::of(known != nullptr && !is_ipv4(known->address), kIpv4HeaderBytes);
+}
+
+std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place) const {
+  const RelaySession* session = find(place);
+  const Tariff tariff = context_.tariff_down(place.site);
+  return tariff == (session ? session->tariff : plain_tariff(place.site)) ? std::nullopt
+                                                                          : std::optional(tariff);
 }
 
 void RelaySessions::send_attach(const StreamAt& place, Bytes datagram, Instant now) {
@@ -74,12 +93,13 @@ void RelaySessions::send(const StreamAt& place, Bytes datagram, Instant now, Ins
   transmit(sent, std::move(datagram), send_by);
 }
 
-void RelaySessions::transmit(const Sent& sent, Bytes datagram, Instant send_by) {
+void RelaySessions::transmit(Sent sent, Bytes datagram, Instant send_by) {
+  sent.tariff = context_.tariff_down(sent.place.site);
   SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
   if (sent.kind != Kind::kUpload && sent.kind != Kind::kRelease) sent_.push_back(sent);
   if (sent_.size() > kSentMax) sent_.pop_front();
-  context_.output.cellular.push_back({sent.place.site, std::move(datagram), send_by});
-  usage_.count_sent(context_.output.cellular.back());
+  const Charge charge = usage_.charge_for(sent.place.site, datagram);
+  context_.output.cellular.push_back({sent.place.site, std::move(datagram), send_by, charge});
 }
 
 // A greeting must echo an attach or a probe that has had no reply yet, so an old one begins nothing.
@@ -114,7 +134,31 @@ RelaySession* RelaySessions::open_greeting(const wire::CellularDatagram& parsed,
   RelaySession& session =
       *sessions_.insert(older, {place, name, std::move(*channel), sent->number, kLongAgo});
   session.owes_report = attached && std::ranges::count(sent_, place, &Sent::place) > 1;
+  session.tariff = plain_tariff(place.site);
   return &session;
+}
+
+void RelaySessions::keep_unopened(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived) {
+  const auto awaits_greeting = [&](const Sent& each) {
+    return each.trying && arrived - each.at < kFailoverMax && each.place.site == parsed.site &&
+           each.place.stream == parsed.stream &&
+           (find(each.place) == nullptr || find(each.place)->last_heard < each.at);
+  };
+  if (datagram.size() > wire::kDatagramBytesMax || std::ranges::none_of(sent_, awaits_greeting)) return;
+  if (unopened_.size() == kUnopenedMax) unopened_.pop_front();
+  unopened_.emplace_back(datagram.begin(), datagram.end());
+}
+
+// They are too late to be of use, but they were billed, and the relay's own count of them may not survive.
+void RelaySessions::count_unopened(RelaySession& session) {
+  std::erase_if(unopened_, [&](const Bytes& each) {
+    const wire::CellularDatagram parsed = *wire::parse_cellular(each);
+    if (parsed.site != session.place.site || parsed.stream != session.place.stream ||
+        !session.channel.open(each, parsed.counter))
+      return false;
+    usage_.count_received(parsed, each.size(), session.name, {});
+    return true;
+  });
 }
 
 std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, Instant arrived) {
@@ -134,11 +178,15 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
       opened != sessions_.end() ? &*opened : open_greeting(*parsed, message->reply, datagram);
   if (session == nullptr) {
     context_.counters.add(Counter::kUnauthentic);
+    keep_unopened(*parsed, datagram, arrived);
     return {};
   }
   session->last_heard = std::max(session->last_heard, arrived);
-  usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
+  if (opened == sessions_.end()) count_unopened(*session);
+  const uint64_t billed =
+      usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
+  delivery.header_bytes = billed - datagram.size();
   if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;
 }
@@ -157,6 +205,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   });
   if (echoed == sent_.end()) return;
   delivery.asked = echoed->at;
+  session.tariff = echoed->tariff;
   sent_.erase(echoed);
   if (reply.status && session.clock.is_refuted_by(wire::stamp(delivery.asked), reply.status->sent))
     session.clock.reset({reply.status->sent, wire::stamp(delivery.arrived)});

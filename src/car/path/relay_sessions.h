@@ -31,6 +31,7 @@ struct RelaySession {
   wire::ClockBound clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
+  Tariff tariff;             // of our downlinks, as the relay is known to have it
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
 };
 
@@ -45,6 +46,7 @@ class RelaySessions {
     Instant arrived;
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
+    size_t header_bytes = 0;             // what it was billed beyond its payload
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
@@ -58,6 +60,9 @@ class RelaySessions {
 
   const RelaySession* find(const StreamAt& place) const;  // the newest
 
+  std::optional<Tariff> tariff_to_tell(const StreamAt& place) const;  // none if the relay has it
+
+  void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
   void note_reported(const StreamAt& place) {
     std::ranges::find(sessions_, place, &RelaySession::place)->owes_report = false;
   }
@@ -84,19 +89,25 @@ class RelaySessions {
     uint32_t number = 0;  // an attach's own, or else its counter
     uint64_t name = 0;    // of the attach, or of a sender's session
     Instant at;
+    Tariff tariff;  // what a relay that has had it takes for ours
+    bool trying = false;
   };
 
   const std::optional<wire::PairSecret>& secret_for(SiteId site);
   RelaySession* open_greeting(const wire::CellularDatagram& parsed, const wire::Reply& reply,
                               ByteView datagram);
+  Tariff plain_tariff(SiteId site) const;
+  void keep_unopened(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived);
+  void count_unopened(RelaySession& session);
   void take_in(RelaySession& session, Delivery& delivery);
-  void transmit(const Sent& sent, Bytes datagram, Instant send_by);
+  void transmit(Sent sent, Bytes datagram, Instant send_by);
 
   Context& context_;
   UsageLog& usage_;
   RoundTrip round_trip_;
   std::map<SiteId, Relay> relays_;
   std::deque<Sent> sent_;
+  std::deque<Bytes> unopened_;        // downlinks whose greeting may yet come
   std::list<RelaySession> sessions_;  // newest first. A relay may still send in an older one
   uint32_t attach_count_ = 0;
   uint32_t probe_counter_ = 0;  // one for all relays and streams, so that no key of this run meets it twice

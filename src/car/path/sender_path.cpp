@@ -24,7 +24,9 @@ bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit;
 
 void SenderPath::begin(Instant now) {
   if (!context_.policy().repair || rest_state_ != PathState::kIdle) return;
-  rest_state_ = nominal_ + 1 > least_bytes_per_s(context_) ? PathState::kWorking : PathState::kThin;
+  rest_state_ = nominal_ + 1 > least_bytes_per_s(context_.prices(budget_), context_.policy())
+                    ? PathState::kWorking
+                    : PathState::kThin;
   if (repairs()) link_.enter(stream_);
   trouble_since_ = wakeup_ = now;
 }
@@ -365,7 +367,8 @@ void SenderPath::tick(Instant now) {
   if (trouble == kSilent) return;
   run_auditions(now);
   run_round(now);
-  link_.fetch_revocations({place(relay_), budget_, failover_bytes(context_, peers_.size())}, now);
+  link_.fetch_revocations({place(relay_), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
+                          now);
 }
 
 Trouble SenderPath::find_trouble(Instant now) {
@@ -411,7 +414,8 @@ void SenderPath::search(Instant now) {
   if (trouble_ <= kAstray && now > trouble_since_ + kFailoverMax / 2 && budget_.spare(now) < 0) return;
   // The relay in use is called at the same moment, as a race. What is less likely to help must leave enough
   // for the receivers' seats.
-  const int64_t kept = failover_bytes(context_, peers_.size()) / (contact_.took > 2 * kFrameDeadline ? 3 : 2);
+  const int64_t kept =
+      failover_bytes(context_.prices(budget_), peers_.size()) / (contact_.took > 2 * kFrameDeadline ? 3 : 2);
   if (!link_.attach({place(site), budget_, trouble_ == kSilent ? 0 : kept}, now)) return;
   search_.note_tried(site, now);
   const bool given_up =

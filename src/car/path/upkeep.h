@@ -8,31 +8,29 @@
 namespace sidelink::car {
 
 // A probe, an answer, a call or a reply, as it is billed.
-inline double message_bytes(const Context& context) {
-  return 46 + static_cast<double>(context.header_bytes());
-}
+inline double message_bytes(const Prices& prices) { return 46 + static_cast<double>(prices.header_bytes); }
 
 // A probe and an answer for each receiver, and the sender's call, its reply and the answers' way up.
-inline double round_bytes(const Context& context, size_t receivers) {
-  return static_cast<double>(2 * receivers + 3) * message_bytes(context);
+inline double round_bytes(const Prices& prices, size_t receivers) {
+  return static_cast<double>(2 * receivers + 3) * message_bytes(prices);
 }
 
 // Two attaches, and a round with everyone's credentials.
-inline int64_t failover_bytes(const Context& context, size_t receivers) {
-  return static_cast<int64_t>(round_bytes(context, receivers + 2)) +
+inline int64_t failover_bytes(const Prices& prices, size_t receivers) {
+  return static_cast<int64_t>(round_bytes(prices, receivers + 2)) +
          static_cast<int64_t>((2 + receivers) * wire::kCredentialBytes);
 }
 
 // What the budget keeps for the path: the rounds, a tenth more for ledger reports, and a failover every 3 s.
-inline double path_bytes_per_s(const Context& context, size_t receivers) {
-  return 1.1 * round_bytes(context, receivers) / to_seconds(kRoundGap) +
-         static_cast<double>(failover_bytes(context, receivers)) / 3;
+inline double path_bytes_per_s(const Prices& prices, size_t receivers) {
+  return 1.1 * round_bytes(prices, receivers) / to_seconds(kRoundGap) +
+         static_cast<double>(failover_bytes(prices, receivers)) / 3;
 }
 
 // The thinnest video that has a repair path: 0.5 Mbps over IPv4, under a cap of 8%. It earns a search at full
 // pace, which is an attach and its answer every kTryGap.
-inline double least_bytes_per_s(const Context& context) {
-  return context.policy().repair ? 5000 * message_bytes(context) / 74 / context.policy().budget_share : 0;
+inline double least_bytes_per_s(const Prices& prices, const Policy& policy) {
+  return policy.repair ? 5000 * message_bytes(prices) / 74 / policy.budget_share : 0;
 }
 
 }  // namespace sidelink::car

@@ -48,15 +48,21 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       last_notice_(now),
       last_direct_notice_(now),
       feedback_at_(now) {
-  credit_.renew(welcome.credit, now);
+  take_credit(welcome, now);
   path_.begin(welcome, now);
+}
+
+void Receiver::take_credit(const wire::Welcome& welcome, Instant now) {
+  credit_ = {};
+  credit_.renew(welcome.credit, now);
+  credit_.peers_header_bytes = welcome.overhead_bytes;
+  header_bytes_paid_ = context_.prices(credit_).header_bytes;
 }
 
 void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
   channel_ = wire::Channel(keys);
   key_ = wire::Sealer(welcome.stream_key);
-  credit_ = {};
-  credit_.renew(welcome.credit, now);
+  take_credit(welcome, now);
   clock_ = SenderClock(welcome.timing.clock);
   joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
 }
@@ -98,7 +104,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  credit_.note_answered(delivery.asked);
   if (delivery.place.stream != stream_ || delivery.place.sender != sender_) return;
+  if (delivery.header_bytes > header_bytes_paid_)
+    credit_.spend(static_cast<int64_t>(delivery.header_bytes - header_bytes_paid_));
   if (delivery.kind == wire::Kind::kReply) path_.note_reply();
   if (delivery.message.answer) on_answer(delivery, now);
   if (delivery.kind == wire::Kind::kRepair) on_packet(delivery.kind, delivery.packet, delivery.arrived);
@@ -118,7 +127,7 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
 void Receiver::report_sounding(Instant now) {
   send_direct(compose(now), now);
   if (const Bytes feedback = feedback_for_probe(now); !feedback.empty())
-    path_.request(feedback, false, context_.for_headers(kCreditKept) / 4, now);
+    path_.request(feedback, false, context_.prices(credit_).for_headers(kCreditKept) / 4, now);
 }
 
 Circumstances Receiver::circumstances(Instant now) const {
@@ -299,7 +308,7 @@ void Receiver::ask(bool fresh, Instant now) {
     const bool in_reach = !detector_.requests(path_.round_trip().mean() / 2 + decode_time_, now).empty();
     if (path_.usable(now) && in_reach && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
-      const int64_t kept = context_.for_headers(kCreditKept);
+      const int64_t kept = context_.prices(credit_).for_headers(kCreditKept);
       paid.notice_wanted = credit_.available(now) < kept + kCreditForRequests / 2 && !path_.awaits_answer();
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);

@@ -49,6 +49,7 @@ class Receiver {
 
  private:
   Journey journey() const;
+  void take_credit(const wire::Welcome& welcome, Instant now);
   void on_answer(const RelayLink::Delivery& delivery, Instant now);
   void report_sounding(Instant now);
   Bytes feedback_for_probe(Instant now);
@@ -68,6 +69,7 @@ class Receiver {
   wire::Sealer key_;
   SenderClock clock_;
   Credit credit_;
+  size_t header_bytes_paid_ = 0;  // by the sender, for each downlink to us. We pay for any more
   ReceiverPath path_;
   Assembler assembler_;
   FrameClock frame_clock_;

@@ -90,7 +90,6 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   context_.calendar.note_witness(welcome->wall, arrived);
 
   credential_ = join.credential;
-  context_.note_peer_overhead(welcome->overhead_bytes);
   if (receiver_ && receiver_->stream() == join.stream)
     return receiver_->readmit(finished->keys, *welcome, now);
   stop(now);
@@ -169,7 +168,7 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      now,
                      context_.channel.next_gap(now)});
   const Bytes payload = wire::encode(wire::Join{
-      offer.number, context_.wall, static_cast<uint8_t>(context_.policy().overhead_bytes), context_.writer});
+      offer.number, context_.wall, static_cast<uint8_t>(context_.own_header_bytes), context_.writer});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

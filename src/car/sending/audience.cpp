@@ -111,13 +111,22 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     return context_.counters.add(Counter::kUnauthentic);
   }
   context_.calendar.note_witness(said->wall, arrived);
-  context_.note_peer_overhead(said->overhead_bytes);
   applicants_.push_back({std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said});
+  review_headers();
+}
+
+void Audience::review_headers() {
+  size_t most = 0;
+  for (const Applicant& each : applicants_) most = std::max<size_t>(most, each.said.overhead_bytes);
+  for (const Pending& each : pending_) most = std::max(most, each.watcher.header_bytes);
+  for (const Watcher& each : watchers_) most = std::max(most, each.header_bytes);
+  budget_.peers_header_bytes = most;
 }
 
 void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now) {
   for (const Applicant& applicant : std::exchange(applicants_, {}))
     answer(applicant, welcome, packetizer, now);
+  review_headers();
 }
 
 void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer,
@@ -131,7 +140,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   } else {
     welcome.timing.clock = applicant.clock;
     welcome.wall = context_.wall;
-    welcome.overhead_bytes = static_cast<uint8_t>(context_.policy().overhead_bytes);
+    welcome.overhead_bytes = static_cast<uint8_t>(context_.own_header_bytes);
     packetizer.add_keys(car, welcome);
     welcome.repairs = path_.repairs();
     welcome.thin = path_.thin();
@@ -153,12 +162,13 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
+  watcher.header_bytes = applicant.said.overhead_bytes;
   watcher.shows_reduced = applicant.said.shows_reduced;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);
   watcher.welcomed = watcher.last_notice = now;
-  watcher.renewable = static_cast<double>(context_.for_headers(kCreditForRequests));
+  watcher.renewable = static_cast<double>(context_.prices(budget_).for_headers(kCreditForRequests));
   watcher.renewed_at = now;
   if (pending_.size() == kPendingMax) drop_oldest_pending(now);
   pending_.push_back({std::move(watcher), std::move(datagram)});
@@ -230,9 +240,9 @@ int64_t Audience::seats_taken() const {
 int64_t Audience::search_credit_max(int64_t seats) const {
   int64_t left = budget_.lendable() / 2;
   for (const Debt& debt : debts_) left -= debt.bytes;
-  const int64_t most =
-      std::min(context_.for_headers(kCreditKept), budget_.lendable() / (kHeldDivisor * seats));
-  return std::min(std::max(left / seats, most / 6), most);  // `most` is negative if the source has no floor
+  const int64_t most = std::min(context_.prices(budget_).for_headers(kCreditKept),
+                                budget_.lendable() / (kHeldDivisor * seats));
+  return std::clamp(left / seats, most / 6, most);
 }
 
 // What each receiver should hold for a search. The receivers own half of what a young stream has earned.
@@ -242,7 +252,8 @@ int64_t Audience::search_credit(int64_t seats) const {
 
 int64_t Audience::credit_max() const {
   const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kAllCreditIncome));
-  return std::min(context_.for_headers(kCreditKept + kCreditForRequests), income / seats_taken());
+  return std::min(context_.prices(budget_).for_headers(kCreditKept + kCreditForRequests),
+                  income / seats_taken());
 }
 
 // Beyond its part of the receivers' half, a receiver waits until the sender could pay for a failover.
@@ -251,7 +262,7 @@ int64_t Audience::credit_due(const Watcher& watcher, Instant now) const {
   const int64_t available = budget_.available(now);
   const int64_t own = budget_.earned() / (2 * seats) - watcher.credit;
   return std::min({search_credit(seats) - watcher.held(), available,
-                   std::max(own, available - failover_bytes(context_, seats))});
+                   std::max(own, available - failover_bytes(context_.prices(budget_), seats))});
 }
 
 bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
@@ -259,7 +270,7 @@ bool Audience::is_short_of_credit(const Watcher& watcher, Instant now) const {
 }
 
 int64_t Audience::left_for_unproved() const {
-  int64_t left = context_.for_headers(kCreditUnprovedMax);
+  int64_t left = context_.prices(budget_).for_headers(kCreditUnprovedMax);
   for (const Pending& each : pending_) left -= each.watcher.held();
   for (const Debt& debt : debts_) left -= debt.proved ? 0 : debt.bytes;
   return left;
@@ -283,13 +294,15 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
   watcher.renewable = std::min(static_cast<double>(2 * most), watcher.renewable + earned);
   watcher.renewed_at = now;
   const int64_t wanted = std::min(most, budget_.earned() / (2 * seats)) - watcher.held();
-  if (!watcher.proved || most <= context_.for_headers(kCreditKept) || wanted < kCreditForRequests / 4) return;
+  if (!watcher.proved || most <= context_.prices(budget_).for_headers(kCreditKept) ||
+      wanted < kCreditForRequests / 4)
+    return;
   watcher.renewable -= static_cast<double>(
       lend(std::min({wanted, budget_.available_for_repairs(now), static_cast<int64_t>(watcher.renewable)})));
 }
 
 bool Audience::advance_credit(Watcher& watcher, Instant now) {
-  const int64_t advance = context_.for_headers(kCreditAdvance);
+  const int64_t advance = context_.prices(budget_).for_headers(kCreditAdvance);
   if (budget_.spare(now) < advance) return false;
   budget_.lend(advance);
   watcher.credit += advance;
@@ -350,6 +363,7 @@ void Audience::expire(Instant now) {
     if (now >= debt.lapses) budget_.settle(debt.bytes);
     return now >= debt.lapses;
   });
+  review_headers();
 }
 
 }  // namespace sidelink::car

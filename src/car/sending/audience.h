@@ -32,6 +32,7 @@ struct Watcher {
   wire::Credential credential;
   WriterId writer{};
   bool shows_reduced = true;
+  size_t header_bytes = 0;  // as it said on joining
 
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
@@ -114,6 +115,7 @@ class Audience {
   bool has_room_for(CarId car, Instant now) const;
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
+  void review_headers();
   int64_t search_credit_max(int64_t seats) const;
   int64_t search_credit(int64_t seats) const;
   int64_t credit_due(const Watcher& watcher, Instant now) const;

@@ -5,8 +5,7 @@
 namespace sidelink::car {
 namespace {
 
-// Replies, and the passing on of probes, are paid for ahead and can fall in a later window than their
-// payment.
+// Some downlinks follow the answer that settles them: a receipt, and those of a relay that is farther away.
 constexpr int64_t kInFlightBytes = 1200;
 
 // Narrowing leaves this much room in each window, or it would take all, and no repair could be bought until
@@ -107,8 +106,8 @@ int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool exc
 }
 
 int64_t Budget::lendable() const {
-  return static_cast<int64_t>(share_ * counted_ * to_seconds(kBudgetWindow - kCaptureGapMax)) -
-         kInFlightBytes;
+  const double sure = share_ * counted_ * to_seconds(kBudgetWindow - kCaptureGapMax);
+  return std::max<int64_t>(static_cast<int64_t>(sure) - kInFlightBytes, 0);
 }
 
 int64_t Budget::available(Instant now) const {

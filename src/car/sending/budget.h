@@ -56,10 +56,10 @@ class Budget final : public Allowance {
   int64_t available_within(Duration horizon, Instant now) const;
 
   // Credit may be spent at any moment, so it counts against every window until it is settled: reported as
-  // spent, or lapsed. Then it counts as spent at that moment, which is never earlier than the truth.
+  // spent, or lapsed.
   int64_t lendable() const;  // in all. More would leave nothing for a window that has just begun
-  void lend(int64_t bytes) { lent_ += bytes; }
-  void settle(int64_t bytes) {
+  void lend(int64_t bytes) override { lent_ += bytes; }
+  void settle(int64_t bytes) override {
     lent_ -= bytes;
     spent_ += bytes;
   }
@@ -84,6 +84,7 @@ class Budget final : public Allowance {
     double usual_seconds = 0;
   };
 
+  int64_t awaited_max(Instant /*now*/) const override { return lendable() / 4; }
   int64_t room_in_windows(double future_bytes_per_s, Instant now, bool excusing = false) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
   double future_income(double bytes_per_s) const;

@@ -60,7 +60,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
       deal.value += singles[i].value;
       deal.chance += singles[i].chance / std::popcount(set);
     }
-    deal.bytes = frame.cost(deal.asks, context_);
+    deal.bytes = frame.cost(deal.asks, context_.prices(budget_));
     const double profit = deal.value * frame_price - static_cast<double>(deal.bytes);
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
@@ -157,7 +157,8 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
       if (!ask.lost[index]) continue;
       const auto sharers =
           std::ranges::count_if(frame.asks, [&](const Ask& other) { return other.lost[index]; });
-      const auto leg = static_cast<double>(context_.billed_down(frame.packets[index].bytes.size()));
+      const auto leg =
+          static_cast<double>(context_.prices(budget_).billed_down(frame.packets[index].bytes.size()));
       bytes += leg + leg / static_cast<double>(sharers);
     }
     // A burst says little of the demand beyond its own end.
@@ -166,7 +167,7 @@ void Buyer::learn_from(const SentFrame& frame, Instant now) {
 }
 
 double Buyer::leg_bytes() const {
-  return static_cast<double>(wire::kDatagramBytesMax + context_.policy().overhead_bytes);
+  return static_cast<double>(wire::kDatagramBytesMax + context_.own_header_bytes);
 }
 
 // One packet's repair for every receiver. It is hidden from the market, so only frames of great worth get it.

@@ -53,16 +53,18 @@ size_t Granter::size_wanted(Instant capture) {
   // Small frames earn little, so first the stream must have earned what it takes to find a relay.
   const bool funded = std::ranges::none_of(audience_.watchers(), &Watcher::lacks_first_credit);
   if (!trouble ||
-      (path_.repairs() && !(funded && budget_.available(capture) >= failover_bytes(context_, losses.size()))))
+      (path_.repairs() &&
+       !(funded && budget_.available(capture) >= failover_bytes(context_.prices(budget_), losses.size()))))
     return 0;
   const Duration interval = std::min(capture - last_capture_, kCaptureGapMax);
   buyer_.set_links(links(capture));
-  const size_t bytes = sizer_.choose(capture, {.burst_losses = losses,
-                                               .radio_queue_bytes = context_.radio_queue_bytes,
-                                               .least_bytes_per_s = least_bytes_per_s(context_),
-                                               .room = budget_.available_for_shrinking(capture),
-                                               .worthwhile = (!capped || context_.policy().direct_resend) &&
-                                                             buyer_.worth_shrinking(interval, capture)});
+  const size_t bytes = sizer_.choose(
+      capture, {.burst_losses = losses,
+                .radio_queue_bytes = context_.radio_queue_bytes,
+                .least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy()),
+                .room = budget_.available_for_shrinking(capture),
+                .worthwhile = (!capped || context_.policy().direct_resend) &&
+                              buyer_.worth_shrinking(interval, capture)});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;
 }
@@ -244,7 +246,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
   Bytes body;
   ByteWriter out(body);
   const auto send = [&](wire::Kind kind) {
-    bytes += context_.billed_up(body.size());
+    bytes += context_.prices(budget_).billed_up(body.size());
     path_.send(kind, body, now, send_by);
     body.clear();
   };
@@ -259,7 +261,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
       grant.receivers.push_back(ask->car);
     }
     if (grant.receivers.empty()) continue;
-    bytes += grant.receivers.size() * context_.billed_down(packet.bytes.size());
+    bytes += grant.receivers.size() * context_.prices(budget_).billed_down(packet.bytes.size());
     context_.counters.add(Counter::kPacketsGranted, grant.receivers.size());
     if (packet.uploaded_to == kNoSite) {
       packet.uploaded_to = *path_.site();

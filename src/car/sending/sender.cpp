@@ -240,6 +240,7 @@ void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Ins
 }
 
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  budget_.note_answered(delivery.asked);
   if (delivery.place.stream != stream_ || delivery.place.sender != context_.id()) return;
   update_path(now);
   path_.on_delivery(delivery, now);
@@ -383,8 +384,8 @@ void Sender::update_path(Instant now) {
                          granter_.lateness(*watcher, now)});
   }
   path_.set_receivers(receivers, now);
-  budget_.set_upkeep(path_bytes_per_s(context_, receivers.size()),
-                     failover_bytes(context_, receivers.size()));
+  budget_.set_upkeep(path_bytes_per_s(context_.prices(budget_), receivers.size()),
+                     failover_bytes(context_.prices(budget_), receivers.size()));
 }
 
 void Sender::end(Instant now) {

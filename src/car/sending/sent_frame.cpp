@@ -76,7 +76,7 @@ size_t SentFrame::upload_count(const Asks& chosen) const {
   return count;
 }
 
-int64_t SentFrame::cost(const Asks& chosen, const Context& context) const {
+int64_t SentFrame::cost(const Asks& chosen, const Prices& prices) const {
   size_t bytes = 0;
   for (uint16_t index = 0; index < static_cast<uint16_t>(packets.size()); ++index) {
     const size_t receivers = std::ranges::count_if(chosen, [&](const Ask* ask) { return ask->wants(index); });
@@ -85,8 +85,8 @@ int64_t SentFrame::cost(const Asks& chosen, const Context& context) const {
     // At worst each cached packet takes a release of its own.
     const size_t carried =
         packet.uploaded_to == kNoSite ? packet.bytes.size() : wire::kReleaseBytesMax + packets.size() / 8;
-    bytes += context.billed_up(wire::grant_bytes(receivers) + carried) +
-             receivers * context.billed_down(packet.bytes.size());
+    bytes += prices.billed_up(wire::grant_bytes(receivers) + carried) +
+             receivers * prices.billed_down(packet.bytes.size());
   }
   return static_cast<int64_t>(bytes);
 }

@@ -85,7 +85,7 @@ struct SentFrame {
   size_t upload_count(const Asks& chosen) const;
 
   // Of granting all that they want. It is never less than what is then spent.
-  int64_t cost(const Asks& chosen, const Context& context) const;
+  int64_t cost(const Asks& chosen, const Prices& prices) const;
 };
 
 }  // namespace sidelink::car

@@ -6,6 +6,7 @@
 // own entry. A copy is never above the relay's true count, and copies of an entry merge by taking the larger.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "base/time.h"
@@ -21,7 +22,9 @@ class RelayCounts {
     std::optional<uint64_t> told;  // the count before it, if it has a reply
   };
 
-  void restore(const LedgerEntry& entry) { copies_[entry.key] = {.down = entry.down}; }
+  void restore(const LedgerEntry& entry) {
+    copies_[entry.key].down = std::max(copies_[entry.key].down, entry.down);
+  }
   void note_received(const EntryKey& key, const Downlink& downlink, Instant now);
 
   // Adds those that are unacknowledged, but for the ones that are still growing in the session `staying_in`.

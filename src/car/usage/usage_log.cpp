@@ -9,11 +9,13 @@ constexpr size_t kStreamsKept = 16;
 // The agreed time goes in one of this many reports, and in the first report to each site.
 constexpr wire::ReportNumber kClockCheckEvery = 8;
 
-// Saved totals are kept a while, because a car that rejoins a stream must go on from them, not from zero.
-constexpr size_t kTotalsKept = 128;
+// No datagram names a day that ended this long ago, so its saved totals can be forgotten.
+constexpr Duration kSavedKeptFor = 48h;
+constexpr Duration kPruneGap = 1h;
 
-// A car that never reaches a relay stops counting frames under new keys here, so that its state stays small.
+// A car that holds this many totals counts further streams' frames together, so that its state stays small.
 constexpr size_t kTotalsWithVideoMax = 4096;
+constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 
 // A car's standing is reported this often, and also at once when it changes.
 constexpr Duration kStandingGap = 1h;
@@ -39,11 +41,19 @@ EntryKey relays(const EntryKey& own, WriterId session) {
 }  // namespace
 
 UsageLog::UsageLog(Context& context) : context_(context) {
-  for (const LedgerEntry& entry : std::exchange(context.config.held_entries, {})) {
+  restore(std::exchange(context.config.held_entries, {}));
+}
+
+void UsageLog::restore(const std::vector<LedgerEntry>& entries) {
+  for (const LedgerEntry& entry : entries) {
     if (entry.key.side == Side::kRelay) {
       relay_counts_.restore(entry);
     } else {
-      add_to(totals_[entry.key], entry);
+      Totals& totals = totals_[entry.key];
+      totals.up = std::max(totals.up, entry.up);
+      totals.down = std::max(totals.down, entry.down);
+      for (const auto count : kVideoCounts)
+        totals.video.*count = std::max(totals.video.*count, entry.video.*count);
     }
   }
 }
@@ -59,9 +69,8 @@ void UsageLog::note_relay_time(WallTime time) {
   advance(now_);
 }
 
-// What is still queued may yet be taken back, by the day that it names.
 void UsageLog::date_as(Day day) {
-  if (undated_.empty() || (day != kNoDay && !context_.output.cellular.empty())) return;
+  if (undated_.empty()) return;
   for (auto& [key, entry] : std::exchange(undated_, {})) {
     entry.key.stream = on_day(key.stream, day);
     file(entry);
@@ -72,14 +81,23 @@ EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
   return {context_.id(), stream_on_day, site, Side::kCar, context_.writer};
 }
 
-EntryKey UsageLog::key_of(const CellularSend& send) const {
-  return key_of(wire::parse_cellular(send.bytes)->stream_on_day(), send.site);
+void UsageLog::file(const LedgerEntry& entry) {
+  if (auto saved = saved_.extract(entry.key)) totals_.insert(std::move(saved));
+  const auto totals = totals_.try_emplace(entry.key).first;
+  add_to(totals->second, entry);
+  totals->second.last_use = now_;
+  put_away(totals);
 }
 
-void UsageLog::file(const LedgerEntry& entry) {
-  Totals& totals = totals_[entry.key];
-  add_to(totals, entry);
-  totals.last_use = ++uses_;
+void UsageLog::put_away(std::map<EntryKey, Totals>::iterator totals) {
+  if (sum_of(totals->second) > totals->second.saved) return;
+  saved_.insert(totals_.extract(totals));
+  if (now_ - saved_pruned_at_ < kPruneGap) return;
+  saved_pruned_at_ = now_;
+  std::erase_if(saved_, [&](const auto& each) {
+    const Day day = day_of(each.first.stream);
+    return now_ - each.second.last_use > kSavedKeptFor && day != today() && day != kNoDay;
+  });
 }
 
 void UsageLog::add(const LedgerEntry& entry) {
@@ -88,30 +106,35 @@ void UsageLog::add(const LedgerEntry& entry) {
   add_to(undated_.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
 }
 
-void UsageLog::count_sent(const CellularSend& send) {
-  add({.key = key_of(send), .up = billed(send.bytes.size())});
+Charge UsageLog::charge_for(SiteId site, ByteView datagram) {
+  ++unsettled_;
+  return {wire::parse_cellular(datagram)->stream_on_day(), site,
+          context_.tariff_up(site).billed(datagram.size()), now_};
 }
 
-void UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
-                              std::optional<uint64_t> relays_count) {
+void UsageLog::settle(const Charge& charge, bool left) {
+  --unsettled_;
+  if (left) add({.key = key_of(charge.stream, charge.site), .up = charge.bytes});
+}
+
+uint64_t UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes,
+                                  WriterId session, std::optional<uint64_t> relays_count) {
+  const uint64_t billed = context_.tariff_down(parsed.site).billed(datagram_bytes);
   const EntryKey key = key_of(parsed.stream_on_day(), parsed.site);
-  add({.key = key, .down = billed(datagram_bytes)});
-  relay_counts_.note_received(relays(key, session), {parsed.counter, billed(datagram_bytes), relays_count},
-                              now_);
+  add({.key = key, .down = billed});
+  relay_counts_.note_received(relays(key, session), {parsed.counter, billed, relays_count}, now_);
+  return billed;
 }
 
-void UsageLog::take_back(const CellularSend& send) {
-  const EntryKey key = key_of(send);
-  uint64_t bytes = billed(send.bytes.size());
-  const auto lower = [&](auto& totals) {
-    const auto found = totals.find(key);
-    if (found == totals.end()) return;
-    const uint64_t taken = std::min(bytes, found->second.up);
-    found->second.up -= taken;
-    bytes -= taken;
-  };
-  lower(undated_);
-  lower(totals_);
+uint64_t UsageLog::counted_up(StreamId stream_on_day, SiteId site) const {
+  const Totals* totals = find(key_of(stream_on_day, site));
+  return totals == nullptr ? 0 : totals->up;
+}
+
+const UsageLog::Totals* UsageLog::find(const EntryKey& key) const {
+  for (const auto* each : {&totals_, &saved_})
+    if (const auto found = each->find(key); found != each->end()) return &found->second;
+  return nullptr;
 }
 
 void UsageLog::count_video(StreamId stream, const Video& video) {
@@ -119,18 +142,13 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
       std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
   const SiteId site = last == reported_to_.end() ? home_ : last->second;
   const EntryKey key = key_of(on_day(stream, today()), site);
-  if (totals_.size() < kTotalsWithVideoMax || totals_.contains(key)) add({.key = key, .video = video});
+  const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
+  add({.key = own_leg ? key : key_of(on_day(kManyStreams, today()), site), .video = video});
 }
 
-// The driver may yet drop a repair that is still queued, and the ledger never takes a total back.
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
   const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-  wire::ReportEntry entry{key.stream, key.site, writer, totals.up, totals.down, totals.video};
-  for (const CellularSend& send : context_.output.cellular) {
-    if (send.send_by != kNever && key_of(send) == key)
-      entry.up -= std::min<uint64_t>(entry.up, billed(send.bytes.size()));
-  }
-  return entry;
+  return {key.stream, key.site, writer, totals.up, totals.down, totals.video};
 }
 
 // Gives the entries for a report. `first` leads, and is followed by unacknowledged entries: those of the same
@@ -138,8 +156,8 @@ wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) 
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
+  if (const Totals* totals = find(first)) entries.front() = entry_of(first, *totals);
   for (const auto& [key, totals] : totals_) {
-    if (key == first) entries.front() = entry_of(key, totals);
     if (key != first && sum_of(totals) > totals.saved) entries.push_back(entry_of(key, totals));
   }
   relay_counts_.add_unsaved(entries, staying_in, now_);
@@ -163,10 +181,11 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   if (day_of(stream_on_day) == kNoDay) return report;
 
   wire::ReportEntry& first = report.entries.front();
-  const uint64_t up_before = first.up + billed(carrier_bytes);
+  const uint64_t up_before = first.up;
+  const Tariff tariff = context_.tariff_up(site);
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
-    first.up = up_before + assumed;
+    first.up = up_before + tariff.billed(carrier_bytes + assumed);
     Bytes bytes;
     ByteWriter out(bytes);
     wire::put_usage_report(out, report, stream_on_day);
@@ -194,28 +213,15 @@ void UsageLog::note_saved(wire::ReportNumber number) {
                        entry.writer.value_or(context_.writer)};
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
-    if (found != totals_.end()) found->second.saved = std::max(found->second.saved, sum_of(entry));
+    if (found == totals_.end()) continue;
+    found->second.saved = std::max(found->second.saved, sum_of(entry));
+    put_away(found);
   }
   if (report->standing) {
     standing_saved_ = *report->standing;
     standing_saved_at_ = now_;
   }
   reports_.erase(report);
-}
-
-void UsageLog::trim(const std::vector<StreamId>& live) {
-  const auto may_grow = [&](const EntryKey& key) {
-    return std::ranges::any_of(live, [&](StreamId stream) { return same_stream(stream, key.stream); });
-  };
-  while (totals_.size() > kTotalsKept) {
-    auto oldest = totals_.end();
-    for (auto each = totals_.begin(); each != totals_.end(); ++each) {
-      if (sum_of(each->second) > each->second.saved || may_grow(each->first)) continue;
-      if (oldest == totals_.end() || each->second.last_use < oldest->second.last_use) oldest = each;
-    }
-    if (oldest == totals_.end()) return;
-    totals_.erase(oldest);
-  }
 }
 
 std::vector<LedgerEntry> UsageLog::held() const {
@@ -229,7 +235,7 @@ std::vector<LedgerEntry> UsageLog::held() const {
 }
 
 std::vector<LedgerEntry> UsageLog::to_store() {
-  date_as(context_.output.cellular.empty() ? today() : kNoDay);
+  date_as(today());
   return held();
 }
 

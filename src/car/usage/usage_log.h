@@ -24,10 +24,13 @@ class UsageLog {
 
   // A datagram is filed under the day that it names. Sizes are those of UDP payloads. A `session` is given by
   // the name of its handshake, which is the writer of the relay's entries for it.
-  void count_sent(const CellularSend& send);
-  void count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
-                      std::optional<uint64_t> relays_count);
-  void take_back(const CellularSend& send);  // it was counted, but not sent
+  // An uplink is counted only once it is known to have left, since the ledger never takes a total back.
+  Charge charge_for(SiteId site, ByteView datagram);
+  void settle(const Charge& charge, bool left);
+  bool all_settled() const { return unsettled_ == 0; }
+  // Gives what it is billed.
+  uint64_t count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
+                          std::optional<uint64_t> relays_count);
 
   // It is filed under the site to which that stream last reported.
   void count_video(StreamId stream, const Video& video);
@@ -40,8 +43,11 @@ class UsageLog {
   void note_reported(const wire::UsageReport& report);
   void note_saved(wire::ReportNumber number);
 
-  // Forgets saved totals of streams that are long over. `live` says which streams must be kept.
-  void trim(const std::vector<StreamId>& live);
+  // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.
+  uint64_t counted_up(StreamId stream_on_day, SiteId site) const;
+
+  // Takes in what an earlier run stored. A second copy of an entry changes nothing.
+  void restore(const std::vector<LedgerEntry>& entries);
 
   std::vector<LedgerEntry> held() const;
   // The same, once each has a key that will never change.
@@ -53,23 +59,27 @@ class UsageLog {
     uint64_t down = 0;
     Video video;
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
-    uint64_t last_use = 0;
+    Instant last_use;
   };
 
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
   void date_as(Day day);
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
-  EntryKey key_of(const CellularSend& send) const;
+  const Totals* find(const EntryKey& key) const;
+  void put_away(std::map<EntryKey, Totals>::iterator totals);
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
   wire::ReportEntry entry_of(const EntryKey& key, const Totals& totals) const;
-  size_t billed(size_t datagram_bytes) const { return datagram_bytes + context_.policy().overhead_bytes; }
 
   Context& context_;
   Instant now_;
   SiteId home_ = kNoSite;
-  std::map<EntryKey, Totals> totals_;
+  std::map<EntryKey, Totals> totals_;  // those that a relay has yet to acknowledge
+  // The others. The ledger keeps the larger of two totals with one key, so a leg that is taken up again must
+  // go on from here, and not from zero.
+  std::map<EntryKey, Totals> saved_;
+  Instant saved_pruned_at_ = kLongAgo;
   // What was counted before the date was known. It waits for one until it has to be stored, and no longer,
   // since a stored entry may come back from an old copy of the disk at any time.
   std::map<EntryKey, LedgerEntry> undated_;
@@ -79,7 +89,7 @@ class UsageLog {
   CarStanding standing_saved_;
   Instant standing_saved_at_ = kLongAgo;
   wire::ReportNumber report_number_ = 0;
-  uint64_t uses_ = 0;
+  size_t unsettled_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -15,7 +15,7 @@ using namespace record;
 
 constexpr double kGapShareMax = 0.001;
 constexpr double kGapShareMaxWithFaults = 0.005;
-// A car's last report counts its own acknowledgement before that is sent, and it may never be.
+// The acknowledgement of a car's last report is in no report of that run.
 constexpr uint64_t kAcknowledgementBytesMax = 100;
 
 // One direction of one car's bytes for one stream at one site, on whichever days.
@@ -87,9 +87,7 @@ class CarLedger {
           billed(*datagrams_[carried_next_]) ? datagrams_[carried_next_]->bytes : 0;
     for (const auto& [line, bytes] : answered) {
       const uint64_t carried = amount(carried_, line);
-      const size_t ahead = line.direction == Direction::kDown ? restarts_by(answer.answered) + 1 : 0;
-      if (bytes > carried + ahead * kAcknowledgementBytesMax)
-        violate(kDoubleCounted, answer, line, answered, carried, "sent");
+      if (bytes > carried) violate(kDoubleCounted, answer, line, answered, carried, "sent");
     }
     if (answer.settled) settled_ = &answer;
   }

@@ -6,12 +6,10 @@ namespace sidelink::lab::sim {
 namespace {
 
 // fd00::/8 is private. Then come the role, the owner's number, and which of its addresses this is.
-Address make_address(uint8_t role, uint32_t owner, uint32_t number) {
-  Address address{{0xfd, role}, 7400};
-  for (size_t i = 0; i < 4; ++i) {
-    address.ip[8 + i] = static_cast<uint8_t>(owner >> (24 - 8 * i));
-    address.ip[12 + i] = static_cast<uint8_t>(number >> (24 - 8 * i));
-  }
+// They are IPv4, so that a scenario's `overhead_bytes` alone says what headers cost.
+Address make_address(uint32_t owner, uint16_t port) {
+  Address address = loopback_address(port);
+  for (size_t i = 0; i < 4; ++i) address.ip[12 + i] = static_cast<uint8_t>(owner >> (24 - 8 * i));
   return address;
 }
 
@@ -37,11 +35,11 @@ void Partition::post(Partition& to, RunTime due, Letter letter) {
   to.has_mail_.store(true, std::memory_order_relaxed);
 }
 
-Address address_of(SiteId site) { return make_address(1, raw(site), 0); }
-Address address_of(CarId car, uint32_t address) { return make_address(2, raw(car), address); }
-CarId car_in(const Address& address) { return ByteReader(ByteView(address.ip).subspan(8)).get<CarId>(); }
-uint32_t address_number_in(const Address& address) {
-  return ByteReader(ByteView(address.ip).subspan(12)).get<uint32_t>();
+Address address_of(SiteId site) { return make_address(UINT32_MAX - raw(site), 7400); }
+Address address_of(CarId car, uint32_t address) {
+  return make_address(raw(car), static_cast<uint16_t>(address));
 }
+CarId car_in(const Address& address) { return ByteReader(ByteView(address.ip).subspan(12)).get<CarId>(); }
+uint32_t address_number_in(const Address& address) { return address.port; }
 
 }  // namespace sidelink::lab::sim

@@ -119,7 +119,7 @@ std::vector<relay::Send>& RelayMachine::advance(RunTime now) {
   host_->core->tick(reading);
   std::swap(sends_, host_->core->sends());
   std::erase_if(sends_, [&](const relay::Send& send) {
-    if (reading > send.send_by) host_->core->relay().note_unsent(send);
+    if (reading <= send.send_by && send.charge) host_->core->relay().note_left(*send.charge, reading);
     return reading > send.send_by;
   });
   if (const Instant wake = host_->core->next_wakeup(); wake < kNever)

@@ -83,6 +83,13 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
   // The larger of the two ends' counts is billed, so a relay must not count more than any car's carrier does.
   const auto overhead = [](const Group& group) { return group.cellular.overhead_bytes; };
   product.relay_config_.overhead_bytes = overhead(std::ranges::min(scenario.groups, {}, overhead));
+  const auto ipv6 = [](const wire::Site& site) {
+    return is_destination(site.address) && !is_ipv4(site.address);
+  };
+  if (product.relay_config_.overhead_bytes < kIpv6HeaderBytes &&
+      std::ranges::any_of(product.city_->sites, ipv6))
+    return fail("relays on IPv6 need a scenario with cellular.overhead_bytes of {} or more",
+                kIpv6HeaderBytes);
 
   const auto settings = settings_of(product.car_policy_, product.relay_config_);
   for (const std::string& text : scenario.policy.settings) {

@@ -9,6 +9,7 @@
 
 #include "base/detached.h"
 #include "node/camera/live_camera.h"
+#include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
 #include "node/io/socket_address.h"
 
@@ -67,14 +68,18 @@ Result<> RtspConnection::connect() {
   std::string cause;
   for (const addrinfo* place = places->get(); place != nullptr; place = place->ai_next) {
     socket_ = Descriptor(socket(place->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    SocketAddress peer{};
+    std::memcpy(&peer, place->ai_addr, std::min<size_t>(place->ai_addrlen, sizeof peer));
+    if (const Result<> kept = keep_off_cellular(descriptor(), from_socket_address(peer)); !kept) {
+      cause = kept.error().message;
+      continue;
+    }
     int error = ::connect(descriptor(), place->ai_addr, place->ai_addrlen) == 0 ? 0 : errno;
     socklen_t size = sizeof error;
     if (error == EINPROGRESS) error = wait(POLLOUT, system_now() + kPatience) ? 0 : ETIMEDOUT;
     if (error == 0) getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
     cause = std::generic_category().message(error);
     if (error != 0) continue;
-    SocketAddress peer{};
-    std::memcpy(&peer, place->ai_addr, std::min<size_t>(place->ai_addrlen, sizeof peer));
     peer_ = from_socket_address(peer);
     switch_on(descriptor(), IPPROTO_TCP, TCP_NODELAY);
     return {};

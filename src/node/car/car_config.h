@@ -65,7 +65,7 @@ struct CarConfig {
   std::vector<Address> direct_to;
   double radio_mbps = 24;
   UdpOptions cellular;
-  car::Policy policy;  // overhead_bytes is zero if the city's addresses are to decide
+  car::Policy policy;
   VideoConfig video;
   std::vector<OutputConfig> outputs;
   // Where to write traces of the links, which the lab can replay. None is set by default, because the traces

@@ -37,7 +37,13 @@ CarProcess::CarProcess(const Clock& clock, CarLinks links, car::Config config, E
       on_frame_(std::move(on_frame)),
       now_(clock.now()),
       shared_time_due_(config.policy.shared_clock ? kLongAgo : kNever),
-      core_(std::move(config), entropy, clock.wall(), now_) {}
+      core_(std::move(config), entropy, clock.wall(), now_) {
+  follow_bearers();
+}
+
+auto CarProcess::settler() {
+  return [this](const car::Charge& charge, bool left) { core_.settle(charge, left, now_); };
+}
 
 // The handlers that a cycle calls may themselves ask for another.
 void CarProcess::run() {
@@ -110,12 +116,13 @@ Instant CarProcess::cycle() {
 
   if (!drained) return kLongAgo;
   return clock_.deadline_to_system(
-      std::min(core_.next_wakeup(), now_ + (modem_up_ && in_kernel_.empty() ? kIdleMax : kModemPoll)));
+      std::min(core_.next_wakeup(), now_ + (modem_up_ && !tickets_.any_open() ? kIdleMax : kModemPoll)));
 }
 
 bool CarProcess::drain(Port& port, Input input) {
   for (int i = 0; i < kBatchesMax; ++i) {
     const Batch batch = port.receive();
+    if (&port == &links_.cellular) follow_bearers();
     for (const Arrival& arrival : batch.arrivals) {
       const Instant arrived = clock_.from_system(arrival.at);
       now_ = std::max(now_, arrived);
@@ -141,11 +148,13 @@ void CarProcess::follow_shared_time() {
 void CarProcess::follow_modem() {
   const bool up = links_.cellular.is_up();
   if (up != modem_up_) core_.set_modem_up(modem_up_ = up, now_);
-  const Port::Backlog backlog = links_.cellular.take_backlog();
-  in_kernel_.erase(in_kernel_.begin(),
-                   in_kernel_.end() - std::min<ptrdiff_t>(backlog.datagrams, std::ssize(in_kernel_)));
-  if (!backlog.dropped) return;
-  for (const car::CellularSend& send : std::exchange(in_kernel_, {})) core_.note_unsent(send);
+  follow_bearers();
+  tickets_.follow(settler());
+}
+
+void CarProcess::follow_bearers() {
+  if (const Bearers bearers = links_.cellular.bearers(); bearers != bearers_)
+    core_.set_bearers(bearers_ = bearers);
 }
 
 // Cellular goes first: it is little, and it has deadlines.
@@ -155,17 +164,10 @@ void CarProcess::transmit() {
     for (const car::CellularSend& send : output.cellular) {
       // A site that has left the city since gets nothing, which the port reports like any other unsent one.
       const wire::Site* site = city_->find(send.site);
-      links_.cellular.send(site ? site->address : Address{}, send.bytes,
-                           site ? clock_.deadline_to_system(send.send_by) : kLongAgo);
+      tickets_.send(site ? site->address : Address{}, send.bytes,
+                    site ? clock_.deadline_to_system(send.send_by) : kLongAgo, send.charge);
     }
-    links_.cellular.flush();
-    const std::span<const size_t> unsent = links_.cellular.unsent();
-    for (size_t place = 0; place < output.cellular.size(); ++place) {
-      if (std::ranges::binary_search(unsent, place))
-        core_.note_unsent(output.cellular[place]);
-      else
-        in_kernel_.push_back(std::move(output.cellular[place]));
-    }
+    tickets_.flush(settler());
     output.cellular.clear();
     follow_modem();
   }

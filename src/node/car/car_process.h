@@ -8,7 +8,7 @@
 #include "car/car.h"
 #include "node/io/clock.h"
 #include "node/io/event_loop.h"
-#include "node/io/port.h"
+#include "node/io/tickets.h"
 
 namespace sidelink::node {
 
@@ -70,6 +70,8 @@ class CarProcess {
   void follow_suspend();
   void follow_shared_time();
   void follow_modem();
+  void follow_bearers();
+  auto settler();
   void transmit();
 
   const Clock& clock_;
@@ -83,7 +85,8 @@ class CarProcess {
   Duration suspended_ = clock_.suspended();
   car::Car core_;
   bool modem_up_ = true;
-  std::vector<car::CellularSend> in_kernel_;  // counted for the ledger, but perhaps never to leave
+  Bearers bearers_;
+  Tickets<car::Charge> tickets_{links_.cellular};
   Instant backlog_since_ = kNever;
   std::vector<ReceivedFrame> frames_;
   std::vector<ReceivedPiece> pieces_;

@@ -106,20 +106,15 @@ Result<> CarService::start_core() {
   if (!file) return blame(config_.member.file, "data", file.error());
   const auto city = std::make_shared<wire::City>(*member_files_.city);
   for (const Bytes& record : file->state().revocations) city->trust.apply_revocations(record);
-  car::Policy policy = config_.policy;
-  if (policy.overhead_bytes == 0) policy.overhead_bytes = header_bytes(*city);
 
   EventLoop& loop = network_.loop();
   process_.emplace(loop, clock_,
                    CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
                             recorder_ ? recorder_->cellular() : *cellular_,
                             [this] { return direct_->too_slow(); }, [this] { return direct_->down(); }},
-                   car::Config{member_files_.identity, city, policy, file->state().entries},
+                   car::Config{member_files_.identity, city, config_.policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](ReceivedPiece piece) { watches_->deliver(std::move(piece)); });
-  cellular_->on_translation([this, usual = policy.overhead_bytes](bool translated) {
-    process_->change().set_overhead_bytes(translated ? std::max(usual, kIpv6HeaderBytes) : usual);
-  });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.city->trust.revocation_version());

@@ -47,8 +47,13 @@ void DiskWriter::store(const std::filesystem::path& folder, const wire::Credenti
   });
 }
 
+void DiskWriter::take_in(const CarState& recovered) {
+  car_.change().restore(recovered.entries, recovered.revocations);
+  files_recovered_ = recovered.files_recovered;
+}
+
 void DiskWriter::write() {
-  CarState state{.entries = car_.entries_to_store()};
+  CarState state{.entries = car_.entries_to_store(), .files_recovered = files_recovered_};
   for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
        ++version)
     state.revocations.push_back(std::move(*record));
@@ -68,6 +73,7 @@ void DiskWriter::write() {
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;
+    if (const std::optional<CarState> more = file_.recover()) loop_.post([this, more] { take_in(*more); });
   });
 }
 

@@ -32,6 +32,7 @@ class DiskWriter {
  private:
   Instant cycle();
   void write();
+  void take_in(const CarState& recovered);
 
   EventLoop& loop_;
   CarProcess& car_;
@@ -39,6 +40,7 @@ class DiskWriter {
   StateFile file_;  // the disk thread's
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
+  size_t files_recovered_ = file_.state().files_recovered;
   Overdue overdue_;
   std::atomic<bool> failing_ = false;
   std::atomic<uint64_t> failures_ = 0;

@@ -20,6 +20,11 @@ void TappedPort::send(const Address& to, ByteView bytes, Instant send_by) {
   inner_.send(to, bytes, send_by);
 }
 
+bool TappedPort::send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) {
+  if (sent_) sent_(bytes, system_now());
+  return inner_.send_billed(to, bytes, send_by, ticket);
+}
+
 Result<> append_to_files(const FileAdditions& additions) {
   for (const auto& [path, text] : additions)
     if (!text.empty() && !(std::ofstream(path, std::ios::app) << text << std::flush))

@@ -21,11 +21,14 @@ class TappedPort final : public Port {
 
   Batch receive() override;
   void send(const Address& to, ByteView bytes, Instant send_by) override;
+  bool send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) override;
   int descriptor() const override { return inner_.descriptor(); }
   void flush() override { inner_.flush(); }
   std::span<const size_t> unsent() const override { return inner_.unsent(); }
   size_t queued_bytes() const override { return inner_.queued_bytes(); }
-  Backlog take_backlog() override { return inner_.take_backlog(); }
+  void take_fates(std::vector<Fate>& out) override { inner_.take_fates(out); }
+  Bearers bearers() const override { return inner_.bearers(); }
+  void look_at_network() override { inner_.look_at_network(); }
   bool is_up() override { return inner_.is_up(); }
   PortCounters counters() const override { return inner_.counters(); }
 

@@ -3,6 +3,7 @@
 #include <gps.h>
 #include <spdlog/spdlog.h>
 
+#include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
 #include "node/io/socket_address.h"
 
@@ -46,7 +47,8 @@ Gpsd::~Gpsd() { thread_.finish(); }
 
 Instant Gpsd::cycle() {
   const Instant now = system_now();
-  if (!socket_) connect();
+  if (const Result<> begun = socket_ ? Result<>() : connect(); !begun)
+    return hang_up(now, "is not sought: " + begun.error().message);
   if (!socket_) return hang_up(now);
   if (!watching_ && ask("?WATCH={\"enable\":true,\"json\":true};\n")) {
     watching_ = true;
@@ -61,22 +63,24 @@ Instant Gpsd::cycle() {
   return now + kLookGap;
 }
 
-void Gpsd::connect() {
+Result<> Gpsd::connect() {
   const int family = is_ipv4(address_) ? AF_INET : AF_INET6;
   SocketAddress to{};
   const socklen_t length = to_socket_address(address_, family, to);
   socket_ = Descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (Result<> kept = keep_off_cellular(socket_.get(), address_); !kept) return kept;
   if (socket_ && ::connect(socket_.get(), &to.any, length) != 0 && errno != EINPROGRESS)
     socket_ = Descriptor();
   heard_at_ = system_now();
+  return {};
 }
 
-Instant Gpsd::hang_up(Instant now) {
+Instant Gpsd::hang_up(Instant now, const std::string& trouble) {
   task_.unwatch(socket_.get());
   socket_ = Descriptor();
   watching_ = false;
   unfinished_.clear();
-  say("does not answer");
+  say(trouble);
   return now + kLookGap;
 }
 

@@ -25,8 +25,8 @@ class Gpsd {
 
  private:
   Instant cycle();
-  void connect();
-  Instant hang_up(Instant now);
+  Result<> connect();
+  Instant hang_up(Instant now, const std::string& trouble = "does not answer");
   bool ask(std::string_view command) const;
   bool read(Instant now);
   void take_line(std::string line, Instant now);

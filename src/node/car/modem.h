@@ -1,8 +1,9 @@
 // The cellular link. A modem's driver keeps its carrier when coverage goes, and the kernel goes on taking
 // datagrams, so the link counts as up only while a relay has a route and the car's software has not said that
-// there is no service.
+// there is no service. Each family of addresses has its own socket, since IPv4 may go by a translator.
 #pragma once
 
+#include "node/io/cellular_fence.h"
 #include "node/io/routes.h"
 #include "node/io/udp_socket.h"
 
@@ -10,56 +11,66 @@ namespace sidelink::node {
 
 class Modem final : public Port {
  public:
-  static Result<std::unique_ptr<Modem>> open(const UdpOptions& options, std::vector<Address> relays);
+  static Result<std::unique_ptr<Modem>> open(const UdpOptions& options, const std::vector<Address>& relays);
 
-  void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  void set_relays(const std::vector<Address>& relays);
   void set_service(bool available) {
     service_ = available;
     looked_at_ = kLongAgo;
   }
 
-  int descriptor() const override { return socket_->descriptor(); }
-  Batch receive() override { return socket_->receive(); }
-  void send(const Address& to, ByteView bytes, Instant send_by) override;
+  int descriptor() const override { return readable_.descriptor(); }
+  Batch receive() override;
+  void send(const Address& to, ByteView bytes, Instant send_by) override {
+    send_billed(to, bytes, send_by, 0);
+  }
+  bool send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) override;
   void flush() override;
-  Backlog take_backlog() override;
-  std::span<const size_t> unsent() const override { return socket_->unsent(); }
+  std::span<const size_t> unsent() const override { return unsent_; }
+  void take_fates(std::vector<Fate>& out) override;
+  Bearers bearers() const override { return {ipv4().bearer, families_[1].bearer}; }
   bool is_up() override;
   void look_at_network() override;
-  PortCounters counters() const override { return socket_->counters(); }
+  PortCounters counters() const override;
 
-  // The handler is told when IPv4 begins or ceases to leave the car as IPv6, and at once how it is now.
-  void on_translation(std::function<void(bool translated)> handler) {
-    on_translation_ = std::move(handler);
-    on_translation_(translated_);
-  }
   const std::string& trouble() const { return trouble_; }  // why it is not up, or that it is stuck
   bool stuck() const { return stuck_; }                    // it has taken nothing from the kernel for a while
 
  private:
-  Modem(const UdpOptions& options, std::unique_ptr<UdpSocket> socket, Routes routes,
-        std::vector<Address> relays);
+  struct Family {
+    std::unique_ptr<UdpSocket> socket;  // none if the car is not to use this family, or cannot
+    std::vector<Address> relays;
+    size_t relay_tried = 0;
+    std::optional<Address> reached;  // since the last look
+    bool up = false;
+    Bearer bearer;
+    std::vector<size_t> places;  // in our queue, of what its socket has been given since the last flush
+  };
+
+  Modem(const UdpOptions& options, Routes routes);
+  Family& ipv4() { return families_[0]; }
+  const Family& ipv4() const { return families_[0]; }
   void look_at_queue(Instant now);
   std::string find_trouble();
-  bool find_route();
-  bool reaches(const Address& relay);
+  bool find_route(Family& family, const std::string& interface);
+  bool find_translated_route();
+  bool reaches(Family& family, const Address& relay, const std::string& interface);
 
   std::string interface_;
-  std::string carried_by_;  // that interface, or the translator in front of it
   Address bound_to_;
-  std::unique_ptr<UdpSocket> socket_;
+  CellularFence fence_;
   Routes routes_;
-  std::vector<Address> relays_;
-  size_t relay_tried_ = 0;
-  std::optional<Address> reached_;  // since the last look
+  DescriptorSet readable_;
+  std::array<Family, 2> families_;  // IPv4 and IPv6
+  size_t receiving_ = 0;            // whose turn it is
+  size_t queued_ = 0;
+  std::vector<size_t> refused_;  // since the last flush
+  std::vector<size_t> unsent_;
+  uint64_t refused_in_all_ = 0;
   bool service_ = true;
-  bool translated_ = false;
-  std::function<void(bool)> on_translation_ = [](bool) {};
-  std::vector<Address> queued_to_;  // since the last flush
-  std::vector<Address> held_to_;    // of the datagrams that the kernel has kept since its queue last moved
-  size_t held_bytes_ = 0;           // as it counts them
-  Instant held_since_ = kNever;
-  size_t dropped_ = 0;
+  uint64_t left_ = 0;            // datagrams, as of the last look
+  Instant held_since_ = kNever;  // the kernel has held some since then, and none has left
+  Instant held_last_ = kLongAgo;
   bool stuck_ = false;
   bool up_ = true;
   std::string trouble_;

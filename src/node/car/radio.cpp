@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/frame.h"
+#include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
+#include "node/io/routes.h"
 #include "wire/direct.h"
 
 namespace sidelink::node {
@@ -87,14 +89,30 @@ void Radio::pump(Lane& lane, Instant now) {
   lane.busy_at = in_kernel > 0 ? now : kNever;
 }
 
+// A car that only listens sends nothing that could fail.
+Result<> Radio::reach_a_peer() const {
+  Result<> outcome;
+  if (!listener().interface().empty()) return outcome;
+  for (const Lane& lane : lanes_) {
+    if (!is_destination(lane.to)) continue;
+    outcome = way_off_cellular(lane.to).map([](unsigned) {});
+    if (outcome) break;
+  }
+  return outcome;
+}
+
 void Radio::judge_link() {
   const PortCounters now = counters();
   const PortCounters before = std::exchange(judged_, now);
   // A driver that restarts may forget the group, and the socket still says that it is a member.
   if (now.datagrams_in == before.datagrams_in) listener().join_again();
   std::string cause;
-  if (!listener().has_carrier(listener().interface()))
+  if (!has_carrier(listener().interface()))
     cause = "is missing or has no carrier";
+  else if (!listener().bind_error().empty())
+    cause = "cannot be used: " + listener().bind_error();
+  else if (const Result<> reached = reach_a_peer(); !reached)
+    cause = "reaches no peer: " + reached.error().message;
   else if (now.datagrams_out == before.datagrams_out && now.send_errors > before.send_errors)
     cause = "cannot send: " + listener().send_error();
   if (!cause.empty()) {
@@ -135,15 +153,7 @@ size_t Radio::queued_bytes() const {
 
 PortCounters Radio::counters() const {
   PortCounters all{.expired = expired_};
-  for (const Lane& lane : lanes_) {
-    const PortCounters own = lane.socket->counters();
-    all.datagrams_in += own.datagrams_in;
-    all.bytes_in += own.bytes_in;
-    all.datagrams_out += own.datagrams_out;
-    all.bytes_out += own.bytes_out;
-    all.kernel_drops += own.kernel_drops;
-    all.send_errors += own.send_errors;
-  }
+  for (const Lane& lane : lanes_) all += lane.socket->counters();
   return all;
 }
 

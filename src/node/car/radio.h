@@ -51,6 +51,7 @@ class Radio final : public Port {
   UdpSocket& listener() const { return *lanes_.front().socket; }
   Instant pump();
   void pump(Lane& lane, Instant now);
+  Result<> reach_a_peer() const;
   void judge_link();
   void judge_rate();
 

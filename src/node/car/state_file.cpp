@@ -7,9 +7,14 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/random.h"
 
 namespace sidelink::node {
 namespace {
+
+constexpr int kReadTries = 3;
+constexpr std::string_view kUnreadMark = ".unread-";
+constexpr std::string_view kDamagedMark = ".damaged";
 
 constexpr uint8_t kFormat = 4;
 constexpr uint8_t kFormatWithTallies = 3;
@@ -60,24 +65,21 @@ CarState decode(ByteReader& in, uint8_t format) {
   return state;
 }
 
-CarState set_aside(const std::filesystem::path& path) {
-  std::error_code error;
-  std::filesystem::rename(path, path.string() + ".damaged", error);
-  spdlog::error("{} is damaged, and {}; the relays' own counts cover what they carried", path.string(),
-                error ? "cannot be set aside: " + error.message() : "is set aside");
-  return CarState{};
-}
+struct Reading {
+  enum class Outcome : uint8_t { kWhole, kDamaged, kUnreadable } outcome;
+  CarState state;
+};
+using enum Reading::Outcome;
 
-Result<CarState> load(const std::filesystem::path& path, CarId car) {
-  std::error_code ignored;
-  if (!std::filesystem::exists(path, ignored)) return CarState{};
+Result<Reading> read_once(const std::filesystem::path& path, CarId car) {
   const Result<std::string> content = read_file(path);
-  if (!content) return is_disk_fault(errno) ? Result<CarState>(set_aside(path)) : fail(content.error());
+  if (!content && errno == ENOENT) return Reading{kWhole};
+  if (!content) return is_disk_fault(errno) ? Result<Reading>(Reading{kUnreadable}) : fail(content.error());
   const Bytes bytes(content->begin(), content->end());
   ByteReader whole(bytes);
   const auto hash = whole.get<uint64_t>();
   const ByteView body = whole.get_rest();
-  if (body.empty() || hash != content_hash(body)) return set_aside(path);
+  if (body.empty() || hash != content_hash(body)) return Reading{kDamaged};
 
   ByteReader in(body);
   const auto format = in.get<uint8_t>();
@@ -85,12 +87,26 @@ Result<CarState> load(const std::filesystem::path& path, CarId car) {
     return fail("{}: format {} is from a newer release; this one reads up to {}", path.string(), format,
                 kFormat);
   CarState state = decode(in, format);
-  if (!in.finished()) return set_aside(path);
+  if (!in.finished()) return Reading{kDamaged};
   for (const LedgerEntry& entry : state.entries)
     if (entry.key.car != car)
       return fail("{}: holds unreported bytes of car {}, and this is car {}", path.string(),
                   raw(entry.key.car), raw(car));
-  return state;
+  return Reading{kWhole, std::move(state)};
+}
+
+Result<Reading> read_state(const std::filesystem::path& path, CarId car) {
+  Result<Reading> reading = read_once(path, car);
+  for (int tries = 1; tries < kReadTries && reading && reading->outcome != kWhole; ++tries)
+    reading = read_once(path, car);
+  return reading;
+}
+
+void set_aside(const std::filesystem::path& path, const std::filesystem::path& place) {
+  std::error_code error;
+  std::filesystem::rename(path, place, error);
+  spdlog::error("{} is damaged, and {}; the relays' own counts cover what they carried", path.string(),
+                error ? "cannot be set aside: " + error.message() : "is set aside");
 }
 
 }  // namespace
@@ -101,23 +117,77 @@ Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car
   if (error && !is_disk_fault(error.value())) return fail("{}: {}", folder.string(), error.message());
   StateFile file;
   file.path_ = folder / "state";
+  file.car_ = car;
   if (error) return file;
   file.lock_ = Descriptor(::open((folder / "lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.lock_ && !is_disk_fault(errno)) return fail("{}: {}", folder.string(), last_error());
   if (file.lock_ && flock(file.lock_.get(), LOCK_EX | LOCK_NB) != 0)
     return fail("{}: another car is using it", folder.string());
   remove_drafts(folder);
-  Result<CarState> state = load(file.path_, car);
-  if (!state) return fail(state.error());
-  file.state_ = std::move(*state);
+  // Release 0.4.0 also called a file damaged that it had failed to read.
+  for (std::filesystem::directory_iterator each(folder, error), end; each != end; each.increment(error)) {
+    const std::string name = each->path().filename();
+    if (name.starts_with(fmt::format("state{}", kUnreadMark)) || name == fmt::format("state{}", kDamagedMark))
+      file.unread_.push_back(each->path());
+  }
+
+  Result<Reading> reading = read_state(file.path_, car);
+  if (!reading) return fail(reading.error());
+  if (reading->outcome == kDamaged) set_aside(file.path_, file.path_.string().append(kDamagedMark));
+  if (reading->outcome != kUnreadable) file.saved_ = reading->state;
+  file.state_ = std::move(reading->state);
+  while (const std::optional<CarState> more = file.recover()) {
+    std::ranges::copy(more->entries, std::back_inserter(file.state_.entries));
+    std::ranges::copy(more->revocations, std::back_inserter(file.state_.revocations));
+    file.state_.files_recovered = more->files_recovered;
+  }
   return file;
 }
 
+std::optional<CarState> StateFile::recover() {
+  for (auto each = unread_.begin(); each != unread_.end();) {
+    Result<Reading> reading = read_state(*each, car_);
+    if (!reading || reading->outcome == kUnreadable) {
+      ++each;
+      continue;
+    }
+    const std::filesystem::path path = *each;
+    each = unread_.erase(each);
+    if (reading->outcome == kWhole) {
+      spdlog::info("{} can be read, and its {} entries are taken in", path.string(),
+                   reading->state.entries.size());
+      recovered_.push_back(path);
+      reading->state.files_recovered = recovered_.size();
+      return std::move(reading->state);
+    }
+    if (!path.string().ends_with(kDamagedMark)) set_aside(path, path_.string().append(kDamagedMark));
+  }
+  return {};
+}
+
+// Moves a file that has not been read out of the way of the saves.
+Result<> StateFile::take_over() {
+  const std::string place = fmt::format("{}{}{:016x}", path_.string(), kUnreadMark, SystemEntropy().next());
+  if (::rename(path_.c_str(), place.c_str()) == 0) {
+    spdlog::warn("{} cannot be read, so it is kept as {} until it can", path_.string(), place);
+    unread_.emplace_back(place);
+  } else if (errno != ENOENT) {
+    return fail("{}: cannot read it, or move it aside: {}", path_.string(), last_error());
+  }
+  saved_.emplace();
+  return {};
+}
+
 Result<> StateFile::save(CarState state) {
-  if (state == state_) return {};
-  Result<> written = write_file_atomically(path_, encode(state));
-  if (written) state_ = std::move(state);
-  return written;
+  if (Result<> ours = saved_ ? Result<>() : take_over(); !ours) return ours;
+  if (state == saved_) return {};
+  if (Result<> written = write_file_atomically(path_, encode(state)); !written) return written;
+  for (size_t place = saved_->files_recovered; place < state.files_recovered; ++place) {
+    std::error_code ignored;  // to take it in again does no harm
+    std::filesystem::remove(recovered_.at(place), ignored);
+  }
+  saved_ = std::move(state);
+  return {};
 }
 
 }  // namespace sidelink::node

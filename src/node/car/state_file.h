@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -15,23 +16,35 @@ namespace sidelink::node {
 struct CarState {
   std::vector<LedgerEntry> entries;
   std::vector<Bytes> revocations;  // those after the city file's, in order
+  size_t files_recovered = 0;      // how many of the files that could not be read at first it has taken in
 
   friend bool operator==(const CarState&, const CarState&) = default;
 };
 
 class StateFile {
  public:
-  // Makes the folder and locks it. A damaged file is set aside. A folder that is in use, or that holds a
-  // newer release's file or another car's entries, is an error. A faulty disk is none: saves then fail.
+  // Makes the folder and locks it. A folder that is in use, or that holds a newer release's file or another
+  // car's entries, is an error. A faulty disk is none: saves then fail. A file that is read, and is not
+  // whole, is set aside. One that cannot be read is kept under another name until it can.
   static Result<StateFile> open(const std::filesystem::path& folder, CarId car);
 
-  const CarState& state() const { return state_; }  // as on the disk
+  const CarState& state() const { return state_; }  // as it was found. An entry may be there twice
   Result<> save(CarState state);                    // writes only if it differs
 
+  // What can now be read of a file that could not before. That file stays until a state has been saved whose
+  // `files_recovered` is as high as this one's.
+  std::optional<CarState> recover();
+
  private:
+  Result<> take_over();
+
   std::filesystem::path path_;
+  CarId car_{};
   Descriptor lock_;
   CarState state_;
+  std::optional<CarState> saved_;  // none while the file at `path_` is not ours to replace
+  std::vector<std::filesystem::path> unread_;
+  std::vector<std::filesystem::path> recovered_;
 };
 
 }  // namespace sidelink::node

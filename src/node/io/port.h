@@ -3,9 +3,11 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/tariff.h"
 #include "base/time.h"
 
 namespace sidelink::node {
@@ -14,11 +16,18 @@ struct Arrival {
   Address from;
   Instant at;  // when it reached this machine, however long it then waited to be read
   ByteView bytes;
+  size_t fragment_bytes = 0;  // of the longest, if it came in IPv4 fragments
 };
 
 struct Batch {
   std::span<const Arrival> arrivals;  // valid until this thread next receives on any port
   bool drained = true;                // nothing else was waiting
+};
+
+// What became of a datagram that was sent with a ticket.
+struct Fate {
+  uint64_t ticket = 0;
+  bool left = false;  // the machine; else the kernel dropped it
 };
 
 struct PortCounters {
@@ -29,6 +38,14 @@ struct PortCounters {
   uint64_t kernel_drops = 0;  // arrived to a full receive buffer
   uint64_t expired = 0;       // not sent, because their send-by instant had passed
   uint64_t send_errors = 0;
+
+  PortCounters& operator+=(const PortCounters& other) {
+    using C = PortCounters;
+    for (const auto count : {&C::datagrams_in, &C::bytes_in, &C::datagrams_out, &C::bytes_out,
+                             &C::kernel_drops, &C::expired, &C::send_errors})
+      this->*count += other.*count;
+    return *this;
+  }
 };
 
 class Port {
@@ -41,6 +58,12 @@ class Port {
 
   // Copies the datagram into a queue. flush() reads the clock, and sends those whose send_by has not passed.
   virtual void send(const Address& to, ByteView bytes, Instant send_by) = 0;
+  // The same for a datagram that is billed. If this gives true, and flush() does send it, take_fates() will
+  // tell whether it left. With false, to be sent is to leave.
+  virtual bool send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t /*ticket*/) {
+    send(to, bytes, send_by);
+    return false;
+  }
   virtual void flush() = 0;
   // Those that the last flush() did not send, by their place in its queue, in ascending order.
   virtual std::span<const size_t> unsent() const { return {}; }
@@ -48,13 +71,8 @@ class Port {
   // What has been flushed, and still waits for its turn on the link.
   virtual size_t queued_bytes() const { return 0; }
 
-  // The newest datagrams that flush() sent, and that the kernel still holds. If they have been dropped
-  // instead, it says so once.
-  struct Backlog {
-    size_t datagrams = 0;
-    bool dropped = false;
-  };
-  virtual Backlog take_backlog() { return {}; }
+  virtual void take_fates(std::vector<Fate>& /*out*/) {}  // appends those that have become known
+  virtual Bearers bearers() const { return {}; }
 
   // False while the interface has no carrier, or sends fail for want of a network.
   virtual bool is_up() { return true; }

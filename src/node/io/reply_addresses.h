@@ -25,6 +25,10 @@ class ReplyAddresses {
     return {};
   }
 
+  void forget(const Address& peer) {
+    for (Generation* generation : {&recent_, &older_}) generation->erase(Peer{peer.ip, peer.port});
+  }
+
  private:
   static constexpr size_t kGenerationMax = 100'000;
   using Peer = std::pair<std::array<uint8_t, 16>, uint16_t>;

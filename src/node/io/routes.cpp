@@ -1,7 +1,6 @@
 #include "node/io/routes.h"
 
 #include <ifaddrs.h>
-#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
@@ -65,23 +64,53 @@ Result<Routes> Routes::open() {
   return Routes(std::move(netlink));
 }
 
-// An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
-// say whether there is a route.
-bool Routes::has_route(const Address& to, const Address& from, unsigned interface) {
+std::optional<Routes::Route> Routes::find(const Address& to, const Address& from, unsigned interface,
+                                          unsigned flags) {
   RouteQuestion question{
       {.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg)), .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
-      {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = RTM_F_FIB_MATCH}};
+      {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = flags}};
   question.add(RTA_DST, ip_of(to));
   if (!is_any(from) && is_ipv4(from) == is_ipv4(to)) question.add(RTA_SRC, ip_of(from));
   if (interface != 0) question.add(RTA_OIF, {reinterpret_cast<const uint8_t*>(&interface), sizeof interface});
-  // The answer is ready when send() returns, and only its header is needed.
-  nlmsghdr answer{};
-  return ::send(netlink_.get(), &question, question.header.nlmsg_len, 0) > 0 &&
-         recv(netlink_.get(), &answer, sizeof answer, 0) > 0 && answer.nlmsg_type == RTM_NEWROUTE;
+  // The answer is ready when send() returns.
+  struct {
+    nlmsghdr header;
+    rtmsg route;
+    std::array<uint8_t, 1024> attributes;
+  } answer{};
+  if (::send(netlink_.get(), &question, question.header.nlmsg_len, 0) <= 0 ||
+      recv(netlink_.get(), &answer, sizeof answer, 0) <= 0 || answer.header.nlmsg_type != RTM_NEWROUTE)
+    return {};
+  Route route{answer.route};
+  rtattr attribute{};
+  for (size_t at = 0; at + RTA_SPACE(sizeof route.interface) <= answer.attributes.size();
+       at += RTA_ALIGN(attribute.rta_len)) {
+    std::memcpy(&attribute, &answer.attributes[at], sizeof attribute);
+    if (attribute.rta_len < sizeof attribute) break;
+    if (attribute.rta_type == RTA_OIF)
+      std::memcpy(&route.interface, &answer.attributes[at + sizeof attribute], sizeof route.interface);
+  }
+  return route;
 }
 
-std::optional<Address> Routes::source_for(const Address& to, const Address& from,
-                                          const std::string& interface) {
+// Only the table's entry has the prefix, and only the resolved route has one interface.
+std::optional<Routes::Way> Routes::way_to(const Address& to) {
+  const std::optional<Route> entry = find(to, {}, 0, RTM_F_FIB_MATCH);
+  if (!entry) return {};
+  const std::optional<Route> route = entry->interface != 0 ? entry : find(to, {}, 0, 0);
+  ifreq device{};
+  device.ifr_ifindex = route ? static_cast<int>(route->interface) : 0;
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!route || ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return {};
+  Way way{route->interface, device.ifr_name, entry->header.rtm_dst_len, entry->header.rtm_type == RTN_LOCAL};
+  way.tunnel = ask_about(probe, way.name, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_POINTOPOINT) != 0;
+  way.translator = ask_about(probe, way.name, SIOCGIFADDR, device) &&
+                   is_translator_address(from_socket_address({.any = device.ifr_addr}));
+  return way;
+}
+
+std::optional<Routes::Source> Routes::source_for(const Address& to, const Address& from,
+                                                 const std::string& interface) {
   const int family = is_ipv4(to) ? AF_INET : AF_INET6;
   const Descriptor probe(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq device{};
@@ -91,16 +120,27 @@ std::optional<Address> Routes::source_for(const Address& to, const Address& from
     if (!ask_about(probe, interface, SIOCGIFINDEX, device)) return {};
     setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
   }
-  if (!has_route(to, from, device.ifr_ifindex)) return {};
-  if (!is_any(from)) return from;
+  // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
+  // say whether there is a route.
+  if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
 
   SocketAddress name{};
   socklen_t length = sizeof name;
   if (connect(probe.get(), &name.any, to_socket_address(to, family, name)) != 0 ||
       getsockname(probe.get(), &name.any, &length) != 0)
-    return {};
-  const Address source = from_socket_address(name);
-  return is_link_local(source) && !is_link_local(to) ? std::nullopt : std::optional(source);
+    return is_any(from) ? std::nullopt : std::optional(Source{from});
+  int mtu = 0;
+  length = sizeof mtu;
+  if (family == AF_INET) getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &length);
+  const Source source{is_any(from) ? from_socket_address(name) : from, static_cast<size_t>(mtu)};
+  return is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
+}
+
+bool has_carrier(const std::string& interface) {
+  if (interface.empty()) return true;
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq device{};
+  return ask_about(probe, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
 }
 
 bool is_translator_address(const Address& address) {

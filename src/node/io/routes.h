@@ -1,6 +1,8 @@
 // Asks the kernel where datagrams would go. Nothing is sent, so nothing is billed.
 #pragma once
 
+#include <linux/rtnetlink.h>
+
 #include <optional>
 #include <string>
 
@@ -14,16 +16,40 @@ class Routes {
  public:
   static Result<Routes> open();
 
-  // The address from which a socket that is bound to `from` and `interface` would send there. Either may be
-  // left open. Nothing if there is no such route, or no address to go with it.
-  std::optional<Address> source_for(const Address& to, const Address& from, const std::string& interface);
+  struct Source {
+    Address address;
+    size_t mtu = 0;  // of the route; 0 if it is not known
+  };
+  // Where a socket that is bound to `from` and `interface` would send there from. Either may be left open.
+  // Nothing if there is no such route, or no address to go with it.
+  std::optional<Source> source_for(const Address& to, const Address& from, const std::string& interface);
+
+  struct Way {
+    unsigned interface = 0;
+    std::string name;
+    int prefix_bits = 0;      // of the route
+    bool local = false;       // the address is this machine's
+    bool tunnel = false;      // the interface is point to point
+    bool translator = false;  // it is that of 464XLAT
+  };
+  // The way that a socket which is bound to nothing would take.
+  std::optional<Way> way_to(const Address& to);
 
  private:
+  struct Route {
+    rtmsg header;
+    unsigned interface = 0;
+  };
+
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
-  bool has_route(const Address& to, const Address& from, unsigned interface);
+  std::optional<Route> find(const Address& to, const Address& from, unsigned interface, unsigned flags);
 
   Descriptor netlink_;
 };
+
+// The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
+// name.
+bool has_carrier(const std::string& interface);
 
 // 464XLAT carries IPv4 over an IPv6 bearer. Its translator has an address in 192.0.0.0/29 (RFC 7335).
 bool is_translator_address(const Address& address);

@@ -10,6 +10,14 @@ bool bind_to_interface(const Descriptor& socket, const std::string& name) {
   return name.empty() || setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size()) == 0;
 }
 
+bool is_local(const Address& address) {
+  const int family = is_ipv4(address) ? AF_INET : AF_INET6;
+  const Descriptor probe = open_socket(family);
+  SocketAddress name{};
+  return bind(probe.get(), &name.any, to_socket_address({address.ip}, family, name)) == 0 ||
+         errno != EADDRNOTAVAIL;
+}
+
 bool join_group(const Descriptor& socket, const Address& group, unsigned interface) {
   SocketAddress name{};
   to_socket_address(group, AF_INET, name);
@@ -43,8 +51,9 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
   // IPv4 spends time on numbering any datagram that it might have to cut up. See
-  // UdpSocket::allow_fragments().
-  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_DO});
+  // UdpSocket::allow_fragments(). But a billed one must not be lost just to find out that its path is narrow.
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{options.billed ? IP_PMTUDISC_DONT : IP_PMTUDISC_DO});
+  if (options.billed) set_option(socket, IPPROTO_IP, IP_RECVFRAGSIZE, 1);
   if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 

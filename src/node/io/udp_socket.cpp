@@ -9,7 +9,9 @@
 
 #include <cstring>
 
+#include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
+#include "node/io/routes.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
 
@@ -28,13 +30,15 @@ constexpr Duration kProbeEvery = 20ms;
 // One address without a route must not keep the port down for all others.
 constexpr Duration kUnreachableMax = 500ms;
 constexpr Duration kStall = 1ms;
+constexpr Duration kWayKeptFor = 100ms;
+constexpr size_t kWaysMax = 64;
 // Class selector 6, which old and new kernels alike give to a Wi-Fi radio as voice traffic.
 constexpr int kVoiceClass = 0xc0;
 
 // Room for every control message that a socket here asks for or sends.
 struct alignas(cmsghdr) Control {
   std::array<char,
-             CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))>
+             CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo)) + 3 * CMSG_SPACE(sizeof(int))>
       bytes;
 };
 
@@ -69,6 +73,7 @@ struct ReceiveSpace {
 struct Ancillary {
   std::optional<timespec> stamp;
   int segment_bytes = 0;
+  int fragment_bytes = 0;
   uint32_t drops = 0;
   std::optional<Address> to;
 };
@@ -89,6 +94,8 @@ Ancillary read_ancillary(msghdr& header) {
       out.drops = read_item<uint32_t>(item);
     else if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO)
       out.segment_bytes = read_item<int>(item);
+    else if (item->cmsg_level == IPPROTO_IP && item->cmsg_type == IP_RECVFRAGSIZE)
+      out.fragment_bytes = read_item<int>(item);
     else if (item->cmsg_level == IPPROTO_IP && item->cmsg_type == IP_PKTINFO)
       out.to = from_socket_address({.v4 = {AF_INET, 0, read_item<in_pktinfo>(item).ipi_spec_dst}});
     else if (item->cmsg_level == IPPROTO_IPV6 && item->cmsg_type == IPV6_PKTINFO)
@@ -147,13 +154,15 @@ void add_item(msghdr& header, Control& control, int level, int type, const T& va
   std::memcpy(CMSG_DATA(item), &value, sizeof value);
 }
 
-void add_source(msghdr& header, Control& control, const Address& source, int family) {
+// Either of `source` and `interface` may be zero, for any.
+void add_origin(msghdr& header, Control& control, const Address& source, unsigned interface, int family) {
   SocketAddress name{};
   to_socket_address(source, family, name);
   if (family == AF_INET)
-    add_item(header, control, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = name.v4.sin_addr});
+    add_item(header, control, IPPROTO_IP, IP_PKTINFO,
+             in_pktinfo{.ipi_ifindex = static_cast<int>(interface), .ipi_spec_dst = name.v4.sin_addr});
   else
-    add_item(header, control, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = name.v6.sin6_addr});
+    add_item(header, control, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{name.v6.sin6_addr, interface});
 }
 
 bool means_no_network(int error) {
@@ -163,70 +172,90 @@ bool means_no_network(int error) {
 
 }  // namespace
 
-Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpOptions& options) {
-  Address local = options.bind;
-  const bool any = local.ip == Address{}.ip;
-  int family = is_ipv4(local) || (options.group && is_ipv4(*options.group)) ? AF_INET : AF_INET6;
-  Descriptor socket = open_socket(family);
-  if (!socket && any) socket = open_socket(family = AF_INET);  // a kernel without IPv6
-  if (!socket) return fail("cannot open a UDP socket: {}", last_error());
-  if (any && family == AF_INET) local.ip[10] = local.ip[11] = 0xff;
+// One system call's worth.
+struct UdpSocket::Messages {
+  std::array<mmsghdr, kSendBatch> messages;
+  std::array<iovec, kSendBatch> vectors;
+  std::array<SocketAddress, kSendBatch> names;
+  std::array<Control, kSendBatch> controls;
+  std::array<size_t, kSendBatch + 1> starts;  // in the queue
+};
 
-  const unsigned interface = options.interface.empty() ? 0 : if_nametoindex(options.interface.c_str());
-  const bool missing = !options.interface.empty() && interface == 0;
-  if (missing && !options.interface_may_come)
-    return fail("there is no network interface \"{}\"", options.interface);
-  if (!missing && !bind_to_interface(socket, options.interface))
-    return fail("cannot bind to interface \"{}\": {}", options.interface, last_error());
-  tune(socket, options);
-  if (options.address_may_come) set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
-  SocketAddress name{};
-  if (::bind(socket.get(), &name.any, to_socket_address(local, family, name)) != 0)
-    return fail("cannot listen on UDP {}: {}", to_string(local), last_error());
-  if (options.group && !join_group(socket, *options.group, interface))
-    return fail("cannot join the multicast group on \"{}\": {}", options.interface, last_error());
-  return std::unique_ptr<UdpSocket>(new UdpSocket(std::move(socket), family, options));
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpOptions& options) {
+  std::unique_ptr<UdpSocket> socket(new UdpSocket(options));
+  if (!options.interface.empty()) socket->readable_.emplace();
+  return socket->bind().map([&] { return std::move(socket); });
 }
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::adopt(Descriptor socket, const UdpOptions& options) {
+  std::unique_ptr<UdpSocket> adopted(new UdpSocket(options));
+  tune(socket, options);
+  return adopted->take(std::move(socket)).map([&] { return std::move(adopted); });
+}
+
+UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)), segment_(options_.offload) {
+  slewed_ = StampReader(wall_offset_, {}).slewed();
+}
+
+Result<> UdpSocket::bind() {
+  Address local = options_.bind;
+  const bool any = local.ip == Address{}.ip;
+  const std::optional<Address>& group = options_.group;
+  int family = is_ipv4(local) || (group && is_ipv4(*group)) ? AF_INET : AF_INET6;
+  Descriptor socket = open_socket(family);
+  if (!socket && any && !options_.ipv6_only) socket = open_socket(family = AF_INET);  // a kernel without IPv6
+  if (!socket) return fail("cannot open a UDP socket: {}", last_error());
+  if (any && family == AF_INET) local.ip[10] = local.ip[11] = 0xff;
+  if (options_.ipv6_only) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+
+  const unsigned index = interface().empty() ? 0 : if_nametoindex(interface().c_str());
+  const bool missing = !interface().empty() && index == 0;
+  if (missing && !options_.interface_may_come)
+    return fail("there is no network interface \"{}\"", interface());
+  if (!missing && !bind_to_interface(socket, interface()))
+    return fail("cannot bind to interface \"{}\": {}", interface(), last_error());
+  tune(socket, options_);
+  if (options_.address_may_come) set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
+  SocketAddress name{};
+  if (::bind(socket.get(), &name.any, to_socket_address(local, family, name)) != 0)
+    return fail("cannot listen on UDP {}: {}", to_string(local), last_error());
+  if (group && !join_group(socket, *group, index))
+    return fail("cannot join the multicast group on \"{}\": {}", interface(), last_error());
+  return take(std::move(socket)).map([&] { interface_index_ = index; });
+}
+
+Result<> UdpSocket::take(Descriptor socket) {
   SocketAddress name{};
   socklen_t length = sizeof name;
   if (getsockname(socket.get(), &name.any, &length) != 0)
     return fail("descriptor {} is not a socket: {}", socket.get(), last_error());
-  tune(socket, options);
-  return std::unique_ptr<UdpSocket>(new UdpSocket(std::move(socket), name.any.sa_family, options));
-}
-
-UdpSocket::UdpSocket(Descriptor socket, int family, const UdpOptions& options)
-    : socket_(std::move(socket)),
-      family_(family),
-      interface_(options.interface),
-      group_(options.group),
-      interface_index_(interface_.empty() ? 0 : if_nametoindex(interface_.c_str())),
-      segment_(options.offload),
-      voice_priority_(options.voice_priority),
-      on_stall_(options.on_stall) {
-  slewed_ = StampReader(wall_offset_, {}).slewed();
-  up_ = has_carrier(interface_);
-  if (options.serves && !is_destination(local_address())) {
+  if (readable_ && !readable_->add(socket.get())) return fail("cannot watch a UDP socket: {}", last_error());
+  if (options_.billed && !Departures::begin_numbering(socket))
+    return fail("the kernel will not say which datagrams it sends: {}", last_error());
+  if (options_.billed && !departures_) departures_.emplace(!interface().empty());
+  socket_ = std::move(socket);
+  family_ = name.any.sa_family;
+  local_ = from_socket_address(name);
+  fragments_allowed_ = options_.billed;
+  up_ = has_carrier(interface());
+  if (options_.serves && !is_destination(local_)) {
     reply_addresses_.emplace();
     family_ == AF_INET ? set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1)
                        : set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   }
+  return {};
 }
 
-Address UdpSocket::local_address() const {
-  SocketAddress name{};
-  socklen_t length = sizeof name;
-  SIDELINK_ASSERT(getsockname(socket_.get(), &name.any, &length) == 0);
-  return from_socket_address(name);
-}
+Address UdpSocket::local_address() const { return local_; }
 
 Batch UdpSocket::receive() {
   thread_local ReceiveSpace space;
   space.arrivals.clear();
   const int count = recvmmsg(socket_.get(), space.messages.data(), kReceiveBatch, MSG_DONTWAIT, nullptr);
-  if (count <= 0) return {};
+  if (count <= 0) {
+    if (departures_) departures_->read_stamps(socket_);  // they wake the loop too
+    return {};
+  }
 
   const StampReader stamps(wall_offset_, slewed_);
   stamps_suspect_ = stamps_suspect_ || !stamps.steady();
@@ -240,7 +269,8 @@ Batch UdpSocket::receive() {
     counters_.bytes_in += rest.size();
     const size_t step = extra.segment_bytes > 0 ? extra.segment_bytes : rest.size();
     while (!rest.empty()) {
-      space.arrivals.push_back({from, at, rest.first(std::min(step, rest.size()))});
+      space.arrivals.push_back(
+          {from, at, rest.first(std::min(step, rest.size())), static_cast<size_t>(extra.fragment_bytes)});
       rest = rest.subspan(space.arrivals.back().bytes.size());
     }
     space.reset(i);
@@ -262,7 +292,19 @@ void UdpSocket::send(const Address& to, ByteView bytes, Instant send_by) {
 
 void UdpSocket::send_urgent(const Address& to, ByteView bytes) {
   send(to, bytes);
-  queued_.back().voice = voice_priority_;
+  queued_.back().voice = options_.voice_priority;
+}
+
+bool UdpSocket::send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) {
+  send(to, bytes, send_by);
+  if (departures_) queued_.back().ticket = ticket;
+  return departures_.has_value();
+}
+
+void UdpSocket::take_fates(std::vector<Fate>& out) {
+  if (!departures_) return;
+  departures_->review(socket_, [this] { return has_carrier(interface()); });
+  departures_->take_fates(out);
 }
 
 void UdpSocket::flush() {
@@ -272,15 +314,16 @@ void UdpSocket::flush() {
   queued_bytes_.clear();
 }
 
-// How many queued datagrams can go as one: same address and size, but for a shorter last one.
+// How many queued datagrams can go as one: same address and size, but for a shorter last one. A run has
+// only one stamp, though a queue may drop part of it, so a datagram with a ticket goes alone.
 size_t UdpSocket::run_length(size_t first, Instant now) const {
   const Queued& head = queued_[first];
   size_t length = 1;
-  while (segment_ && first + length < queued_.size() && length < kSegmentsMax &&
+  while (segment_ && !head.ticket && first + length < queued_.size() && length < kSegmentsMax &&
          (length + 1) * head.size <= kSegmentedBytesMax) {
     const Queued& next = queued_[first + length];
     if (next.to != head.to || next.voice != head.voice || next.send_by < now || next.size > head.size ||
-        next.size == 0)
+        next.size == 0 || next.ticket)
       break;
     ++length;
     if (next.size < head.size) break;
@@ -288,61 +331,123 @@ size_t UdpSocket::run_length(size_t first, Instant now) const {
   return length;
 }
 
+const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
+  static const Result<unsigned> kAny = 0;
+  if (options_.billed || !interface().empty() || is_loopback(to)) return kAny;
+  if (ways_.size() > kWaysMax) ways_.clear();
+  Way& way = ways_[to.ip];
+  if (now - way.found >= kWayKeptFor) way = {way_off_cellular(to), now};
+  return way.interface;
+}
+
+// One that may not go is counted.
+bool UdpSocket::may_go(const Queued& queued, Instant now) {
+  if (queued.send_by < now) {
+    ++counters_.expired;
+    return false;
+  }
+  const Result<unsigned>& way = way_to(queued.to, now);
+  if (way) return true;
+  ++counters_.send_errors;
+  send_error_ = way.error().message;
+  return false;
+}
+
+// Peers answer to a server's listed address, so its socket for the other family only ever sends.
+const Descriptor& UdpSocket::socket_for(const Address& to) {
+  const bool both = family_ == AF_INET6 && local_.ip == Address{}.ip;
+  if (!options_.serves || both || is_ipv4(to) == is_ipv4(local_)) return socket_;
+  if (!other_family_) {
+    other_family_ = open_socket(is_ipv4(to) ? AF_INET : AF_INET6);
+    if (!bind_to_interface(other_family_, interface())) other_family_ = Descriptor();
+  }
+  return other_family_;
+}
+
+void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
+  const size_t length = run_length(batch.starts[place], now);
+  batch.starts[place + 1] = batch.starts[place] + length;
+  const Queued& head = queued_[batch.starts[place]];
+  const Queued& tail = queued_[batch.starts[place + 1] - 1];
+  const int own_family = is_ipv4(head.to) ? AF_INET : AF_INET6;
+  const int family = &socket_for(head.to) == &socket_ ? family_ : own_family;
+  batch.vectors[place] = {queued_bytes_.data() + head.offset, tail.offset + tail.size - head.offset};
+  msghdr& header = batch.messages[place].msg_hdr;
+  header = {&batch.names[place], to_socket_address(head.to, family, batch.names[place]),
+            &batch.vectors[place], 1};
+  Control& control = batch.controls[place];
+  if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
+  if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
+  if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
+  if (head.ticket)
+    add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, departures_->stamps_wanted(head.to, now));
+  const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
+  if (const unsigned way = *way_to(head.to, now); source || way != 0)
+    add_origin(header, control, source.value_or(local_), way, own_family);
+}
+
 // One system call's worth, from queued_[first] on. Returns where the next should begin.
 size_t UdpSocket::send_some(size_t first) {
-  std::array<mmsghdr, kSendBatch> messages;
-  std::array<iovec, kSendBatch> vectors;
-  std::array<SocketAddress, kSendBatch> names;
-  std::array<Control, kSendBatch> controls;
-  std::array<size_t, kSendBatch + 1> starts;
-
   const Instant now = system_now();
-  for (; first < queued_.size() && queued_[first].send_by < now; ++first) {
-    ++counters_.expired;
-    unsent_.push_back(first);
-  }
-  size_t count = 0;
-  starts[0] = first;
-  for (; count < kSendBatch && starts[count] < queued_.size() && queued_[starts[count]].send_by >= now;
-       ++count) {
-    const size_t length = run_length(starts[count], now);
-    starts[count + 1] = starts[count] + length;
-    const Queued& head = queued_[starts[count]];
-    const Queued& tail = queued_[starts[count + 1] - 1];
-    vectors[count] = {queued_bytes_.data() + head.offset, tail.offset + tail.size - head.offset};
-    messages[count].msg_hdr = {&names[count], to_socket_address(head.to, family_, names[count]),
-                               &vectors[count], 1};
-    msghdr& header = messages[count].msg_hdr;
-    if (length > 1) add_item(header, controls[count], SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
-    if (head.voice && is_ipv4(head.to)) add_item(header, controls[count], IPPROTO_IP, IP_TOS, kVoiceClass);
-    if (head.voice && !is_ipv4(head.to))
-      add_item(header, controls[count], IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
-    if (const auto source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt)
-      add_source(header, controls[count], *source, family_);
-  }
-  if (count == 0) return first;
+  for (; first < queued_.size() && !may_go(queued_[first], now); ++first) unsent_.push_back(first);
+  if (first == queued_.size()) return first;
 
-  const int sent = sendmmsg(socket_.get(), messages.data(), count, MSG_DONTWAIT);
+  const Descriptor& socket = socket_for(queued_[first].to);
+  const auto joins = [&](const Queued& next) {
+    return next.send_by >= now && way_to(next.to, now) && &socket_for(next.to) == &socket;
+  };
+  Messages batch;
+  batch.starts[0] = first;
+  size_t count = 0;
+  do {
+    compose(batch, count++, now);
+  } while (count < kSendBatch && batch.starts[count] < queued_.size() && joins(queued_[batch.starts[count]]));
+
+  const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
+  const int error = errno;
+  for (int i = 0; i < sent; ++i) {
+    counters_.bytes_out += batch.vectors[i].iov_len;
+    if (const Queued& each = queued_[batch.starts[i]]; each.ticket)
+      departures_->note_sent(*each.ticket, each.to, now);
+  }
+  if (const size_t failed = std::max(sent, 0); failed < count && queued_[batch.starts[failed]].ticket) {
+    departures_->read_stamps(socket_);
+    if (Departures::begin_numbering(socket_)) departures_->note_renumbered();
+  }
   if (sent > 0) {
-    if (const Instant done = on_stall_ ? system_now() : now; done - now > kStall) on_stall_(now, done);
-    counters_.datagrams_out += starts[sent] - first;
-    for (int i = 0; i < sent; ++i) counters_.bytes_out += vectors[i].iov_len;
-    return starts[sent];
+    if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)
+      options_.on_stall(now, done);
+    counters_.datagrams_out += batch.starts[sent] - first;
+    return batch.starts[sent];
   }
-  if (starts[1] - first > 1 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
-    segment_ = false;  // this interface cannot; nothing was sent, so send them again one by one
-    return first;
-  }
-  if (errno == EMSGSIZE && allow_fragments()) return first;
-  send_error_ = errno;
-  if (means_no_network(errno)) {
+  const size_t end = batch.starts[1];
+  if (mend(queued_[first], end - first, error)) return first;
+  send_error_ = error == EADDRNOTAVAIL ? "it has no address" : std::generic_category().message(error);
+  if (means_no_network(error)) {
     unreachable_ = queued_[first].to;
     unreachable_since_ = now;
     up_ = false;
   }
-  for (size_t i = first; i < starts[1]; ++i) unsent_.push_back(i);
-  counters_.send_errors += starts[1] - first;
-  return starts[1];
+  for (size_t i = first; i < end; ++i) unsent_.push_back(i);
+  counters_.send_errors += end - first;
+  return end;
+}
+
+// Gives true if it has changed something, so that a run which the kernel refused is worth sending again.
+bool UdpSocket::mend(const Queued& refused, size_t run, int error) {
+  // The machine may no longer have the address that the peer wrote to.
+  if ((error == EINVAL || error == ENETUNREACH || error == EADDRNOTAVAIL) && reply_addresses_) {
+    if (const std::optional<Address> source = reply_addresses_->find(refused.to);
+        source && !is_local(*source)) {
+      reply_addresses_->forget(refused.to);
+      return true;
+    }
+  }
+  if (run > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
+    segment_ = false;  // this interface cannot
+    return true;
+  }
+  return error == EMSGSIZE && allow_fragments();
 }
 
 // Lets datagrams be fragmented, for a path that has turned out too narrow for a whole one. Gives false if
@@ -352,58 +457,51 @@ bool UdpSocket::allow_fragments() {
          set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_WANT});
 }
 
-// The kernel takes datagrams for an interface without a carrier, and drops them unseen.
-bool UdpSocket::has_carrier(const std::string& interface) const {
-  if (interface.empty()) return true;
-  ifreq request{};
-  interface.copy(request.ifr_name, sizeof request.ifr_name - 1);
-  return ioctl(socket_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
-}
-
 // Connecting a UDP socket asks the kernel for a route and sends nothing, so it is never billed.
 bool UdpSocket::has_route(const Address& to) const {
   const Descriptor probe = open_socket(family_);
   SocketAddress name{};
-  return probe && bind_to_interface(probe, interface_) &&
+  return probe && bind_to_interface(probe, interface()) &&
          ::connect(probe.get(), &name.any, to_socket_address(to, family_, name)) == 0;
 }
 
 bool UdpSocket::is_up() {
-  if (up_ && interface_.empty()) return true;
+  if (up_ && interface().empty()) return true;
   const Instant now = system_now();
   if (now < probe_next_) return up_;
   probe_next_ = now + kProbeEvery;
   if (unreachable_ && (now > unreachable_since_ + kUnreachableMax || has_route(*unreachable_)))
     unreachable_.reset();
-  return up_ = attach() && !unreachable_ && has_carrier(interface_);
+  return up_ = attach() && !unreachable_ && has_carrier(interface());
 }
 
-// A radio or modem that was reset comes back as a new interface of the same name.
+// A radio or modem that was reset comes back as a new interface of the same name. Without CAP_NET_RAW a
+// socket can be bound to an interface only once, so it takes a new socket.
 bool UdpSocket::attach() {
-  if (interface_.empty()) return true;
-  const unsigned index = if_nametoindex(interface_.c_str());
-  if (index == 0 || index == interface_index_) return index != 0;
-  if (!bind_to_interface(socket_, interface_)) return false;
-  if (group_) {
-    leave_group(socket_, *group_, interface_index_);
-    if (!join_group(socket_, *group_, index)) return false;
+  if (interface().empty()) return true;
+  const unsigned index = if_nametoindex(interface().c_str());
+  if (index == 0 || (socket_ && index == interface_index_)) return index != 0;
+  if (departures_) {
+    departures_->read_stamps(socket_);
+    departures_->note_socket_closed();
   }
-  interface_index_ = index;
-  return true;
+  socket_ = Descriptor();
+  other_family_ = Descriptor();
+  options_.address_may_come = true;
+  segment_ = options_.offload;
+  const Result<> bound = bind();
+  bind_error_ = bound ? "" : bound.error().message;
+  return bound && interface_index_ != 0;
 }
 
 void UdpSocket::join_again() {
-  if (!group_) return;
-  leave_group(socket_, *group_, interface_index_);
-  join_group(socket_, *group_, interface_index_);
-}
-
-std::string UdpSocket::send_error() const {
-  return send_error_ == EADDRNOTAVAIL ? "it has no address" : std::generic_category().message(send_error_);
+  if (!options_.group) return;
+  leave_group(socket_, *options_.group, interface_index_);
+  join_group(socket_, *options_.group, interface_index_);
 }
 
 void UdpSocket::move_to(const std::string& interface) {
-  if (std::exchange(interface_, interface) != interface) probe_next_ = kLongAgo;
+  if (std::exchange(options_.interface, interface) != interface) probe_next_ = kLongAgo;
 }
 
 size_t UdpSocket::queued_bytes() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,8 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "node/io/departures.h"
+#include "node/io/descriptor_set.h"
 #include "node/io/port.h"
 #include "node/io/reply_addresses.h"
 
@@ -22,9 +25,13 @@ struct UdpOptions {
   int buffer_bytes = 4 << 20;       // each way; the kernel's limit applies unless the process may override it
   bool interface_may_come = false;  // a missing interface is no error: the port is down until it appears
   bool address_may_come = false;    // nor is an address that this machine does not have yet
+  bool ipv6_only = false;           // with a `bind` of all zeros
+  bool billed = false;              // it may use cellular, and can tell which of its datagrams left
   bool offload = true;
   bool voice_priority = false;  // for what send_urgent() sends
-  bool serves = false;  // if it listens on every address, each peer is answered from the one that it wrote to
+  // If it listens on every address, each peer is answered from the one that it wrote to. If it listens in one
+  // family, it can still write to the other.
+  bool serves = false;
   // Told when over a millisecond passed between the clock reading that let a batch go and the end of its
   // send.
   std::function<void(Instant from, Instant to)> on_stall;
@@ -39,20 +46,25 @@ class UdpSocket final : public Port {
 
   Address local_address() const;
 
-  int descriptor() const override { return socket_.get(); }
+  int descriptor() const override { return readable_ ? readable_->descriptor() : socket_.get(); }
   Batch receive() override;
   void send(const Address& to, ByteView bytes, Instant send_by = kNever) override;
   void send_urgent(const Address& to, ByteView bytes);
+  bool send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) override;
   void flush() override;
+  void take_fates(std::vector<Fate>& out) override;
   std::span<const size_t> unsent() const override { return unsent_; }
   size_t queued_bytes() const override;  // as the kernel counts them, with its own overhead
   bool is_up() override;
   PortCounters counters() const override { return counters_; }
 
-  const std::string& interface() const { return interface_; }
-  std::string send_error() const;  // why a send last failed
-  void join_again();               // its multicast group, if it has one
-  bool has_carrier(const std::string& interface) const;
+  const std::string& interface() const { return options_.interface; }
+  const std::string& send_error() const { return send_error_; }  // why a send last failed
+  const std::string& bind_error() const {
+    return bind_error_;
+  }  // why it cannot use an interface that is there
+  const Departures& departures() const { return *departures_; }  // if it is billed
+  void join_again();                                             // its multicast group, if it has one
   void move_to(const std::string& interface);
 
  private:
@@ -62,29 +74,45 @@ class UdpSocket final : public Port {
     uint32_t offset;
     uint32_t size;
     bool voice = false;
+    std::optional<uint64_t> ticket;
   };
+  struct Way {
+    Result<unsigned> interface;
+    Instant found = kLongAgo;
+  };
+  struct Messages;
 
-  UdpSocket(Descriptor socket, int family, const UdpOptions& options);
+  explicit UdpSocket(UdpOptions options);
+  Result<> bind();
+  Result<> take(Descriptor socket);
   size_t run_length(size_t first, Instant now) const;
+  bool may_go(const Queued& queued, Instant now);
+  const Result<unsigned>& way_to(const Address& to, Instant now);
+  const Descriptor& socket_for(const Address& to);
+  void compose(Messages& batch, size_t place, Instant now);
   size_t send_some(size_t first);
+  bool mend(const Queued& refused, size_t run, int error);
   bool allow_fragments();
   bool attach();
   bool has_route(const Address& to) const;
 
-  Descriptor socket_;
-  int family_;
-  std::string interface_;
-  std::optional<Address> group_;
-  unsigned interface_index_;  // as it was when the socket was last bound to it
+  UdpOptions options_;
+  Descriptor socket_;  // none while its interface cannot be bound to
+  Descriptor other_family_;
+  std::optional<DescriptorSet> readable_;  // if the socket may have to be replaced
+  int family_ = 0;
+  Address local_;
+  unsigned interface_index_ = 0;  // as it was when the socket was bound to it
   std::optional<ReplyAddresses> reply_addresses_;
+  std::optional<Departures> departures_;
+  std::map<std::array<uint8_t, 16>, Way> ways_;  // as the cellular fence gave them
   bool segment_;
-  bool voice_priority_;
   bool fragments_allowed_ = false;
-  std::function<void(Instant, Instant)> on_stall_;
   Bytes queued_bytes_;
   std::vector<Queued> queued_;
   std::vector<size_t> unsent_;
-  int send_error_ = 0;
+  std::string send_error_;
+  std::string bind_error_;
   bool up_ = true;
   Instant unreachable_since_ = kLongAgo;
   std::optional<Address> unreachable_;  // where the send that took the port down was going

@@ -11,7 +11,7 @@ struct RelayConfig {
   std::optional<Address> listen;        // none: the site's address in the city file
   std::optional<Address> query_listen;  // likewise
   std::string interface;
-  relay::Config core;  // its limits; overhead_bytes is zero if the city's addresses are to decide
+  relay::Config core;  // its limits
 };
 
 Result<RelayConfig> load_relay_config(const std::filesystem::path& path);

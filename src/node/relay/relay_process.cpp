@@ -10,6 +10,7 @@ namespace {
 // current.
 constexpr Duration kBacklogAge = 20ms;
 constexpr int kBatchesMax = 256;
+constexpr Duration kPortPoll = 20ms;
 constexpr Duration kHandOverPoll = 10ms;
 constexpr Duration kSleepMax = 1s;  // so that the core keeps up with the wall clock
 
@@ -48,16 +49,28 @@ void RelayProcess::hand_over(std::function<void(bool)> done) {
   wake();
 }
 
+auto RelayProcess::settler() {
+  return [this](const relay::Charge& charge, bool left) {
+    if (left) core_->relay().note_left(charge, now_);
+  };
+}
+
+// Asking binds the port again if its interface has been made anew.
+Instant RelayProcess::follow_port() {
+  return port_.is_up() && !tickets_.any_open() ? kNever : now_ + kPortPoll;
+}
+
 Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
   core_->relay().set_wall_time(clock_.wall());
+  tickets_.follow(settler());
   const bool drained = take_in();
   transmit();  // a tick may let a car in, which repairs need not wait for
   core_->tick_relay(now_);
   transmit();
   core_->tick_ledger(now_);
   transmit();
-  const Instant next = std::min({core_->next_wakeup(), now_ + kSleepMax, follow_hand_over()});
+  const Instant next = std::min({core_->next_wakeup(), now_ + kSleepMax, follow_port(), follow_hand_over()});
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 
@@ -103,12 +116,9 @@ void RelayProcess::transmit() {
   if (sends.empty()) return;
   gather_by_address(sends);
   for (const relay::Send& send : sends)
-    port_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by));
-  port_.flush();
-  for (const size_t place : port_.unsent()) {
-    core_->relay().note_unsent(sends[place]);
-    sends[place].arrived = kNever;
-  }
+    tickets_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by), send.charge);
+  tickets_.flush(settler());
+  for (const size_t place : port_.unsent()) sends[place].arrived = kNever;
   const Instant sent = clock_.now();
   for (const relay::Send& send : sends)
     if (send.arrived != kNever) hold_.add(sent - send.arrived);

@@ -8,7 +8,7 @@
 #include "node/io/clock.h"
 #include "node/io/event_loop.h"
 #include "node/io/histogram.h"
-#include "node/io/port.h"
+#include "node/io/tickets.h"
 #include "node/relay/pacer.h"
 
 namespace sidelink::node {
@@ -46,6 +46,8 @@ class RelayProcess {
  private:
   RelayProcess(EventLoop& loop, const Clock& clock, Port& port);
 
+  auto settler();
+  Instant follow_port();
   Instant cycle();
   Instant pace(Instant wanted);
   bool take_in();
@@ -55,6 +57,7 @@ class RelayProcess {
 
   const Clock& clock_;
   Port& port_;
+  Tickets<relay::Charge> tickets_{port_};
   SystemEntropy entropy_;
   std::unique_ptr<ledger::RelayWithLedger> core_;
   Instant now_;

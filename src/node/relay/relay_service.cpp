@@ -97,6 +97,7 @@ Result<> RelayService::start_core() {
   auto socket = UdpSocket::open({.bind = listen,
                                  .interface = config_.interface,
                                  .buffer_bytes = RelayProcess::kSocketBufferBytes,
+                                 .billed = true,
                                  .serves = true});
   if (!socket) {
     const bool no_interface = !config_.interface.empty() && if_nametoindex(config_.interface.c_str()) == 0;
@@ -114,7 +115,6 @@ Result<> RelayService::start_core() {
   core.identity = member_files_.identity;
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
-  if (core.overhead_bytes == 0) core.overhead_bytes = header_bytes(*core.city);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_);
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);

@@ -110,7 +110,7 @@ std::optional<Address> optional_address(const TomlTable& table, std::string_view
 }
 
 size_t read_overhead_bytes(const TomlTable& table) {
-  return table.has("overhead_bytes") ? table.integer("overhead_bytes", TomlTable::kRequired, 1, 200) : 0;
+  return table.integer("overhead_bytes", kIpv4HeaderBytes, 1, 200);
 }
 
 tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_view key, const Error& cause) {
@@ -139,10 +139,6 @@ void log_reload(const Result<>& outcome) {
     spdlog::info("reloaded the city file and the identity");
   else
     spdlog::error("not reloaded, so the old files stay in use: {}", outcome.error().message);
-}
-
-size_t header_bytes(const wire::City& city) {
-  return std::ranges::all_of(city.sites, is_ipv4, &wire::Site::address) ? kIpv4HeaderBytes : kIpv6HeaderBytes;
 }
 
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,

@@ -29,7 +29,7 @@ struct MemberFiles {
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);
 std::optional<Address> optional_address(const TomlTable& table, std::string_view key);
-size_t read_overhead_bytes(const TomlTable& table);  // zero if it is not given
+size_t read_overhead_bytes(const TomlTable& table);
 
 // For a value that reads well, and fails only as the process starts: puts its file, line and key before the
 // cause.
@@ -45,9 +45,5 @@ std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& confi
 // A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.
 void keep_city(const MemberConfig& config, const wire::City& city);
 void log_reload(const Result<>& outcome);
-
-// What a carrier bills for the IP and UDP headers of each datagram in that city.
-// Where its relays use both families, the larger, which keeps the budget safe.
-size_t header_bytes(const wire::City& city);
 
 }  // namespace sidelink::node

@@ -1,0 +1,36 @@
+// Keeps all of a car's traffic but its repair path off the modem. When a radio or a camera's link goes down,
+// its route goes with it, and the modem's default route would take whatever was meant for it.
+//
+// The fence belongs to the process, so that no socket can be forgotten. While one stands, every UdpSocket
+// that is not billed, and not bound to an interface, asks it for its way. Each stream socket must do so
+// itself.
+#pragma once
+
+#include <string>
+
+#include "base/address.h"
+#include "base/descriptor.h"
+#include "base/result.h"
+
+namespace sidelink::node {
+
+class CellularFence {
+ public:
+  // `modem` is its interface. If that is empty, whatever has the default route is taken for the modem.
+  explicit CellularFence(std::string modem);
+  ~CellularFence();
+  CellularFence(const CellularFence&) = delete;
+  CellularFence& operator=(const CellularFence&) = delete;
+
+ private:
+  std::string modem_;
+};
+
+// The interface to which traffic for that address must be held, so that a change of routes cannot move it. It
+// is 0 if there is no need. An error says why there is no way but the modem's.
+Result<unsigned> way_off_cellular(const Address& to);
+
+// Holds a stream socket to that way. Call it before connecting.
+Result<> keep_off_cellular(int socket, const Address& to);
+
+}  // namespace sidelink::node

@@ -1,0 +1,74 @@
+// Which of a socket's datagrams really left the machine. The kernel takes a datagram without complaint, and
+// may then drop it from a queue, or for want of a neighbour's address. So it is asked for a stamp as the
+// datagram enters the interface's queue, and for another as the driver takes it.
+//
+// | the kernel has stamped | where the driver is known to stamp | elsewhere | | the driver's taking it | it
+// left                            | it left                                      | | only the queueing      |
+// dropped, once the queue is empty   | it left, once the queue moves with a carrier | | nothing | dropped,
+// once the queue is empty   | the same                                     |
+//
+// A full receive buffer has no room for stamps, so what was under way then is taken to have left.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "node/io/port.h"
+
+namespace sidelink::node {
+
+class Departures {
+ public:
+  // For a new socket, or one on which a send has failed: that may or may not have used up a stamp's number.
+  static bool begin_numbering(const Descriptor& socket);
+  void note_renumbered() { number_next_ = 0; }
+
+  // A socket that is bound to an interface has one driver. Any other may have one for each destination.
+  explicit Departures(bool one_driver) : one_driver_(one_driver) {}
+
+  uint32_t stamps_wanted(const Address& to, Instant now) const;  // for SO_TIMESTAMPING, with that datagram
+  void note_sent(uint64_t ticket, const Address& to, Instant now);
+  void note_socket_closed();
+
+  void read_stamps(const Descriptor& socket);
+  void review(const Descriptor& socket, const std::function<bool()>& has_carrier);
+  void take_fates(std::vector<Fate>& out);
+
+  bool holds_any() const { return !open_.empty(); }
+  bool holds_for(const Address& to) const;
+  uint64_t left() const { return left_; }
+
+ private:
+  using Way = std::array<uint8_t, 16>;
+  struct Open {
+    uint64_t ticket = 0;
+    Address to;
+    Instant sent;
+    bool queued = false;
+    bool driver_stamps = false;
+  };
+  // By their stamps' numbers. Those that share one are in the order of their sending.
+  using OpenSet = std::multimap<uint32_t, Open>;
+
+  Way way_to(const Address& to) const { return one_driver_ ? Way{} : to.ip; }
+  bool driver_stamps(const Address& to, Instant now) const;
+  OpenSet::iterator close(OpenSet::iterator open, bool left);
+
+  bool one_driver_;
+  OpenSet open_;
+  std::vector<Fate> fates_;
+  absl::flat_hash_map<Way, Instant> stamped_at_;
+  Instant pruned_at_ = kLongAgo;
+  Instant reviewed_at_ = kLongAgo;
+  Instant newest_left_ = kLongAgo;  // when that was sent
+  uint32_t number_next_ = 0;
+  uint32_t queue_bytes_ = 0;  // these two as of the last review
+  uint32_t drops_ = 0;
+  uint64_t left_ = 0;
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,59 @@
+// Sends billed datagrams through a port, and tells of each, once, whether it left the machine.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "node/io/port.h"
+
+namespace sidelink::node {
+
+// A `Charge` is what its owner needs in order to count a datagram.
+template <typename Charge>
+class Tickets {
+ public:
+  explicit Tickets(Port& port) : port_(port) {}
+
+  void send(const Address& to, ByteView bytes, Instant send_by, std::optional<Charge> charge) {
+    if (!charge) port_.send(to, bytes, send_by);
+    const bool told_later = charge && port_.send_billed(to, bytes, send_by, ticket_next_ + queued_.size());
+    queued_.push_back({std::move(charge), told_later});
+  }
+
+  // Both call `settle(charge, left)` for each datagram whose fate has become known.
+  void flush(const auto& settle) {
+    port_.flush();
+    const std::span<const size_t> unsent = port_.unsent();
+    for (size_t place = 0; place < queued_.size(); ++place) {
+      auto& [charge, told_later] = queued_[place];
+      const bool sent = !std::ranges::binary_search(unsent, place);
+      if (charge && sent && told_later)
+        open_.emplace(ticket_next_ + place, std::move(*charge));
+      else if (charge)
+        settle(*charge, sent);
+    }
+    ticket_next_ += queued_.size();
+    queued_.clear();
+    follow(settle);
+  }
+  void follow(const auto& settle) {
+    port_.take_fates(fates_);
+    for (const Fate& fate : fates_)
+      if (const auto ticket = open_.extract(fate.ticket)) settle(ticket.mapped(), fate.left);
+    fates_.clear();
+  }
+
+  bool any_open() const { return !open_.empty(); }
+
+ private:
+  Port& port_;
+  std::vector<std::pair<std::optional<Charge>, bool>> queued_;  // since the last flush
+  absl::flat_hash_map<uint64_t, Charge> open_;
+  std::vector<Fate> fates_;
+  uint64_t ticket_next_ = 1;
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,175 @@
+// Cars and relays together: the cap when answers come late, what headers cost, and counts that one end
+// forgets.
+#include "car/sending/budget.h"
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+using Path = Datagram::Path;
+
+Plan stream_of(double mbps, size_t relays) {
+  Plan plan = Trip::plan();
+  plan.step = 1ms;
+  plan.relays = relays;
+  plan.policy.adaptive = false;
+  const double bytes_per_s = mbps * 1e6 / 8;
+  plan.camera.bytes = [=](FrameNumber) { return static_cast<size_t>(bytes_per_s * 0.033); };
+  plan.camera.floor_bytes_per_s = 0.9 * bytes_per_s;
+  plan.camera.fixed_bytes_per_s = bytes_per_s;
+  return plan;
+}
+
+bool is_uplink_of(CarId car, const Datagram& datagram) {
+  return wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == car;
+}
+
+struct Outage {
+  double mbps;
+  Duration length;
+  std::vector<CarId> cars;
+};
+struct HeldUplinks : TripTest, testing::WithParamInterface<Outage> {};
+
+TEST_P(HeldUplinks, AreAnsweredUnderTheCapAndRepairsResume) {
+  begin(stream_of(GetParam().mbps, 9));
+  lose_a_packet_of_every(1);
+  const Instant healed = trip->now() + GetParam().length;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    const bool held =
+        std::ranges::any_of(GetParam().cars, [&](CarId car) { return is_uplink_of(car, datagram); });
+    return held ? std::max(healed - trip->now(), 0us) : 0us;
+  };
+  trip->run(GetParam().length + 2s);
+  EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking);
+  trip->run(11s);
+  EXPECT_GT(trip->repairs.back().at, healed);
+}
+INSTANTIATE_TEST_SUITE_P(, HeldUplinks,
+                         testing::Values(Outage{1, 20s, {kSender}}, Outage{0.5, 60s, {kSender}},
+                                         Outage{1, 40s, {kSender, kNear, kFar}}),
+                         [](const auto& each) { return std::to_string(each.index); });
+
+TEST(Budget, KeepsAnAnswerInEveryWindowUntilSomethingLaterIsAnswered) {
+  car::Budget budget(0.08, 100'000);
+  car::Budget untouched = budget;
+  Instant now{};
+  const auto stream_for = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 40ms)
+      for (car::Budget* each : {&budget, &untouched}) each->on_frame(now, 4000, now);
+  };
+  stream_for(20s);
+  const Instant asked = now;
+  ASSERT_TRUE(budget.try_spend(100, 900, now));
+  stream_for(30s);
+  EXPECT_EQ(untouched.available(now) - budget.available(now), 900);
+  budget.note_answered(asked);
+  stream_for(11s);
+  EXPECT_EQ(untouched.available(now), budget.available(now));
+}
+
+TEST(Budget, HasNothingToLendWithoutAFloor) { EXPECT_EQ(car::Budget(0.08, 0).lendable(), 0); }
+
+TEST(Credit, IsNotReportedSpentWhileItsAnswerMayYetCome) {
+  car::Credit credit;
+  const Instant now{};
+  credit.renew(2000, now);
+  ASSERT_TRUE(credit.try_spend(80, 100, now));
+  EXPECT_EQ(std::pair(credit.available(now), credit.spent()), std::pair(1820L, 80L));
+  credit.note_answered(now);
+  EXPECT_EQ(std::pair(credit.available(now), credit.spent()), std::pair(1820L, 180L));
+}
+
+using Billing = TripTest;
+
+TEST_F(Billing, APeersLongHeadersAreForgottenWithItsStream) {
+  trip.emplace(stream_of(0.55, 2));
+  trip->start_car(trip->car_identities.at(kNear), car::Policy{.overhead_bytes = 48});
+  trip->run(2s);
+  ASSERT_EQ(trip->car(kSender).path_state(), car::PathState::kThin);
+  trip->car(kNear).unwatch(kSender, trip->clock(trip->machine(kNear)));
+  trip->camera.on = false;
+  trip->run(1s);
+  trip->camera.on = true;
+  trip->run(3s);
+  EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking);
+}
+
+TEST_F(Billing, LostDownlinksAreBilledWithTheHeadersThatOnlyTheirCarKnows) {
+  trip.emplace(stream_of(4, 1));
+  const Tariff translated{kIpv6HeaderBytes};
+  trip->car(kNear).set_bearers({.ipv4 = {.translated = true}});
+  uint64_t billed = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Path::kToCar || Street::car_at(datagram.to) != kNear) return false;
+    billed += translated.billed(datagram.bytes.size());
+    return datagram.kind() == Kind::kRepair && trip->sent[Kind::kRepair] % 3 == 0;
+  };
+  lose_a_packet_of_every(4);
+  trip->run(5s);
+  trip->camera.on = false;
+  trip->run(4s);
+  EXPECT_EQ((trip->outcome().ledger[{kNear, SiteId{0}, Side::kRelay}].second), billed);
+}
+
+TEST_F(Billing, AnAttachTellsARestartedRelayOfTheUplinksThatItHadNoKeysFor) {
+  trip.emplace(stream_of(4, 1));
+  uint64_t delivered = 0;
+  uint64_t by_last_attach = 0;
+  bool deaf = false;
+  trip->drops = [&](const Datagram& datagram) {
+    if (is_uplink_of(kSender, datagram)) delivered += datagram.bytes.size() + kIpv4HeaderBytes;
+    if (datagram.kind() == Kind::kAttach) by_last_attach = delivered;
+    return deaf && datagram.path == Path::kToCar;
+  };
+  lose_a_packet_of_every(1);
+  trip->run(4s);
+  deaf = true;
+  trip->start_relay(SiteId{0});
+  trip->run(2s);
+  trip->machine(kSender).paused = true;
+  trip->run(2s);
+  EXPECT_EQ((trip->outcome().ledger[{kSender, SiteId{0}, Side::kCarriedOn}].first), by_last_attach);
+}
+
+TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
+  trip.emplace(stream_of(4, 1));
+  size_t overtakers = 0;
+  uint64_t billed = 0;
+  const auto to_near = [](const Datagram& each) {
+    return each.path == Path::kToCar && Street::car_at(each.to) == kNear;
+  };
+  const Instant restart = trip->now() + 4s;
+  const Instant greeted = restart + 1500ms;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    if (is_uplink_of(kNear, datagram) || to_near(datagram))
+      billed += datagram.bytes.size() + kIpv4HeaderBytes;
+    if (!to_near(datagram) || trip->now() < restart || trip->now() >= greeted) return 0us;
+    if (datagram.kind() != Kind::kRepair) return greeted - trip->now();
+    ++overtakers;
+    return 0us;
+  };
+  lose_a_packet_of_every(2);
+  trip->run(4s);
+  trip->start_relay(SiteId{0});
+  trip->run(3s);
+  trip->camera.on = false;
+  trip->run(4s);
+  ASSERT_GT(overtakers, 0);
+  EXPECT_EQ(trip->car(kNear).counters()[car::Counter::kCellularBytes], billed);
+}
+
+TEST(Tariff, CountsEachFragmentAsIpv4CutsThem) {
+  for (size_t mtu = kMtuMin; mtu < 1300; mtu += 7) {
+    for (size_t payload = 0; payload <= wire::kDatagramBytesMax; ++payload) {
+      size_t bytes = 0;
+      size_t left = payload + 8;
+      for (const size_t most = (mtu - 20) & ~size_t{7}; left + 20 > mtu; left -= most) bytes += 20 + most;
+      ASSERT_EQ(Tariff::of(false, kIpv4HeaderBytes, mtu).billed(payload), bytes + 20 + left)
+          << mtu << " " << payload;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::test

@@ -1,0 +1,166 @@
+"""The ledger against the carrier's own count, on networks that the emulator does not have."""
+
+import json
+import signal
+
+from fleet import GENERATED, Member, until, watching
+from namespaces import NamespaceTest
+
+COUNT_UDP = "meta l4proto udp counter name seen"
+
+
+class BillsTest(NamespaceTest):
+    def metered_car(self, number: int, tables: str, script: str = "") -> Member:
+        """Its packets are counted where they arrive, at either end of its modem, fragments and all."""
+        car = self.parked_car(number, tables)
+        for host, links in ((self.hub, f"cell{number}*"), (car.prefix, "modem0*")):
+            self.shell(
+                host,
+                f"""nft add table inet meter{number}; nft add counter inet meter{number} seen
+                nft 'add chain inet meter{number} door {{ type filter hook prerouting priority -450; }}'
+                nft 'add rule inet meter{number} door iifname "{links}" {COUNT_UDP}'""",
+            )
+        self.shell(car.prefix, script)
+        return car
+
+    def drive(self, sender: Member, receiver: Member) -> None:
+        sender.start()
+        receiver.start().await_more("frames_repaired_total", 3)
+
+    def check_bills(self, *cars: Member, translated: bool = False) -> None:
+        for car in reversed(cars):
+            self.assertEqual(car.stop(), 0)
+        for number, car in enumerate(cars, 1):
+            carried = 0
+            for host in (self.hub, car.prefix):
+                listing = json.loads(self.shell(host, f"nft -j list counter inet meter{number} seen"))
+                counter = listing["nftables"][-1]["counter"]
+                carried += counter["bytes"] + (20 * counter["packets"] if translated else 0)
+            try:
+                until("the bill is right", lambda: self.billed("--car", str(number)) == carried)  # noqa: B023
+            finally:
+                self.assertEqual(self.billed("--car", str(number)), carried)
+
+    def add_ipv6(self, host: list[str], near: str, far: str, subnet: int) -> str:
+        self.shell(self.hub, f"ip address add fd53:{subnet}::1/64 dev {far}")
+        self.shell(host, f"ip address add fd53:{subnet}::2/64 dev {near}")
+        self.shell(host, f"ip route add default via fd53:{subnet}::1")
+        return f"[fd53:{subnet}::2]:7400"
+
+    def build_mixed_city(self) -> None:
+        """Only site 0 is listed under IPv6. No relay is told what to listen on."""
+        self.build_hub(ipv6=False)
+        hosts = [self.host(f"relay{site}") for site in range(3)]
+        ipv4 = [self.routed(host, "eth0", f"site{site}", 100 + site) for site, host in enumerate(hosts)]
+        ipv6 = [self.add_ipv6(host, "eth0", f"site{site}", 100 + site) for site, host in enumerate(hosts)]
+        self.found_city(2, [ipv6[0], *ipv4[1:]])
+        self.start_relays(hosts)
+
+
+class Families(BillsTest):
+    def test_each_car_of_a_mixed_city_pays_its_own_headers(self) -> None:
+        self.build_mixed_city()
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        for number, car in enumerate(cars, 1):
+            self.add_ipv6(car.prefix, "modem0", f"cell{number}", number)
+        self.drive(*cars)
+        for car in cars:
+            car.api("PUT", "site", site=0)
+        until("the stream is on IPv6", lambda: cars[1].api("GET", "status")["relay"] == 0)
+        cars[1].await_more("frames_repaired_total", 3)
+        self.check_bills(*cars)
+
+    def test_translated_cars_reach_both_families_and_pay_for_ipv6(self) -> None:
+        self.build_mixed_city()
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        for number, car in enumerate(cars, 1):
+            self.add_ipv6(car.prefix, "modem0", f"cell{number}", number)
+            self.cable(car.prefix, "modem0clat", f"cell{number}clat")
+            self.shell(self.hub, f"ip address add 10.53.9.1 peer 192.0.0.{number} dev cell{number}clat")
+            self.shell(
+                car.prefix,
+                f"""ip -4 address flush dev modem0
+                ip address add 192.0.0.{number} peer 10.53.9.1 dev modem0clat
+                ip route add default via 10.53.9.1""",
+            )
+        self.drive(*cars)
+        self.assertEqual(cars[0].api("GET", "status")["relay"], 1)
+        self.check_bills(*cars, translated=True)
+
+    def test_a_reload_that_brings_ipv6_brings_its_headers(self) -> None:
+        self.build_city(ipv6=False)
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        for number, car in enumerate(cars, 1):
+            self.add_ipv6(car.prefix, "modem0", f"cell{number}", number)
+        self.drive(*cars)
+        city = self.folder / "city.toml"
+        moved = self.relays[1]
+        address = self.add_ipv6(moved.prefix, "eth0", "site1", 101)
+        for site in (0, 2):
+            self.add_ipv6(self.relays[site].prefix, "eth0", f"site{site}", 100 + site)
+        self.assertEqual(moved.stop(), 0)
+        text = city.read_text().replace("10.53.101.2:7400", address)
+        city.write_text(text.replace("version = 1", "version = 2", 1))
+        moved.start()
+        for member in (self.relays[0], self.relays[2], *cars):
+            member.send(signal.SIGHUP)
+        until("the stream is on IPv6", lambda: cars[1].api("GET", "status")["relay"] == 1)
+        cars[1].await_more("frames_repaired_total", 3)
+        self.check_bills(*cars)
+
+    def test_fragments_are_billed(self) -> None:
+        self.build_city(ipv6=False)
+        narrow = "ip link set modem0 mtu 576"
+        cars = self.metered_car(1, GENERATED, narrow), self.metered_car(2, watching(1), narrow)
+        self.shell(self.hub, "ip link set cell1 mtu 576; ip link set cell2 mtu 576")
+        self.drive(*cars)
+        self.check_bills(*cars)
+
+
+class NeverLeft(BillsTest):
+    def pair(self) -> tuple[Member, Member]:
+        self.build_city(ipv6=False)
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        self.drive(*cars)
+        return cars
+
+    def drop_repairs_in_queue(self, host: list[str], link: str) -> None:
+        def dropped() -> int:
+            return int(json.loads(self.shell(host, f"tc -s -j qdisc show dev {link}"))[0]["drops"])
+
+        self.shell(host, f"tc qdisc add dev {link} root tbf rate 100mbit burst 1000 limit 100k")
+        until("the queue has dropped some", lambda: dropped() >= 3)
+        self.shell(host, f"tc qdisc change dev {link} root tbf rate 100mbit burst 100k limit 100k")
+
+    def test_what_the_queue_of_a_car_drops_is_not_billed(self) -> None:
+        sender, receiver = self.pair()
+        self.drop_repairs_in_queue(sender.prefix, "modem0")
+        receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
+    def test_what_a_relay_cannot_send_is_not_billed(self) -> None:
+        sender, receiver = self.pair()
+        relay = self.relays[1]
+        self.shell(relay.prefix, "ip route add unreachable 10.53.0.0/22")
+        relay.await_more('send_errors_total{link="all"}', 3)
+        self.shell(relay.prefix, "ip route del unreachable 10.53.0.0/22; ip route add 10.53.0.0/22 dev eth0")
+        sender.await_more("frames_sent_total", 120)  # for longer than the kernel waits for an answer to ARP
+        self.check_bills(sender, receiver)
+
+    def test_what_waits_for_a_silent_gateway_is_not_billed_even_at_a_stop(self) -> None:
+        sender, receiver = self.pair()
+        self.shell(self.hub, "ip neigh replace 10.53.1.2 dev cell1 nud permanent lladdr " + self.mac(sender))
+        self.shell(self.hub, "echo 8 > /proc/sys/net/ipv4/conf/cell1/arp_ignore")
+        self.shell(sender.prefix, "ip neigh flush dev modem0")
+        until("it says so", lambda: "stuck" in (sender.api("GET", "status")["modem_trouble"] or ""))
+        sender.await_more("frames_sent_total", 120)
+        self.assertEqual(sender.stop(), 0)
+        self.shell(sender.prefix, "ip neigh flush dev modem0")
+        self.shell(self.hub, "echo 0 > /proc/sys/net/ipv4/conf/cell1/arp_ignore")
+        sender.start()
+        receiver.await_more("frames_repaired_total", 3)
+        until("it has reported all", lambda: sender.api("GET", "status")["entries_held"] <= 2)
+        self.check_bills(sender, receiver)
+
+    def mac(self, car: Member) -> str:
+        return str(json.loads(self.shell(car.prefix, "ip -j link show modem0"))[0]["address"])

@@ -1,0 +1,80 @@
+"""Nothing but the repair path leaves by the modem, whichever of the car's other links is down."""
+
+import json
+import time
+
+from fleet import GENERATED, Member, until, watching
+from namespaces import NamespaceTest
+
+MODEM = '[cellular]\ninterface = "modem0"\n'
+
+
+class Fence(NamespaceTest):
+    def city(self, ipv6: bool = False) -> None:
+        self.build_city(ipv6)
+        relays = "ip6 daddr fd53:100::/24" if ipv6 else "ip daddr 10.53.100.0/22"
+        self.shell(
+            self.hub,
+            f"""nft add counter inet carrier stray
+            nft 'add chain inet carrier door {{ type filter hook prerouting priority 0; }}'
+            nft 'add rule inet carrier door {relays} accept'
+            nft 'add rule inet carrier door iifname "cell*" meta l4proto {{udp,tcp}} counter name stray'""",
+        )
+
+    def peer(self, number: int, tables: str, keys: str = "") -> Member:
+        """One of two cars that name each other, and not their radios."""
+        host = self.host(f"car{number}")
+        self.plug_in(host, number)
+        self.shell(host, f"ip address add fd54::{number}/64 dev radio0")
+        other = f"[fd54::{3 - number}]:7401" if self.ipv6 else f"10.54.0.{3 - number}:7401"
+        return self.member("car", number, f'{keys}\n[direct]\npeers = ["{other}"]\n{tables}', host)
+
+    def strays(self) -> int:
+        listing = json.loads(self.shell(self.hub, "nft -j list counter inet carrier stray"))
+        return int(listing["nftables"][-1]["counter"]["bytes"])
+
+    def check_dead_radios(self, cellular: str) -> None:
+        sender = self.peer(1, cellular + GENERATED).start()
+        receiver = self.peer(2, cellular + watching(1)).start()
+        receiver.await_more("frames_received_total", 10)
+        for car in (sender, receiver):
+            self.shell(car.prefix, "ip link set radio0 down")
+        until("the sender names its radio", lambda: "direct link is down" in sender.call("GET", "/ready")[1])
+        until("so does the receiver", lambda: "direct link is down" in receiver.call("GET", "/ready")[1])
+        for number, car in enumerate((sender, receiver), 1):
+            self.shell(car.prefix, f"ip link set radio0 up; ip address replace fd54::{number}/64 dev radio0")
+        receiver.await_more("frames_received_total", 10)
+        self.assertEqual(self.strays(), 0)
+
+    def test_a_dead_radio_is_named_and_its_traffic_stays_off_the_modem(self) -> None:
+        self.city()
+        self.check_dead_radios(MODEM)
+
+    def test_so_it_does_on_ipv6_with_repairs_off(self) -> None:
+        self.city(ipv6=True)
+        self.check_dead_radios(MODEM + "repair = false\n")
+
+    def test_so_it_does_if_the_modem_is_not_named(self) -> None:
+        self.city()
+        self.check_dead_radios("")
+
+    def test_a_car_that_starts_before_its_radio_has_an_address_waits_for_one(self) -> None:
+        self.city()
+        sender, receiver = self.peer(1, MODEM + GENERATED), self.peer(2, MODEM + watching(1)).start()
+        self.shell(sender.prefix, "ip -4 address flush dev radio0")
+        sender.start()
+        until("it names its radio", lambda: "over cellular" in sender.call("GET", "/ready")[1])
+        self.shell(sender.prefix, "ip address add 10.54.0.1/24 dev radio0")
+        receiver.await_more("frames_received_total", 10)
+        self.assertEqual(self.strays(), 0)
+
+    def test_a_camera_gpsd_and_a_display_are_not_sought_over_cellular(self) -> None:
+        self.city()
+        camera = '[video]\nsource = "rtsp://10.55.0.2/road"\ncapture_delay_ms = 5\nautostart = true\n'
+        car = self.car(3, camera + watching(1) + 'rtp = "10.55.0.3:5004"\n', 'gpsd = "10.55.0.4:2947"')
+        self.car(1, '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n')
+        car.await_more("frames_received_total", 30)
+        time.sleep(1)
+        self.assertEqual(self.strays(), 0)
+        for address in ("10.55.0.2", "10.55.0.4"):
+            self.assertIn(f"the only route to {address} is over cellular", car.log.read_text())
