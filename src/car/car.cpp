@@ -251,7 +251,10 @@ Result<> Car::watch(CarId sender, Instant /*now*/) {
 
 void Car::unwatch(CarId sender, Instant now) {
   parts_->frames.forget(sender);
-  if (Watch* watch = parts_->find_watch(sender)) watch->stop(now);
+  if (Watch* watch = parts_->find_watch(sender)) {
+    watch->stop(now);
+    watch->withdraw(now);
+  }
   parts_->watches.remove_if([&](const Watch& watch) { return watch.sender() == sender; });
 }
 

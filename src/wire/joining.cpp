@@ -96,14 +96,14 @@ Bytes encode(const Join& join) {
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
   out.put(join.writer);
-  put_flags(out, join.shows_reduced);
+  put_flags(out, join.shows_reduced, join.withdrawn);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
   Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>(), false};
-  if (in.remaining() > 0) get_flags(in, join.shows_reduced);
+  if (in.remaining() > 0) get_flags(in, join.shows_reduced, join.withdrawn);
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 

@@ -38,6 +38,7 @@ struct Join {
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
   WriterId writer{};           // its run, by which relays derive the key of its probes
   bool shows_reduced = true;   // frames with halved tiles. A join of 0.3.0 ends before this
+  bool withdrawn = false;      // it no longer waits to watch. Release 0.4.0 takes this for one more join
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

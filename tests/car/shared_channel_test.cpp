@@ -235,8 +235,15 @@ TEST_F(Sharing, AStreamThatIsHeardToEndStopsCountingUnlessItGoesOn) {
   EXPECT_EQ(channel.status(now).streams, 1);
 }
 
-TEST_F(Sharing, AStreamThatCannotNarrowBeginsOnAFullChannelButYieldsToOneThatWaits) {
+TEST_F(Sharing, AStreamThatCannotNarrowWaitsWhileEveryPlaceIsTaken) {
   channel.set_source(kFullRate, false);
+  run(10s, [&] { hear_offers(1, kPlaces, Standing::kSending); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(Sharing, AStreamThatCannotNarrowTakesTheLastPlaceButYieldsToOneThatWaits) {
+  channel.set_source(kFullRate, false);
+  run(kPeriod, [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); });
   const auto full = [&] { hear_offers(1, 8, Standing::kSending); };
   run(40s, full);
   EXPECT_EQ(channel.claim(now).standing, Standing::kSending);
@@ -250,6 +257,55 @@ TEST_F(Sharing, AStreamThatCannotNarrowBeginsOnAFullChannelButYieldsToOneThatWai
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
   hear_offers(1, 8, Standing::kIdle);
   run(200ms, [] {});
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, AStreamWhoseUsualFramesAreTheSmallestWaitsToo) {
+  channel.set_source(125'000, true);
+  run(2s, [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+// The place is free for a moment only, and the stream that has waited for it offers twice a second.
+TEST_F(Sharing, ACarThatHasJustStartedDoesNotJumpTheQueue) {
+  for (const bool narrows : {false, true}) {
+    SharedChannel fresh({}, 1);
+    fresh.set_source(kFullRate, narrows);
+    fresh.note_listening(now);
+    const Instant began = now;
+    for (; now < began + 1s; now += kPeriod) {
+      fresh.note_picture(now, now);
+      fresh.note_wanted(now);
+      for (uint32_t car = 1; car < kPlaces; ++car)
+        fresh.note_offer(CarId{car}, StreamId{car}, {Standing::kSending, 10s, kUsualNeed}, now, now);
+      if (now > began + 450ms)
+        fresh.note_offer(CarId{30}, StreamId{30}, {Standing::kWaiting, 9s, kUsualNeed}, now, now);
+      EXPECT_FALSE(fresh.has_place()) << narrows;
+    }
+  }
+}
+
+TEST_F(Sharing, AStreamKeepsItsTurnInTheQueueThoughItsViewerIsNotHeardForAWhile) {
+  const auto full = [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); };
+  const Instant began = now;
+  run(2s, full);
+  for (const Instant until = now + 13s; now < until; now += kPeriod) {
+    full();
+    channel.note_picture(now, now);
+  }
+  EXPECT_EQ(channel.standing(), Standing::kIdle);
+  run(1s, full);
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  EXPECT_EQ(channel.claim(now).age, now - began);
+}
+
+TEST_F(Sharing, OneNeighbourWithAFastCameraDoesNotMakeTheChannelFull) {
+  constexpr wire::Need kFast{0.173, 0.35, kPeriod / 2};
+  const uint64_t named = wire::bit_of(StreamId{1}) | wire::bit_of(StreamId{2}) | wire::bit_of(StreamId{3});
+  run(1s, [&] {
+    hear_offers(1, 3, Standing::kSending, 5s);
+    channel.note_offer(CarId{4}, StreamId{4}, {Standing::kSending, 5s, kFast, named}, now, now);
+  });
   EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 

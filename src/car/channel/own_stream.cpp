@@ -11,6 +11,8 @@ namespace {
 // for its part of what waiting streams send.
 constexpr double kUpkeepLoad = 0.012;
 
+constexpr double kLoadStep = 0.0002;  // which the wire can tell
+
 // The frame period and the frame size are averaged over about this many frames.
 constexpr double kPeriodMemory = 256;
 constexpr double kSizeMemory = 32;
@@ -45,11 +47,15 @@ double OwnStream::load_of(double frame_bytes) const {
 
 wire::Need OwnStream::need() const {
   const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * period_s_ : usual_bytes_);
-  return {narrows_ ? std::min(load_of(least_frame_bytes()), most) : most, most, period()};
+  // One whose usual frames are already the smallest still says that it narrows, so that it queues like any
+  // other.
+  return {narrows_ ? std::min(load_of(least_frame_bytes()), most - kLoadStep) : most, most, period()};
 }
 
+double OwnStream::place_load() const { return load_of(least_frame_bytes()); }
+
 std::optional<double> OwnStream::bytes_per_s_at(double load) const {
-  if (!narrows_ || load >= need().load_most) return {};
+  if (!narrows_ || load >= need().load_most - 2 * kLoadStep) return {};
   const double bytes = airtime_.frame_bytes_in(from_seconds((load - kUpkeepLoad) * period_s_));
   return std::max(bytes, least_frame_bytes()) / period_s_;
 }

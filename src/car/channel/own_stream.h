@@ -17,8 +17,8 @@ class OwnStream {
   void note_capture(Instant capture);
 
   Duration period() const { return from_seconds(period_s_); }
-  bool may_narrow() const { return narrows_; }  // whether it can, depends on its period too
   wire::Need need() const;
+  double place_load() const;  // of its smallest frames, if it could have them
   // The rate at which it takes that load, or none if its full rate takes no more.
   std::optional<double> bytes_per_s_at(double load) const;
   Duration expected_length(const SourceFrame& first_piece) const;

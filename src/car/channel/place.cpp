@@ -9,13 +9,18 @@ namespace {
 
 using wire::Standing;
 
-constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
+// A stream whose viewers are heard again within this time has kept its turn in the queue.
+constexpr Duration kTurnKeptFor = 3 * kWantedFor;
 
 // A warning that the stream will yield is given this long to reach every viewer.
 constexpr Duration kWarningFlight = 300ms;
 
 // A car that has just started listens before it sends, for long enough to hear a frame of each stream.
 constexpr Duration kListenForVideo = 70ms;
+
+// Among others, it takes one of the last places only once it has had time to hear of any stream that waits.
+constexpr Duration kListenForWaiting = 600ms;
+constexpr int kPlacesContested = 2;
 
 // Video whose offer has not been heard may be forged, so it keeps a stream from a free place only this long.
 constexpr Duration kStrangersHeeded = 3s;
@@ -59,7 +64,7 @@ void Place::become(Standing standing, Instant now) {
   if (standing == Standing::kSending) waited_since_ = since_;
   standing_ = standing;
   since_ = used_at_ = now;
-  room_since_ = wanting_since_ = kNever;
+  room_since_ = wanting_since_ = lapsed_since_ = kNever;
 }
 
 // Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
@@ -73,32 +78,44 @@ bool Place::is_overdue(Instant now) const {
   return now - (standing_ == Standing::kWaiting ? since_ : waited_since_.value_or(now)) >= kOverdue;
 }
 
+// A stream that cannot narrow needs no more than a place, and reckons that no other has more than one.
+double Place::load_of(const wire::Need& any, const wire::Need& own) const {
+  return own.narrows() ? any.load_least : std::min(any.load_least, place_load_);
+}
+
 // Negative if the channel is overfull. A stream that is alone always has a place.
 int Place::places_free(const wire::Need& need, Instant now) const {
   double taken = 0;
   for (const Neighbour& each : neighbours_.all()) {
     const bool counts = held() ? each.on_air(now) : each.keeps_place(now);
-    taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? each.need.load_least : 0;
+    taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? load_of(each.need, need) : 0;
   }
-  const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
+  const auto places = static_cast<int>(std::floor((share_ - taken) / load_of(need, need)));
   return (taken == 0 ? std::max(places, 1) : places) - (held() ? 1 : 0);
 }
 
 // Whether one more stream would overfill the channel where a neighbour stands, or keep an overdue one
 // waiting.
-bool Place::would_harm(const Neighbour& other, Instant now) const {
-  const uint64_t theirs = other.neighbours & ~neighbours_.bits_off_air(now) & ~own_bits();
-  const bool full = (std::popcount(theirs) + (other.has_place() ? 2 : 1)) * other.need.load_least > share_;
-  if (other.waits(now)) return full && is_older(other) && now - other.since >= kOverdue;
-  return full && other.on_air(now) && now - other.offered_at < kListTrusted && other.need.narrows() &&
+bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant now) const {
+  uint64_t theirs = other.neighbours & ~neighbours_.bits_off_air(now) & ~own_bits();
+  double taken = load_of(need, need) + load_of(other.need, need);
+  for (const Neighbour& each : neighbours_.all()) {
+    if (!each.on_air(now) || (theirs & wire::bit_of(each.stream)) == 0) continue;
+    theirs &= ~wire::bit_of(each.stream);
+    taken += load_of(each.need, need);
+  }
+  // Those that we do not hear are taken to be like the lesser of us two.
+  taken += std::popcount(theirs) * std::min(load_of(need, need), other.need.load_least);
+  if (taken <= share_) return false;
+  if (other.waits(now)) return is_older(other) && now - other.since >= kOverdue;
+  return other.on_air(now) && now - other.offered_at < kListTrusted && other.need.narrows() &&
          !is_overdue(now);
 }
 
-bool Place::is_listening(Instant now) const { return now - listening_since_ < kListenForVideo; }
-
 // Whether the channel may be fuller than it seems, for a moment yet.
 bool Place::is_unsettled(const wire::Need& need, int places, Instant now) const {
-  if (is_listening(now)) return true;
+  const bool has_company = neighbours_.count_on_air(now) > 0 || neighbours_.count_strangers(now) > 0;
+  if (has_company && places <= kPlacesContested && now - listening_since_ < kListenForWaiting) return true;
   // Cars that are held up by the same stream must not all begin at the same moment.
   const Duration settling =
       kSettling + (standing_ == Standing::kIdle ? Duration(raw(offered_) % kSettling.count()) : 0us);
@@ -106,19 +123,20 @@ bool Place::is_unsettled(const wire::Need& need, int places, Instant now) const 
   const auto is_new = [&](const Neighbour& each) {
     return each.on_air(now) && each.since != kNever && now - each.since < settling;
   };
-  return places * need.load_least < kCautiousBelow * share_ && std::ranges::any_of(neighbours_.all(), is_new);
+  return places * load_of(need, need) < kCautiousBelow * share_ &&
+         std::ranges::any_of(neighbours_.all(), is_new);
 }
 
-void Place::note_wanted(const wire::Need& need, Instant now) {
+void Place::note_wanted(const wire::Need& need, double place_load, Instant now) {
+  place_load_ = place_load;
   wanted_at_ = now;
-  if (standing_ != Standing::kIdle) return;
-  const auto waits = [&](const Neighbour& each) { return each.waits(now); };
-  if (!need.narrows() && std::ranges::none_of(neighbours_.all(), waits))
-    return become(Standing::kSending, now);
+  if (standing_ != Standing::kIdle || now - listening_since_ < kListenForVideo) return;
+  const Instant waiting_since = now - since_ < kTurnKeptFor ? std::min(lapsed_since_, now) : now;
   // A moment's caution is not a full channel, and the car does not call it one.
   const int places = places_free(need, now) - neighbours_.count_strangers(now);
   if (places > 0 && is_unsettled(need, places, now)) return;
   become(Standing::kWaiting, now);
+  since_ = waiting_since;
   review_wait(need, now);
 }
 
@@ -136,7 +154,7 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   if (places <= 0 || (now - since_ < kFirstRefusal && is_unsettled(need, places, now))) return;
   int ahead = 0;
   for (const Neighbour& each : neighbours_.all()) {
-    if (would_harm(each, now)) return;
+    if (would_harm(each, need, now)) return;
     ahead += each.waits(now) && is_older(each) ? 1 : 0;
   }
   const Duration least = now == since_ ? 0us : kRoomLasts;
@@ -161,8 +179,12 @@ bool Place::must_make_way(const wire::Need& need, Instant now) {
 }
 
 void Place::review(const wire::Need& need, Instant now) {
-  if (standing_ == Standing::kWaiting)
-    return now - wanted_at_ > kWantedFor ? become(Standing::kIdle, now) : review_wait(need, now);
+  if (standing_ == Standing::kWaiting) {
+    if (now - wanted_at_ <= kWantedFor) return review_wait(need, now);
+    const Instant waiting_since = since_;
+    become(Standing::kIdle, now);
+    lapsed_since_ = waiting_since;
+  }
   if (!held()) return;
   if (now - used_at_ > kUnusedMax) return become(Standing::kIdle, now);
   // The room may have been only a spell of deafness, or another stream may have taken it at the same moment.

@@ -5,7 +5,7 @@
 //
 // A stream that somebody wants gets a place if all can still have their narrowest frames, and otherwise waits
 // in order of arrival. After its tenure it yields to one that waits, the oldest first. A stream that cannot
-// narrow its picture begins whether or not there is room, unless others already wait.
+// narrow its picture takes all that it needs, and queues for one place.
 #pragma once
 
 #include "car/channel/neighbours.h"
@@ -17,15 +17,15 @@ inline constexpr Duration kYieldWarning = 5s;
 
 // A car that waits to watch a stream says so this often.
 inline constexpr Duration kWaitingJoinGap = 3s;
+inline constexpr Duration kWantedFor = 3 * kWaitingJoinGap + 1s;
 
 class Place {
  public:
   // `share` is what all streams together may take of the channel's time.
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
-  void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
-  bool is_listening(Instant now) const;
-  void note_wanted(const wire::Need& need, Instant now);
+  void note_listening(Instant now) { listening_since_ = now; }               // it knows nothing from before
+  void note_wanted(const wire::Need& need, double place_load, Instant now);  // of the smallest frames
   void leave(Instant now) { become(wire::Standing::kIdle, now); }
   void note_used(StreamId stream, Instant now);
   void note_offered(StreamId stream) {
@@ -43,10 +43,11 @@ class Place {
 
  private:
   uint64_t own_bits() const;
+  double load_of(const wire::Need& any, const wire::Need& own) const;
   int places_free(const wire::Need& need, Instant now) const;
   bool is_older(const Neighbour& other) const;
   bool is_overdue(Instant now) const;
-  bool would_harm(const Neighbour& other, Instant now) const;
+  bool would_harm(const Neighbour& other, const wire::Need& need, Instant now) const;
   bool is_unsettled(const wire::Need& need, int places, Instant now) const;
   void review_wait(const wire::Need& need, Instant now);
   bool must_make_way(const wire::Need& need, Instant now);
@@ -54,6 +55,7 @@ class Place {
 
   const Neighbours& neighbours_;
   double share_;
+  double place_load_ = 1;
   StreamId stream_{};  // the last that was sent
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
@@ -65,6 +67,7 @@ class Place {
   Instant wanting_since_ = kNever;  // for more streams to yield than the older ones that do
   Instant listening_since_ = kLongAgo;
   Instant warned_at_;
+  Instant lapsed_since_ = kNever;  // when a wait began that has ended because its viewers were not heard
   std::optional<Instant> waited_since_;  // while it has a place and has yet to use it
 };
 

@@ -61,7 +61,7 @@ void SharedChannel::note_offer(CarId car, StreamId stream, const wire::Claim& cl
 }
 
 void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
-  if (!neighbours_.note_video(stream, mark, arrived)) return;
+  if (!settings_.shared || !neighbours_.note_video(stream, mark, arrived)) return;
   if (!pieces_.empty()) turn_at_ = kLongAgo;
   if (!kept_.empty() && mark.left == 0us) kept_wait_.at = kLongAgo;
 }

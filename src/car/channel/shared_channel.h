@@ -46,9 +46,7 @@ class SharedChannel {
     own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s);
   }
   void note_picture(Instant capture, Instant now);  // each one, sent or not
-  void note_wanted(Instant now) {
-    if (!own_.may_narrow() || !place_.is_listening(now)) place_.note_wanted(own_.need(), now);
-  }
+  void note_wanted(Instant now) { place_.note_wanted(own_.need(), own_.place_load(), now); }
   void leave(Instant now) { place_.leave(now); }  // its place, or the queue
   void note_offered(StreamId stream) { place_.note_offered(stream); }
   wire::Standing standing() const { return place_.standing(); }

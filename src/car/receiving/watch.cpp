@@ -7,6 +7,7 @@ constexpr Duration kJoinRetryGap = 12ms;
 constexpr Duration kJoinRetryGapSlow = 30ms;
 constexpr Duration kJoinHurry = 200ms;
 constexpr Duration kRefusedGap = 1s;
+constexpr size_t kWithdrawalCopies = 3;
 constexpr size_t kEarlyPacketsMax = 128;
 
 constexpr Duration kOfferLife = 3s;
@@ -109,6 +110,17 @@ void Watch::stop(Instant now) {
   receiver_.reset();
 }
 
+// Else a live view would be cut off for a stream that nobody wants. No answer comes, so there are copies.
+void Watch::withdraw(Instant now) {
+  const OfferBoard::Entry* entry = offers_.find(sender_);
+  if (!channel_full_ || entry == nullptr) return;
+  begin_join(*entry, now, true);
+  const Join join = *std::exchange(join_, std::nullopt);
+  context_.output.direct.insert(
+      context_.output.direct.end(), kWithdrawalCopies,
+      wire::stamp_join(join.datagram, join.initiator.first_key(), wire::stamp(now)));
+}
+
 void Watch::start_over(Instant now) {
   stop(now);
   join_.reset();
@@ -158,7 +170,7 @@ Instant Watch::keep_joining(Instant now) {
   return join_->due;
 }
 
-void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
+void Watch::begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn) {
   const wire::Offer& offer = entry.offer;
   join_.emplace(Join{offer.stream,
                      offer.credential,
@@ -167,8 +179,9 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now) {
                      entry.last_heard,
                      now,
                      context_.channel.next_gap(now)});
-  const Bytes payload = wire::encode(wire::Join{
-      offer.number, context_.wall, static_cast<uint8_t>(context_.own_header_bytes), context_.writer});
+  const Bytes payload =
+      wire::encode(wire::Join{offer.number, context_.wall, static_cast<uint8_t>(context_.own_header_bytes),
+                              context_.writer, true, withdrawn});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

@@ -20,6 +20,7 @@ class Watch {
   Instant next_wakeup() const { return receiver_ ? std::min(wakeup_, receiver_->next_wakeup()) : wakeup_; }
 
   void stop(Instant now);
+  void withdraw(Instant now);  // from the queue, if the stream waits for a place
   void start_over(Instant now);
   void drop_invalid(Instant now);
 
@@ -47,7 +48,7 @@ class Watch {
   };
 
   Instant keep_joining(Instant now);
-  void begin_join(const OfferBoard::Entry& entry, Instant now);
+  void begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn = false);
   void keep_early(const wire::DirectDatagram& datagram, Instant arrived);
   void on_welcome(ByteView message, Instant arrived, Instant now);
 

@@ -110,6 +110,14 @@ void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
       CarId{handshake->peer().id} != join.receiver || !advertiser.is_recent(said->offer_number, arrived)) {
     return context_.counters.add(Counter::kUnauthentic);
   }
+  std::erase_if(asked_, [&](const auto& each) { return now - each.second > kWantedFor; });
+  if (said->withdrawn) {
+    asked_.erase(join.receiver);
+    std::erase_if(applicants_,
+                  [&](const Applicant& each) { return CarId{each.handshake.peer().id} == join.receiver; });
+    return remember({name});
+  }
+  asked_[join.receiver] = arrived;
   context_.calendar.note_witness(said->wall, arrived);
   applicants_.push_back({std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said});
   review_headers();
@@ -121,6 +129,15 @@ void Audience::review_headers() {
   for (const Pending& each : pending_) most = std::max(most, each.watcher.header_bytes);
   for (const Watcher& each : watchers_) most = std::max(most, each.header_bytes);
   budget_.peers_header_bytes = most;
+}
+
+bool Audience::is_asked_for(Instant now) const {
+  return std::ranges::any_of(asked_, [&](const auto& each) { return now - each.second <= kWantedFor; });
+}
+
+void Audience::remember(const Answered& answered) {
+  answered_.push_back(answered);
+  if (answered_.size() > kJoinsRemembered) answered_.pop_front();
 }
 
 void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now) {
@@ -153,8 +170,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   const wire::SessionKeys keys =
       applicant.handshake.write_second(wire::encode(welcome), context_.entropy, datagram);
   context_.send_in_gap(datagram, kUrgentWaitMax, now);
-  if (!applicant.refused_before) answered_.push_back({applicant.join_name, welcome.full});
-  if (answered_.size() > kJoinsRemembered) answered_.pop_front();
+  if (!applicant.refused_before) remember({applicant.join_name, welcome.full});
   if (welcome.full) return;
 
   if (std::ranges::count(key_holders_, peer) == 0) key_holders_.push_back(peer);

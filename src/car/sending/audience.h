@@ -69,6 +69,7 @@ class Audience {
 
   void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
 
+  bool is_asked_for(Instant now) const;  // by a car that has not withdrawn its join
   bool is_short_of_credit(const Watcher& watcher, Instant now) const;
   void renew_credit(Watcher& watcher, Instant now);
   // Lends it a try or two beyond what it seems to hold, since it cannot report what it has spent.
@@ -124,6 +125,7 @@ class Audience {
   void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;
   void remove(CarId car, Instant now);
+  void remember(const Answered& answered);
   void drop_oldest_pending(Instant now);
   void write_off(const Watcher& watcher, Instant now);
   void take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived);
@@ -135,6 +137,7 @@ class Audience {
   std::vector<Watcher> watchers_;
   std::vector<Pending> pending_;
   std::vector<Applicant> applicants_;
+  std::map<CarId, Instant> asked_;  // when each car last asked to join
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;

@@ -112,8 +112,8 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   }
   resender_.earn(bytes, budget_.stream_bytes_per_s());
   context_.troubles.repairs.stopped_for_size = std::ranges::any_of(fortunes_, [&](const auto& each) {
-    const Lateness lateness = each.second.journeys.lateness(now);
-    return lateness.of_size && lateness.until > lateness.from;
+    const Lateness late = each.second.journeys.lateness(now);
+    return late.of_size && late.until > late.from;
   });
 }
 
