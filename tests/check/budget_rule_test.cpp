@@ -221,6 +221,13 @@ TEST(BudgetRule, ABrokenFloorExcusesOnlyWhatTheFloorWouldHaveCovered) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
+TEST(BudgetRule, OurOwnEncodersShortfallExcusesNothing) {
+  Drive drive = drive_that_slows(2000);
+  drive.run.groups[0].own_encoder = true;
+  drive.spend(at(20s), 179'000);
+  EXPECT_THAT(drive.broken(), only(kOverWindow));
+}
+
 TEST(BudgetRule, AStreamBelowItsFloorGetsNoRepairs) {
   Drive drive = drive_that_slows(2000);
   drive.rescue(400);

@@ -90,7 +90,8 @@ class StreamBudget {
       const uint64_t video = video_new.through(end) - video_old.through(end - kBudgetWindow);
       const uint64_t spend = spend_new.through(end) - spend_old.through(end - kBudgetWindow);
       const Worst window{end, spend, video};
-      if (!over(spend, video) || over(spend, video + static_cast<uint64_t>(floor_shortfall(stream_, end)))) {
+      if (!over(spend, video) || convoy_.group().own_encoder ||
+          over(spend, video + static_cast<uint64_t>(floor_shortfall(stream_, end)))) {
         note(worst, window);
       } else if (excess(window) > excess(excused)) {
         excused = window;

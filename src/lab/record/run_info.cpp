@@ -26,7 +26,8 @@ json describe(const RunInfo& run) {
                       {"encode_us", group.encode_time.count()},
                       {"description", group.description},
                       {"shared_clock", group.shared_clock},
-                      {"clocks_off", group.clocks_off}});
+                      {"clocks_off", group.clocks_off},
+                      {"own_encoder", group.own_encoder}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
     convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}});
@@ -61,7 +62,8 @@ RunInfo interpret(const json& in) {
                           group.value("generated", true), group.value("adaptive", false),
                           Duration{group.value("capture_us", 0)}, Duration{group.value("decode_us", 0)},
                           Duration{group.value("encode_us", 0)}, group.value("description", ""),
-                          group.value("shared_clock", false), group.value("clocks_off", false)});
+                          group.value("shared_clock", false), group.value("clocks_off", false),
+                          group.value("own_encoder", false)});
   for (const json& convoy : in.at("convoys")) run.convoys.push_back({convoy.at("group"), convoy.at("cars")});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())

@@ -32,6 +32,7 @@ struct GroupInfo {
   std::string description;    // for the report
   bool shared_clock = false;  // its cars trust their wall clocks
   bool clocks_off = false;    // which are further from true time than they are told, even with no fault
+  bool own_encoder = false;   // or frames that stand in for its
 
   double frame_bytes() const { return fps > 0 ? video_bytes_per_s / fps : 0; }
 };

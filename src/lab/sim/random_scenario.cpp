@@ -12,6 +12,11 @@ namespace {
 
 constexpr double kTenureAndWarningS = 35;
 
+// Seconds more of trouble for a long hold, and of the run after it, so that a whole window of the cap
+// follows.
+constexpr double kHoldLonger = 12;
+constexpr double kHoldSequel = 4;
+
 // Draws in sequence: one seed only ever has to give one scenario.
 class RandomScenario {
  public:
@@ -20,7 +25,9 @@ class RandomScenario {
   Scenario draw() {
     scenario_.name = "random";
     trouble_s_ = round_ms(between(4, 14));
-    scenario_.duration_s = trouble_s_ + to_seconds(kHealedTime);
+    const bool long_hold = dice_.of("hold")[0].chance(0.04);
+    if (long_hold) trouble_s_ += kHoldLonger;
+    scenario_.duration_s = trouble_s_ + (long_hold ? kHoldSequel : 0) + to_seconds(kHealedTime);
     draw_city();
     scenario_.groups.resize(chance(0.3) ? 2 : 1);
     const uint32_t overhead_bytes = pick({28U, 28U, 28U, 28U, 48U, 48U, 100U});
@@ -42,6 +49,7 @@ class RandomScenario {
     draw_codec();
     scenario_.policy.direct_resend = dice_.of("resend")[0].chance(0.1);
     add_clock_stories(scenario_, trouble_s_);
+    if (long_hold) draw_long_hold();
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
   }
@@ -179,6 +187,13 @@ class RandomScenario {
   void draw_car(Event& event) {
     event.convoy = below(scenario_.groups.front().count);
     event.car = below(scenario_.groups.front().cars);
+  }
+
+  // A modem keeps a car's uplinks for longer than a window of the cap, and then delivers them all.
+  void draw_long_hold() {
+    Event& event = add(Fault::kStallUplink, between(1, 4), trouble_s_);
+    draw_car(event);
+    if (chance(0.7)) event.car = 0;
   }
 
   // To a neighbour and back, perhaps while what the car sent before is still held up.

@@ -75,7 +75,8 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
                            group.video.bytes_per_s(), group.video.fps, group.video.file.empty(),
                            group.video.adapts(), from_ms(group.video.capture_ms), group.video.decode_time(),
                            from_ms(group.video.encode_ms), describe(group), group.shared_clock_ms > 0,
-                           clock_error_ms_max(scenario, group) > group.shared_clock_ms});
+                           clock_error_ms_max(scenario, group) > group.shared_clock_ms,
+                           group.video.built_in || !group.video.file.empty()});
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     record::ConvoyInfo& added = info.convoys.emplace_back(record::ConvoyInfo{group_of(scenario, convoy)});
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)
