@@ -58,7 +58,7 @@ std::map<Day, uint64_t> seed_history(const History& history, const std::filesyst
     const Day day = history.today - age * kOneDay;
     Transaction transaction(ledger.database());
     for (const CarId car : history.cars) {
-      const std::array ballot{ballot_row(shard_of(car), day, kBallot, CloseStage::kArchived, kBallot)};
+      const std::array ballot{ballot_row(shard_of(car), kBallot, CloseStage::kArchived, {day, kBallot})};
       if (age > kOpenDays) ledger.merge(ballot);
       std::vector<Row>& packed = first_closed[car];
       if (age > kDaysRead && !packed.empty()) {

@@ -1,7 +1,8 @@
 // sidelink ledger backup, and restore.
 #include "cli/ledger_options.h"
-#include "ledger/read.h"
+#include "ledger/sections.h"
 #include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/restore.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -15,9 +16,12 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   const Result<QueryClient> client = client_of(options);
   if (!client) return fail(client.error());
   Result<> read;
-  const Result<size_t> count = write_backup(out, [&](const RowSink& take) {
-    return read = read_sections(client->layout(), *filter, client->ask(), take);
-  });
+  const Result<size_t> count = write_backup(
+      out,
+      [&](const RowSink& take) {
+        return read = read_sections(client->layout(), *filter, client->ask(), take);
+      },
+      *filter);
   if (!read) return unsure(read.error());
   if (!count) return fail(count.error());
   fmt::print("{}: {} rows\n", out, *count);
@@ -29,8 +33,11 @@ Result<int> restore(const LedgerOptions& options, const std::string& data) {
   if (!city) return fail(city.error());
   const SiteId site{options.site.value()};
   if (city->find(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
-  return restore_backup(options.backup, layout_of(*city).shards_of(site), data).map([&](size_t count) {
-    fmt::print("{}: merged the {} rows that are at home on site {}\n", data, count, raw(site));
+  return restore_backup(options.backup, layout_of(*city), site, data).map([&](const Restored& restored) {
+    if (restored.set_aside)
+      fmt::print("{}: its ledger.db was damaged, and is now {}; what could be read of it is kept\n", data,
+                 restored.set_aside->filename().string());
+    fmt::print("{}: merged the {} rows that are at home on site {}\n", data, restored.rows, raw(site));
     return kExitOk;
   });
 }

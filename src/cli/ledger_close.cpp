@@ -26,14 +26,15 @@ struct Options {
 struct Relays {
   Layout layout;
   Connect connect;
+  Witnesses witnesses;
 };
 
 // Closes a period, and says where its details are.
 Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
                       const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived =
-      close_and_archive(relays.layout, period.first, period.last, archive, relays.connect);
+  const Result<bool> archived = close_and_archive(relays.layout, period.first, period.last, archive,
+                                                  relays.connect, node::Clock().wall());
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
   if (!*archived) {
@@ -68,11 +69,16 @@ Result<int> close_and_report(const Relays& relays, const Options& options, const
   if (const Result<> closed = close_period(relays, options, name, period); !closed)
     return unsure(closed.error());
   const Grouping by{.stream = false, .site = false, .day = false};
-  return with_bill(relays.layout, relays.connect(), {period.first, period.last}, by, [&](WholeBill& bill) {
+  bool reported = false;
+  const auto report = [&](WholeBill& bill) {
+    reported = true;
     return name_unreported_cars(bill.lines)
         .and_then([&] { return format.empty() ? Result<>() : print(bill, {by}, format); })
         .map([] { return kExitOk; });
-  });
+  };
+  // Where no figures are printed, a warning is no reason to stop: the next day must be closed all the same.
+  return with_bill(relays.layout, relays.connect(), relays.witnesses, {period.first, period.last}, by, report)
+      .map([&](int code) { return reported && format.empty() ? kExitOk : code; });
 }
 
 // The day that this machine and a majority of the city's relays have all reached, each by its own clock. So
@@ -116,7 +122,8 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;
-  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); }};
+  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); },
+                      witnesses_of(shared)};
   const Result<Day> agreed =
       today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());

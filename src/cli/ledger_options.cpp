@@ -4,9 +4,12 @@
 
 #include "cli/operator_files.h"
 #include "ledger/billing/sliced_bill.h"
-#include "ledger/late_entries.h"
-#include "ledger/losses.h"
+#include "ledger/doubts.h"
+#include "ledger/read.h"
+#include "ledger/silent_sites.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/folder.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -15,32 +18,14 @@ using namespace ledger;
 
 namespace {
 
-std::string warning_of(const std::set<AcceptedLoss>& losses) {
-  std::vector<std::string> accepted, emptied, events;
-  for (const auto& [when, site] : losses) {
-    if (when == AcceptedLoss::kUnasked) {
-      emptied.push_back(fmt::format("site {}", raw(site)));
-    } else {
-      accepted.push_back(fmt::format("site {} on {}", raw(site), wire::date_of(when)));
-    }
-  }
-  if (!accepted.empty()) events.push_back(fmt::format("loss was accepted ({})", fmt::join(accepted, ", ")));
-  if (!emptied.empty())
-    events.push_back(
-        fmt::format("more disks were lost than the ledger covers ({})", fmt::join(emptied, ", ")));
-  if (events.empty()) return {};
-  return fmt::format("{}: bytes acknowledged before then are missing if only lost disks held them",
-                     fmt::join(events, ", and "));
-}
-
 struct Source {
   Layout layout;
   AskSite ask;
   size_t threads = 1;
   bool is_file = false;  // then a failure to read is bad input, and not an unsure ledger
+  Witnesses witnesses{};
 };
 
-// Losses are read last, because a relay records one before it answers for what is left.
 Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
                          const BillUse& use) {
   WholeBill bill{BillSpool(grouping)};
@@ -48,20 +33,22 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   const auto keep = [&](const std::vector<BillLine>& lines) {
     return kept = kept.and_then([&] { return bill.lines.add(lines); });
   };
-  ArchivesWanted archives;
-  const auto losses =
-      read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads)
-          .and_then([&] { return read_archives_wanted(source.layout, filter, source.ask, source.threads); })
-          .and_then([&](ArchivesWanted wanted) {
-            archives = std::move(wanted);
-            return read_losses(source.layout, filter, source.ask, source.threads);
-          });
+  const auto read = [&] {
+    return check_against_archives(source.layout, filter, source.witnesses.archives, source.ask,
+                                  source.threads)
+        .and_then([&] {
+          return read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads);
+        });
+  };
+  const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
   if (!kept) return fail(kept.error());
-  if (!losses) return source.is_file ? Result<int>(fail(losses.error())) : unsure(losses.error());
-  bill.warning = warning_of(*losses);
-  if (!archives.empty()) bill.warning += (bill.warning.empty() ? "" : "; ") + describe(archives);
-  if (!bill.warning.empty()) fmt::print(stderr, "sidelink: {}\n", bill.warning);
-  return use(bill);
+  if (!doubts) return source.is_file ? Result<int>(fail(doubts.error())) : unsure(doubts.error());
+  // A backup that overlapped a close has the right totals, and can never be finished.
+  if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
+  bill.warning = doubts->warning();
+  if (bill.warning.empty()) return use(bill);
+  fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);
+  return use(bill).map([](int code) { return code == kExitOk ? kExitFailed : code; });
 }
 
 Format format_named(const std::string& name) {
@@ -109,9 +96,11 @@ int unsure(const Error& error) {
   return kExitFailed;
 }
 
-Result<int> with_bill(const Layout& layout, const AskSite& ask, const Filter& filter,
-                      const Grouping& grouping, const BillUse& use) {
-  return read_and_use({layout, ask, QueryClient::kThreads}, filter, grouping, use);
+Witnesses witnesses_of(const LedgerOptions& options) { return {folder_of(options.city) / "archive"}; }
+
+Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
+                      const Filter& filter, const Grouping& grouping, const BillUse& use) {
+  return read_and_use({layout, ask, QueryClient::kThreads, false, witnesses}, filter, grouping, use);
 }
 
 Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, const BillUse& use) {
@@ -119,10 +108,14 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
   if (!filter) return fail(filter.error());
   if (options.backup.empty())
     return client_of(options).and_then([&](const QueryClient& client) {
-      return with_bill(client.layout(), client.ask(), *filter, grouping, use);
+      SilentSites silent;
+      return with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options), *filter,
+                       grouping, use);
     });
   return open_backup(options.backup).and_then([&](const AskSite& ask) {
-    return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true}, *filter, grouping, use);
+    return narrow_to_backup(options.backup, *filter).and_then([&](const Filter& narrowed) {
+      return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true}, narrowed, grouping, use);
+    });
   });
 }
 

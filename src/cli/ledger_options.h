@@ -43,17 +43,23 @@ Result<ledger::QueryClient> client_of(const LedgerOptions& options);
 // Prints why the ledger cannot be sure, and gives the exit code for that.
 int unsure(const Error& error);
 
-// A bill that has been read to its end, and so is sure.
+// What this machine has seen of the ledger, and which no relay's disk can take with it.
+struct Witnesses {
+  std::filesystem::path archives;  // their folder
+};
+Witnesses witnesses_of(const LedgerOptions& options);  // those beside the city file
+
+// A bill that has been read to its end.
 struct WholeBill {
   ledger::BillSpool lines;
-  std::string warning;  // if it may be short
+  std::string warning;  // if it may be wrong all the same
 };
 using BillUse = std::function<Result<int>(WholeBill&)>;
 
-// These print the bill's warning, if it has one. The first reads the relays, and the second what the options
-// name.
-Result<int> with_bill(const ledger::Layout& layout, const ledger::AskSite& ask, const ledger::Filter& filter,
-                      const ledger::Grouping& grouping, const BillUse& use);
+// These print the bill's warning, if it has one, and then never give the exit code 0. The first reads the
+// relays, and the second what the options name.
+Result<int> with_bill(const ledger::Layout& layout, const ledger::AskSite& ask, const Witnesses& witnesses,
+                      const ledger::Filter& filter, const ledger::Grouping& grouping, const BillUse& use);
 Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping, const BillUse& use);
 Result<> print(const ledger::Sheet& sheet, const std::string& format);
 Result<> print(WholeBill& bill, const ledger::StatementForm& form, const std::string& format);

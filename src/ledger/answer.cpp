@@ -5,8 +5,6 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr size_t kPackedLineBytes = 16;  // about what a line or an entry takes in the payload of a closed day
-
 constexpr std::chrono::days kShortPeriod{100};
 
 Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& question) {
@@ -70,7 +68,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
       car_day_last = car_day.last;
     }
     answer.car_days.back().summary.digest ^= digest(row);
-    answer.car_days.back().weight += 1 + row.payload.size() / kPackedLineBytes;
+    answer.car_days.back().weight += weight_of(row);
     if (question.want == Question::Want::kLines) bill.add(row);
   });
   if (!scanned) return fail(scanned.error());

@@ -1,6 +1,52 @@
 #include "ledger/closed_days.h"
 
 namespace sidelink::ledger {
+namespace {
+
+// In the bits below the stage. Earlier releases wrote neither, and took in undated entries without a claim.
+constexpr uint64_t kNoClaim = 1;
+constexpr uint64_t kClaim = 3;
+
+CloseStage stage_of(const Row& row) { return static_cast<CloseStage>(row.up >> 16); }
+
+// Each ballot that names a statement may carry its manifest.
+std::optional<Manifest> manifest_of(Ballot statement, std::span<const Row> ballots) {
+  std::optional<Manifest> manifest;
+  for (const Row& row : ballots) {
+    if (row.down != statement || row.payload.empty()) continue;
+    ByteReader in(row.payload);
+    const Manifest found{in.get<uint64_t>(), WallTime{std::chrono::seconds(in.get<uint64_t>())}};
+    const Manifest known = manifest.value_or(found);
+    manifest = {std::max(known.weight, found.weight), std::max(known.made, found.made)};
+  }
+  return manifest;
+}
+
+ClosedDays::State state_of(std::span<const Row> ballots) {
+  ClosedDays::State state;
+  std::vector<Proposal> decided;
+  for (const Row& row : ballots) {
+    const Ballot ballot = state.highest = mark_of(row.key).serial;
+    state.stage = std::max(state.stage, stage_of(row));
+    if (stage_of(row) >= CloseStage::kAccepted) state.statement = row.down;
+    if (stage_of(row) >= CloseStage::kDecided &&
+        std::ranges::count(decided, row.down, &Proposal::statement) == 0)
+      decided.push_back({day_of_ballot(row), row.down, manifest_of(row.down, ballots)});
+    if (std::ranges::count(ballots, ballot, &Row::down) == 0) state.abandoned.push_back(ballot);
+    if (ballot < kFirstKeepingBallot || (row.up & kClaim) != kNoClaim) state.claimants.push_back(ballot);
+  }
+  if (!decided.empty()) {
+    const auto last = std::ranges::max_element(
+        decided, {}, [](const Proposal& each) { return each.manifest.value_or(Manifest{}).made; });
+    state.statement = last->statement;
+    decided.erase(last);
+    state.rivals = std::move(decided);
+  }
+  state.manifest = manifest_of(state.statement, ballots);
+  return state;
+}
+
+}  // namespace
 
 std::string to_string(Day day) {
   const std::chrono::year_month_day date(day);
@@ -10,28 +56,38 @@ std::string to_string(Day day) {
 KeyRange ballots_of(Shard shard) { return branch(car_day_key(shard, Section::kBallots, {}), Level::kCar); }
 
 // The stage only rises and the statement is set once, so the row merges as an entry does.
-Row ballot_row(Shard shard, Day day, Ballot ballot, CloseStage stage, Ballot statement) {
-  const Mark mark{static_cast<uint16_t>(day.time_since_epoch().count()), ballot};
-  return {marked_key(shard, Section::kBallots, mark), uint64_t{raw(stage)} << 16, statement};
+Row ballot_row(Shard shard, Ballot ballot, CloseStage stage, const Proposal& proposal, bool claims_undated) {
+  const Mark mark{static_cast<uint16_t>(proposal.day.time_since_epoch().count()), ballot};
+  Row row{marked_key(shard, Section::kBallots, mark),
+          uint64_t{raw(stage)} << 16 | (claims_undated ? kClaim : kNoClaim), proposal.statement};
+  if (proposal.manifest) {
+    ByteWriter out(row.payload);
+    out.put(proposal.manifest->weight);
+    out.put(static_cast<uint64_t>(proposal.manifest->made.time_since_epoch().count()));
+  }
+  return row;
 }
 
 Day day_of_ballot(const Row& row) { return Day{std::chrono::days{mark_of(row.key).number}}; }
 
 ClosedDays::ClosedDays(std::span<const Row> ballots) {
   days_.reserve(ballots.size());
-  for (const Row& row : ballots) {
-    const Day date = day_of_ballot(row);
-    auto place = days_.empty() || days_.back().first < date ? days_.cend() : first_from(date);
-    if (place == days_.end() || place->first != date) place = days_.emplace(place, date, State{});
-    State& day = days_[place - days_.begin()].second;
-    const auto stage = static_cast<CloseStage>(row.up >> 16);
-    day.highest = mark_of(row.key).serial;
-    if (day.lowest == 0) day.lowest = day.highest;
-    if (stage >= CloseStage::kAccepted && day.stage < CloseStage::kDecided) day.statement = row.down;
-    day.stage = std::max(day.stage, stage);
+  while (!ballots.empty()) {
+    const Day day = day_of_ballot(ballots.front());
+    const size_t count =
+        std::ranges::find_if(ballots, [&](const Row& row) { return day_of_ballot(row) != day; }) -
+        ballots.begin();
+    days_.emplace_back(day, state_of(ballots.first(count)));
+    ballots = ballots.subspan(count);
   }
   closed_count_ =
       std::ranges::count_if(days_, [](const auto& day) { return day.second.stage >= CloseStage::kDecided; });
+}
+
+const ClosedDays::State& ClosedDays::state(Day day) const {
+  static const State kOpen;
+  const auto found = first_from(day);
+  return found != days_.end() && found->first == day ? found->second : kOpen;
 }
 
 std::optional<Day> ClosedDays::last_closed() const {
@@ -51,11 +107,30 @@ ClosedDays::Days::const_iterator ClosedDays::first_from(Day day) const {
 
 std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
   std::vector<StreamId> ids;
+  for (const Proposal& each : standing(first, last)) ids.push_back(each.id());
+  return ids;
+}
+
+std::vector<Proposal> ClosedDays::standing(Day first, Day last) const {
+  std::vector<Proposal> all;
   for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it) {
     if (it->second.stage >= CloseStage::kDecided)
-      ids.push_back(statement_id(it->first, it->second.statement));
+      all.push_back({it->first, it->second.statement, it->second.manifest});
   }
-  return ids;
+  return all;
+}
+
+std::vector<Proposal> ClosedDays::rivals(Day first, Day last) const {
+  std::vector<Proposal> all;
+  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it)
+    all.insert(all.end(), it->second.rivals.begin(), it->second.rivals.end());
+  return all;
+}
+
+std::vector<Proposal> ClosedDays::decided(Day first, Day last) const {
+  std::vector<Proposal> all = standing(first, last);
+  std::ranges::move(rivals(first, last), std::back_inserter(all));
+  return all;
 }
 
 Day ClosedDays::next_short_of(CloseStage stage, Day day) const {

@@ -32,6 +32,10 @@ struct Stated {
       for (const BillLine& line : unpack_statement(row)) {
         if ((is_adjustment(line) ? day_of(line.stream) : closed) != day) continue;
         add_figures(total, line);
+        if (is_adjustment(line)) {
+          billed.push_back(line);
+          adjusted_in.insert(closed);
+        }
         if (!is_adjustment(line)) {
           add_figures(lacking, line);
         } else if (same_stream(line.stream, {})) {
@@ -44,6 +48,7 @@ struct Stated {
     for (const BillLine& leg : legs) lacking = growth(leg, lacking);
     if (lacking != BillLine{}) archives.insert(closed);
     if (closed == day) own_legs = legs;
+    if (closed == day && is_plausible(day)) billed.insert(billed.end(), legs.begin(), legs.end());
     std::ranges::move(kept, std::back_inserter(entries));
   }
 
@@ -54,16 +59,40 @@ struct Stated {
   }
 
   BillLine total;
+  std::vector<BillLine> billed;  // legs, and adjustments to them
+  std::set<Day> adjusted_in;
   std::vector<Row> entries;
   std::vector<BillLine> own_legs;  // those kept in the day's own statement
   std::set<Day> archives;          // the statements whose entries were dropped
   bool by_tally = false;           // release 0.3.0 billed late bytes in a sum, and may have kept no entries
 };
 
+Judgement judge_against_lines(std::span<const Row> entries, const Stated& stated) {
+  if (!stated.archives.empty()) return {.archives = stated.archives};
+  std::vector<Row> merged = stated.entries;
+  for (const Row& entry : entries) merged.push_back({entry.key, entry.up, entry.down, entry.video});
+  normalize(merged);
+  const std::vector<BillLine> billed = lines_of(stated.billed, kByLeg);
+  Judgement judged;
+  for (const BillLine& leg : lines_of(merged, kByLeg)) {
+    const auto old = std::ranges::equal_range(billed, leg_of(leg), {}, leg_of);
+    const BillLine before = old.empty() ? BillLine{} : old.front();
+    if (growth(leg, before).billed.total() > 0) judged.overbilled = stated.adjusted_in;
+    BillLine due = growth(before, leg);
+    due.open = due.billed.total();
+    if (due != growth(leg, leg)) judged.due.lines.push_back(due);
+  }
+  std::ranges::copy_if(merged, std::back_inserter(judged.due.entries), [&](const Row& entry) {
+    const EntryKey key = to_entry_key(entry.key);
+    return beyond(stated.entries, entry) || has_leg(judged.due.lines, {key.stream, key.site});
+  });
+  return judged;
+}
+
 }  // namespace
 
 // Any closed day may have taken in undated entries, and the closed days that follow it a dated one's.
-std::vector<RowKey> packed_keys_for(const RowKey& car_day, const ClosedDays& days) {
+std::vector<RowKey> packed_keys_for(const RowKey& car_day, const ClosedDays& days, bool rivalled) {
   const Day day = car_day.day();
   const std::vector<StreamId> statements =
       is_plausible(day) ? days.statements(day, days.next_short_of(CloseStage::kDecided, day))
@@ -73,7 +102,7 @@ std::vector<RowKey> packed_keys_for(const RowKey& car_day, const ClosedDays& day
     for (const StreamId statement : statements) {
       const Day closed = day_of(statement);
       if (section == Section::kDetails || closed == day ||
-          (section != Section::kLegs && is_plausible(closed) == is_plausible(day)))
+          (section != Section::kLegs && (rivalled || is_plausible(closed) == is_plausible(day))))
         keys.push_back(to_key({.car = to_entry_key(car_day).car, .stream = statement}, section));
     }
   }
@@ -86,8 +115,9 @@ std::optional<Row> beyond(std::span<const Row> closed, const Row& entry) {
   return merge(kept, {entry.key, entry.up, entry.down, entry.video}) ? std::optional(kept) : std::nullopt;
 }
 
-Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> packed) {
+Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> packed, bool rivalled) {
   const Stated stated(entries.front().key.day(), packed);
+  if (rivalled && !stated.by_tally) return judge_against_lines(entries, stated);
   Judgement judged;
   for (const Row& entry : entries) {
     const std::optional<Row> grown = beyond(stated.entries, entry);

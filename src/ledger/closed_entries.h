@@ -11,17 +11,21 @@
 namespace sidelink::ledger {
 
 // A key in each of the packed branches that are needed to judge a car's entries of one day, ascending.
-std::vector<RowKey> packed_keys_for(const RowKey& car_day, const ClosedDays& days);
+std::vector<RowKey> packed_keys_for(const RowKey& car_day, const ClosedDays& days, bool rivalled = false);
 
 // The entry merged with its copy among the closed ones, unless that has all of it already.
 std::optional<Row> beyond(std::span<const Row> closed, const Row& entry);
 
 struct Judgement {
   Adjustments due;
-  std::set<Day> archives;  // that the entries which are left out wait for
+  std::set<Day> archives;    // that the entries which are left out wait for
+  std::set<Day> overbilled;  // their adjustments repeat bytes that another statement bills too
 };
 
-// `entries` are of one car's day, and `packed` has those branches' rows. Both are in key order.
-Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> packed);
+// `entries` are of one car's day, and `packed` has those branches' rows. Both are in key order. Where a day
+// has a rival statement, adjustments may have been worked out from either, so each leg is compared with what
+// the standing statements bill for it, and not with the entries that they keep.
+Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> packed,
+                             bool rivalled = false);
 
 }  // namespace sidelink::ledger

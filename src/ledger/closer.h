@@ -18,9 +18,10 @@
 
 namespace sidelink::ledger {
 
-// `days` ascend. Gives false if another closer overtook this one: wait a little, and call it again.
+// `days` ascend. Gives false if another closer overtook this one: wait a little, and call it again. The
+// statements are dated `now`.
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const AskSite& ask);
+                        const AskSite& ask, WallTime now = {});
 
 // Records that these closed days have an archive.
 Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask);

@@ -13,8 +13,12 @@ namespace sidelink::ledger {
 // Zero is before any life.
 enum class Incarnation : uint64_t {};
 
+inline constexpr int kIncarnationRandomBits = 36;
+
+constexpr uint64_t count_of(Incarnation life) { return raw(life) >> kIncarnationRandomBits; }
+
 constexpr Incarnation incarnation_after(Incarnation last, uint64_t random) {
-  constexpr uint64_t kRandomBits = (uint64_t{1} << 36) - 1;
+  constexpr uint64_t kRandomBits = (uint64_t{1} << kIncarnationRandomBits) - 1;
   return Incarnation{(raw(last) | kRandomBits) + 1 + (random & kRandomBits)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ledger/manifests.h"
 #include "ledger/read.h"
 
 namespace sidelink::ledger {
@@ -13,20 +14,24 @@ class LateReader {
  public:
   LateReader(const Layout& layout, const Question& question, const ClosedDays& days, const AskSite& ask,
              LateEntriesByCar& late)
-      : layout_(layout), asked_(question), days_(days), ask_(ask), late_(late) {}
+      : layout_(layout), asked_(question), days_(days), rivals_(days.rivals()), ask_(ask), late_(late) {}
 
   Result<> read_days(Day first, Day last) {
     return find(std::max(first, kFirstPlausibleDay), last).and_then([&] { return judge_all(); });
   }
 
   Result<> read_undated() {
-    if (const auto last = days_.last_closed(); last && !wanted(*last + kOneDay)) return {};
+    if (const auto last = days_.last_closed(); last && asked_.filter.day_last <= *last) return {};
+    return judge_undated();
+  }
+
+  Result<> judge_undated() {
     return find(Day{}, kFirstPlausibleDay - kOneDay)
         .and_then([&] { return find(kLastPlausibleDay + kOneDay, kNoDay); })
         .and_then([&] { return judge_all(); });
   }
 
-  ArchivesWanted archives;
+  Unsettled unsettled;
 
  private:
   bool wanted(Day day) const { return asked_.filter.day_first <= day && day <= asked_.filter.day_last; }
@@ -48,26 +53,82 @@ class LateReader {
       for (const Row& row : rows) found_[branch(row.key, Level::kCar).first].push_back(row);
       return Result<>{};
     };
-    return read_rows(layout_, about(first, last), ask_, take, &unheld_);
+    Result<> read = read_rows(layout_, about(first, last), ask_, take, &unheld_);
+    for (const Proposal& rival : rivals_) {
+      if (read && (!is_plausible(first) || rival.day >= first)) read = find_in(rival, first, last);
+    }
+    return read;
+  }
+
+  Result<> find_in(const Proposal& rival, Day first, Day last) {
+    Question question = about(rival.day, rival.day);
+    question.filter.closed = {rival.id()};
+    std::set<CarId> legs_missing;
+    const auto take = [&](const std::vector<Row>& rows) {
+      for_each_branch(rows, Level::kCar, [&](std::span<const Row> packed) {
+        const CarId car = to_entry_key(packed.front().key).car;
+        for (const Row& row : packed) {
+          if (row.key.section() == Section::kStatements &&
+              !std::ranges::all_of(unpack_statement(row), is_adjustment))
+            legs_missing.insert(car);
+        }
+        for (const Row& entry : unpack_entries(packed)) {
+          const Day day = entry.key.day();
+          if (day == rival.day) legs_missing.erase(car);
+          if (first <= day && day <= last) found_[branch(entry.key, Level::kCar).first].push_back(entry);
+        }
+      });
+      return Result<>{};
+    };
+    Result<> read = check_statements(layout_, asked_.shard, {rival}, ask_, asked_.launch);
+    const bool own_day = first <= rival.day && rival.day <= last;
+    for (const Section section : kPackedSections) {
+      question.filter.section = section;
+      if (read && (own_day || section == Section::kDetails)) read = read_rows(layout_, question, ask_, take);
+    }
+    // An earlier release swept a rival without a manifest, and what is left of it is all that there will be.
+    if (read && rival.manifest && rival.statement >= kFirstKeepingBallot && !legs_missing.empty())
+      return fail(statement_missing(rival.day));
+    return read;
   }
 
   // Undated entries of a car with no plausible day are shown under their own day, or the next open one.
   Result<Day> day_due(CarId car, Day own) const {
     const Day next_open = days_.next_short_of(CloseStage::kDecided, own);
     if (is_plausible(own)) return next_open;
-    if (const auto last = days_.last_closed()) return *last + kOneDay;
-    return list_car_days(layout_, about(kFirstPlausibleDay, kLastPlausibleDay, car), ask_)
-        .map([&](const std::vector<RowKey>& keys) { return keys.empty() ? next_open : keys.front().day(); });
+    const std::optional<Day> last = days_.last_closed();
+    Question question = about(kFirstPlausibleDay, kLastPlausibleDay, car);
+    const Result<std::vector<RowKey>> open = list_car_days(layout_, question, ask_);
+    if (!open) return fail(open.error());
+    if (!last) return open->empty() ? next_open : open->front().day();
+    if (open->empty() || open->front().day() <= *last + kOneDay) return *last + kOneDay;
+    question.filter.section = Section::kStatements;
+    question.filter.closed = days_.statements({}, kNoDay);
+    return list_car_days(layout_, question, ask_).map([&](const std::vector<RowKey>& stated) {
+      return stated.empty() ? open->front().day() : *last + kOneDay;
+    });
+  }
+
+  // An entry whose statement is missing would be billed a second time.
+  Result<> check_statements_needed() const {
+    if (found_.empty()) return {};
+    const Day first = found_.begin()->first.day();
+    const bool dated = is_plausible(first) && is_plausible(found_.rbegin()->first.day());
+    const Day last = days_.next_short_of(CloseStage::kDecided, found_.rbegin()->first.day());
+    return check_statements(layout_, asked_.shard,
+                            dated ? days_.standing(first, last) : days_.standing({}, kNoDay), ask_,
+                            asked_.launch);
   }
 
   Result<> judge_all() {
+    if (Result<> whole = check_statements_needed(); !whole) return whole;
     Question question = about({}, kNoDay);
     question.filter.closed = days_.statements({}, kNoDay);
     for (auto next = found_.begin(); next != found_.end();) {
       const auto batch = next;
       std::set<RowKey> keys;
       for (; next != found_.end() && keys.size() < kCarDaysAtOnce; ++next) {
-        for (const RowKey& key : packed_keys_for(next->first, days_))
+        for (const RowKey& key : packed_keys_for(next->first, days_, !rivals_.empty()))
           keys.insert(branch(key, Level::kCar).first);
       }
       std::map<CarId, std::vector<Row>> packed;
@@ -79,24 +140,36 @@ class LateReader {
                                  });
       for (auto each = batch; read && each != next; ++each) {
         const CarId car = to_entry_key(each->first).car;
-        read =
-            day_due(car, each->first.day()).map([&](Day due) { judge(car, each->second, packed[car], due); });
+        normalize(each->second);
+        read = judge(car, each->second, packed[car]);
       }
       if (!read) return read;
     }
     return write_back();
   }
 
-  void judge(CarId car, std::span<const Row> entries, std::span<const Row> packed, Day due) {
-    Judgement judged = judge_late_entries(entries, packed);
-    for (const Day day : judged.archives) archives[day].insert(car);
-    if (!wanted(due) || judged.due.entries.empty()) return;
+  Result<> judge(CarId car, std::span<const Row> entries, std::span<const Row> packed) {
+    Judgement judged = judge_late_entries(entries, packed, !rivals_.empty());
+    for (const Day day : judged.overbilled) {
+      if (wanted(day)) unsettled.overbilled[day].insert(car);
+    }
+    if (judged.due.entries.empty() && judged.archives.empty()) return {};
+    const Result<Day> found = day_due(car, entries.front().key.day());
+    if (!found) return fail(found.error());
+    const Day due = *found;
+    if (!wanted(due)) return {};
+    for (const Day day : judged.archives) {
+      if (days_.state(day).statement >= kFirstKeepingBallot) return fail(statement_missing(day));
+      unsettled.archives[day].insert(car);
+    }
+    if (judged.due.entries.empty()) return {};
     for (BillLine& line : judged.due.lines) {
       line.day = due;
       line.adjustment = due != entries.front().key.day() ? line.billed.total() : 0;
     }
     for (const Row& entry : judged.due.entries) counting_.insert(entry.key);
     late_[car].add(std::move(judged.due));
+    return {};
   }
 
   Result<> write_back() {
@@ -107,6 +180,7 @@ class LateReader {
   const Layout& layout_;
   const Question& asked_;
   const ClosedDays& days_;
+  const std::vector<Proposal> rivals_;
   const AskSite& ask_;
   LateEntriesByCar& late_;
   std::map<RowKey, std::vector<Row>> found_;  // by car and day
@@ -114,18 +188,24 @@ class LateReader {
   std::set<RowKey> counting_;                 // and the ones that add something
 };
 
+// Each run's late entries are due in the day after it.
+std::vector<std::pair<Day, Day>> runs_of_closed_days(const ClosedDays& days) {
+  std::vector<std::pair<Day, Day>> runs;
+  for (const auto& [day, state] : days.begun()) {
+    if (is_plausible(day) && days.closed(day) && !days.closed(day + kOneDay))
+      runs.emplace_back(days.previous_open(day) + kOneDay, day);
+  }
+  return runs;
+}
+
 }  // namespace
 
 Result<> read_late_entries(const Layout& layout, const Question& question, const ClosedDays& days,
                            const AskSite& ask, LateEntriesByCar& late) {
-  for (const auto& [day, state] : days.begun()) {
-    const Day next = day + kOneDay;
-    if (!is_plausible(day) || !days.closed(day) || days.closed(next) || next < question.filter.day_first ||
-        next > question.filter.day_last)
-      continue;
-    Result<> read =
-        LateReader(layout, question, days, ask, late).read_days(days.previous_open(day) + kOneDay, day);
-    if (!read) return read;
+  for (const auto& [first, last] : runs_of_closed_days(days)) {
+    if (last + kOneDay < question.filter.day_first || last + kOneDay > question.filter.day_last) continue;
+    if (Result<> read = LateReader(layout, question, days, ask, late).read_days(first, last); !read)
+      return read;
   }
   return {};
 }
@@ -135,43 +215,78 @@ Result<> read_undated_entries(const Layout& layout, const Question& question, co
   return LateReader(layout, question, days, ask, late).read_undated();
 }
 
+Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Question& question,
+                                              const ClosedDays& days, const AskSite& ask) {
+  LateEntriesByCar late;
+  return read_late_entries(layout, question, days, ask, late)
+      .and_then([&] { return read_undated_entries(layout, question, days, ask, late); })
+      .map([&] { return std::move(late); });
+}
+
+void Unsettled::add(Unsettled more) {
+  for (auto& [day, cars] : more.archives) archives[day].merge(cars);
+  for (auto& [day, cars] : more.overbilled) overbilled[day].merge(cars);
+}
+
+Result<Unsettled> read_unsettled(const Layout& layout, const Question& question, const ClosedDays& days,
+                                 const AskSite& ask) {
+  // No figure is given out from here, so no entry need be written back.
+  const AskSite without_writing = [&](SiteId site, const Question& asked) {
+    return asked.want == Question::Want::kWrite && asked.rows.front().key.section() == Section::kEntries
+               ? Answer{}
+               : ask(site, asked);
+  };
+  LateEntriesByCar unused;
+  Unsettled all;
+  for (const auto& [first, last] : runs_of_closed_days(days)) {
+    const std::vector<Proposal> standing = days.standing(first, last);
+    const auto old = std::ranges::find_if(standing.rbegin(), standing.rend(), [](const Proposal& each) {
+      return each.statement < kFirstKeepingBallot;
+    });
+    const bool rivalled = !days.rivals(first, last).empty();
+    if (first > question.filter.day_last || (!rivalled && old == standing.rend())) continue;
+    LateReader reader(layout, question, days, without_writing, unused);
+    if (Result<> read = reader.read_days(first, rivalled ? last : old->day); !read) return fail(read.error());
+    all.add(std::move(reader.unsettled));
+  }
+  if (days.rivals().empty()) return all;
+  LateReader reader(layout, question, days, without_writing, unused);
+  return reader.judge_undated().map([&] {
+    all.add(std::move(reader.unsettled));
+    return std::move(all);
+  });
+}
+
 Result<ArchivesWanted> read_archives_wanted(const Layout& layout, const Filter& filter, const AskSite& ask,
                                             size_t threads) {
   const auto read = [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
-      Day last{};
-      for (const auto& [day, state] : days.begun()) {
-        if (days.closed(day) && state.statement < kFirstKeepingBallot && day <= filter.day_last) last = day;
-      }
-      const Question question{layout.fingerprint(), shard, {.day_last = {}, .car = filter.car}};
-      LateEntriesByCar none;
-      LateReader reader(layout, question, days, ask, none);
-      return (is_plausible(last) ? reader.read_days({}, last) : Result<>{}).map([&] {
-        return reader.archives;
-      });
+      return read_unsettled(layout, {layout.fingerprint(), shard, filter}, days, ask);
     });
   };
-  ArchivesWanted archives;
-  const auto keep = [&](ArchivesWanted& more) {
-    for (auto& [day, cars] : more) archives[day].merge(cars);
-  };
-  return gather_shards(filter, threads, read, keep).map([&] { return std::move(archives); });
+  Unsettled all;
+  const auto keep = [&](Unsettled& more) { all.add(std::move(more)); };
+  return gather_shards(filter, threads, read, keep).map([&] { return std::move(all.archives); });
+}
+
+std::string name_cars(const CarsByDay& by_day) {
+  constexpr size_t kCarsNamedMax = 50;
+  std::set<uint32_t> cars;
+  for (const auto& [day, some] : by_day) {
+    for (const CarId car : some) cars.insert(raw(car));
+  }
+  const auto named = std::next(cars.begin(), static_cast<ptrdiff_t>(std::min(cars.size(), kCarsNamedMax)));
+  return fmt::format("car {}{}", fmt::join(cars.begin(), named, ", "),
+                     named == cars.end() ? "" : " and others");
 }
 
 std::string describe(const ArchivesWanted& archives) {
-  constexpr size_t kCarsNamedMax = 50;
   std::vector<std::string> files;
-  std::set<uint32_t> cars;
-  for (const auto& [day, waiting] : archives) {
-    files.push_back(to_string(day) + ".db");
-    for (const CarId car : waiting) cars.insert(raw(car));
-  }
-  const auto named = std::next(cars.begin(), static_cast<ptrdiff_t>(std::min(cars.size(), kCarsNamedMax)));
+  for (const auto& [day, waiting] : archives) files.push_back(to_string(day) + ".db");
   return fmt::format(
-      "the bill of car {}{} may be short: late entries are saved, but an earlier release dropped what they "
-      "must "
+      "the bill of {} may be short: late entries are saved, but an earlier release dropped what they must "
       "be compared with. Restore the archive {}, or that month's",
-      fmt::join(cars.begin(), named, ", "), named == cars.end() ? "" : " and others", fmt::join(files, ", "));
+      name_cars(archives), fmt::join(files, ", "));
 }
 
 }  // namespace sidelink::ledger

@@ -9,10 +9,6 @@ namespace sidelink::ledger {
 
 namespace {
 
-// The last byte of a membership's details, if its file has not caught up.
-constexpr uint8_t kUnfilled = 1;
-constexpr uint8_t kReplacement = 2;
-
 uint64_t rank(uint64_t shard, SiteId site) { return mix(shard << 16 | raw(site)); }
 
 std::vector<SiteId> ids_of(const wire::City& city) {
@@ -131,12 +127,6 @@ void Membership::finish_change() {
   previous_homes.clear();
 }
 
-Membership after_restore(Membership membership) {
-  membership.unfilled |= membership.current.empty();
-  membership.replacement = false;
-  return membership;
-}
-
 Bytes encode_details(const Membership& membership) {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -148,18 +138,15 @@ Bytes encode_details(const Membership& membership) {
     out.put(known.site);
     out.put(known.incarnation);
   }
-  if (membership.unfilled) out.put(membership.replacement ? kReplacement : kUnfilled);
   return bytes;
 }
 
-void decode_details(ByteReader& in, Membership& membership) {
+bool decode_details(ByteReader& in, Membership& membership) {
   for (auto* homes : {&membership.current_homes, &membership.previous_homes}) {
     for (auto count = in.get<uint16_t>(); count > 0; --count) homes->push_back(in.get<SiteId>());
   }
   while (in.remaining() > 1) membership.incarnations.push_back({in.get<SiteId>(), in.get<Incarnation>()});
-  const uint8_t mark = in.remaining() > 0 ? in.get<uint8_t>() : 0;
-  membership.unfilled = mark != 0;
-  membership.replacement = mark == kReplacement;
+  return in.remaining() == 0;
 }
 
 Result<Membership> change_membership(const Membership& known, const Layout& next) {
@@ -170,8 +157,8 @@ Result<Membership> change_membership(const Membership& known, const Layout& next
         "divide it, or name no domains",
         next.crowded_domain());
   }
-  const Membership changing{next.sites(),       known.current,  next.moved_homes(), known.current_homes,
-                            known.incarnations, known.unfilled, known.replacement};
+  const Membership changing{next.sites(),        known.current,      next.moved_homes(),
+                            known.current_homes, known.incarnations, known.record};
   if (known.current.empty()) return changing;
   if (next.sites() == known.current && changing.current_homes == known.current_homes) return known;
   if (!known.previous.empty() &&

@@ -1,28 +1,16 @@
 // Which relays keep which cars' entries. Every party computes the same answer from the city's list of sites.
 #pragma once
 
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/ids.h"
-#include "base/random.h"
 #include "base/result.h"
-#include "ledger/incarnation.h"
+#include "ledger/disk_record.h"
 #include "wire/city.h"
 
 namespace sidelink::ledger {
-
-inline constexpr size_t kShards = 256;
-inline constexpr size_t kHomesMax = 5;
-
-using Shard = uint8_t;
-using ShardSet = std::bitset<kShards>;
-
-constexpr Shard shard_of(CarId car) { return static_cast<Shard>(mix(raw(car))); }
 
 // Homes are chosen by rendezvous hashing, so one site more or fewer changes at most one home of any shard. A
 // site is passed over if its failure domain has its fill of that shard's homes.
@@ -70,20 +58,17 @@ struct Membership {
   std::vector<SiteId> current_homes;
   std::vector<SiteId> previous_homes;
   std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
-  bool unfilled = false;                      // the file began empty, and has not caught up since
-  bool replacement = false;                   // it is unfilled, and its site had another file before
+  DiskRecord record;
 
   std::optional<Layout> previous_layout() const;
   void finish_change();
   friend bool operator==(const Membership&, const Membership&) = default;
 };
 
-// The membership of a file once a backup has been merged into it. It is then neither new nor a replacement.
-Membership after_restore(Membership membership);
-
-// All of a membership but its two lists of sites, which are stored apart.
+// A membership's homes and incarnations. The rest is stored apart.
 Bytes encode_details(const Membership& membership);
-void decode_details(ByteReader& in, Membership& membership);
+// Gives false if release 0.4.0 marked the file as one that had never caught up.
+bool decode_details(ByteReader& in, Membership& membership);
 
 // The membership after taking `next` on, or why that is unsafe: sites change one at a time, and so do
 // the homes of any one shard, and a change

@@ -1,23 +1,178 @@
 #include "ledger/losses.h"
 
-namespace sidelink::ledger {
+#include <fmt/ranges.h>
 
-Row loss_row(Shard shard, const AcceptedLoss& loss) {
-  const Mark mark{raw(loss.site), static_cast<uint64_t>(loss.when.time_since_epoch().count())};
-  return {.key = marked_key(shard, Section::kLosses, mark), .up = 1};
+namespace sidelink::ledger {
+namespace {
+
+// A row's mark has the site and the time, and one of these tags.
+constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and `down` the count of the life that was lost
+constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
+constexpr uint32_t kDatedSince = 2;  // `down` is the serial of a row that has no date
+constexpr uint32_t kCopied =
+    1 << 16;  // plus the home. On the site's own, `down` counts the life that it is back in
+
+WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
+
+Row row_of(Shard shard, SiteId site, WallTime when, uint32_t tag, uint64_t up, uint64_t down) {
+  const Mark mark{raw(site), static_cast<uint64_t>(when.time_since_epoch().count()), tag};
+  return {marked_key(shard, Section::kLosses, mark), up, down};
 }
 
-Result<std::set<AcceptedLoss>> read_losses(const Layout& layout, const Filter& filter, const AskSite& ask,
-                                           size_t threads) {
-  std::set<AcceptedLoss> losses;
-  const auto read = [&](Shard shard) { return read_marked_rows(layout, shard, Section::kLosses, ask); };
-  const auto keep = [&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) {
-      const Mark mark = mark_of(row.key);
-      losses.insert({WallTime{std::chrono::seconds(mark.serial)}, SiteId{mark.number}});
-    }
+Row copied_row(const Row& accepted, SiteId home, uint64_t life) {
+  const Mark mark = mark_of(accepted.key);
+  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kCopied + raw(home), 1, life);
+}
+
+bool is_accepted(const Mark& mark) { return mark.tag == kAccepted && mark.serial != 0; }
+
+bool closed_before(const Loss& loss, const ClosedDays& days, Day day) {
+  return std::ranges::any_of(days.decided(day, day), [&](const Proposal& each) {
+    return each.manifest && each.manifest->made < loss.when;
+  });
+}
+
+}  // namespace
+
+Row emptied_row(Shard shard, SiteId site, WallTime when) { return row_of(shard, site, when, kEmptied, 1, 0); }
+
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted) {
+  return row_of(shard, site, when, kAccepted, disks_wanted, count_of(life));
+}
+
+const Row* Losses::find(Mark mark, uint32_t tag) const {
+  mark.tag = tag;
+  const RowKey key = marked_key(rows_.front().key.shard(), Section::kLosses, mark);
+  const auto found = std::ranges::find(rows_, key, &Row::key);
+  return found == rows_.end() ? nullptr : &*found;
+}
+
+bool Losses::is_dated_since(const Mark& mark) const {
+  return std::ranges::any_of(rows_, [&](const Row& row) {
+    const Mark other = mark_of(row.key);
+    return other.tag == kDatedSince && other.number == mark.number && row.down == mark.serial;
+  });
+}
+
+std::set<Loss> Losses::all() const {
+  std::set<Loss> losses;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (mark.tag < kCopied && !is_dated_since(mark))
+      losses.insert({time_of(mark), SiteId{mark.number}, is_accepted(mark)});
+  }
+  return losses;
+}
+
+std::set<Loss> Losses::made_up(const Layout& layout) const {
+  struct Count {
+    uint64_t wanted = 0;
+    uint64_t back = 0;
   };
-  return gather_shards(filter, threads, read, keep).map([&] { return std::move(losses); });
+  std::map<WallTime, Count> counts;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (!is_accepted(mark)) continue;
+    const size_t copies = std::ranges::count_if(layout.homes(row.key.shard()), [&](SiteId home) {
+      return find(mark, kCopied + raw(home)) != nullptr;
+    });
+    Count& count = counts[time_of(mark)];
+    count.wanted = std::max(count.wanted, row.up);
+    count.back += copies >= layout.majority() ? 1 : 0;
+  }
+  std::set<Loss> losses = all();
+  std::erase_if(losses, [&](const Loss& loss) {
+    return !loss.accepted || counts[loss.when].back < counts[loss.when].wanted;
+  });
+  return losses;
+}
+
+WallTime Losses::end() const {
+  WallTime end{};
+  for (const Loss& loss : all())
+    end = std::max(end, is_set(loss.when) ? loss.when + 1s : WallTime{kLastPlausibleDay});
+  return end;
+}
+
+std::vector<Row> Losses::dates(WallTime now) const {
+  std::vector<Row> rows;
+  for (const Loss& loss : all()) {
+    if (is_set(loss.when) || !is_plausible(day_of(now))) continue;
+    rows.push_back(row_of(rows_.front().key.shard(), loss.site, now, kDatedSince, 1,
+                          loss.when.time_since_epoch().count()));
+  }
+  return rows;
+}
+
+std::vector<Row> Losses::returns(const SiteIncarnation& home, Incarnation file_began) const {
+  std::vector<Row> rows;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (!is_accepted(mark) || mark.number != raw(home.site) || row.down == 0 ||
+        count_of(file_began) > row.down)
+      continue;
+    const Row* said = find(mark, kCopied + raw(home.site));
+    if (said == nullptr || said->down < count_of(home.incarnation))
+      rows.push_back(copied_row(row, home.site, count_of(home.incarnation)));
+  }
+  return rows;
+}
+
+std::vector<Row> Losses::copies(SiteId home, const SiteIncarnation& source) const {
+  std::vector<Row> rows;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (!is_accepted(mark) || mark.number != raw(source.site) || find(mark, kCopied + raw(home)) != nullptr)
+      continue;
+    const Row* back = find(mark, kCopied + raw(source.site));
+    if (back != nullptr && back->down == count_of(source.incarnation))
+      rows.push_back(copied_row(row, home, 0));
+  }
+  return rows;
+}
+
+std::vector<SiteId> Losses::to_copy(SiteId home) const {
+  std::vector<SiteId> sites;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (is_accepted(mark) && find(mark, kCopied + raw(home)) == nullptr) sites.push_back(SiteId{mark.number});
+  }
+  return sites;
+}
+
+// Late entries that were lost had been due in the first day that was still open.
+bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) {
+  if (!is_set(loss.when)) return true;
+  const auto open_from = [&](Day day) {
+    while (closed_before(loss, days, day)) day += kOneDay;
+    return day;
+  };
+  return open_from(first) <= std::min(last, open_from(day_of(loss.when)));
+}
+
+std::string describe(const std::set<Loss>& losses) {
+  std::set<std::string> accepted;
+  std::set<uint16_t> emptied;
+  for (const Loss& loss : losses) {
+    if (loss.accepted) {
+      accepted.insert(fmt::format("site {} on {}", raw(loss.site), to_string(day_of(loss.when))));
+    } else {
+      emptied.insert(raw(loss.site));
+    }
+  }
+  std::vector<std::string> events;
+  if (!accepted.empty()) events.push_back(fmt::format("loss was accepted ({})", fmt::join(accepted, ", ")));
+  if (!emptied.empty())
+    events.push_back(
+        fmt::format("more disks were lost than the ledger covers (site {})", fmt::join(emptied, ", site ")));
+  return fmt::format("{}: bytes acknowledged before then are missing if only lost disks held them",
+                     fmt::join(events, ", and "));
+}
+
+Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask) {
+  return read_marked_rows(layout, shard, Section::kLosses, ask).map([](std::vector<Row> rows) {
+    return Losses(std::move(rows));
+  });
 }
 
 }  // namespace sidelink::ledger

@@ -1,7 +1,14 @@
-// The record that the ledger went on with more disks lost than it covers.
+// The record that a shard went on with more disks lost than the ledger covers, and which bills that puts in
+// doubt.
 //
-// A home writes such a row in a shard before it answers for that shard again. The row is then copied, backed
-// up and restored as entries are, and never dropped, so every later answer can say that it may be low.
+// A home writes such rows before it answers for the shard again. They are then copied, backed up and restored
+// as entries are, and never dropped. A loss cannot have touched
+//
+//   a later day                        nothing had been acknowledged for it
+//   a day that was closed before it    its statement has a manifest, so a part that is missing shows
+//
+// And a loss that an operator accepted is made up once enough of the missing disks are back, and a majority
+// of the homes have each copied all that those hold.
 #pragma once
 
 #include <set>
@@ -10,21 +17,48 @@
 
 namespace sidelink::ledger {
 
-struct AcceptedLoss {
-  // In place of a date, where the site came back with an empty disk and no operator was asked.
-  static constexpr WallTime kUnasked{};
+struct Loss {
+  WallTime when{};        // not set if the home had no date, as none had before release 0.5.0
+  SiteId site{};          // whose disk was done without
+  bool accepted = false;  // by an operator. Otherwise the site came back without what it had held
 
-  WallTime when{};  // by the operator's clock
-  SiteId site{};    // whose disk was done without
-
-  friend auto operator<=>(const AcceptedLoss&,
-                          const AcceptedLoss&) = default;  // NOLINT(modernize-use-nullptr)
+  friend auto operator<=>(const Loss&, const Loss&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
-Row loss_row(Shard shard, const AcceptedLoss& loss);
+Row emptied_row(Shard shard, SiteId site, WallTime when);
+// `life` is the site's last known one. The loss is within the cover again once `disks_wanted` are back.
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
 
-// In the shard of the filter's car, or in all shards.
-Result<std::set<AcceptedLoss>> read_losses(const Layout& layout, const Filter& filter, const AskSite& ask,
-                                           size_t threads = 1);
+// One shard's rows of that section.
+class Losses {
+ public:
+  explicit Losses(std::vector<Row> rows = {}) : rows_(std::move(rows)) {}
+
+  std::set<Loss> all() const;
+  std::set<Loss> made_up(const Layout& layout) const;
+  // No statement that is made with these losses known may be dated earlier.
+  WallTime end() const;
+
+  // What a home has to add. The first dates the losses that have no date.
+  std::vector<Row> dates(WallTime now) const;
+  // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
+  // lost.
+  std::vector<Row> returns(const SiteIncarnation& home, Incarnation file_began) const;
+  // The home has copied all that the source holds.
+  std::vector<Row> copies(SiteId home, const SiteIncarnation& source) const;
+  std::vector<SiteId> to_copy(
+      SiteId home) const;  // the sites that were done without, and that it has not copied
+
+ private:
+  const Row* find(Mark mark, uint32_t tag) const;
+  bool is_dated_since(const Mark& mark) const;
+
+  std::vector<Row> rows_;
+};
+
+bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last);
+std::string describe(const std::set<Loss>& losses);
+
+Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask);
 
 }  // namespace sidelink::ledger

@@ -52,6 +52,11 @@ void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }
 
+void MemoryStore::reopen() {
+  ++generation_;
+  sweeper_ = Sweeper([this](const Listing& listing) { return page_of(listing); });
+}
+
 Page MemoryStore::page_of(const Listing& listing) const {
   PageBuilder builder(listing);
   visit_range(disk_, listing.range, [&](const Row& row) { return builder.add(row); });
@@ -70,7 +75,9 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   }
   if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
   if (full_) return {false};
-  if (job.kind == StoreJob::Kind::kRemember) disk_.membership = job.membership;
+  ++disk_.commits;
+  if (job.kind == StoreJob::Kind::kRemember && job.generation.value_or(generation_) == generation_)
+    disk_.membership = job.membership;
   for (const Row& row : job.rows) {
     merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
     sweeper_.note_written(row.key);

@@ -17,6 +17,7 @@ struct MemoryDisk {
   absl::btree_map<RowKey, Row> totals;
   Membership membership;
   absl::btree_map<RowKey, Row> outbox;
+  uint64_t commits = 0;
 };
 
 class MemoryStore final : public Store {
@@ -28,6 +29,8 @@ class MemoryStore final : public Store {
   void set_full(bool full) { full_ = full; }  // full_disk
   // Puts unsynced writes on the disk, as the kernel would after the process was killed.
   void flush();
+  // As a real store does after it has failed to read its file for a while, or found that it was put back.
+  void reopen();
 
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;
@@ -35,7 +38,8 @@ class MemoryStore final : public Store {
   Result<> save(std::vector<Row> rows) override;  // at once; only one thread at a time
   Membership membership() const override { return disk_.membership; }
   std::vector<Row> take_outbox() override;
-  uint64_t generation() const override { return 0; }
+  uint64_t generation() const override { return generation_; }
+  uint64_t commits() const override { return disk_.commits; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override;
   Result<std::vector<RowKey>> days(const KeyRange& range) const override;
 
@@ -53,6 +57,7 @@ class MemoryStore final : public Store {
   Duration sync_time_;
   Duration sync_extra_{};
   bool full_ = false;
+  uint64_t generation_ = 0;
   Sweeper sweeper_{[this](const Listing& listing) { return page_of(listing); }};
   std::deque<Queued> queue_;
   Instant sync_start_ = kLongAgo;  // of the last group commit planned; writes that come before it join it

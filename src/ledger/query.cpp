@@ -115,6 +115,25 @@ absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {
   return agreements;
 }
 
+// Visits each car's day on which a majority agrees, and the rows of the others once they are written back.
+Result<> read_car_days(const Layout& layout, const Question& question, const AskSite& ask,
+                       const std::function<void(const Answer::CarDay&)>& agreed, const RowVisitor& merged) {
+  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+  if (!answers) return fail(answers.error());
+  const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
+  for (const Answer::CarDay& car_day : answers->front().car_days) {
+    if (agreements.at(car_day.summary.key).homes == answers->size()) agreed(car_day);
+  }
+  std::vector<RowKey> differing;
+  for (const auto& [key, agreement] : agreements) {
+    if (agreement.homes < answers->size()) differing.push_back(key);
+  }
+  return merge_rows(layout, question, differing, ask, [&](const std::vector<Row>& rows) {
+    for (const Row& row : rows) merged(row);
+    return Result<>{};
+  });
+}
+
 }  // namespace
 
 Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
@@ -148,23 +167,23 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
 }
 
 Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask) {
-  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
-  if (!answers) return fail(answers.error());
-  const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
   Bill bill(question.grouping, question.filter.site);
-  for (const auto& [summary, lines, weight] : answers->front().car_days) {
-    if (agreements.at(summary.key).homes < answers->size()) continue;
-    for (const BillLine& line : lines) bill.add(line);
-  }
-  std::vector<RowKey> differing;
-  for (const auto& [key, agreement] : agreements) {
-    if (agreement.homes < answers->size()) differing.push_back(key);
-  }
-  const auto take = [&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) bill.add(row);
-    return Result<>{};
+  const auto agreed = [&](const Answer::CarDay& car_day) {
+    for (const BillLine& line : car_day.lines) bill.add(line);
   };
-  return merge_rows(layout, question, differing, ask, take).map([&] { return bill.take(); });
+  return read_car_days(layout, question, ask, agreed, [&](const Row& row) { bill.add(row); }).map([&] {
+    return bill.take();
+  });
+}
+
+Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question question, const AskSite& ask) {
+  question.want = Question::Want::kDigests;
+  std::map<Day, uint64_t> weights;
+  const auto agreed = [&](const Answer::CarDay& car_day) {
+    weights[car_day.summary.key.day()] += car_day.weight;
+  };
+  const auto merged = [&](const Row& row) { weights[row.key.day()] += weight_of(row); };
+  return read_car_days(layout, question, ask, agreed, merged).map([&] { return std::move(weights); });
 }
 
 Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask) {

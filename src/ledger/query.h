@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <future>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string_view>
@@ -26,6 +27,8 @@ struct Filter {
   // Only the cars from the first to the last. A large bill is read in such slices.
   CarId car_first{};
   CarId car_last{UINT32_MAX};
+  // The asker's own: it reads a period's backup, which states the adjustments that were due.
+  bool due_is_stated = false;
 
   bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
@@ -89,11 +92,14 @@ struct Question {
   bool last_resort = false;   // the asker's own too: see kPassedOver
 };
 
+// About the most lines that a row can make. Manifests store such weights, so the rule cannot change.
+inline uint64_t weight_of(const Row& row) { return 1 + row.payload.size() / 16; }
+
 struct Answer {
   struct CarDay {
     Summary summary;
     std::vector<BillLine> lines;
-    uint64_t weight = 0;  // about the most lines that its rows can make
+    uint64_t weight = 0;  // of its rows
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
   std::vector<Row> rows;         // for kRows
@@ -123,6 +129,9 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 
 Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask);
+
+// The weight of each day's rows, all of which a majority holds by the time that it returns.
+Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question question, const AskSite& ask);
 
 using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 RowSink append_to(std::vector<Row>& all);

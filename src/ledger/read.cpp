@@ -2,7 +2,9 @@
 
 #include "ledger/bill.h"
 #include "ledger/late_entries.h"
+#include "ledger/manifests.h"
 #include "ledger/packing.h"
+#include "ledger/sections.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -45,8 +47,12 @@ class ShardReader {
 
   Result<> add_closed_days() {
     if (filter().closed.empty()) return {};
-    return question_.grouping.stream || filter().stream ? add_closed_streams()
-                                                        : add_lines(Section::kStatements);
+    return check_statements(layout_, question_.shard, days_.standing(filter().day_first, filter().day_last),
+                            ask_, question_.launch)
+        .and_then([&] {
+          return question_.grouping.stream || filter().stream ? add_closed_streams()
+                                                              : add_lines(Section::kStatements);
+        });
   }
 
   // A statement has no streams, but the entries behind it do.
@@ -60,8 +66,11 @@ class ShardReader {
         for (const BillLine& line : unpack_statement(row)) is_adjustment(line) ? add(line) : stated.add(line);
       }
       for_each_branch(rows, Level::kCar, [&](std::span<const Row> packed) {
+        const RowKey& key = packed.front().key;
+        // Undated entries are billed by their adjustments, even in their own day.
+        if (key.section() == Section::kDetails && !is_plausible(key.day())) return;
         for (const Row& entry : unpack_entries(packed)) {
-          if (entry.key.day() == packed.front().key.day()) streams.add(entry);
+          if (entry.key.day() == key.day()) streams.add(entry);
         }
       });
       return Result<>{};
@@ -79,20 +88,36 @@ class ShardReader {
     const std::vector<BillLine> found = detailed.take();
     const auto lacking = std::ranges::mismatch(expected, found).in1;
     if (lacking == expected.end()) return {};
+    if (days_.state(lacking->day).statement >= kFirstKeepingBallot)
+      return fail(statement_missing(lacking->day));
     return fail(
         "an earlier release dropped the streams of {}; restore its archive, or read that with --backup",
         to_string(lacking->day));
   }
 
   Result<> add_adjustments_due() {
-    LateEntriesByCar late;
-    return read_late_entries(layout_, question_, days_, ask_, late)
-        .and_then([&] { return read_undated_entries(layout_, question_, days_, ask_, late); })
-        .map([&] {
-          for (const auto& [car, due] : late) {
-            for (const BillLine& line : due.lines) add(line);
-          }
-        });
+    if (filter().due_is_stated) return add_adjustments_stated();
+    return read_adjustments_due(layout_, question_, days_, ask_).map([&](const LateEntriesByCar& late) {
+      for (const auto& [car, due] : late) {
+        for (const BillLine& line : due.lines) add(line);
+      }
+    });
+  }
+
+  Result<> add_adjustments_stated() {
+    Question question = question_;
+    question.filter.section = Section::kStatements;
+    question.filter.closed.clear();
+    return read_rows(layout_, question, ask_, [&](const std::vector<Row>& rows) {
+      for (const Row& row : rows) {
+        if (!states_what_is_due(row)) continue;
+        for (BillLine& line : unpack_statement(row)) {
+          line.open = line.billed.total();
+          add(line);
+        }
+      }
+      return Result<>{};
+    });
   }
 
   const Layout& layout_;
@@ -103,6 +128,13 @@ class ShardReader {
 };
 
 }  // namespace
+
+Error being_closed(Day day) {
+  return {fmt::format(
+      "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
+      "`sidelink ledger close {0}`",
+      to_string(day))};
+}
 
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
@@ -115,12 +147,10 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
   for (int tries = 0; days; ++tries) {
     for (const auto& [day, state] : days->begun()) {
       if (state.stage < CloseStage::kDecided && filter.day_first <= day && day <= filter.day_last)
-        return fail(
-            "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
-            "`sidelink ledger close {0}`",
-            to_string(day));
+        return fail(being_closed(day));
     }
-    std::vector<StreamId> closed = days->statements({}, filter.day_last);
+    std::vector<StreamId> closed;
+    for (const Proposal& each : days->decided({}, filter.day_last)) closed.push_back(each.id());
     if (closed == closed_when_read) return lines;
     if (tries == kTriesMax) return fail("the ledger cannot be sure: days were closed while it was read");
     closed_when_read = std::move(closed);
@@ -155,34 +185,6 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
     for (const BillLine& line : lines) bill.add(line);
   };
   return gather_shards(filter, threads, read, keep).map([&] { return bill.take(); });
-}
-
-// In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
-Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
-                       size_t threads) {
-  std::mutex mutex;
-  const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
-    const std::scoped_lock lock(mutex);
-    return take(rows);
-  };
-  const auto take_period = [&](std::vector<Row> ballots) {
-    std::erase_if(ballots, [&](const Row& row) {
-      return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
-    });
-    return take_in_turn(ballots);
-  };
-  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
-    Question question{layout.fingerprint(), shard, filter};
-    for (Section& section = question.filter.section; section <= Section::kLegs;
-         section = static_cast<Section>(raw(section) + 1)) {
-      if (section == Section::kLosses) continue;
-      Result<> read = section == Section::kBallots
-                          ? read_marked_rows(layout, shard, section, ask).and_then(take_period)
-                          : read_rows(layout, question, ask, take_in_turn);
-      if (!read) return read;
-    }
-    return read_marked_rows(layout, shard, Section::kLosses, ask).and_then(take_in_turn);
-  });
 }
 
 Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSet& shards) {

@@ -74,8 +74,8 @@ KeyRange shard_range(Shard shard) { return branch(RowKey{{shard}}, Level::kShard
 
 RowKey marked_key(Shard shard, Section section, const Mark& mark) {
   RowKey key = car_day_key(shard, section, {});
-  const std::pair stored{htobe16(mark.number), htobe64(mark.serial)};
-  std::memcpy(&key.bytes[raw(Level::kStream)], &stored.first, sizeof stored.first);
+  const std::pair stored{htobe64(uint64_t{mark.tag} << 16 | mark.number), htobe64(mark.serial)};
+  std::memcpy(&key.bytes[raw(Level::kCar)], &stored.first, sizeof stored.first);
   std::memcpy(&key.bytes[kKeyBytes - sizeof stored.second], &stored.second, sizeof stored.second);
   return key;
 }

@@ -130,13 +130,17 @@ inline RowKey car_day_key(Shard shard, Section section, std::chrono::sys_days da
   std::memcpy(key.bytes.data(), &word, sizeof word);
   return key;
 }
-// A row about a whole shard has no car, day or stream. The last ten bytes of its key are its mark.
+// A row about a whole shard has no car, day or stream. The last bytes of its key are its mark.
 struct Mark {
   uint16_t number = 0;
   uint64_t serial = 0;
+  uint32_t tag = 0;  // tells apart rows about one number and serial
 };
 RowKey marked_key(Shard shard, Section section, const Mark& mark);
-inline Mark mark_of(const RowKey& key) { return {static_cast<uint16_t>(key.word_at(8)), key.word_at(17)}; }
+inline Mark mark_of(const RowKey& key) {
+  return {static_cast<uint16_t>(key.word_at(8)), key.word_at(17),
+          static_cast<uint32_t>(key.word_at(8) >> 16)};
+}
 
 inline EntryKey to_entry_key(const RowKey& key) {
   const uint64_t middle = key.word_at(9);

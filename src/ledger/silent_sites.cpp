@@ -11,10 +11,18 @@ void SilentSites::note(SiteId site, bool answered) {
   }
 }
 
+void SilentSites::note_write(SiteId site, Duration took) {
+  const std::scoped_lock lock(mutex_);
+  writes_[site] = took;
+}
+
 AskSite SilentSites::asking_last(AskSite ask) {
   return [this, ask = std::move(ask)](SiteId site, const Question& question) -> Result<Answer> {
     if (!question.last_resort && contains(site)) return fail("{}", kPassedOver);
+    const auto began = std::chrono::steady_clock::now();
     Result<Answer> answer = ask(site, question);
+    if (answer && question.want == Question::Want::kWrite)
+      note_write(site, std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began));
     note(site, answer.has_value());
     return answer;
   };
@@ -22,7 +30,14 @@ AskSite SilentSites::asking_last(AskSite ask) {
 
 bool SilentSites::contains(SiteId site) const {
   const std::scoped_lock lock(mutex_);
-  return sites_.contains(site);
+  if (sites_.contains(site)) return true;
+  constexpr Duration kSlowMin = 100ms;
+  constexpr int kSlowerBy = 8;
+  const auto own = writes_.find(site);
+  if (own == writes_.end() || own->second < kSlowMin) return false;
+  const size_t quicker = std::ranges::count_if(
+      writes_, [&](const auto& other) { return kSlowerBy * other.second < own->second; });
+  return 2 * quicker > writes_.size();
 }
 
 }  // namespace sidelink::ledger

@@ -43,6 +43,7 @@ struct StoreJob {
   Listing listing;
   Membership membership;
   std::vector<Row> outbox;
+  std::optional<uint64_t> generation{};  // if given, a membership is not written to a later one's file
 };
 
 struct StoreOutcome {
@@ -64,12 +65,6 @@ class RowSource {
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
 };
 
-enum class FileState : uint8_t {
-  kSound,
-  kNew,      // it began empty, or follows a damaged one, and so may lack what this home had
-  kDamaged,  // every job fails
-};
-
 class Store : public RowSource {
  public:
   // Never blocks. Every job gets one outcome, in the order given.
@@ -82,12 +77,15 @@ class Store : public RowSource {
   // may call it.
   virtual Result<> save(std::vector<Row> rows) = 0;
 
-  // As it was when the store was opened.
+  // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;
-  virtual std::vector<Row> take_outbox() = 0;  // likewise; only once
-  // Rises when the file is found damaged. Any thread may read it.
+  virtual std::vector<Row> take_outbox() = 0;  // as it was at the start; only once
+  // Rises when the store gives its file up, and when it opens one that may have changed behind its back. Any
+  // thread may read these three.
   virtual uint64_t generation() const = 0;
-  virtual FileState file_state() const { return FileState::kSound; }
+  virtual uint64_t commits() const = 0;           // that are synced in the file
+  virtual bool damaged() const { return false; }  // every job fails
+  virtual Result<> timely() const { return {}; }  // fails while the disk hangs
   // Lets the store set a damaged file aside, and carry on empty.
   virtual void replace_damaged_file() {}
 };

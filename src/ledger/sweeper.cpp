@@ -44,8 +44,12 @@ std::vector<Row> Sweeper::step() {
   const ClosedDays& days = closed_days(shard_);
   std::vector<Row> rows = rows_in(branch(car_day, Level::kCar));
   if (car_day.section() != Section::kEntries) {
-    std::erase_if(
-        rows, [&](const Row& row) { return to_entry_key(row.key).stream == days.statement(car_day.day()); });
+    const Day day = car_day.day();
+    std::erase_if(rows, [&](const Row& row) {
+      return std::ranges::none_of(days.state(day).abandoned, [&](Ballot ballot) {
+        return to_entry_key(row.key).stream == statement_id(day, ballot);
+      });
+    });
     return rows;
   }
   std::vector<Row> packed;
@@ -69,7 +73,7 @@ void Sweeper::begin(Shard shard) {
     if (is_late(day.key, days)) add_cars(day.key);
   }
   for (const auto& [day, state] : days.begun()) {
-    if (!days.closed(day) || state.lowest == state.highest) continue;
+    if (!days.closed(day) || state.abandoned.empty()) continue;
     for (const Section section : kPackedSections) add_cars(car_day_key(shard, section, day));
   }
 }

@@ -1,7 +1,8 @@
 // Finds the rows of one store that closing has made needless:
 //
 //   an entry of a closed day  once this store has packed all that it counts
-//   a statement that lost     once another is decided, with the entries packed for it
+//   a statement that nobody   once another is decided, with the entries packed for it
+//   accepted
 //
 // No answer depends on those rows, so each home drops them in its own time, and again if they come back.
 #pragma once

@@ -236,7 +236,7 @@ TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
   EXPECT_EQ(bill_from_backup(folder / "archive.db", {day(0), day(0)}, {}).value().size(), 2);
 
   for (const char* name : {"open.db", "archive.db", "open.db"})
-    ASSERT_TRUE(restore_backup(folder / name, ~ShardSet(), folder / "relay"));
+    ASSERT_TRUE(restore_all(folder / name, folder / "relay"));
   EXPECT_EQ(bill_from_backup(folder / "relay" / "ledger.db", {}, kBySite).value(), lines(0, 9).value());
   OpenStore store(folder / "relay");
   const std::array entries{branch(shard_range(kShard).first, Level::kSection)};

@@ -4,7 +4,9 @@
 
 #include <csignal>
 #include <deque>
+#include <thread>
 
+#include "lab/disk/faulty_disk.h"
 #include "ledger/open_store.h"
 #include "ledger/sqlite/database.h"
 #include "support/scratch_folder.h"
@@ -24,7 +26,8 @@ class Homes {
     for (size_t i = 0; i < count; ++i) {
       OpenStore store(folder(i));
       store.run({.kind = Kind::kCopy, .rows = rows});
-      store.run({.kind = Kind::kRemember, .membership = change_membership({}, layout_).value()});
+      store.run({.kind = Kind::kRemember,
+                 .membership = change_membership({.record = {.held = ~ShardSet()}}, layout_).value()});
     }
     for (size_t i = 0; i < damaged; ++i) flip_a_total(folder(i) / "ledger.db");
     for (size_t i = 0; i < count; ++i)
@@ -95,7 +98,7 @@ TEST(Damage, AFileThatCannotBeOpenedStaysUntilItMayBeReplaced) {
     damage(folder / "ledger.db");
     OpenStore store(folder.path());
     EXPECT_FALSE(store.run({.rows = some_rows(3)}).ok);
-    EXPECT_EQ(store->file_state(), FileState::kDamaged);
+    EXPECT_TRUE(store->damaged());
     EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));
     store->replace_damaged_file();
     EXPECT_TRUE(store.run({.rows = some_rows(3)}).ok);
@@ -110,8 +113,8 @@ TEST(Damage, AStatementThatFailsIsNoDamage) {
   const auto change = [&](const char* sql) {
     Database(folder / "ledger.db", Database::Access::kWrite, {}).execute(sql);
   };
-  change("ALTER TABLE entries RENAME TO other");
   OpenStore store(folder.path());
+  change("ALTER TABLE entries RENAME TO other");
   EXPECT_FALSE(store.run(kListAll).ok);
   EXPECT_FALSE(store->scan(kEverything, [](const Row&) {}));
   change("ALTER TABLE other RENAME TO entries");
@@ -131,10 +134,11 @@ class FailingRead {
   ~FailingRead() { vfs_->xSetSystemCall(vfs_, nullptr, nullptr); }
 
   static inline std::atomic<int> reads_until_failure = -1;
+  static inline std::atomic<bool> all_fail = false;
 
  private:
   static ssize_t read(int file, void* bytes, size_t count, off_t offset) {
-    if (reads_until_failure-- != 0) return pread(file, bytes, count, offset);
+    if (reads_until_failure-- != 0 && !all_fail) return pread(file, bytes, count, offset);
     errno = EIO;
     return -1;
   }
@@ -155,6 +159,165 @@ TEST(Damage, OneFailedReadIsNoDamageWhicheverItIs) {
     EXPECT_EQ(store.run(kListAll).page.rows, some_rows(300)) << read;
     EXPECT_EQ(store->generation(), 0) << read;
   }
+}
+
+bool eventually(const std::function<bool()>& done) {
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (done()) return true;
+  }
+  return false;
+}
+
+const Membership kHolding{.current = first_sites(3), .record = {.held = ~ShardSet()}};
+
+void fill(const fs::path& folder) {
+  OpenStore store(folder);
+  store.run({.kind = Kind::kCopy, .rows = some_rows(300)});
+  store.run({.kind = Kind::kRemember, .membership = kHolding});
+}
+
+TEST(Damage, ReadsThatFailForAMomentAreNoDamage) {
+  const ScratchFolder folder;
+  fill(folder.path());
+  const FailingRead failing;
+  OpenStore store(folder.path());
+  FailingRead::all_fail = true;
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_FALSE(store.run(kListAll).ok);
+    EXPECT_FALSE(store->scan(kEverything, [](const Row&) {}));
+  }
+  FailingRead::all_fail = false;
+  EXPECT_EQ(store.run(kListAll).page.rows, some_rows(300));
+  EXPECT_EQ(store->generation(), 0);
+}
+
+TEST(Damage, AFileWhoseReadsFailForLongIsGivenUpAndTakenBackOnceItReads) {
+  const ScratchFolder folder;
+  fill(folder.path());
+  const FailingRead failing;
+  FailingRead::all_fail = true;
+  OpenStore store(folder.path(), {}, 400ms);
+  EXPECT_TRUE(eventually([&] { return !store.run(kListAll).ok && store->damaged(); }));
+  const uint64_t generation = store->generation();
+  FailingRead::all_fail = false;
+  ASSERT_TRUE(eventually([&] { return store.run(kListAll).ok; }));
+  EXPECT_GT(store->generation(), generation);
+  EXPECT_EQ(store->membership(), kHolding);
+  EXPECT_EQ(rows_in(*store), some_rows(300));
+}
+
+TEST(Damage, NoFlippedBitInTheHeaderOrAColumnsNameLeavesAFileThatIsNeitherUsedNorDamaged) {
+  const ScratchFolder folder;
+  fill(folder / "sound");
+  const std::string content = read_file(folder / "sound/ledger.db").value();
+  for (const size_t place :
+       {size_t{18}, size_t{19}, size_t{47}, size_t{61}, size_t{63}, content.find("log (id") + 5}) {
+    for (int bit = 0; bit < 8; ++bit) {
+      const fs::path copy = folder / fmt::format("{}-{}", place, bit);
+      fs::copy(folder / "sound", copy);
+      overwrite(copy / "ledger.db", place, {static_cast<char>(content[place] ^ 1 << bit)});
+      OpenStore store(copy);
+      EXPECT_TRUE(store.run({.rows = some_rows(3)}).ok || store->damaged())
+          << "byte " << place << ", bit " << bit;
+    }
+  }
+}
+
+TEST(Damage, AFileThatWasSetAsideLongAgoSaysNothingOfThePresentOne) {
+  const ScratchFolder folder;
+  fill(folder.path());
+  std::ofstream(folder / "damaged-1.db") << "old";
+  OpenStore store(folder.path());
+  SeededEntropy entropy(1);
+  const auto replica = Replica::start(site(0), Layout(first_sites(3)), *store, entropy).value();
+  replica->tick({});
+  EXPECT_FALSE(std::get<Hello>(decode(replica->take_messages().at(0).bytes)->body).disk_lost);
+}
+
+TEST(Damage, AFileThatIsPutBackOrDeletedUnderItsStoreAnswersNothingAndIsOpenedAsOneThatHoldsNothing) {
+  for (const bool deleted : {false, true}) {
+    const ScratchFolder folder;
+    const fs::path data = folder / "data";
+    fill(data);
+    OpenStore store(data);
+    ASSERT_TRUE(store.run({.rows = some_rows(3)}).ok);
+    if (deleted) {
+      fs::remove_all(data);
+    } else {
+      // Overwriting the files from this process would drop SQLite's locks, so only the count is put back.
+      Database(data / "ledger.db", Database::Access::kWrite, {})
+          .execute("DELETE FROM membership WHERE id = 3");
+    }
+    EXPECT_TRUE(!store->scan(kEverything, [](const Row&) {}) || store->generation() > 0);
+    EXPECT_TRUE(!store.run({.rows = some_rows(4)}).ok || store->generation() > 0);
+    ASSERT_TRUE(eventually([&] { return store.run({.rows = some_rows(4)}).ok; }));
+    EXPECT_GT(store->generation(), 0);
+    EXPECT_EQ(store->membership().record.held, ShardSet());
+    EXPECT_TRUE(fs::exists(data / "ledger.db"));
+  }
+}
+
+TEST(Damage, AStoreWithARelativePathOutlivesItsWorkingFolder) {
+  const ScratchFolder folder;
+  const fs::path before = fs::current_path();
+  fs::create_directory(folder / "working");
+  fs::current_path(folder / "working");
+  OpenStore store("../data");
+  store.run({.rows = some_rows(3)});
+  fs::remove(folder / "working");
+  EXPECT_EQ(rows_in(*store), some_rows(3));
+  fs::current_path(before);
+}
+
+TEST(SlowDisk, OneThatHangsSaysSoAndKeepsNoQueryWaiting) {
+  const ScratchFolder folder;
+  lab::FaultyDisk disk;
+  OpenStore store(folder.path(), disk.vfs(), 200ms);
+  store.run({.rows = some_rows(3)});
+  disk.set_sync_extra(3s);
+  EXPECT_THAT(store->save(some_rows(4)).error().message, testing::HasSubstr("is stuck"));
+  disk.set_sync_extra({});
+  EXPECT_TRUE(eventually([&] { return store.run({}).ok && store->timely(); }));
+}
+
+TEST(SlowDisk, QueriesThatAlwaysOverlapDoNotLetTheLogGrowWithoutBound) {
+  const ScratchFolder folder;
+  OpenStore store(folder.path());
+  store.run({.kind = Kind::kCopy, .rows = some_rows(1)});
+  // Each reader stays in its snapshot for two writes, and the two take turns.
+  std::atomic<uint64_t> writes = 0;
+  const auto read_on = [&](const std::stop_token& stop, uint64_t turn) {
+    const std::array range{branch(some_rows(1)[0].key, Level::kEntry)};
+    while (!stop.stop_requested()) {
+      (void)store->scan(range, [&](const Row&) {
+        const uint64_t until = ((writes + turn) / 4 + 1) * 4 - turn;
+        while (writes < until && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
+      });
+    }
+  };
+  const std::jthread one(read_on, 0);
+  const std::jthread other(read_on, 2);
+  uintmax_t largest = 0;
+  for (; writes < 100; ++writes) {
+    std::vector<Row> rows(4000, {.up = writes + 1, .payload = Bytes(kRowPayloadBytesMax, 1)});
+    for (uint32_t i = 0; i < rows.size(); ++i)
+      rows[i].key = to_key({.car = CarId{1}, .writer = WriterId{i}}, Section::kDetails);
+    ASSERT_TRUE(store.run({.kind = Kind::kCopy, .rows = std::move(rows)}).ok);
+    largest = std::max(largest, fs::file_size(folder / "ledger.db-wal"));
+  }
+  EXPECT_LT(largest, 120 << 20);
+}
+
+TEST(FullDisk, AFileThatCouldNotBeMadeIsNotDamaged) {
+  const ScratchFolder folder;
+  lab::FaultyDisk disk;
+  disk.set_full(true);
+  OpenStore store(folder.path(), disk.vfs());
+  EXPECT_FALSE(store->scan(kEverything, [](const Row&) {}));
+  disk.set_full(false);
+  EXPECT_TRUE(store.run({.rows = some_rows(5)}).ok);
+  EXPECT_EQ(store->generation(), 0);
 }
 
 TEST(FullDisk, AfterACleanStopItStillOpensKnowsItsSitesAndSavesOnceThereIsRoom) {

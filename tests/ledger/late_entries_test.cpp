@@ -216,6 +216,37 @@ TEST_F(Late, ACityWhoseClocksAreAllUnsetCanStillCloseItsDays) {
   EXPECT_EQ(billed().up, 130);
 }
 
+TEST_F(Late, UndatedBytesAreBilledOnceByStreamWhenTheirOwnDayIsClosed) {
+  save({count(kDay1970, Side::kCar, 100, 0)});
+  close(kDay1970, kDay1970);
+  EXPECT_EQ(sum_of(lines(kDay1970, 99, {}).value()).billed.up, 100);
+}
+
+TEST_F(Late, UndatedBytesStayInAMonthWhoseCloseIsInterruptedAtAnyStep) {
+  close(0, 0);
+  for (int step = 1, first = 1; step < 90; step += 4, first += 3) {
+    save({count(first, Side::kCar, 1, 0), count(kUndated, Side::kCar, 10, 0, step)});
+    const std::array month{day(first), day(first + 1), day(first + 2)};
+    int asked = 0;
+    const AskSite stopping = [&](SiteId home, const Question& question) {
+      return ++asked > step ? fail("interrupted") : city_.ask()(home, question);
+    };
+    (void)close_days(layout_, kShard, month, city_.entropy, stopping);
+    ASSERT_TRUE(close_days(layout_, kShard, month, city_.entropy, city_.ask()).value());
+    ASSERT_EQ(total(first, first + 2).billed.up, 11) << "at question " << step;
+  }
+}
+
+TEST_F(Late, UndatedBytesStayInTheirCarsFirstDayWhenAnEarlierOneIsClosed) {
+  save({count(kUndated, Side::kCar, 10, 0), count(40, Side::kCar, 1, 0)});
+  for (const int on : {0, 40}) {
+    EXPECT_EQ(total(40, 40).billed.up, 11);
+    close(on, on);
+  }
+  EXPECT_EQ(total(40, 40).billed.up, 11);
+  EXPECT_EQ(billed().up, 11);
+}
+
 TEST_F(Late, AnEntryThatOnlyAReturningDiskHoldsReachesTheOtherHomes) {
   save({count(0, Side::kCar, 10, 0)});
   const SiteId away = layout_.homes(kShard)[(kShard + 4) % 5];  // the last that a query would ask

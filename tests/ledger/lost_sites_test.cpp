@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
-#include "ledger/losses.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -99,14 +98,18 @@ TEST(MissingSite, AnEmptiedDiskCountsAgainstTheCoverUntilTheLossIsAccepted) {
   }
   ASSERT_TRUE(city.all_ready());
   const auto losses = [&] {
-    return read_losses(Layout(first_sites(5)), {.car = CarId{7}}, city.ask()).value();
+    return read_doubts(Layout(first_sites(5)), {.car = CarId{7}}, city.ask()).value().losses;
   };
-  const std::set<AcceptedLoss> recorded{{when, site(1)}, {when, site(2)}};
-  EXPECT_EQ(losses(), recorded);
-  for (const SiteId id : missing) ASSERT_TRUE(city.start(id));
+  EXPECT_EQ(losses(), (std::set<Loss>{{when, site(1), true}, {when, site(2), true}}));
+  // One is enough to bring the loss within the cover. The doubt ends only once a majority has its entries.
+  ASSERT_TRUE(city.start(site(1)));
+  ASSERT_TRUE(city.run_until([&] { return losses().empty(); }, 45s));
+  city.stop(site(1));
+  EXPECT_EQ(read_entries(Layout(first_sites(5)), {.car = CarId{7}}, city.ask()).value().size(), 1);
+  ASSERT_TRUE(city.start(site(2)));
   city.run_for(45s);
   EXPECT_EQ(count_entries(city, first_sites(5)).value(), 100);
-  EXPECT_EQ(losses(), recorded);
+  EXPECT_THAT(losses(), IsEmpty());
 }
 
 // The sites that the answers for one car name as lost. Every majority of the homes must name the same.
@@ -115,12 +118,12 @@ std::set<SiteId> sites_named_lost(const ModelCity& city, const std::vector<SiteI
   std::set<std::set<SiteId>> answers;
   for (const SiteId one : sites) {
     for (const SiteId other : sites) {
-      const auto losses = read_losses(layout, {.car = CarId{7}}, [&](SiteId id, const Question& question) {
+      const auto doubts = read_doubts(layout, {.car = CarId{7}}, [&](SiteId id, const Question& question) {
         return id == one || id == other ? fail("out of reach") : city.ask()(id, question);
       });
-      if (!losses) continue;
+      if (!doubts) continue;
       std::set<SiteId> named;
-      for (const AcceptedLoss& loss : *losses) named.insert(loss.site);
+      for (const Loss& loss : doubts->losses) named.insert(loss.site);
       answers.insert(named);
     }
   }
@@ -202,17 +205,164 @@ TEST_P(EmptiedDisks, TwoAtATimeAreNoLossEvenWhileASiteIsAdded) {
   give_file(city, first_sites(6));
   for (const size_t i : {1, 2}) restart_empty(city, site(i));
   ASSERT_TRUE(comes_up(city, 3s));
-  EXPECT_THAT(read_losses(Layout(first_sites(6)), {}, city.ask()).value(), IsEmpty());
+  EXPECT_THAT(read_doubts(Layout(first_sites(6)), {}, city.ask()).value().losses, IsEmpty());
 }
 
-TEST_P(EmptiedDisks, ThatWereRestoredAreNoLoss) {
+// A backup lacks what came after it, just as an older copy of a disk does.
+TEST_P(EmptiedDisks, AreNamedThoughABackupWasRestoredIntoThem) {
+  ASSERT_TRUE(saves(city, site(0), {entry_of(7, 10)}));
+  const auto backup = city.nodes[site(0)].disk.totals;
   for (const SiteId id : three) {
     city.stop(id);
-    city.nodes[id].disk.membership = after_restore({});
+    city.nodes[id].disk = {.totals = backup, .membership = {.record = {.site = id}}};
     ASSERT_TRUE(city.start(id));
   }
   ASSERT_TRUE(comes_up(city, 3s));
-  EXPECT_THAT(sites_named_lost(city, first_sites(5)), IsEmpty());
+  EXPECT_EQ(sites_named_lost(city, first_sites(5)), three);
+}
+
+TEST_P(EmptiedDisks, AreNamedThoughTheyRestartBeforeAnyWitnessIsBack) {
+  for (const size_t i : {3, 4}) city.stop(site(i));
+  for (const SiteId id : three) restart_empty(city, id);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    city.run_for(1s);
+    for (const SiteId id : three) ASSERT_TRUE(city.start(id));
+  }
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city.start(site(i)));
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_EQ(sites_named_lost(city, first_sites(5)), three);
+}
+
+TEST_P(EmptiedDisks, AreNamedThoughTwoOfThemWereOnlyPutBack) {
+  std::map<SiteId, MemoryDisk> copies;
+  for (const SiteId id : three) copies[id] = id == site(0) ? MemoryDisk{} : city.nodes[id].disk;
+  ASSERT_TRUE(saves(city, site(0), {entry_of(7, 10)}));
+  city.run_for(2s);
+  for (const SiteId id : three) {
+    city.stop(id);
+    city.nodes[id].disk = copies[id];
+    ASSERT_TRUE(city.start(id));
+  }
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_EQ(sites_named_lost(city, first_sites(5)), three);
+}
+
+TEST_P(EmptiedDisks, AreNamedWhileASiteIsAdded) {
+  city.nodes[site(5)].file.emplace(first_sites(6));
+  for (const SiteId id : three) restart_empty(city, id);
+  give_file(city, first_sites(6));
+  ASSERT_TRUE(comes_up(city, 5s));
+  for (size_t shard = 0; shard < kShards; ++shard)
+    EXPECT_EQ(read_losses(Layout(first_sites(6)), shard, city.ask()).value().all().size(), 3) << shard;
+}
+
+TEST_P(EmptiedDisks, OneIsNoLossThoughTwoOthersRestartInTheMiddleOfAChange) {
+  for (const SiteId id : three)
+    ASSERT_TRUE(city.nodes[id].replica->set_layout(city.nodes[id].file.emplace(first_sites(6))));
+  city.run_for(2s);
+  restart_empty(city, site(0));
+  for (const size_t i : {1, 2}) ASSERT_TRUE(city.start(site(i)));
+  give_file(city, first_sites(6));
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_THAT(read_doubts(Layout(first_sites(6)), {}, city.ask()).value().losses, IsEmpty());
+}
+
+TEST(LostSites, AllHomesOfAShardAreNamedByTheRestOfTheCity) {
+  ModelCity city(12, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  const Layout layout(first_sites(12));
+  const std::span<const SiteId> homes = layout.homes(shard_of(CarId{7}));
+  for (const SiteId id : homes) restart_empty(city, id);
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_THAT(sites_named_lost(city, first_sites(12)), testing::ElementsAreArray(homes));
+}
+
+TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  city.stop(site(3));
+  for (const size_t i : {0, 1, 2}) restart_empty(city, site(i));
+  city.run_for(10s);
+  EXPECT_EQ(city.nodes[site(0)].replica->status().shards_caught_up, 0);
+  ASSERT_TRUE(city.start(site(3)) && comes_up(city, 5s));
+  EXPECT_THAT(sites_named_lost(city, first_sites(4)), testing::SizeIs(3));
+}
+
+void write_off_everywhere(ModelCity& city, const std::vector<SiteId>& sites,
+                          std::optional<WallTime> accepted = {}) {
+  for (int round = 0; round < 3; ++round) {
+    for (auto& [id, node] : city.nodes)
+      ASSERT_TRUE(!node.replica || node.replica->write_off(sites, accepted));
+    city.run_for(2s);
+  }
+}
+
+TEST(LostSites, ARetiredDiskCountsUntilTheChangeHasFinished) {
+  ModelCity city(6, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  const Layout before(first_sites(6));
+  const std::span<const SiteId> homes = before.homes(shard_of(CarId{7}));
+  std::vector<SiteId> sites = first_sites(6);
+  std::erase(sites, homes[4]);
+  for (const SiteId id : homes.subspan(2)) city.stop(id);
+  for (const SiteId id : sites)
+    ASSERT_TRUE(!city.nodes[id].replica || city.nodes[id].replica->set_layout(Layout(sites)));
+  write_off_everywhere(city, {homes[2], homes[3]});
+  EXPECT_TRUE(city.nodes[homes[0]].replica->status().past_cover);
+  EXPECT_FALSE(read_entries(Layout(sites), {.car = CarId{7}}, city.ask()));
+}
+
+TEST(LostSites, ARelayInItsFirstRunIsNoLostDiskWhenTheSitesChange) {
+  ModelCity city(6, 1);
+  ASSERT_TRUE(comes_up(city));
+  give_file(city, first_sites(7));
+  city.stop(site(3));
+  write_off_everywhere(city, {site(3)});
+  ASSERT_TRUE(city.all_ready());
+  EXPECT_THAT(read_doubts(Layout(first_sites(7)), {}, city.ask()).value().losses, IsEmpty());
+}
+
+TEST(LostSites, AFailureDomainWithHalfOfTheSitesCanBeDoneWithout) {
+  wire::City file;
+  for (const SiteId id : first_sites(6)) file.sites.push_back({.id = id, .domain = {"aaabbc"[raw(id)]}});
+  ModelCity city(6, 1);
+  for (auto& [id, node] : city.nodes) node.file.emplace(file);
+  for (const SiteId id : first_sites(6)) restart_empty(city, id);
+  ASSERT_TRUE(comes_up(city));
+  restart_all_but(city, site(0));
+  for (const size_t i : {1, 2}) city.stop(site(i));
+  write_off_everywhere(city, first_sites(3));
+  EXPECT_TRUE(city.all_ready());
+}
+
+TEST(NewCity, RelaysThatOutnumberTheOldOnesBeginNothing) {
+  for (const auto& [old, all] : {std::pair<size_t, size_t>{1, 4}, {3, 9}, {3, 20}}) {
+    ModelCity city(old, 1);
+    for (size_t i = old; i < all; ++i) {
+      city.nodes[site(i)].file.emplace(first_sites(all));
+      ASSERT_TRUE(city.start(site(i)));
+    }
+    city.run_for(5s);
+    for (size_t i = old; i < all; ++i) {
+      const LedgerStatus status = city.nodes[site(i)].replica->status();
+      EXPECT_EQ(status.shards_caught_up, 0) << old << " to " << all;
+      EXPECT_EQ(status.missing, first_sites(old));
+    }
+  }
+}
+
+TEST(NewCity, WaitsForALateSiteAndTakesAMachineThatIsReplacedMeanwhileForNoLoss) {
+  ModelCity city(40, 1);
+  city.stop(site(39));
+  city.run_for(3s);
+  EXPECT_FALSE(read_entries(Layout(first_sites(40)), {.car = CarId{7}}, city.ask()));
+  restart_empty(city, site(1));
+  city.run_for(1s);
+  ASSERT_TRUE(city.start(site(39)) && comes_up(city, 3s));
+  EXPECT_THAT(read_doubts(Layout(first_sites(40)), {}, city.ask()).value().losses, IsEmpty());
 }
 
 TEST(NewCity, RecordsNoLossWheneverMostOfItsRelaysDieAsItStarts) {
@@ -222,7 +372,7 @@ TEST(NewCity, RecordsNoLossWheneverMostOfItsRelaysDieAsItStarts) {
     city.run_for(age);
     for (const size_t i : {0, 1, 2}) ASSERT_TRUE(city.start(site(i)));
     ASSERT_TRUE(comes_up(city, 3s));
-    EXPECT_THAT(read_losses(Layout(first_sites(5)), {}, city.ask()).value(), IsEmpty()) << age / 1ms;
+    EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().losses, IsEmpty()) << age / 1ms;
   }
 }
 

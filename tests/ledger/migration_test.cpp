@@ -57,7 +57,7 @@ class Migration : public testing::Test {
 TEST_F(Migration, ABackupIsReadAndRestoredWithoutBeingChanged) {
   const std::string before = read_file(folder_ / "backup.db").value();
   expect_released_bill(folder_ / "backup.db");
-  ASSERT_TRUE(restore_backup(folder_ / "backup.db", ~ShardSet(), folder_ / "new").has_value());
+  ASSERT_TRUE(restore_all(folder_ / "backup.db", folder_ / "new").has_value());
   expect_released_bill(folder_ / "new" / "ledger.db");
   EXPECT_EQ(read_file(folder_ / "backup.db").value(), before);
 }

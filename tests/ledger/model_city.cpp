@@ -39,6 +39,7 @@ Result<> ModelCity::start(SiteId id) {
   node.store = std::make_unique<MemoryStore>(node.disk);
   return Replica::start(id, *node.file, *node.store, entropy).map([&](std::unique_ptr<Replica> replica) {
     node.replica = std::move(replica);
+    node.replica->set_clock([this](Instant) { return wall; });
   });
 }
 

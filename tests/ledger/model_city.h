@@ -52,6 +52,7 @@ class ModelCity {
   void check_everything();
 
   Instant now;
+  WallTime wall{Day{std::chrono::days{21'000}}};
   SeededEntropy entropy;
   std::map<SiteId, Node> nodes;
   std::map<std::pair<SiteId, SiteId>, Link> links;

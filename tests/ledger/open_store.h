@@ -43,8 +43,8 @@ inline void flip_a_total(const std::filesystem::path& path) {
 
 class OpenStore {
  public:
-  explicit OpenStore(const std::filesystem::path& folder, const std::string& vfs = {})
-      : store_(open_sqlite_store({folder, vfs, [this] { ready_.release(); }}).value()) {}
+  explicit OpenStore(const std::filesystem::path& folder, const std::string& vfs = {}, Duration patience = 1h)
+      : store_(open_sqlite_store({folder, vfs, [this] { ready_.release(); }, patience, patience}).value()) {}
 
   StoreOutcome run(StoreJob job) {
     store_->submit(std::move(job), {});

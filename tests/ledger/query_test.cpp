@@ -4,6 +4,7 @@
 #include "ledger/bill.h"
 #include "ledger/model_city.h"
 #include "ledger/read.h"
+#include "ledger/sections.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"

@@ -36,7 +36,7 @@ class Released : public Closing {
   void SetUp() override { restart_with("killed-relay"); }
 
   void restore_the_archive() {
-    ASSERT_TRUE(restore_backup(folder_ / "archive.db", ~ShardSet(), folder_ / "restored"));
+    ASSERT_TRUE(restore_all(folder_ / "archive.db", folder_ / "restored"));
     restart_with("restored");
   }
 
@@ -117,7 +117,7 @@ TEST_F(Version2, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
   EXPECT_EQ(bill_in("backup.db"), released("bill.csv"));
   EXPECT_EQ(bill_in("archive.db", {}), released("streams.csv"));
   for (const char* name : {"archive.db", "backup.db"})
-    ASSERT_TRUE(restore_backup(folder_ / name, ~ShardSet(), folder_ / "new"));
+    ASSERT_TRUE(restore_all(folder_ / name, folder_ / "new"));
   EXPECT_EQ(bill_in("new/ledger.db"), released("bill.csv"));
   EXPECT_EQ(read_file(folder_ / "backup.db").value(), backup);
   const Video video = sum_of(bill_from_backup(folder_ / "backup.db", {}, kBySite).value()).video;
@@ -150,7 +150,7 @@ TEST_F(Version3, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
     return bill;
   };
   for (const char* name : {"archive.db", "backup.db"})
-    ASSERT_TRUE(restore_backup(folder_ / name, ~ShardSet(), folder_ / "new"));
+    ASSERT_TRUE(restore_all(folder_ / name, folder_ / "new"));
   for (const char* name : {"killed-relay/ledger.db", "backup.db", "new/ledger.db"}) {
     EXPECT_EQ(but_for_sites_due(bill_in(name)), but_for_sites_due(released("bill.csv"))) << name;
     const BillLine due =

@@ -64,6 +64,17 @@ TEST(Replica, CutOffItAcknowledgesNothingAndHoldsABoundedAmount) {
   EXPECT_EQ(replica.status().counters.entries_saved, 0);
 }
 
+TEST(Replica, OneThatNobodyHearsReachesNobody) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  for (const SiteId other : first_sites(5)) city.links[{site(0), other}].cut = true;
+  city.run_for(5s);
+  EXPECT_EQ(city.nodes[site(0)].replica->status().peers_reachable, 0);
+  city.links.clear();
+  city.run_for(2s);
+  EXPECT_EQ(city.nodes[site(0)].replica->status().peers_reachable, 4);
+}
+
 TEST(Replica, ARestartedHomeNeitherVotesNorAnswersUntilItHasCaughtUp) {
   ModelCity city(3, 1);
   ASSERT_TRUE(comes_up(city));

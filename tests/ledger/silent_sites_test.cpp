@@ -51,6 +51,13 @@ TEST_F(ClosingWithSilentSites, EachIsWaitedForOnceInAllSteps) {
   EXPECT_EQ(waits_, 2);
 }
 
+TEST_F(ClosingWithSilentSites, OneThatWritesFarMoreSlowlyThanTheOthersIsAskedLast) {
+  for (size_t place = 0; place < 3; ++place) silent_.note_write(home(place), place == 0 ? Duration(1h) : 1ms);
+  paused_ = {home(0)};
+  EXPECT_TRUE(close_day().value());
+  EXPECT_EQ(waits_, 0);
+}
+
 TEST_F(ClosingWithSilentSites, TheyAreAskedAgainWhenAMajorityNeedsThem) {
   paused_ = {home(0), home(1)};
   EXPECT_TRUE(close_day().value());

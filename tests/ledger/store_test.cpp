@@ -163,9 +163,9 @@ TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {
     const OpenStore store(folder.path());
     EXPECT_THAT(open_sqlite_store({folder.path()}).error().message, HasSubstr("a running relay is using"));
   }
-  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 5");
+  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 6");
   EXPECT_THAT(open_sqlite_store({folder.path()}).error().message,
-              HasSubstr("ledger.db: its format is version 5"));
+              HasSubstr("ledger.db: its format is version 6"));
   EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));
 }
 
@@ -175,16 +175,14 @@ TEST(Backup, RestoringNeverLowersOrDoublesAnything) {
       write_backup(folder / "b.db", [](const RowSink& take) { return take(some_rows(500, 5)); }).value(),
       500);
   OpenStore(folder / "relay").run({.rows = some_rows(100, 9)});
-  for (int i = 0; i < 2; ++i)
-    ASSERT_EQ(restore_backup(folder / "b.db", ~ShardSet(), folder / "relay").value(), 500);
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(restore_all(folder / "b.db", folder / "relay").value().rows, 500);
 
   std::vector<Row> expected = some_rows(500, 5);
   std::ranges::copy(some_rows(100, 9), std::back_inserter(expected));
   normalize(expected);
   OpenStore store(folder / "relay");
   EXPECT_EQ(rows_in(*store), expected);
-  EXPECT_THAT(restore_backup(folder / "b.db", ~ShardSet(), folder / "relay").error().message,
-              HasSubstr("running relay"));
+  EXPECT_THAT(restore_all(folder / "b.db", folder / "relay").error().message, HasSubstr("running relay"));
   EXPECT_EQ(bill_from_backup(folder / "b.db", {}, {false, false, false, false}).value().at(0).billed.up,
             2500);
 }
@@ -203,7 +201,7 @@ TEST(Backup, OneThatFailsLeavesNoFileAndADamagedOneIsRefused) {
   EXPECT_FALSE(fs::exists(folder / "b.db.partial-1"));
   EXPECT_THAT(write_backup(folder / "b.db", unsure).error().message, HasSubstr("exists already"));
   flip_a_total(folder / "b.db");
-  EXPECT_THAT(restore_backup(folder / "b.db", ~ShardSet(), folder / "relay").error().message,
+  EXPECT_THAT(restore_all(folder / "b.db", folder / "relay").error().message,
               HasSubstr("b.db: an entry fails its checksum"));
 }
 

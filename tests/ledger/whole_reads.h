@@ -3,7 +3,10 @@
 
 #include "ledger/bill.h"
 #include "ledger/billing/statement.h"
+#include "ledger/doubts.h"
+#include "ledger/sections.h"
 #include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/restore.h"
 
 namespace sidelink::ledger {
 
@@ -23,8 +26,20 @@ inline Result<std::vector<LedgerEntry>> read_entries(const Layout& layout, const
 
 inline Result<std::vector<BillLine>> bill_from_backup(const std::filesystem::path& backup,
                                                       const Filter& filter, const Grouping& grouping) {
-  return open_backup(backup).and_then(
-      [&](const AskSite& ask) { return read_bill(lone_layout(), filter, grouping, ask); });
+  return open_backup(backup).and_then([&](const AskSite& ask) {
+    return narrow_to_backup(backup, filter).and_then([&](const Filter& narrowed) {
+      return read_bill(lone_layout(), narrowed, grouping, ask);
+    });
+  });
+}
+
+inline Result<Restored> restore_all(const std::filesystem::path& backup,
+                                    const std::filesystem::path& folder) {
+  return restore_backup(backup, lone_layout(), SiteId{}, folder);
+}
+
+inline Result<Doubts> read_doubts(const Layout& layout, const Filter& filter, const AskSite& ask) {
+  return read_with_doubts(layout, filter, ask, 1, [] { return Result<>{}; });
 }
 
 inline Sheet statement_of(const std::vector<BillLine>& lines, const StatementForm& form) {

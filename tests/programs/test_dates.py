@@ -93,13 +93,19 @@ class DatesTest(FleetTest):
         self.assertEqual(self.older_bytes(), self.released_bytes() + 8734 + 6480)
 
     def warning_for(self, car: int) -> str:
-        return str(json.loads(self.sidelink("ledger", f"--car={car}", "--format=json")).get("warning", ""))
+        words = [str(SIDELINK), "ledger", f"--car={car}", "--format=json"]
+        words = [*self.operator_prefix, *words]
+        done = subprocess.run(words, cwd=self.folder, capture_output=True, timeout=120)
+        warning = str(json.loads(done.stdout).get("warning", ""))
+        self.assertEqual(done.returncode, 1 if warning else 0)
+        return warning
 
     def test_entries_whose_legs_the_release_dropped_wait_openly_for_their_archive(self) -> None:
         self.start_released_city("car-with-a-repeat")
         until("the bill says so", lambda: "the archive 2027-01-05.db" in self.warning_for(1))
         self.assertEqual(self.warning_for(2), "")
-        self.assertEqual(self.older_bytes(), self.released_bytes())
+        bill = json.loads(self.sidelink("ledger", "--to=2027-01-19", "--format=json", expect=1))
+        self.assertEqual(bill["total"]["bytes"], self.released_bytes())
         self.relays[1].stop()
         alerting = self.relays[1].start()
         alert = 'sidelink_relay_ledger_archive_wanted{day="2027-01-05"} 1'

@@ -154,23 +154,21 @@ class ReplicaTest(FleetTest):
         self.await_ready([self.relays[4].start()])
         self.sidelink("status")
 
-    def test_three_emptied_disks_are_named_by_every_bill_unless_they_were_restored(self) -> None:
+    def test_three_emptied_disks_put_every_bill_in_doubt_but_that_of_a_day_closed_before(self) -> None:
         self.found(5)
+        yesterday = time.strftime("%F", time.gmtime(time.time() - 86400))
+        self.sidelink("ledger", "close", yesterday)
         self.sidelink("ledger", "backup", "backup.db")
-        for restored in (True, False):
-            for site in range(3):
-                self.relays[site].stop(signal.SIGKILL)
-            for site in range(3):
-                data = f"data/relay-{site}"
-                shutil.rmtree(self.folder / data)
-                if restored:
-                    self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data={data}")
-            self.await_ready([relay.start() for relay in self.relays[:3]])
-            bill = json.loads(self.sidelink("ledger", "--format", "json"))
-            if restored:
-                self.assertNotIn("warning", bill)
-            else:
-                self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
+        closed_at = int(time.time())
+        until("a second has passed", lambda: int(time.time()) > closed_at + 1)
+        for site in range(3):
+            self.relays[site].stop(signal.SIGKILL)
+            shutil.rmtree(self.folder / f"data/relay-{site}")
+            self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data=data/relay-{site}")
+        self.await_ready([relay.start() for relay in self.relays[:3]])
+        bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
+        self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
+        self.assertNotIn("warning", self.sidelink("ledger", "--day", yesterday, "--format", "json"))
 
     def test_recovery_past_the_cover_must_be_accepted_and_returning_disks_make_it_up(self) -> None:
         self.found(5)
@@ -193,16 +191,16 @@ class ReplicaTest(FleetTest):
 
         self.sidelink("recover", "--without", "1,2", "--accept-loss")
         today = time.strftime("%F", time.gmtime())
-        statement = json.loads(self.sidelink("ledger", "close", today, "--early", "--format", "json"))
+        statement = json.loads(self.sidelink("ledger", "close", today, "--early", "--format=json", expect=1))
         self.assertEqual(statement["total"]["bytes"], 0)
         self.assertIn("loss was accepted (site 1", statement["warning"])
         self.await_ready([relay.start() for relay in self.relays[1:3]])
-        # The homes would copy it within a minute. A query that meets a returned disk writes it back at once.
-        self.assertGreaterEqual(self.total(without={3}) or 0, total or 1)
+        until("the doubt has ended", self.total)
         bill = json.loads(self.sidelink("ledger", "--format", "json"))
+        self.assertGreaterEqual(bill["total"]["bytes"], total or 1)
         self.assertEqual(bill["total"]["adjustment_bytes"], bill["total"]["bytes"])
-        self.assertIn("loss was accepted", bill["warning"])
-        archived = self.sidelink("ledger", "--backup", f"archive/{today}.db", "--format", "json")
+        self.assertNotIn("warning", bill)
+        archived = self.sidelink("ledger", "--backup", f"archive/{today}.db", "--format", "json", expect=1)
         self.assertIn("loss was accepted", archived)
 
     def test_the_lab_runs_a_replacement_and_a_twin_as_real_processes(self) -> None:

@@ -47,7 +47,9 @@ class RelayWithLedger {
                   WallTime wall, Instant now)
       : replica_(std::move(replica)),
         outbox_(*replica_, store.take_outbox()),
-        relay_(std::move(config), entropy, wall, now) {}
+        relay_(std::move(config), entropy, wall, now) {
+    replica_->set_clock([this](Instant at) { return relay_.agreed_time(at); });
+  }
 
   std::unique_ptr<Replica> replica_;
   Outbox outbox_;

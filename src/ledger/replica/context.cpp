@@ -1,31 +1,68 @@
 #include "ledger/replica/context.h"
 
 namespace sidelink::ledger {
-namespace {
-
-FilePast past_of(const Membership& membership) {
-  if (membership.unfilled) return membership.replacement ? FilePast::kReplacement : FilePast::kUnfilled;
-  return membership.current.empty() ? FilePast::kBlank : FilePast::kFilled;
-}
-
-}  // namespace
 
 Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
     : self(site),
       entropy(source),
       layout(std::move(initial)),
-      file_past(past_of(store.membership())),
       store_(store),
       generation_(store.generation()) {
-  began_unfilled = store.membership().unfilled || store.membership().current.empty();
+  read_record();
   const std::vector<SiteIncarnation> lives = store.membership().incarnations;
   const auto own = std::ranges::find(lives, self, &SiteIncarnation::site);
   renew(own == lives.end() ? Incarnation{} : own->incarnation);
 }
 
+void Context::read_record() {
+  const Membership membership = store_.membership();
+  const std::map<SiteId, Sightings> seen = std::move(record.seen);
+  record = record_on_disk = membership.record;
+  record.site = self;
+  // A file of an earlier release holds its shards without saying since when.
+  const auto own = std::ranges::find(membership.incarnations, self, &SiteIncarnation::site);
+  if (record.held.any() && record.caught_up_in == Incarnation{} && own != membership.incarnations.end())
+    record.caught_up_in = record_on_disk.caught_up_in = own->incarnation;
+  for (const auto& [site, sightings] : seen) {
+    record.seen[site].add(sightings.earlier);
+    record.seen[site].add(sightings.newest);
+  }
+}
+
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
   caught_up.reset();
+  at_start_ = {record_on_disk.caught_up_in, store_.commits()};
+  record_failed = false;
+  regained_.reset();
+  sight(self, {});
+}
+
+void Context::sight(SiteId site, const Sighting& sighting) {
+  if (sighting.shards.any()) record_news |= record.seen[site].add(sighting);
+  if (site != self) return;
+  const ShardSet lost =
+      record.held & sightings_of(self).lost_by(incarnation, {record.held, at_start_, regained_});
+  if (lost.none()) return;
+  record.held &= ~lost;
+  record.held_since = incarnation;
+  record_news = true;
+}
+
+const Sightings& Context::sightings_of(SiteId site) const {
+  static const Sightings kNone;
+  const auto found = record.seen.find(site);
+  return found == record.seen.end() ? kNone : found->second;
+}
+
+// A full disk can still answer for what it holds.
+bool Context::hold(Shard shard) {
+  if (record.held.none()) record.held_since = incarnation;
+  record_news |= !record.held[shard] || record.caught_up_in != incarnation;
+  record.held.set(shard);
+  regained_.set(shard);
+  record.caught_up_in = incarnation;
+  return record_on_disk.held[shard] && (record_on_disk.caught_up_in == incarnation || record_failed);
 }
 
 void Context::send(SiteId to, Body body) {
@@ -41,6 +78,7 @@ void Context::submit(StoreJob job, Continuation next) {
   constexpr size_t kJobWeight = 8;  // a job's own memory, in rows
   waiting_.push_back({job.rows.size() + kJobWeight, std::move(next)});
   rows_waiting_ += waiting_.back().weight;
+  job.generation = generation_;
   store_.submit(std::move(job), now);
 }
 
@@ -61,8 +99,9 @@ bool Context::renew_if_file_lost() {
   const uint64_t generation = store_.generation();
   if (generation == generation_) return false;
   generation_ = generation;
+  if (record_on_disk.held.any()) record.seen[self].add({{record_on_disk.caught_up_in}, record_on_disk.held});
+  read_record();
   renew(incarnation);
-  file_past = FilePast::kBlank;
   for (Waiting& waiting : waiting_) waiting.next = nullptr;
   ++counters.files_lost;
   return true;

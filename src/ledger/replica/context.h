@@ -22,20 +22,12 @@ struct Counters {
   uint64_t writes_repeated = 0;     // still needed, and without a vote in time
   uint64_t writes_shed = 0;         // dropped because the disk was too far behind
   uint64_t store_failures = 0;      // jobs that the disk failed, as when it is full
-  uint64_t files_lost = 0;          // files found damaged while running
+  uint64_t files_lost = 0;          // times that the store gave up its file, or opened it anew
   uint64_t superseded = 0;          // times that it learnt that another process had run as this site
   uint64_t rows_copied = 0;         // fetched by catch-up and background repair
   uint64_t pulls_abandoned = 0;     // the other home fell silent or restarted
   uint64_t messages_malformed = 0;  // unreadable, or of another version
   uint64_t messages_foreign = 0;    // from a relay with a different list of sites
-};
-
-// What is known of the past of a replica's file.
-enum class FilePast : uint8_t {
-  kBlank,        // this run began it, and no peer has named an earlier life of the site
-  kUnfilled,     // an earlier run or a restore began it, and it has never caught up
-  kReplacement,  // it began blank in a working city that knew the site already, and has never caught up
-  kFilled,       // it has caught up at some time
 };
 
 class Context {
@@ -57,11 +49,18 @@ class Context {
   bool renew_if_file_lost();
 
   bool ready() const { return caught_up == layout.shards_of(self); }
-  bool disk_lost() const {
-    const FileState file = store_.file_state();
-    return file == FileState::kDamaged || ((file == FileState::kNew || began_unfilled) && !ready());
+
+  Claim claim() const {
+    return store_.damaged() ? Claim{} : Claim{record.held, at_start_, regained_ & record.held};
   }
-  bool filled() const { return file_past == FilePast::kFilled; }
+  // The store's count, once the disk knows of this life's catch-up.
+  uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
+  // Adds to the record. One of this site shows whether its own disk was put back.
+  void sight(SiteId site, const Sighting& sighting);
+  const Sightings& sightings_of(SiteId site) const;
+  // Adds the shard to the record, and says whether it may be voted for yet.
+  bool hold(Shard shard);
+
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
 
@@ -69,9 +68,12 @@ class Context {
   Entropy& entropy;
   Layout layout;
   Incarnation incarnation{};
-  ShardSet caught_up;           // the shards for which this replica votes and answers
-  bool began_unfilled = false;  // the file had never caught up when this run began
-  FilePast file_past;
+  ShardSet caught_up;  // the shards for which this replica votes and answers
+  DiskRecord record;
+  DiskRecord record_on_disk;
+  bool record_news = false;    // it is worth a write of its own
+  bool record_failed = false;  // the last write of it did
+  std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only to date a loss
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;
@@ -85,7 +87,11 @@ class Context {
     Continuation next;
   };
 
+  void read_record();
+
   Store& store_;
+  Stamp at_start_;
+  ShardSet regained_;
   uint64_t generation_;
   std::deque<Waiting> waiting_;
   size_t rows_waiting_ = 0;

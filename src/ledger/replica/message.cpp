@@ -5,15 +5,6 @@ namespace {
 
 constexpr uint8_t kVersion = 4;
 
-void put(ByteWriter& out, const ShardSet& bits) {
-  const ShardSet mask(UINT64_MAX);
-  for (size_t at = 0; at < kShards; at += 64) out.put(uint64_t{(bits >> at & mask).to_ullong()});
-}
-
-void get(ByteReader& in, ShardSet& bits) {
-  for (size_t at = 0; at < kShards; at += 64) bits |= ShardSet(in.get<uint64_t>()) << at;
-}
-
 void put(ByteWriter& out, const WriteId& id) {
   out.put(id.round);
   out.put(id.part);
@@ -39,24 +30,58 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
 constexpr uint8_t kDiskLost = 1;
-constexpr uint8_t kFilled = 2;
-constexpr uint8_t kKnewEarlierLife = 4;
+constexpr uint8_t kDiskKept = 2;  // release 0.4.0 reads both
+constexpr uint8_t kTakesMore = 8;
+constexpr uint8_t kDeaf = 16;
+
+constexpr uint8_t kHasTestimony = 128;
+constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
+constexpr size_t kTestimonyBytesMax =
+    2 + kHomesMax * sizeof(SiteId) + kSightingsMax * (sizeof(SiteId) + sizeof(Stamp));
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
-  put(out, hello.caught_up);
-  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : 0) | (hello.filled ? kFilled : 0) |
-                               (hello.knew_earlier_life ? kKnewEarlierLife : 0)));
+  put_shards(out, hello.caught_up);
+  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : kDiskKept) |
+                               (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0)));
+  if (!hello.more) return;
+  put_shards(out, hello.more->claim.held);
+  put_stamp(out, hello.more->claim.at_start);
+  put_shards(out, hello.more->claim.regained);
+  out.put(hello.more->commits);
+  if (hello.more->begun.any()) put_shards(out, hello.more->begun);
 }
 
 void get(ByteReader& in, Hello& hello) {
-  hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0};
-  get(in, hello.caught_up);
+  hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0, get_shards(in)};
   const auto flags = in.get<uint8_t>();
   hello.disk_lost = (flags & kDiskLost) != 0;
-  hello.filled = (flags & kFilled) != 0;
-  hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
+  hello.takes_more = (flags & kTakesMore) != 0;
+  hello.deaf = (flags & kDeaf) != 0;
+  if (in.remaining() == 0) return;
+  hello.more = {{get_shards(in), get_stamp(in), get_shards(in)}, in.get<uint64_t>()};
+  if (in.remaining() > 0) hello.more->begun = get_shards(in);
+}
+
+void put(ByteWriter& out, const Testimony& testimony) {
+  out.put(static_cast<uint8_t>(testimony.previous_homes.size()));
+  for (const SiteId site : testimony.previous_homes) out.put(site);
+  out.put(static_cast<uint8_t>(testimony.sightings.size()));
+  for (const auto& [site, stamp] : testimony.sightings) {
+    out.put(site);
+    put_stamp(out, stamp);
+  }
+}
+
+void get(ByteReader& in, Testimony& testimony) {
+  for (auto count = in.get<uint8_t>(); count > 0; --count)
+    testimony.previous_homes.push_back(in.get<SiteId>());
+  for (auto count = in.get<uint8_t>(); count > 0; --count) {
+    const auto site = in.get<SiteId>();
+    testimony.sightings.emplace_back(site, get_stamp(in));
+  }
+  if (testimony.previous_homes.size() > kHomesMax) in.reject();
 }
 
 void put(ByteWriter& out, const Write& write) {
@@ -72,13 +97,13 @@ void get(ByteReader& in, Write& write) {
 
 void put(ByteWriter& out, const Vote& vote) {
   put(out, vote.id);
-  put(out, vote.shards);
+  put_shards(out, vote.shards);
   put(out, vote.lives);
 }
 
 void get(ByteReader& in, Vote& vote) {
   get(in, vote.id);
-  get(in, vote.shards);
+  vote.shards = get_shards(in);
   while (in.remaining() > 0) vote.lives.push_back(get_life(in));
 }
 
@@ -100,10 +125,12 @@ void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(reply.level);
   out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
-                               (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4));
+                               (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
+                               (reply.testimony ? kHasTestimony : 0)));
   out.put(reply.former);
   if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
+  if (reply.testimony) put(out, *reply.testimony);
   put_rows(out, reply.page.rows);
   RowKey before;
   for (const Summary& summary : reply.page.summaries) {
@@ -123,7 +150,8 @@ void get(ByteReader& in, ListReply& reply) {
   reply.forgetful = (flags & 8) != 0;
   reply.former = in.get<SiteId>();
   if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
-  for (int lives = flags >> 4; lives > 0; --lives) reply.lives.push_back(get_life(in));
+  for (int lives = flags >> 4 & 7; lives > 0; --lives) reply.lives.push_back(get_life(in));
+  if ((flags & kHasTestimony) != 0) get(in, reply.testimony.emplace());
   if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
   for (RowKey key; in.remaining() > 0;) {
     key = get_key(in, key, reply.level);
@@ -171,7 +199,8 @@ std::optional<Message> decode(ByteView bytes) {
 size_t page_limit(Level level) {
   constexpr size_t kRowBytesUsual = 20;
   const size_t bytes =
-      kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) : 0);
+      kPayloadBytesMax -
+      (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) + kTestimonyBytesMax : 0);
   return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
 }
 

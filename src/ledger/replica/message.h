@@ -17,9 +17,17 @@ struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
-  bool disk_lost = false;          // its file is damaged, or is new and has not caught up
-  bool filled = false;             // its file has caught up at some time
-  bool knew_earlier_life = false;  // its file was filled when the receiver's site began a later life
+  bool deaf = false;  // the sender has not heard the receiver lately
+  // Release 0.4.0 takes no hello with more than this, and says only whether any of its shards is not held.
+  bool disk_lost = false;
+  bool takes_more = true;
+
+  struct More {
+    Claim claim;
+    uint64_t commits = 0;  // none until the disk knows of this life's catch-up
+    ShardSet begun;  // of the shards that the receiver has lost, those seen with a majority of their homes
+  };
+  std::optional<More> more{};
 };
 
 struct WriteId {
@@ -50,6 +58,12 @@ struct ListRequest {
   Level level = Level::kDay;
 };
 
+// What the sender has seen of one shard. It is not sent to release 0.4.0.
+struct Testimony {
+  std::vector<SiteId> previous_homes;  // while a change is under way
+  std::vector<std::pair<SiteId, Stamp>> sightings;
+};
+
 struct ListReply {
   uint64_t id = 0;
   Level level = Level::kDay;
@@ -60,6 +74,7 @@ struct ListReply {
   bool forgetful = false;  // the asker's incarnation is not on its disk, which may be full
   std::vector<SiteIncarnation>
       lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
+  std::optional<Testimony> testimony{};  // at Level::kDay
 };
 
 using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply>;

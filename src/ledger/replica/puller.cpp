@@ -32,7 +32,7 @@ bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
 
 void Puller::start(Shard shard, SiteId source) {
   const uint64_t id = id_next_++;
-  pulls_[id] = {{shard, source}, roster_.incarnation_of(source).value_or(Incarnation{})};
+  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}};
   add_step({id, shard_range(shard), Level::kDay});
 }
 
@@ -104,11 +104,16 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   --sources_.at(from).requests;
   Pull& pull = pulls_.at(step.pull);
   // What it said before its restart may be gone, and its digests then stood for rows that would never come.
-  if (incarnation != pull.source) return abandon(step.pull);
+  if (incarnation != pull.result.life) return abandon(step.pull);
   pull.result.source_caught_up &= reply.caught_up;
   pull.result.forgetful |= reply.forgetful;
   pull.result.moving |= reply.moving;
   if (reply.former != kNoSite) pull.result.former = reply.former;
+  if (reply.testimony) {
+    pull.result.previous_homes = reply.testimony->previous_homes;
+    for (const auto& [site, stamp] : reply.testimony->sightings)
+      context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
+  }
 
   Page& page = reply.page;
   context_.counters.rows_copied += page.rows.size();
@@ -155,8 +160,10 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
     if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
-        dropped_here(summary.key, ours, theirs))
+        dropped_here(summary.key, ours, theirs)) {
+      pulls_.at(step.pull).result.skipped = true;
       continue;
+    }
     const KeyRange range = branch(summary.key, step.level);
     const Level level = present ? below(step.level) : Level::kEntry;
     // Neighbours share a fetch, to fill its replies. Days do not, so that they come side by side.

@@ -12,11 +12,14 @@ namespace sidelink::ledger {
 struct PullResult {
   Shard shard = 0;
   SiteId source{};
-  bool merged = false;           // all that the source had when the pull began is synced here
-  bool source_caught_up = true;  // throughout
-  SiteId former = kNoSite;       // as the source named it
-  bool moving = false;           // the source said that a change of the city is under way
-  bool forgetful = false;        // the source could not store this incarnation
+  Incarnation life{};                    // the source's
+  bool merged = false;                   // all that the source had when the pull began is synced here
+  bool source_caught_up = true;          // throughout
+  SiteId former = kNoSite;               // as the source named it
+  bool moving = false;                   // the source said that a change of the city is under way
+  bool forgetful = false;                // the source could not store this incarnation
+  bool skipped = false;                  // background repair left out entries of a closed day
+  std::vector<SiteId> previous_homes{};  // as the source named them
 };
 
 class Puller {
@@ -35,7 +38,6 @@ class Puller {
  private:
   struct Pull {
     PullResult result;
-    Incarnation source{};
     size_t unfinished = 0;  // steps and store jobs
   };
   struct Step {

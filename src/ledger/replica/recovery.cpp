@@ -28,6 +28,8 @@ void Recovery::restart(std::optional<Layout> previous) {
   behind_since_ = kNever;
   for (size_t shard = 0; shard < kShards; ++shard) {
     progress_[shard] = {.turn = shard, .moving = previous_.has_value()};
+    if (previous_)
+      progress_[shard].previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
     if (context_.layout.is_home(context_.self, shard)) shards_.push_back(shard);
     if (const SiteId former = former_home(shard); former != kNoSite) progress_[shard].formers.insert(former);
   }
@@ -46,6 +48,21 @@ SiteId Recovery::former_home(Shard shard) const {
     if (context_.layout.has(site) && !context_.layout.is_home(site, shard)) return site;
   }
   return kNoSite;
+}
+
+Testimony Recovery::testimony(Shard shard) const {
+  Testimony testimony;
+  if (previous_)
+    testimony.previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
+  std::set<SiteId> sites(testimony.previous_homes.begin(), testimony.previous_homes.end());
+  sites.insert(context_.layout.homes(shard).begin(), context_.layout.homes(shard).end());
+  for (const SiteId site : sites) {
+    const Sightings& seen = context_.sightings_of(site);
+    for (const Sighting* sighting : {&seen.earlier, &seen.newest}) {
+      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp);
+    }
+  }
+  return testimony;
 }
 
 void Recovery::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
@@ -69,7 +86,11 @@ void Recovery::tick() {
 void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = false;
-  if (context_.caught_up[result.shard]) return;
+  if (context_.caught_up[result.shard]) {
+    const bool whole = result.merged && !result.skipped;
+    return review_losses(result.shard,
+                         whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
+  }
   // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
   // of the sources remembering it, one that does survives the other losses that are covered.
   if (result.merged && result.forgetful && progress.forgetful == kNoSite) progress.forgetful = result.source;
@@ -81,6 +102,7 @@ void Recovery::on_result(const PullResult& result) {
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
   progress.moving |= result.moving;
+  if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
   if (context_.layout.has(result.former)) progress.formers.insert(result.former);
   // A source whose last hello is out of date would be asked over and over.
   if (result.source_caught_up || !roster_.caught_up(result.source, result.shard)) advance(result.shard);
@@ -116,22 +138,66 @@ bool Recovery::is_written_off(SiteId site) const {
 
 bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
 
-bool Recovery::within_cover(Shard shard, const std::vector<SiteId>& absent) const {
-  const size_t others_lost = std::ranges::count_if(context_.layout.homes(shard), [&](SiteId home) {
-    return std::ranges::count(absent, home) == 0 && roster_.lost_disk(home, shard);
+// A source is taken as it was when its pull began. If it has vouched since, its rows hold any loss that it
+// recorded.
+Disk Recovery::disk_of(SiteId site, Shard shard) const {
+  const Sightings& seen = context_.sightings_of(site);
+  if (!context_.layout.has(site)) return seen.shards().test(shard) ? Disk::kLost : Disk::kEmpty;
+  const Progress& progress = progress_[shard];
+  const bool merged = progress.has_merged(site);
+  if (merged ? progress.vouched.contains(site) : roster_.caught_up(site, shard)) return Disk::kSound;
+  const Claim claim = merged ? progress.claims.at(site) : roster_.claim_of(site);
+  const Incarnation life =
+      site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
+  if (seen.lost_by(life, claim)[shard]) return Disk::kLost;
+  return claim.held[shard] ? Disk::kSound : Disk::kEmpty;
+}
+
+LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) const {
+  const Progress& progress = progress_[shard];
+  const auto add = [&](std::vector<HomeDisk>& disks, const auto& sites) {
+    for (const SiteId site : sites)
+      disks.push_back({site, std::ranges::count(absent, site) > 0 ? Disk::kAbsent : disk_of(site, shard)});
+  };
+  std::vector<HomeDisk> now;
+  std::vector<HomeDisk> before;
+  add(now, context_.layout.homes(shard));
+  // A home that has caught up since the change has all that the earlier homes had.
+  if (progress.vouched.empty()) add(before, progress.previous_homes);
+  // Release 0.4.0 names only the home that was displaced.
+  if (progress.previous_homes.empty()) add(now, progress.formers);
+  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
+}
+
+bool Recovery::others_hold_everything() const {
+  return std::ranges::none_of(shards_, [&](Shard shard) {
+    std::vector<SiteId> absent =
+        without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site); });
+    absent.push_back(context_.self);
+    return lost_disks(shard, absent).majority;
   });
-  return absent.size() + others_lost <= context_.layout.losses_covered();
 }
 
 bool Recovery::can_do_without(Shard shard, const std::vector<SiteId>& sites) const {
   if (sites.empty()) return true;
   if (std::ranges::any_of(sites, [&](SiteId site) { return roster_.reachable(site); })) return false;
-  const size_t covered = context_.layout.losses_covered();
   if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }) &&
-      (loss_accepted_ || within_cover(shard, sites)))
+      (loss_accepted_ || lost_disks(shard, sites).beyond_cover == 0))
     return true;
+  const size_t covered = context_.layout.losses_covered();
   return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress_[shard].moving &&
-         out_of_patience();
+         out_of_patience() && !lost_disks(shard, sites).majority;
+}
+
+bool Recovery::is_held(Shard shard) const {
+  const auto holds = [&](SiteId site) { return roster_.claim_of(site).held.test(shard); };
+  return std::ranges::any_of(context_.layout.homes(shard), holds) ||
+         std::ranges::any_of(progress_[shard].formers, holds);
+}
+
+// The sites that have yet to agree to this layout, if no disk at hand holds the shard.
+std::vector<SiteId> Recovery::wanted_to_begin(Shard shard) const {
+  return is_held(shard) ? std::vector<SiteId>{} : roster_.never_reached();
 }
 
 bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources) {
@@ -139,29 +205,35 @@ bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources
   if (progress.vouched.size() >= context_.layout.majority()) return true;
   if (!can_do_without(shard, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
     return false;
-  if (!progress.vouched.empty() || roster_.reaches_most_of_city()) return true;
-  out_of_patience() ? roster_.watch_all() : roster_.watch_sample();
+  const std::vector<SiteId> wanted = wanted_to_begin(shard);
+  if (std::ranges::all_of(wanted, [&](SiteId site) { return loss_accepted_ && is_written_off(site); }))
+    return true;
+  roster_.watch_all();
   return false;
 }
 
-// The homes with empty disks, this one among them, if some majority may have had no other copy of an entry.
-// A source that has vouched since is left out, because its rows hold any loss that it recorded.
-std::vector<SiteId> Recovery::emptied_past_cover(Shard shard, const std::vector<SiteId>& sources) const {
-  if (context_.file_past != FilePast::kReplacement) return {};
-  const Progress& progress = progress_[shard];
-  std::vector<SiteId> emptied{context_.self};
-  size_t absent = 0;
-  for (const SiteId site : sources) {
-    if (!progress.has_merged(site)) {
-      ++absent;
-    } else if (progress.unfilled.contains(site) && !progress.vouched.contains(site)) {
-      emptied.push_back(site);
-    }
+std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sources) const {
+  std::vector<SiteId> absent =
+      without(sources, [&](SiteId site) { return progress_[shard].has_merged(site); });
+  const LostDisks lost = lost_disks(shard, absent);
+  size_t disks_wanted = lost.beyond_cover;
+  if (const std::vector<SiteId> unreached = wanted_to_begin(shard); !unreached.empty()) {
+    absent = unreached;
+    disks_wanted = std::max(disks_wanted, unreached.size());
   }
-  // While the sites change, one of the empty disks may be a new site's, which has lost nothing.
-  const size_t newcomers = progress.moving && emptied.size() > 1 ? 1 : 0;
-  if (emptied.size() + absent < context_.layout.majority() + newcomers) return {};
-  return emptied;
+  std::vector<Row> rows;
+  for (const SiteId site : absent) {
+    if (loss_accepted_ && is_written_off(site) && disks_wanted > 0)
+      rows.push_back(accepted_row(shard, site, *loss_accepted_,
+                                  roster_.incarnation_of(site).value_or(Incarnation{}), disks_wanted));
+  }
+  if (!rows.empty() || !lost.majority) return rows;
+  // Without a date, the count of lives still tells this loss from an earlier one.
+  const WallTime wall = context_.wall(context_.now);
+  const WallTime when =
+      is_plausible(day_of(wall)) ? wall : WallTime{std::chrono::seconds(count_of(context_.incarnation))};
+  for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, when));
+  return rows;
 }
 
 // Gives true once the shard may go on: it is within the cover, or the loss is on this disk.
@@ -169,21 +241,12 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   Progress& progress = progress_[shard];
   if (progress.loss_recorded || progress.vouched.size() >= context_.layout.majority()) return true;
   if (progress.recording_loss) return false;
-  StoreJob job{.kind = StoreJob::Kind::kCopy};
-  for (const SiteId site : sources) {
-    if (loss_accepted_ && !progress.has_merged(site) && is_written_off(site))
-      job.rows.push_back(loss_row(shard, {*loss_accepted_, site}));
-  }
-  if (job.rows.empty()) {
-    for (const SiteId site : emptied_past_cover(shard, sources))
-      job.rows.push_back(loss_row(shard, {AcceptedLoss::kUnasked, site}));
-  }
+  StoreJob job{.kind = StoreJob::Kind::kCopy, .rows = loss_rows(shard, sources)};
   if (job.rows.empty()) return true;
   normalize(job.rows);
   progress.recording_loss = true;
   context_.submit(std::move(job), [&progress](const StoreOutcome& outcome) {
-    progress.recording_loss = false;
-    progress.loss_recorded = outcome.ok;
+    progress.loss_recorded = std::exchange(progress.recording_loss, false) && outcome.ok;
   });
   return false;
 }
@@ -192,17 +255,25 @@ Recovery::Missing Recovery::missing() const {
   bool past_cover = false;
   std::set<SiteId> sites;
   for (const Shard shard : shards_) {
-    if (context_.caught_up[shard] || !out_of_patience()) continue;
     const Progress& progress = progress_[shard];
+    if (context_.caught_up[shard] || progress.complete || !out_of_patience()) continue;
     const std::vector<SiteId> sources = sources_of(shard);
     const size_t able = std::ranges::count_if(sources, [&](SiteId site) {
       return progress.vouched.contains(site) || roster_.caught_up(site, shard);
     });
     const std::vector<SiteId> absent =
         without(sources, [&](SiteId site) { return progress.has_merged(site) || roster_.reachable(site); });
-    if (able >= context_.layout.majority() || can_do_without(shard, absent)) continue;
-    sites.insert(absent.begin(), absent.end());
-    past_cover |= !within_cover(shard, absent);
+    if (able >= context_.layout.majority()) continue;
+    if (!can_do_without(shard, absent)) {
+      sites.insert(absent.begin(), absent.end());
+      past_cover |= lost_disks(shard, absent).beyond_cover > 0;
+      continue;
+    }
+    for (const SiteId site : wanted_to_begin(shard)) {
+      if (loss_accepted_ && is_written_off(site)) continue;
+      sites.insert(site);
+      past_cover = true;
+    }
   }
   return {{sites.begin(), sites.end()}, past_cover};
 }
@@ -211,6 +282,7 @@ Recovery::Missing Recovery::missing() const {
 void Recovery::advance(Shard shard) {
   Progress& progress = progress_[shard];
   if (context_.caught_up[shard] || progress.pulling) return;
+  if (progress.complete) return finish(shard);
   const std::vector<SiteId> sources = sources_of(shard);
   note_lives(progress, sources);
   for (const SiteId site : progress.formers) roster_.watch(site);
@@ -219,9 +291,8 @@ void Recovery::advance(Shard shard) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
-    context_.caught_up.set(shard);
-    progress = {.turn = progress.turn};
-    return;
+    progress.complete = true;
+    return finish(shard);
   }
   auto source = std::ranges::find_if(sources, [&](SiteId site) {
     return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
@@ -235,10 +306,47 @@ void Recovery::advance(Shard shard) {
         sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });
   }
   if (source == sources.end()) return;
-  progress.unfilled.erase(*source);
-  if (!roster_.filled(*source)) progress.unfilled.insert(*source);
+  progress.claims[*source] = roster_.claim_of(*source);
   progress.pulling = true;
   puller_.start(shard, *source);
+}
+
+// The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
+void Recovery::finish(Shard shard) {
+  if (!context_.hold(shard)) return;
+  context_.caught_up.set(shard);
+  progress_[shard] = {.turn = progress_[shard].turn};
+  roster_.greet_fellow_homes_soon();
+  review_losses(shard);
+}
+
+// A disk that is back need not wait for its turn, but gets no more than one pull besides each of the usual.
+void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& written_off) {
+  Progress& progress = progress_[shard];
+  const std::vector<SiteId> back =
+      without(written_off, [&](SiteId site) { return !roster_.caught_up(site, shard); });
+  if (back.empty() || progress.pulling || !context_.caught_up[shard] ||
+      !std::exchange(progress.may_pull_again, false))
+    return;
+  progress.pulling = true;
+  puller_.start(shard, back[progress.turn % back.size()]);
+}
+
+// `copied` is a home from which all has just been merged.
+void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied) {
+  const Listing listing{branch(car_day_key(shard, Section::kLosses, {}), Level::kCar), Level::kEntry,
+                        SIZE_MAX};
+  const SiteIncarnation life{context_.self, context_.incarnation};
+  context_.submit({.kind = StoreJob::Kind::kList, .listing = listing}, [this, shard, copied,
+                                                                        life](StoreOutcome& outcome) {
+    if (outcome.page.rows.empty()) return;
+    const Losses losses(std::move(outcome.page.rows));
+    std::vector<Row> rows = losses.dates(context_.wall(context_.now));
+    std::ranges::move(losses.returns(life, context_.record.held_since), std::back_inserter(rows));
+    if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
+    if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
+    copy_from_returned(shard, losses.to_copy(context_.self));
+  });
 }
 
 void Recovery::repair_next() {
@@ -248,9 +356,10 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling) return;
   ++progress.turn;
+  progress.may_pull_again = true;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source = std::ranges::find_if(sources, [&](SiteId site) { return roster_.reachable(site); });
-  if (source == sources.end()) return;
+  if (source == sources.end()) return review_losses(shard);
   progress.pulling = true;
   puller_.start(shard, *source);
 }

@@ -9,17 +9,18 @@
 //   all but one, if there are four       on three disks, of which at most one was lost
 //   all but those written off            the same, if an operator says that theirs are among the lost disks
 //
-// A disk that began empty is among the lost ones too. If it and those written off are more than the cover,
-// the shard goes on only where the operator has accepted the loss, and once that is recorded
-// (ledger/losses.h). If a majority of the homes are back with empty disks, there is no site to wait for. Each
-// that replaces an earlier disk then records the loss by itself, and goes on.
+// lost_disks.h counts the disks that are known to be lost. If they and those written off are more than the
+// cover, the shard goes on only where the operator has accepted the loss, and once that is recorded
+// (ledger/losses.h). If a majority of the homes are back without what they had, there is no site to wait for.
+// Each home then records the loss by itself, and goes on.
 //
 // With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
 // disks were rolled back, and what is left looks just as if it had never been written.
 //
 // The later rows start a new city, a city whose relays all restarted, and a shard whose homes changed. They
-// include the home that a change displaced. They also wait to hear from most of the city's sites: new relays
-// with a city file that the old ones refused must not vouch for an empty shard among themselves.
+// include the home that a change displaced. If none of them holds the shard, they also wait to hear from
+// every site of the city: new relays with a city file that the old ones refused must not begin an empty shard
+// among themselves.
 //
 // A merge counts only until a later incarnation of its source is known. So a replaced process vouches for
 // nothing.
@@ -33,6 +34,7 @@
 
 #include <set>
 
+#include "ledger/replica/lost_disks.h"
 #include "ledger/replica/puller.h"
 
 namespace sidelink::ledger {
@@ -56,6 +58,9 @@ class Recovery {
   };
   Missing missing() const;
   SiteId former_home(Shard shard) const;  // kNoSite if there is none, or it has left the city
+  Testimony testimony(Shard shard) const;
+  // For each shard here, enough other homes have sound disks that one of them is in every majority.
+  bool others_hold_everything() const;
   void forget_previous_layout() { previous_.reset(); }
 
  private:
@@ -65,12 +70,15 @@ class Recovery {
     std::set<SiteId> vouched;             // merged while they were caught up
     std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
     std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
-    std::set<SiteId> unfilled;            // their files had never caught up when their last pulls began
+    std::map<SiteId, Claim> claims;       // as they were when their last pulls began
+    std::vector<SiteId> previous_homes;
     std::set<SiteId> formers;
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
     bool recording_loss = false;
     bool loss_recorded = false;
+    bool may_pull_again = false;
+    bool complete = false;  // it only waits for the disk to say that it holds the shard
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };
@@ -79,8 +87,14 @@ class Recovery {
   void advance(Shard shard);
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
-  bool within_cover(Shard shard, const std::vector<SiteId>& absent) const;
-  std::vector<SiteId> emptied_past_cover(Shard shard, const std::vector<SiteId>& sources) const;
+  Disk disk_of(SiteId site, Shard shard) const;
+  LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
+  bool is_held(Shard shard) const;
+  std::vector<SiteId> wanted_to_begin(Shard shard) const;
+  std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
+  void finish(Shard shard);
+  void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
+  void review_losses(Shard shard, std::optional<SiteIncarnation> copied = {});
   bool record_loss(Shard shard, const std::vector<SiteId>& sources);
   bool is_written_off(SiteId site) const;
   bool out_of_patience() const;

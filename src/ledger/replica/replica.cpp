@@ -9,10 +9,16 @@ constexpr int kOutcomesPerTickMax = 16;
 constexpr Duration kMembershipCheckInterval = 500ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
 constexpr Duration kStepDownInterval = 500ms;
-constexpr Duration kDamageNotice = 3s;  // longer than a hello counts for
+constexpr Duration kRecordInterval = 5s;  // for the other disks' counts of commits, while entries come
+constexpr Duration kDamageNotice = 3s;    // longer than a hello counts for
 
 Result<Membership> admit(SiteId self, const Membership& known, const Layout& layout) {
   if (!layout.has(self)) return fail("site {} is not in the city; to retire it, stop its relay", raw(self));
+  if (known.record.site.value_or(self) != self)
+    return fail(
+        "this is site {0}, but its data folder was written or restored for site {1}; give it its own folder, "
+        "or empty this one and restore with --site {0}",
+        raw(self), raw(*known.record.site));
   return change_membership(known, layout);
 }
 
@@ -122,6 +128,7 @@ void Replica::on_write(SiteId from, Write write) {
     ++context_.counters.writes_shed;
     return;
   }
+  saved_since_record_ = true;
   ShardSet shards;
   for (const Row& row : write.rows) shards.set(row.key.shard());
   context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)},
@@ -154,8 +161,10 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   const Shard shard = request.range.first.shard();
   ListReply reply{request.id, request.level, context_.caught_up[shard], recovery_.former_home(shard)};
   reply.moving = !membership_.previous.empty();
-  if (request.level == Level::kDay)
+  if (request.level == Level::kDay) {
     reply.lives = lives_of(context_.layout.homes(shard), membership_.incarnations);
+    if (roster_.takes_more(from)) reply.testimony = recovery_.testimony(shard);
+  }
   context_.submit(
       {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
       [this, from, reply, layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
@@ -167,14 +176,25 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
       });
 }
 
+// The file may be one that could not be read when this replica started.
+void Replica::take_new_file() {
+  remembered_ = store_.membership();
+  if (const Result<Membership> known = admit(context_.self, remembered_, context_.layout); !known) {
+    context_.record.held = context_.record_on_disk.held = {};
+  } else if (membership_.previous.empty()) {
+    membership_.previous = known->previous;
+    membership_.previous_homes = known->previous_homes;
+  }
+  for (const SiteIncarnation& life : remembered_.incarnations) roster_.learn(life);
+  remembering_ = 0;
+  roster_.note_on_disk({});
+  roster_.greet_afresh();
+  restart_recovery();
+}
+
 void Replica::tick(Instant now) {
   context_.now = now;
-  if (context_.renew_if_file_lost()) {
-    remembered_ = {};
-    roster_.note_on_disk({});
-    roster_.greet_afresh();
-    restart_recovery();
-  }
+  if (context_.renew_if_file_lost()) take_new_file();
   if (const std::optional<Incarnation> successor = roster_.successor()) step_down(*successor);
   note_lives();
   int outcomes = 0;
@@ -184,12 +204,12 @@ void Replica::tick(Instant now) {
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
   recovery_.tick();
-  if (!context_.filled() && context_.ready()) context_.file_past = FilePast::kFilled;
   roster_.tick();
-  if (now >= next_membership_check_ || (membership_.unfilled && !context_.disk_lost())) {
+  if (now >= next_membership_check_) {
     keep_membership();
     replace_file_if_safe();
   }
+  if (context_.record_news && remembering_ == 0) remember();
   publish();
 }
 
@@ -209,22 +229,36 @@ void Replica::keep_membership() {
     roster_.watch_all();
   } else if (context_.ready()) {
     roster_.watch_only_fellow_homes();
+    forget_former_homes();
   }
-  membership_.unfilled = context_.disk_lost();
-  // The mark is set along with the roster's news, so that it costs no write of its own.
-  membership_.replacement &= membership_.unfilled;
-  if (membership_ != remembered_) remember();
+  const bool counts_due = saved_since_record_ && context_.now - record_written_ >= kRecordInterval;
+  if (remembering_ == 0 && (counts_due || membership_ != remembered_)) remember();
+}
+
+// A site that gets a shard again starts as a newcomer.
+void Replica::forget_former_homes() {
+  DiskRecord& record = context_.record;
+  const auto keep = [&](ShardSet& shards, SiteId site) {
+    const ShardSet kept = shards & context_.layout.shards_of(site);
+    context_.record_news |= std::exchange(shards, kept) != kept;
+  };
+  keep(record.held, context_.self);
+  for (auto& [site, sightings] : record.seen) {
+    keep(sightings.newest.shards, site);
+    keep(sightings.earlier.shards, site);
+  }
+  std::erase_if(record.seen, [](const auto& site) { return site.second.shards().none(); });
 }
 
 // A faulty release can find every home's file damaged at once. So each home first says so for a while, and
 // then goes by what the others have said since.
 void Replica::replace_file_if_safe() {
-  if (store_.file_state() != FileState::kDamaged) {
+  if (!store_.damaged()) {
     damaged_since_ = kNever;
     return;
   }
   damaged_since_ = std::min(damaged_since_, context_.now);
-  if (context_.now - damaged_since_ >= kDamageNotice && roster_.others_hold_everything())
+  if (context_.now - damaged_since_ >= kDamageNotice && recovery_.others_hold_everything())
     store_.replace_damaged_file();
 }
 
@@ -232,8 +266,6 @@ void Replica::replace_file_if_safe() {
 void Replica::note_lives() {
   if (!roster_.take_news()) return;
   membership_.incarnations = roster_.lives();
-  membership_.unfilled = context_.disk_lost();
-  membership_.replacement = membership_.unfilled && context_.file_past == FilePast::kReplacement;
   remember();
   publish();
   const std::scoped_lock lock(standing_mutex_);
@@ -241,10 +273,17 @@ void Replica::note_lives() {
 }
 
 void Replica::remember() {
+  membership_.record = context_.record;
+  context_.record_news = saved_since_record_ = false;
+  record_written_ = context_.now;
+  ++remembering_;
   context_.submit({.kind = StoreJob::Kind::kRemember, .membership = membership_},
                   [this, written = membership_](const StoreOutcome& outcome) {
+                    --remembering_;
+                    context_.record_failed = !outcome.ok;
                     if (!outcome.ok) return;
                     remembered_ = written;
+                    context_.record_on_disk = written.record;
                     roster_.note_on_disk(written.incarnations);
                     recovery_.plan_again();
                   });
@@ -267,8 +306,8 @@ Result<std::vector<SiteIncarnation>> Replica::vouch(const Question& question) co
   const std::scoped_lock lock(standing_mutex_);
   if (question.layout != standing_.layout.fingerprint())
     return fail("its city file lists other sites than this one, or other failure domains");
-  if (store_.generation() != standing_.generation || store_.file_state() == FileState::kDamaged)
-    return fail("its file is damaged");
+  if (store_.generation() != standing_.generation || store_.damaged())
+    return fail("its file is damaged, or has changed behind its back");
   if (!standing_.caught_up[question.shard]) return fail("still catching up");
   return lives_of(standing_.layout.homes(question.shard), standing_.lives);
 }

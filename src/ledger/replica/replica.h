@@ -40,6 +40,10 @@ class Replica {
   // accepted.
   Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted = {});
 
+  void set_clock(std::function<WallTime(Instant)> wall) {
+    context_.wall = std::move(wall);
+  }  // to date a loss
+
   // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
   void use_store(StoreJob job, Context::Continuation next) {
@@ -73,7 +77,9 @@ class Replica {
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
   void step_down(Incarnation successor);
+  void take_new_file();
   void keep_membership();
+  void forget_former_homes();
   void replace_file_if_safe();
   void note_lives();
   void remember();
@@ -90,6 +96,9 @@ class Replica {
   Instant next_membership_check_ = kLongAgo;
   Instant stepped_down_ = kLongAgo;
   Instant damaged_since_ = kNever;
+  Instant record_written_ = kLongAgo;
+  size_t remembering_ = 0;  // writes of the membership that are under way
+  bool saved_since_record_ = false;
   bool outcomes_left_ = false;
 
   mutable std::mutex standing_mutex_;

@@ -10,9 +10,7 @@ constexpr Duration kHelloInterval = 1s;
 constexpr Duration kSilenceMax = 2500ms;
 constexpr Duration kRetryMin = 10ms;
 constexpr Duration kRetryMax = 500ms;
-
-// The homes of one shard are never most of a sample.
-constexpr size_t kSampleMin = 2 * kHomesMax + 1;
+constexpr Duration kNewsDelay = 10ms;  // in which more shards catch up
 
 }  // namespace
 
@@ -31,6 +29,7 @@ void Roster::greet_afresh(Instant from) {
   fellows.erase(context_.self);
   fellow_homes_.assign(fellows.begin(), fellows.end());
   for (auto& [site, peer] : peers_) peer.knows_us = false;
+  reached_.clear();
   news_ = true;
   silent_until_ = from;
   watches_.clear();
@@ -42,10 +41,6 @@ void Roster::watch(SiteId site) {
     next_wake_ = std::min(next_wake_, silent_until_);
 }
 
-void Roster::watch_sample() {
-  for (const SiteId site : sample()) watch(site);
-}
-
 void Roster::watch_all() {
   for (const SiteId site : context_.layout.sites()) watch(site);
 }
@@ -55,21 +50,18 @@ void Roster::watch_only_fellow_homes() {
                 [&](const auto& watch) { return !std::ranges::binary_search(fellow_homes_, watch.first); });
 }
 
-// Evenly spaced, because sites that are added together have numbers that are close together.
-std::vector<SiteId> Roster::sample() const {
-  const std::vector<SiteId>& sites = context_.layout.sites();
-  const size_t step = std::max<size_t>(sites.size() / kSampleMin, 1);
-  const size_t own = std::ranges::lower_bound(sites, context_.self) - sites.begin();
-  std::vector<SiteId> chosen;
-  for (size_t i = own % step; i < sites.size(); i += step) chosen.push_back(sites[i]);
-  return chosen;
+void Roster::greet_fellow_homes_soon() {
+  const Instant soon = std::max(context_.now + kNewsDelay, silent_until_);
+  for (const SiteId site : fellow_homes_)
+    watches_.at(site).hello_due = std::min(watches_.at(site).hello_due, soon);
+  next_wake_ = std::min(next_wake_, soon);
 }
 
 void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
-    peer = {life.incarnation, peer.on_disk, context_.filled() && peer.incarnation != Incarnation{}};
+    peer = {life.incarnation, peer.on_disk};
     news_ = true;
   }
 }
@@ -78,34 +70,66 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   if (!context_.layout.has(from) || from == context_.self) return false;
   learn({context_.self, hello.known});
   learn({from, message.incarnation});
-  const bool names_other_life = hello.known != Incarnation{} && hello.known != context_.incarnation;
-  if (context_.file_past == FilePast::kBlank &&
-      (hello.knew_earlier_life || (hello.filled && names_other_life)))
-    context_.file_past = FilePast::kReplacement;
   if (successor() || context_.now < silent_until_) return false;
 
   Peer& peer = peers_[from];
   const bool was_reachable = reachable(from);
   const bool outdated = message.incarnation != peer.incarnation;
-  const bool reply = outdated || hello.known != context_.incarnation || peer.layout != message.layout ||
+  const bool knows_us =
+      hello.known == context_.incarnation && !hello.deaf && (hello.more || !hello.takes_more);
+  const bool reply = outdated || !knows_us || peer.layout != message.layout ||
                      context_.now - peer.heard >= kSilenceMax || (hello.watching && !watches_.contains(from));
+  peer.takes_more = hello.takes_more;
   if (!outdated) {
-    peer.knows_us = hello.known == context_.incarnation;
+    peer.knows_us = knows_us;
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
-    peer.disk_lost = hello.disk_lost;
-    peer.filled = hello.filled;
     peer.heard = context_.now;
+    note_disk(from, peer, hello);
   }
   if (reply) greet(from);
+  if (reachable(from)) reached_.insert(from);
   return !was_reachable && reachable(from);
+}
+
+void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
+  if (hello.more) {
+    peer.claim = hello.more->claim;
+    if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
+    if (hello.more->commits > 0)
+      context_.sight(site, {{peer.incarnation, hello.more->commits}, hello.caught_up});
+  } else if (!hello.takes_more) {
+    peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
+    context_.sight(site, {{peer.incarnation}, hello.caught_up});
+  }
+}
+
+// Only of shards that the site has lost: a new city's homes are seen with theirs while the last is still
+// merging.
+ShardSet Roster::seen_begun(SiteId site, Incarnation life) const {
+  const ShardSet shards = context_.sightings_of(site).lost_by(life, claim_of(site)) & ~claim_of(site).held;
+  ShardSet begun;
+  for (size_t shard = 0; shard < kShards && shards.any(); ++shard) {
+    if (!shards[shard]) continue;
+    const size_t seen = std::ranges::count_if(context_.layout.homes(shard), [&](SiteId home) {
+      return context_.sightings_of(home).shards().test(shard);
+    });
+    begun[shard] = seen >= context_.layout.majority();
+  }
+  return begun;
 }
 
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
-  context_.send(site, Hello{peer.incarnation, watch != watches_.end(), context_.caught_up,
-                            context_.disk_lost(), context_.filled(), peer.knew_earlier_life});
+  const Claim claim = context_.claim();
+  Hello hello{.known = peer.incarnation,
+              .watching = watch != watches_.end(),
+              .caught_up = context_.caught_up,
+              .deaf = context_.now - peer.heard >= kSilenceMax,
+              .disk_lost = (context_.layout.shards_of(context_.self) & ~claim.held).any()};
+  if (peer.takes_more) hello.more = {claim, context_.commits(), seen_begun(site, peer.incarnation)};
+  context_.send(site, hello);
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
@@ -171,34 +195,23 @@ bool Roster::caught_up(SiteId site, Shard shard) const {
   return reachable(site) && peers_.at(site).caught_up[shard];
 }
 
-bool Roster::lost_disk(SiteId site, Shard shard) const {
-  if (site == context_.self) return context_.disk_lost() && !context_.caught_up[shard];
+Claim Roster::claim_of(SiteId site) const {
+  if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
-  return found != peers_.end() && found->second.disk_lost && !found->second.caught_up[shard];
+  return found == peers_.end() ? Claim{} : found->second.claim;
 }
 
-bool Roster::filled(SiteId site) const {
+bool Roster::takes_more(SiteId site) const {
   const auto found = peers_.find(site);
-  return found != peers_.end() && found->second.filled;
+  return found != peers_.end() && found->second.takes_more;
 }
 
-bool Roster::others_hold_everything() const {
-  const auto sound = [&](SiteId site) { return reachable(site) && !peers_.at(site).disk_lost; };
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    const std::span<const SiteId> homes = context_.layout.homes(shard);
-    if (context_.layout.is_home(context_.self, shard) &&
-        std::ranges::count_if(homes, sound) + context_.layout.majority() <= homes.size())
-      return false;
-  }
-  return true;
-}
-
-bool Roster::reaches_most_of_city() const {
-  const auto most_of = [&](const std::vector<SiteId>& sites) {
-    const size_t others = std::ranges::count_if(sites, [&](SiteId site) { return reachable(site); });
-    return 2 * (others + 1) > sites.size();
-  };
-  return most_of(sample()) || most_of(context_.layout.sites());
+std::vector<SiteId> Roster::never_reached() const {
+  std::vector<SiteId> sites;
+  if (reached_.size() + 1 == context_.layout.sites().size()) return sites;
+  std::ranges::set_difference(context_.layout.sites(), reached_, std::back_inserter(sites));
+  std::erase(sites, context_.self);
+  return sites;
 }
 
 bool Roster::all_ready() const {

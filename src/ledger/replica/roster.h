@@ -11,6 +11,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/replica/context.h"
 
@@ -23,9 +24,9 @@ class Roster {
   // After the layout or this replica's own incarnation has changed. It is silent until `from`.
   void greet_afresh(Instant from = kLongAgo);
   void watch(SiteId site);
-  void watch_sample();  // about a dozen sites from all over the city
   void watch_all();
   void watch_only_fellow_homes();
+  void greet_fellow_homes_soon();
 
   // Says whether the peer has just become reachable.
   bool on_hello(SiteId from, const Message& message, const Hello& hello);
@@ -42,27 +43,28 @@ class Roster {
   bool on_disk(SiteId site) const;  // its newest incarnation is
 
   bool met(SiteId site) const;  // its newest incarnation has greeted this replica
-  // Heard lately, with the same layout, and it knows this incarnation: it will help with catching up.
+  // Each has heard the other lately, in its present life and with the same layout: it will help with catching
+  // up.
   bool reachable(SiteId site) const;
   bool caught_up(SiteId site, Shard shard) const;
-  bool lost_disk(SiteId site, Shard shard) const;  // it says so, and has not caught up that shard since
-  bool filled(SiteId site) const;                  // it says that its file has caught up at some time
-  // For each shard here, enough other homes have sound disks that one of them is in every majority.
-  bool others_hold_everything() const;
-  bool reaches_most_of_city() const;  // or most of the sample
-  bool all_ready() const;             // every other site has caught up all of its shards
+  Claim claim_of(SiteId site) const;
+  bool takes_more(SiteId site) const;         // see Hello
+  std::vector<SiteId> never_reached() const;  // under this layout, in this replica's life
+  bool begun(Shard shard) const {
+    return begun_[shard];
+  }                        // a peer has seen this site and a majority of its homes with it
+  bool all_ready() const;  // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:
   struct Peer {
     Incarnation incarnation{};
     Incarnation on_disk{};
-    bool knew_earlier_life = false;  // while this replica's file was filled
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
-    bool disk_lost = false;
-    bool filled = false;
+    Claim claim;
+    bool takes_more = false;
     Instant heard = kLongAgo;
   };
   struct Watch {
@@ -70,14 +72,17 @@ class Roster {
     Duration retry{};
   };
 
-  std::vector<SiteId> sample() const;
+  void note_disk(SiteId site, Peer& peer, const Hello& hello);
+  ShardSet seen_begun(SiteId site, Incarnation life) const;
   void greet(SiteId site);
 
   Context& context_;
   std::map<SiteId, Peer> peers_;
   std::map<SiteId, Watch> watches_;
   std::vector<SiteId> fellow_homes_;  // ascending
-  Incarnation named_as_ours_{};       // the latest that any peer knows of this site
+  std::set<SiteId> reached_;
+  ShardSet begun_;               // as peers have said
+  Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   bool news_ = true;
   Instant silent_until_ = kLongAgo;
   Instant next_wake_ = kNever;

@@ -6,65 +6,29 @@
 #include <cstdio>
 #include <cstring>
 
-#include "ledger/read.h"
+#include "ledger/sections.h"
+#include "ledger/sqlite/backup_file.h"
 #include "ledger/sqlite/folder.h"
-#include "ledger/sqlite/ledger_file.h"
 
 namespace sidelink::ledger {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kRowsAtOnce = 100'000;
-
-// Turns what `work` throws into an error that names the file.
-template <typename Work>
-auto on_file(const fs::path& path, Work work) -> decltype(work()) {
-  try {
-    return work();
-  } catch (const DatabaseError& error) {
-    return fail("{}: {}", path.string(), error.what());
-  }
-}
-
-class Backup final : public RowSource {
- public:
-  // Reads it all once: a backup that has lost entries must not pass for a smaller bill.
-  static Result<std::unique_ptr<Backup>> open(const fs::path& path) {
-    return on_file(path, [&]() -> Result<std::unique_ptr<Backup>> {
-      auto backup = std::make_unique<Backup>(path);
-      for (std::optional<RowKey> next = RowKey{}; next;) next = backup->file_.scrub(*next, SIZE_MAX);
-      return backup;
-    });
-  }
-
-  explicit Backup(const fs::path& path) : path_(path), file_(path, Database::Access::kRead) {}
-
-  Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
-    return on_file(path_, [&] {
-      file_.scan(ranges, visit);
-      return Result<>{};
-    });
-  }
-
-  Result<std::vector<RowKey>> days(const KeyRange& range) const override {
-    return on_file(path_, [&] { return Result<std::vector<RowKey>>(file_.days(range)); });
-  }
-
- private:
-  fs::path path_;
-  mutable LedgerFile file_;
-};
-
-Result<size_t> fill(const fs::path& path, const std::function<Result<>(const RowSink&)>& read) {
+Result<size_t> fill(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
+                    const Filter& filter) {
   LedgerFile file(path, Database::Access::kWrite);
   file.database().execute("PRAGMA journal_mode = DELETE");  // one file, which a read-only folder can hold
   Transaction transaction(file.database());
+  if (is_part_of_the_ledger(filter)) file.set_period(filter.day_first, filter.day_last);
   size_t count = 0;
   const RowSink take = [&](const std::vector<Row>& rows) {
-    file.merge(rows);
     count += rows.size();
-    return Result<>{};
+    // Caught here, as it may be on another thread.
+    return on_file(path, [&] {
+      file.merge(rows);
+      return Result<>{};
+    });
   };
   return read(take).map([&] {
     transaction.commit();
@@ -78,81 +42,39 @@ bool rename_unless_taken(const fs::path& from, const fs::path& to) {
          (errno == EINVAL && link(from.c_str(), to.c_str()) == 0);
 }
 
-// In one transaction, so that no day is ever closed without its statement.
-Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target) {
-  const ClosedDays held(target.list({ballots_of(shard), Level::kEntry, SIZE_MAX}).rows);
-  const Result<ClosedDays> offered = read_closed_days(lone_layout(), shard, ask_store(source));
-  if (!offered) return fail(offered.error());
-  for (const auto& [day, state] : offered->begun()) {
-    if (offered->closed(day) && held.closed(day) && offered->statement(day) != held.statement(day))
-      return fail(
-          "{}: {} was closed again after every disk was lost, and has another statement than in this backup; "
-          "restore into empty folders instead",
-          path.string(), to_string(day));
+// Runs that were killed have left theirs. Once the file is there, any run that still works has lost the name.
+void remove_partial_files(const fs::path& path, bool of_live_runs_too) {
+  const std::string prefix = path.filename().string() + ".partial-";
+  for (const fs::path& other : files_in(folder_of(path))) {
+    const std::string name = other.filename().string();
+    if (!name.starts_with(prefix)) continue;
+    const std::string thread = name.substr(prefix.size(), name.find('-', prefix.size()) - prefix.size());
+    if (std::error_code error; of_live_runs_too || !fs::exists("/proc/" + thread, error))
+      fs::remove(other, error);
   }
-  Transaction transaction(target.database());
-  size_t count = 0;
-  std::vector<Row> rows;
-  Result<> written;
-  const auto flush = [&] {
-    // Caught here, so that the scan does not blame the backup for it.
-    if (written)
-      written = on_file(path, [&] {
-        target.merge(rows);
-        return Result<>{};
-      });
-    count += std::exchange(rows, {}).size();
-    return written;
-  };
-  const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
-    rows.push_back(row);
-    if (rows.size() == kRowsAtOnce) flush();
-  });
-  return scanned.and_then(flush).map([&] {
-    transaction.commit();
-    return count;
-  });
+}
+
+void drop_undecided(std::vector<Row>& rows) {
+  if (rows.empty() || rows.front().key.section() != Section::kBallots) return;
+  const ClosedDays days(rows);
+  std::erase_if(rows, [&](const Row& row) { return !days.closed(day_of_ballot(row)); });
 }
 
 }  // namespace
 
-Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read) {
+Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
+                            const Filter& filter) {
   std::error_code error;
   if (fs::exists(path, error)) return fail("{}: it exists already", path.string());
   const fs::path partial = fmt::format("{}.partial-{}", path.string(), gettid());
+  remove_partial_files(path, false);
   fs::remove(partial, error);
-  Result<size_t> count = on_file(path, [&] { return fill(partial, read); });
+  Result<size_t> count = on_file(path, [&] { return fill(partial, read, filter); });
   if (count && !rename_unless_taken(partial, path))
     count = fail("{}: {}", path.string(), std::strerror(errno));
   fs::remove(partial, error);
-  const fs::path folder = fs::absolute(path).parent_path();
-  // Runs that were killed have left theirs, and any that still runs has lost the name.
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    if (count && entry.path().filename().string().starts_with(path.filename().string() + ".partial-"))
-      fs::remove(entry, error);
-  }
-  return count.and_then([&](size_t rows) { return sync_folder(folder).map([&] { return rows; }); });
-}
-
-Result<size_t> restore_backup(const fs::path& backup, const ShardSet& shards, const fs::path& folder) {
-  const auto source = Backup::open(backup);
-  if (!source) return fail(source.error());
-  const Result<Folder> claimed = Folder::claim(folder);
-  if (!claimed) return fail(claimed.error());
-  return on_file(claimed->file(), [&]() -> Result<size_t> {
-    LedgerFile target(claimed->file(), Database::Access::kWrite);
-    size_t count = 0;
-    for (size_t shard = 0; shard < kShards; ++shard) {
-      if (!shards[shard]) continue;
-      Result<size_t> restored = restore_shard(**source, shard, claimed->file(), target);
-      if (!restored) return restored;
-      count += *restored;
-    }
-    Transaction transaction(target.database());
-    target.set_membership(after_restore(target.membership()));
-    transaction.commit();
-    return count;
-  });
+  if (count) remove_partial_files(path, true);
+  return count.and_then([&](size_t rows) { return sync_folder(folder_of(path)).map([&] { return rows; }); });
 }
 
 Result<AskSite> open_backup(const fs::path& backup) {
@@ -160,8 +82,38 @@ Result<AskSite> open_backup(const fs::path& backup) {
   if (!opened) return fail(opened.error());
   const std::shared_ptr<const Backup> source = std::move(*opened);
   Result<AskSite> ask;
-  *ask = [source](SiteId, const Question& question) { return answer_from(*source, question); };
+  *ask = [source](SiteId, const Question& question) {
+    Result<Answer> answer = answer_from(*source, question);
+    if (answer) drop_undecided(answer->rows);
+    return answer;
+  };
   return ask;
+}
+
+Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
+  return on_file(backup, [&]() -> Result<Filter> {
+    const std::optional<std::pair<Day, Day>> period = LedgerFile(backup, Database::Access::kRead).period();
+    if (!period) return filter;
+    filter.day_first = std::max(filter.day_first, period->first);
+    filter.day_last = std::min(filter.day_last, period->second);
+    filter.due_is_stated = true;
+    if (filter.day_first <= filter.day_last) return filter;
+    return fail("{}: it holds only the days from {} to {}", backup.string(), to_string(period->first),
+                to_string(period->second));
+  });
+}
+
+Result<std::vector<ClosedDays>> closed_days_in(const fs::path& backup, std::optional<CarId> car) {
+  return on_file(backup, [&]() -> Result<std::vector<ClosedDays>> {
+    LedgerFile file(backup, Database::Access::kRead);
+    const Transaction snapshot(file.database());
+    std::vector<ClosedDays> days(kShards);
+    for (size_t shard = 0; shard < kShards; ++shard) {
+      if (!car || shard_of(*car) == shard)
+        days[shard] = ClosedDays(file.list({ballots_of(shard), Level::kEntry, SIZE_MAX}).rows);
+    }
+    return days;
+  });
 }
 
 }  // namespace sidelink::ledger

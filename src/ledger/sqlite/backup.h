@@ -8,17 +8,18 @@
 
 namespace sidelink::ledger {
 
-// Writes what `read` gives its sink, and says how many rows that was. The file appears only once it is
-// whole, and never takes the place of another.
+// Writes what `read` gives its sink, and says how many rows that was. The file appears only once it is whole,
+// and never takes the place of another. `filter` is the one that read_sections() is given.
 Result<size_t> write_backup(const std::filesystem::path& path,
-                            const std::function<Result<>(const RowSink&)>& read);
+                            const std::function<Result<>(const RowSink&)>& read, const Filter& filter = {});
 
-// Merges a backup's rows of these shards into the folder of a relay that is stopped, and says how many. It
-// refuses a backup in which a day has another statement than in the folder.
-Result<size_t> restore_backup(const std::filesystem::path& backup, const ShardSet& shards,
-                              const std::filesystem::path& folder);
-
-// Checks the whole file, and gives what answers for it as the one site of lone_layout(), to one thread.
+// Checks the whole file, and gives what answers for it as the one site of lone_layout(), to one thread. A day
+// that was still being closed when the file was made is open in it.
 Result<AskSite> open_backup(const std::filesystem::path& backup);
+// The filter with which to read it. A period's backup has a bill for that period alone.
+Result<Filter> narrow_to_backup(const std::filesystem::path& backup, Filter filter);
+
+// By shard, and with no check of the rest of the file. Given a car, the other shards have none.
+Result<std::vector<ClosedDays>> closed_days_in(const std::filesystem::path& backup, std::optional<CarId> car);
 
 }  // namespace sidelink::ledger

@@ -6,7 +6,10 @@
 #include <thread>
 
 #include "ledger/closer.h"
+#include "ledger/losses.h"
 #include "ledger/read.h"
+#include "ledger/sections.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/folder.h"
 
@@ -21,10 +24,13 @@ constexpr Duration kPauseFirst = 50ms;  // doubles with each try
 constexpr std::chrono::days kEmptyDaysMax{31};
 
 // Two closers that keep overtaking each other wait longer and longer, until one has time to finish.
-Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {
+Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
+                     WallTime now) {
+  const Result<Losses> losses = read_losses(layout, shard, ask);
+  if (!losses) return fail(losses.error());
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
-    const Result<bool> closed = close_days(layout, shard, days, entropy, ask);
+    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, std::max(now, losses->end()));
     if (!closed) return fail(closed.error());
     if (*closed) return {};
     const Duration pause = kPauseFirst * (1 << tries);
@@ -50,7 +56,10 @@ Result<> check_archive(const fs::path& archive, std::span<const std::vector<Stre
 }  // namespace
 
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const fs::path& archive,
-                               const Connect& connect) {
+                               const Connect& connect, WallTime now) {
+  const fs::path folder = folder_of(archive);
+  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kThreads); !whole)
+    return fail(whole.error());
   std::vector<Day> days;
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
   const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
@@ -60,7 +69,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   std::vector<std::vector<StreamId>> statements(kShards);
   std::atomic<bool> archived = true;
   const Result<> closed = in_every_shard([&](Shard shard, const AskSite& ask) {
-    return close_shard(layout, shard, days, ask)
+    return close_shard(layout, shard, days, ask, now)
         .and_then([&] { return read_closed_days(layout, shard, ask); })
         .map([&](const ClosedDays& known) {
           statements[shard] = known.statements(first, last);
@@ -76,7 +85,6 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   });
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   // An earlier run may have left the file without syncing its name, and its folder may be new.
-  const fs::path folder = fs::absolute(archive).parent_path();
   return check_archive(archive, statements, first, last)
       .and_then([&] { return sync_folder(folder); })
       .and_then([&] { return sync_folder(folder / ".."); })

@@ -3,13 +3,20 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "ledger/sqlite/folder.h"
+
 namespace sidelink::ledger {
 namespace {
 
 constexpr int kBusyTimeoutMs = 5000;
 
 void check(sqlite3* database, int code) {
-  if (code != SQLITE_OK) throw DatabaseError(code, sqlite3_errmsg(database));
+  if (code == SQLITE_OK) return;
+  // SQLite reports a read that fails with EIO as a malformed file, and keeps no note of the errno.
+  const bool misread = errno == EIO && ((code & 0xff) == SQLITE_CORRUPT || code == SQLITE_IOERR_CORRUPTFS ||
+                                        code == SQLITE_IOERR_READ);
+  if (misread) throw DatabaseError(SQLITE_IOERR_READ, "the disk failed a read", true);
+  throw DatabaseError(code, sqlite3_errmsg(database));
 }
 
 // SQLite maps its index of the log after writing one byte to each 4 kB of it. With smaller blocks that leaves
@@ -33,6 +40,13 @@ bool DatabaseError::damaged() const { return kind() == SQLITE_CORRUPT || kind() 
 
 void throw_damaged(const std::string& what) { throw DatabaseError(SQLITE_CORRUPT, what); }
 
+Database::Database() {
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open(":memory:", &opened);
+  handle_.reset(opened);
+  check(opened, code);
+}
+
 Database::Database(const std::filesystem::path& path, Access access, const std::string& vfs) {
   static const int kReplaced = replace_mmap();
   if (kReplaced != SQLITE_OK) throw DatabaseError(kReplaced, "this SQLite cannot map files");
@@ -40,22 +54,42 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
                        ? SQLITE_OPEN_READONLY
                        : SQLITE_OPEN_READWRITE | (access == Access::kWrite ? SQLITE_OPEN_CREATE : 0);
   sqlite3* opened = nullptr;
+  errno = 0;
   // Absolute, so that no name is taken for a URI or for ":memory:".
-  const int code = sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &opened,
+  const int code = sqlite3_open_v2(made_absolute(path).c_str(), &opened,
                                    mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE,
                                    vfs.empty() ? nullptr : vfs.c_str());
   handle_.reset(opened);
   if (code != SQLITE_OK) {
-    const bool full = sqlite3_system_errno(opened) == ENOSPC || sqlite3_system_errno(opened) == EDQUOT;
-    const bool forbidden = (code & 0xff) == SQLITE_CANTOPEN && !full;
-    throw DatabaseError(forbidden ? SQLITE_PERM : code, sqlite3_errmsg(opened));
+    const int cause = sqlite3_system_errno(opened);
+    const bool forbidden =
+        (code & 0xff) == SQLITE_CANTOPEN && cause != ENOSPC && cause != EDQUOT && cause != EIO;
+    check(opened, forbidden ? SQLITE_PERM : code);
   }
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
   if (access == Access::kReadAlone) execute("PRAGMA locking_mode = EXCLUSIVE");
 }
 
 void Database::execute(const char* sql) {
+  errno = 0;
   check(handle(), sqlite3_exec(handle(), sql, nullptr, nullptr, nullptr));
+}
+
+// Through SQLite's own descriptor, since closing another would drop its locks.
+Bytes Database::header() const {
+  constexpr int kHeaderBytes = 100;
+  sqlite3_file* file = nullptr;
+  Bytes bytes(kHeaderBytes);
+  if (sqlite3_file_control(handle(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) !=
+          SQLITE_OK ||
+      file->pMethods == nullptr || file->pMethods->xRead(file, bytes.data(), kHeaderBytes, 0) != SQLITE_OK)
+    bytes.clear();
+  return bytes;
+}
+
+bool Database::has_moved() const {
+  int moved = 0;
+  return sqlite3_file_control(handle(), "main", SQLITE_FCNTL_HAS_MOVED, &moved) == SQLITE_OK && moved != 0;
 }
 
 int64_t Database::value_of(const char* sql) {
@@ -70,6 +104,7 @@ int64_t Database::value_of(const char* sql) {
 sqlite3_stmt* Statement::prepared() {
   if (!handle_) {
     sqlite3_stmt* statement = nullptr;
+    errno = 0;
     check(database_, sqlite3_prepare_v2(database_, sql_.c_str(), -1, &statement, nullptr));
     handle_.reset(statement);
   }
@@ -90,6 +125,7 @@ void Statement::bind(int index, ByteView blob) {
 }
 
 bool Statement::step() {
+  errno = 0;
   const int code = sqlite3_step(handle_.get());
   if (code != SQLITE_ROW && code != SQLITE_DONE) check(database_, code);
   return code == SQLITE_ROW;

@@ -13,9 +13,11 @@ namespace sidelink::ledger {
 
 class DatabaseError : public std::runtime_error {
  public:
-  DatabaseError(int code, const std::string& what) : std::runtime_error(what), code_(code) {}
+  DatabaseError(int code, const std::string& what, bool misread = false)
+      : std::runtime_error(what), code_(code), misread_(misread) {}
 
-  bool damaged() const;  // what was read cannot be right
+  bool damaged() const;                      // what was read cannot be right
+  bool misread() const { return misread_; }  // the disk failed a read, which says nothing of what is on it
   // The file is not this process's to use, and no waiting will change that.
   bool forbidden() const {
     return kind() == SQLITE_PERM || kind() == SQLITE_READONLY || kind() == SQLITE_MISMATCH;
@@ -25,6 +27,7 @@ class DatabaseError : public std::runtime_error {
   int kind() const { return code_ & 0xff; }
 
   int code_;
+  bool misread_;
 };
 
 [[noreturn]] void throw_damaged(const std::string& what);
@@ -37,11 +40,14 @@ class Database {
     kWrite,
   };
 
+  Database();  // an empty one in memory
   Database(const std::filesystem::path& path, Access access, const std::string& vfs);
 
   void execute(const char* sql);
   int64_t value_of(const char* sql);                                  // the first column of the first row
   void forget_pages() const { sqlite3_db_release_memory(handle()); }  // so that they are read again
+  Bytes header() const;    // the first 100 bytes of its file, or none if that is shorter
+  bool has_moved() const;  // its name now leads to another file, or to none
   sqlite3* handle() const { return handle_.get(); }
 
  private:

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/descriptor.h"
+#include "base/file.h"
 
 namespace sidelink::ledger {
 
@@ -21,27 +21,42 @@ Result<> sync_folder(const fs::path& path) {
   return fail("{}: cannot sync the folder: {}", path.string(), cause);
 }
 
-Result<Folder> Folder::claim(const fs::path& path) {
+fs::path made_absolute(const fs::path& path) {
+  std::error_code error;
+  const fs::path whole = fs::absolute(path, error);
+  return error ? fs::path(".") / path : whole;
+}
+
+std::vector<fs::path> files_in(const fs::path& folder) {
+  std::vector<fs::path> files;
+  std::error_code error;
+  for (fs::directory_iterator each(folder, error); !error && each != fs::directory_iterator();
+       each.increment(error))
+    files.push_back(each->path());
+  std::ranges::sort(files);
+  return files;
+}
+
+Result<Folder> Folder::claim(const fs::path& path, bool* disk_fault) {
+  const auto failure = [&](int cause, Error error) {
+    if (disk_fault != nullptr) *disk_fault = is_disk_fault(cause) && cause != EROFS;
+    return fail(std::move(error));
+  };
   std::error_code error;
   const bool made = fs::create_directories(path, error);
-  if (error) return fail("{}: {}", path.string(), error.message());
   Folder folder;
   folder.path_ = path;
-  folder.lock_.reset(opendir(path.c_str()));
-  if (!folder.lock_) return fail("{}: {}", path.string(), std::strerror(errno));
+  if (!error) folder.lock_.reset(opendir(path.c_str()));
+  if (!folder.lock_) {
+    const int cause = error ? error.value() : errno;
+    return failure(cause, {fmt::format("{}: {}", path.string(), std::strerror(cause))});
+  }
   if (flock(dirfd(folder.lock_.get()), LOCK_EX | LOCK_NB) != 0)
     return fail("{}: a running relay is using this folder", path.string());
   // SQLite syncs the folder's own list of files, but a new folder's name lives in its parent.
   if (const Result<> synced = made ? sync_folder(path / "..") : Result<>(); !synced)
-    return fail(synced.error());
+    return failure(EIO, synced.error());
   return folder;
-}
-
-bool Folder::has_file_aside() const {
-  std::error_code error;
-  return std::ranges::any_of(fs::directory_iterator(path_, error), [](const fs::directory_entry& entry) {
-    return entry.path().filename().string().starts_with("damaged-");
-  });
 }
 
 Result<fs::path> Folder::set_file_aside() const {

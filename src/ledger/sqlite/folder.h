@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "base/result.h"
 
@@ -13,14 +14,22 @@ namespace sidelink::ledger {
 // Makes the names in a folder durable.
 Result<> sync_folder(const std::filesystem::path& path);
 
+// These throw nothing, unlike their likes in the standard library.
+std::filesystem::path made_absolute(const std::filesystem::path& path);
+inline std::filesystem::path folder_of(const std::filesystem::path& file) {
+  return made_absolute(file).parent_path();
+}
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder);  // in order
+
 class Folder {
  public:
-  static Result<Folder> claim(const std::filesystem::path& path);  // makes it if it is missing
+  // Makes it if it is missing. `disk_fault` is set if it fails only because the disk is full or failing.
+  static Result<Folder> claim(const std::filesystem::path& path, bool* disk_fault = nullptr);
 
-  std::filesystem::path file() const { return path_ / "ledger.db"; }
+  static std::filesystem::path file_in(const std::filesystem::path& path) { return path / "ledger.db"; }
+  std::filesystem::path file() const { return file_in(path_); }
   // Renames the file, which must be closed, and its side files. Gives the new name.
   Result<std::filesystem::path> set_file_aside() const;
-  bool has_file_aside() const;
 
  private:
   struct Close {

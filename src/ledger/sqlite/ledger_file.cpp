@@ -6,6 +6,12 @@
 #include "ledger/sqlite/schema.h"
 
 namespace sidelink::ledger {
+namespace {
+
+// The rows of the table `membership`.
+enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod };
+
+}  // namespace
 
 LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs)
     : database_(path, access, vfs),
@@ -13,7 +19,9 @@ LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access acces
       entries_(database_, RowTable::Holds::kEntries, version_),
       closed_(database_, RowTable::Holds::kClosedDays, version_),
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
-      drop_log_(database_, "DELETE FROM log WHERE id < ?") {}
+      drop_log_(database_, "DELETE FROM log WHERE id < ?"),
+      read_record_(database_, "SELECT * FROM membership WHERE id = ?"),
+      write_record_(database_, "REPLACE INTO membership VALUES (?, ?, ?)") {}
 
 void LedgerFile::each_part(const KeyRange& range,
                            const std::function<bool(RowTable&, const KeyRange&)>& visit) {
@@ -110,12 +118,24 @@ void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit)
   }
 }
 
+// Queries find a car's days by these digests, so one that is missing or misplaced would hide entries.
+void LedgerFile::check_day(const RowKey& key) {
+  uint64_t difference = 0;
+  for (const Level level : {Level::kDay, Level::kCar}) {
+    for (const Summary& each : list({branch(key, Level::kDay), level, SIZE_MAX}).summaries)
+      difference ^= each.digest;
+  }
+  if (difference != 0) throw_damaged("a day's entries do not match their digest");
+}
+
 std::optional<RowKey> LedgerFile::scrub(const RowKey& first, size_t rows) {
   constexpr size_t kCarDaysAtOnce = 256;
   const Page cars = list({{first, shard_range(kShards - 1).last}, Level::kCar, kCarDaysAtOnce});
   size_t read = 0;
+  std::optional<RowKey> day;
   for (const Summary& car : cars.summaries) {
     if (read >= rows) return car.key;
+    if (const RowKey own = branch(car.key, Level::kDay).first; std::exchange(day, own) != own) check_day(own);
     uint64_t found = 0;
     each_row(branch(car.key, Level::kCar), [&](const Row& row) {
       found ^= digest(row);
@@ -163,19 +183,35 @@ void LedgerFile::change_outbox(const StoreJob& job) {
   }
 }
 
+bool LedgerFile::read_record(uint64_t id, const std::function<void(ByteReader&)>& read) {
+  bool found = false;
+  read_record_.each(
+      [&](const Statement& result) {
+        ByteReader in = checked_blob(result);
+        read(in);
+        found = true;
+        return false;
+      },
+      id);
+  return found;
+}
+
+void LedgerFile::write_record(uint64_t id, const Bytes& bytes) {
+  write_record_.run(id, bytes, checksum(bytes));
+}
+
 Membership LedgerFile::membership() {
   Membership membership;
-  Statement(database_, "SELECT * FROM membership WHERE id = 0").each([&](const Statement& result) {
-    ByteReader in = checked_blob(result);
+  bool has_caught_up = true;
+  read_record(kSites, [&](ByteReader& in) {
     for (auto count = in.get<uint16_t>(); count > 0; --count) membership.current.push_back(in.get<SiteId>());
     while (in.remaining() > 0) membership.previous.push_back(in.get<SiteId>());
-    return false;
   });
-  Statement(database_, "SELECT * FROM membership WHERE id = 1").each([&](const Statement& result) {
-    ByteReader in = checked_blob(result);
-    decode_details(in, membership);
-    return false;
-  });
+  read_record(kDetails, [&](ByteReader& in) { has_caught_up = decode_details(in, membership); });
+  const bool has_record =
+      read_record(kDiskRecord, [&](ByteReader& in) { membership.record = decode_disk_record(in); });
+  // Formats 1 to 4 say only whether the whole file has caught up.
+  if (!has_record && has_caught_up && !membership.current.empty()) membership.record.held.set();
   return membership;
 }
 
@@ -185,9 +221,42 @@ void LedgerFile::set_membership(const Membership& membership) {
   out.put(static_cast<uint16_t>(membership.current.size()));
   for (const SiteId site : membership.current) out.put(site);
   for (const SiteId site : membership.previous) out.put(site);
-  Statement(database_, "REPLACE INTO membership VALUES (0, ?, ?)").run(bytes, checksum(bytes));
-  bytes = encode_details(membership);
-  Statement(database_, "REPLACE INTO membership VALUES (1, ?, ?)").run(bytes, checksum(bytes));
+  write_record(kSites, bytes);
+  write_record(kDetails, encode_details(membership));
+  write_record(kDiskRecord, encode(membership.record));
+}
+
+uint64_t LedgerFile::commits() {
+  uint64_t count = 0;
+  read_record(kCommits, [&](ByteReader& in) { count = in.get<uint64_t>(); });
+  return count;
+}
+
+void LedgerFile::expect_commits(uint64_t count) {
+  if (database_.has_moved()) throw FileChanged("it was deleted or replaced");
+  if (commits() < count) throw FileChanged("it was put back to an older copy");
+}
+
+void LedgerFile::set_commits(uint64_t count) {
+  Bytes bytes;
+  ByteWriter(bytes).put(count);
+  write_record(kCommits, bytes);
+}
+
+std::optional<std::pair<Day, Day>> LedgerFile::period() {
+  std::optional<std::pair<Day, Day>> days;
+  read_record(kPeriod, [&](ByteReader& in) {
+    const Day first{std::chrono::days(in.get<uint16_t>())};
+    days.emplace(first, Day{std::chrono::days(in.get<uint16_t>())});
+  });
+  return days;
+}
+
+void LedgerFile::set_period(Day first, Day last) {
+  Bytes bytes;
+  for (const Day day : {first, last})
+    ByteWriter(bytes).put(static_cast<uint16_t>(day.time_since_epoch().count()));
+  write_record(kPeriod, bytes);
 }
 
 }  // namespace sidelink::ledger

@@ -7,6 +7,11 @@
 
 namespace sidelink::ledger {
 
+// Something other than this process has deleted the file, or put an older one in its place.
+struct FileChanged : DatabaseError {
+  explicit FileChanged(const std::string& what) : DatabaseError(SQLITE_IOERR, what) {}
+};
+
 // Every call may throw DatabaseError.
 class LedgerFile {
  public:
@@ -24,7 +29,7 @@ class LedgerFile {
   void scan(std::span<const KeyRange> ranges, const RowVisitor& visit);
   std::vector<RowKey> days(const KeyRange& range);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
-  // Gives where to go on, or nothing at the end.
+  // Their days' digests are checked too. Gives where to go on, or nothing at the end.
   std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
   void append_log(uint64_t id, std::span<const Row> rows);
@@ -37,17 +42,28 @@ class LedgerFile {
   Membership membership();
   void set_membership(const Membership& membership);
 
+  uint64_t commits();
+  // Throws FileChanged if the file has had fewer commits than that, or is no longer under its name.
+  void expect_commits(uint64_t count);
+  void set_commits(uint64_t count);
+  // The first and last day of a backup that has only those, and states what was due in them.
+  std::optional<std::pair<Day, Day>> period();
+  void set_period(Day first, Day last);
+
  private:
   // Calls `visit` with each part of the range that lies in one table, in order, until it returns false.
   void each_part(const KeyRange& range, const std::function<bool(RowTable&, const KeyRange&)>& visit);
   void each_row(const KeyRange& range, const RowTable::Visitor& visit);
   void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
+  bool read_record(uint64_t id, const std::function<void(ByteReader&)>& read);
+  void write_record(uint64_t id, const Bytes& bytes);
+  void check_day(const RowKey& key);
   std::vector<Row> logged_rows(const KeyRange& range);
 
   Database database_;
   int version_;
   RowTable entries_, closed_;
-  Statement append_log_, drop_log_;
+  Statement append_log_, drop_log_, read_record_, write_record_;
   // A query asks several questions about one shard, so the log's batches are read only once for all of them.
   KeyRange log_read_for_ = shard_range(0);
   std::map<uint64_t, std::vector<Row>> log_read_;

@@ -3,6 +3,9 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <bit>
+#include <set>
+
 namespace sidelink::ledger {
 namespace {
 
@@ -56,10 +59,55 @@ void migrate(Database& database, int64_t version) {
   database.execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
 }
 
+// SQLite takes these for the marks of a later SQLite, and would refuse the file for good.
+void check_header(const Database& database) {
+  const Bytes header = database.header();
+  if (header.empty()) return;
+  const uint32_t schema_format = ByteReader(ByteView(header).subspan(44)).get<uint32_t>();
+  if (header[18] > 2 || header[19] > 2 || schema_format > 4)
+    throw_damaged("its header is not one that was written");
+}
+
+std::set<Bytes> columns_of(const Database& database) {
+  std::set<Bytes> columns;
+  Statement(
+      database,
+      "SELECT t.name || ' ' || c.cid || ' ' || c.name || ' ' || c.type || ' ' || c.pk FROM sqlite_schema t, "
+      "pragma_table_info(t.name) c WHERE t.type = 'table' AND t.name NOT LIKE 'sqlite%'")
+      .each([&](const Statement& result) {
+        const ByteView column = result.blob(0);
+        columns.emplace(column.begin(), column.end());
+        return true;
+      });
+  return columns;
+}
+
+void check_tables(const Database& database, int64_t version) {
+  Database expected;
+  expected.execute(kVersion1);
+  if (version > 1) expected.execute(kAdditions);
+  if (!std::ranges::includes(columns_of(database), columns_of(expected)) ||
+      (version == 1 && columns_of(database) != columns_of(expected)))
+    throw_damaged("its tables are not those that were written");
+}
+
+// No later release will take a number that is far from this one's, or a single bit away.
+void check_version(int64_t version) {
+  constexpr int64_t kVersionMax = 63;
+  if (version >= 1 && version <= kFileVersion) return;
+  if (version < 1 || version > kVersionMax ||
+      std::has_single_bit(static_cast<uint64_t>(version ^ kFileVersion)))
+    throw_damaged(fmt::format("no release writes format {}", version));
+  throw DatabaseError(SQLITE_MISMATCH,
+                      fmt::format("its format is version {}, and this release reads versions 1 to {}",
+                                  version, kFileVersion));
+}
+
 }  // namespace
 
 int open_schema(Database& database, Database::Access access) {
   const bool writing = access == Database::Access::kWrite;
+  check_header(database);
   if (writing) {
     database.execute("PRAGMA synchronous = FULL; PRAGMA cache_size = -32768; PRAGMA cell_size_check = ON");
     if (database.value_of("SELECT count(*) FROM sqlite_schema") == 0) {
@@ -73,11 +121,8 @@ int open_schema(Database& database, Database::Access access) {
   }
   if (database.value_of("PRAGMA application_id") != kApplicationId) throw_damaged("it is not a ledger file");
   const int64_t version = database.value_of("PRAGMA user_version");
-  if (version < 1 || version > kFileVersion) {
-    throw DatabaseError(SQLITE_MISMATCH,
-                        fmt::format("its format is version {}, and this release reads versions 1 to {}",
-                                    version, kFileVersion));
-  }
+  check_version(version);
+  if (writing) check_tables(database, version);
   if (!writing || version == kFileVersion) return static_cast<int>(version);
   Transaction transaction(database);
   migrate(database, version);

@@ -6,9 +6,9 @@
 //   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
 //   log          batches of entries that are saved, and may not be in `entries` yet
 //   outbox       the relay's own entries, while no majority of their homes has them
-//   membership   the city's sites
+//   membership   the city's sites, the disk's record, its count of commits, and a backup's period
 //
-// Version 2 only added tables to version 1, and versions 3 and 4 only new kinds of rows. So one short
+// Version 2 only added tables to version 1, and later versions only new kinds of rows. So one short
 // transaction migrates a file of any size, and rows of older versions stay as they are.
 #pragma once
 
@@ -17,7 +17,7 @@
 
 namespace sidelink::ledger {
 
-inline constexpr int kFileVersion = 4;
+inline constexpr int kFileVersion = 5;
 
 // Gives the file's version. For writing, it first makes the tables or migrates them.
 int open_schema(Database& database, Database::Access access);

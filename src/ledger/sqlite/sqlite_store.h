@@ -16,6 +16,8 @@ struct SqliteOptions {
   // Called on the store's thread when poll() has something new. The driver then wakes, and ticks its
   // RelayWithLedger.
   std::function<void()> on_ready;
+  Duration read_patience = 20s;  // a file whose reads fail for this long counts as damaged
+  Duration write_patience = 5s;  // a disk that takes longer over one batch hangs
 };
 
 // With a damaged file or a full disk it opens all the same, and its jobs fail. A folder that is in use, or a

@@ -11,6 +11,7 @@ constexpr Duration kFoldAge = 5s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
 
 constexpr int kCheckpointPages = 4000;
+constexpr int kLogPagesMax = 4 * kCheckpointPages;
 constexpr Duration kSweepTime = 10ms;  // an acknowledgement may wait this much longer
 // Each bulk copy makes the sweeper start its shard again, so it waits for a pause in them.
 constexpr Duration kSweepAfterCopy = 100ms;
@@ -23,7 +24,7 @@ constexpr Duration kScrubRest = 10min;
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& path, const std::string& vfs)
-    : file_(path, Database::Access::kWrite, vfs) {
+    : file_(path, Database::Access::kWrite, vfs), commits_(file_.commits()) {
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
     note_logged(id, rows, {});
     log_next_ = id + 1;
@@ -62,6 +63,7 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   write(jobs);
   std::vector<StoreOutcome> outcomes;
   const Transaction snapshot(file_.database());
+  file_.expect_commits(commits_);
   for (const StoreJob& job : jobs) {
     StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
     if (job.kind != StoreJob::Kind::kList) continue;
@@ -98,15 +100,16 @@ void Writer::write(std::span<const StoreJob> jobs) {
   }
   const bool outbox_changes =
       std::ranges::any_of(jobs, [](const StoreJob& job) { return !job.outbox.empty(); });
+  // A killed process may have left writes that can be read but were never synced. So the first batch always
+  // commits, before anything is concluded from them.
   if (synced_ && !outbox_changes && saved.empty() && merged.empty() && membership == nullptr) return;
   std::ranges::copy_if(saved, std::back_inserter(merged),
                        [&](const Row& row) { return folds[row.key.shard()]; });
   normalize(merged);
 
   Transaction transaction(file_.database());
-  // A killed process may have left writes that can be read but were never synced. Rewriting the header forces
-  // a sync before anything is concluded from them.
-  if (!synced_) file_.database().execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
+  file_.expect_commits(commits_);
+  file_.set_commits(commits_ + 1);
   if (!saved.empty()) file_.append_log(log_next_, saved);
   if (membership != nullptr) file_.set_membership(*membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
@@ -115,6 +118,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   transaction.commit();
 
   synced_ = true;
+  ++commits_;
   for (const Row& row : merged) sweeper_.note_written(row.key);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (folds[shard]) unfolded_[shard].rows.clear();
@@ -130,6 +134,15 @@ void Writer::sweep() {
   transaction.commit();
   const Clock::time_point ended = Clock::now();
   sweep_due_ = ended + (ended - began);
+}
+
+bool Writer::log_too_long() const { return wal_pages_ > kLogPagesMax; }
+
+void Writer::restart_log() {
+  wal_pages_ = 0;
+  file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
+  synced_ = false;  // the next commit begins the log anew, and must come before the next reader
+  write({});
 }
 
 void Writer::maintain() {

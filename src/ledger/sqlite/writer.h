@@ -19,12 +19,16 @@ class Writer {
 
   Membership membership() { return file_.membership(); }
   std::vector<Row> outbox() { return file_.outbox(); }
+  uint64_t commits() const { return commits_; }
 
   // Also folds what is due, so an empty batch is useful too.
   std::vector<StoreOutcome> perform(std::span<const StoreJob> jobs);
   // Keeps SQLite's own log short, drops what closing made needless, and looks for damage, a little at a time.
   // No job should be waiting on it.
   void maintain();
+  // SQLite's log starts over only at a moment when nobody reads. Queries that always overlap leave none.
+  bool log_too_long() const;
+  void restart_log();  // at such a moment
   void forget_pages() { file_.database().forget_pages(); }
   bool sweeping() const { return sweeper_.has_work(); }
 
@@ -48,6 +52,7 @@ class Writer {
   Clock::time_point sweep_due_;
   std::array<Unfolded, kShards> unfolded_;
   uint64_t log_next_ = 1;
+  uint64_t commits_;
   bool synced_ = false;  // since opening
   int wal_pages_ = 0;
   int wal_pages_checkpointed_ = 0;

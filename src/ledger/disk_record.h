@@ -1,0 +1,67 @@
+// What a disk has held of each shard, and what it has seen the other disks hold.
+//
+// A disk that was emptied or put back cannot know that by itself. The others saw it hold a shard, and saw how
+// far it had come. They pass that on with each catch-up, so it lasts as an entry does.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "ledger/incarnation.h"
+#include "ledger/shards.h"
+
+namespace sidelink::ledger {
+
+// How far a disk has come. It falls only if the disk is put back, or another takes its place.
+struct Stamp {
+  Incarnation life{};  // the last in which it caught up
+  uint64_t commits = 0;
+
+  friend auto operator<=>(const Stamp&, const Stamp&) = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// What one life of a site says of its disk.
+struct Claim {
+  ShardSet held;
+  Stamp at_start;
+  ShardSet regained{};  // it has caught up on these in this life, whatever it began with
+};
+
+struct Sighting {
+  Stamp stamp;
+  ShardSet shards;  // that had caught up
+
+  friend bool operator==(const Sighting&, const Sighting&) = default;
+};
+
+// Of one site. Its newest life is kept apart, since only earlier ones say what that life should have begun
+// with.
+struct Sightings {
+  Sighting newest;
+  Sighting earlier;  // all others together
+
+  bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
+  ShardSet shards() const { return newest.shards | earlier.shards; }
+  // The shards that lives before this one were seen with, and that it has begun without, or with less of.
+  ShardSet lost_by(Incarnation life, const Claim& claim) const;
+
+  friend bool operator==(const Sightings&, const Sightings&) = default;
+};
+
+struct DiskRecord {
+  std::optional<SiteId> site;  // whose disk it is
+  ShardSet held;               // it has caught up on these, and is not known to have lost anything since
+  Incarnation held_since{};
+  Incarnation caught_up_in{};
+  std::map<SiteId, Sightings> seen;  // its own site's too
+
+  friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
+};
+
+void put_stamp(ByteWriter& out, const Stamp& stamp);
+Stamp get_stamp(ByteReader& in);
+Bytes encode(const DiskRecord& record);
+DiskRecord decode_disk_record(ByteReader in);
+
+}  // namespace sidelink::ledger

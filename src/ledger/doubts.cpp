@@ -1,0 +1,73 @@
+#include "ledger/doubts.h"
+
+#include <fmt/ranges.h>
+
+#include "ledger/read.h"
+
+namespace sidelink::ledger {
+
+std::string Doubts::warning() const {
+  std::vector<std::string> reasons;
+  if (!losses.empty()) reasons.push_back(describe(losses));
+  if (!unsettled.archives.empty()) reasons.push_back(describe(unsettled.archives));
+  if (!unsettled.overbilled.empty())
+    reasons.push_back(fmt::format(
+        "the bill of {} is too high: a day was closed twice, and an adjustment in {} repeats bytes of it",
+        name_cars(unsettled.overbilled), to_string(unsettled.overbilled.begin()->first)));
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+// Only what had ended a doubt before the bill was read counts for it. Losses are read afterwards, because a
+// home records one before it answers for what is left.
+Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, const AskSite& ask,
+                                size_t threads, const std::function<Result<>()>& read_bill) {
+  struct Before {
+    std::set<Loss> made_up;
+    ClosedDays days;
+  };
+  std::vector<Before> before(kShards);
+  const auto read_before = [&](Shard shard) {
+    return read_losses(layout, shard, ask).and_then([&](const Losses& losses) -> Result<> {
+      if (losses.all().empty()) return {};
+      return read_closed_days(layout, shard, ask).map([&](ClosedDays days) {
+        before[shard] = {losses.made_up(layout), std::move(days)};
+      });
+    });
+  };
+
+  Doubts doubts;
+  std::map<Day, size_t> shards_closed;
+  std::mutex mutex;
+  const auto read_after = [&](Shard shard) -> Result<> {
+    const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
+    if (!days) return fail(days.error());
+    Result<Unsettled> unsettled =
+        filter.due_is_stated ? Unsettled{}
+                             : read_unsettled(layout, {layout.fingerprint(), shard, filter}, *days, ask);
+    if (!unsettled) return fail(unsettled.error());
+    return read_losses(layout, shard, ask).map([&](const Losses& losses) {
+      const std::scoped_lock lock(mutex);
+      doubts.unsettled.add(std::move(*unsettled));
+      for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
+        ++shards_closed[each.day];
+      for (const Proposal& each : days->rivals(filter.day_first, filter.day_last))
+        doubts.rivalled.insert(each.day);
+      for (const Loss& loss : losses.all()) {
+        if (!before[shard].made_up.contains(loss) &&
+            touches(loss, before[shard].days, filter.day_first, filter.day_last))
+          doubts.losses.insert(loss);
+      }
+    });
+  };
+  return for_each_shard(filter, threads, read_before)
+      .and_then(read_bill)
+      .and_then([&] { return for_each_shard(filter, threads, read_after); })
+      .map([&] {
+        for (const auto& [day, shards] : shards_closed) {
+          if (!filter.car && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
+        }
+        return std::move(doubts);
+      });
+}
+
+}  // namespace sidelink::ledger

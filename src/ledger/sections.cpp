@@ -1,0 +1,98 @@
+#include "ledger/sections.h"
+
+#include "ledger/late_entries.h"
+#include "ledger/manifests.h"
+#include "ledger/read.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kTriesMax = 5;
+
+std::vector<Row> rows_of(const LateEntriesByCar& late) {
+  std::vector<Row> rows;
+  for (const auto& [car, due] : late) {
+    std::map<Day, Adjustments> by_day;
+    for (const BillLine& line : due.lines) by_day[line.day].lines.push_back(line);
+    for (const auto& [day, lines] : by_day)
+      std::ranges::move(pack(car, statement_id(day, 0), {}, lines), std::back_inserter(rows));
+    rows.insert(rows.end(), due.entries.begin(), due.entries.end());
+  }
+  normalize(rows);
+  return rows;
+}
+
+class ShardCopier {
+ public:
+  ShardCopier(const Layout& layout, Question question, const AskSite& ask, const RowSink& take)
+      : layout_(layout), question_(std::move(question)), ask_(ask), take_(take) {}
+
+  // In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
+  Result<> run() {
+    const Filter filter = question_.filter;
+    Result<> read = filter.section == Section::kEntries ? copy(Section::kEntries) : Result<>{};
+    read = read.and_then([&] { return read_ballots(); });
+    if (read && is_part_of_the_ledger(filter)) read = copy_what_is_due();
+    std::erase_if(ballots_, [&](const Row& row) {
+      return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
+    });
+    read = read.and_then(
+                   [&] { return check_statements(layout_, shard(), ClosedDays(ballots_).decided(), ask_); })
+               .and_then([&] { return take_(ballots_); });
+    for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
+                                  Section::kOldTallies, Section::kStandings, Section::kLegs})
+      read = read.and_then([&] { return copy(section); });
+    return read.and_then([&] { return read_marked_rows(layout_, shard(), Section::kLosses, ask_); })
+        .and_then(take_);
+  }
+
+ private:
+  Shard shard() const { return question_.shard; }
+
+  Result<> copy(Section section) const {
+    Question question = question_;
+    question.filter.section = section;
+    return read_rows(layout_, question, ask_, take_);
+  }
+
+  Result<> read_ballots() {
+    return read_marked_rows(layout_, shard(), Section::kBallots, ask_).map([&](std::vector<Row> rows) {
+      ballots_ = std::move(rows);
+    });
+  }
+
+  // It must be worked out from the very ballots that are copied.
+  Result<> copy_what_is_due() {
+    for (int tries = 0; tries < kTriesMax; ++tries) {
+      const ClosedDays days(ballots_);
+      const Result<LateEntriesByCar> late = read_adjustments_due(layout_, question_, days, ask_);
+      if (!late) return fail(late.error());
+      if (Result<> read = read_ballots(); !read) return read;
+      if (ClosedDays(ballots_).statements({}, kNoDay) == days.statements({}, kNoDay))
+        return take_(rows_of(*late));
+    }
+    return fail("the ledger cannot be sure: days were closed while it was read");
+  }
+
+  const Layout& layout_;
+  const Question question_;
+  const AskSite& ask_;
+  const RowSink& take_;
+  std::vector<Row> ballots_;
+};
+
+}  // namespace
+
+Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
+                       size_t threads) {
+  std::mutex mutex;
+  const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    return take(rows);
+  };
+  return for_each_shard(filter, threads, [&](Shard shard) {
+    return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn).run();
+  });
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,28 @@
+// Copies the ledger's rows out of the relays, for a backup or an archive.
+//
+// A period's bill has adjustments whose entries are of earlier days. Its backup holds those entries, for a
+// restore. It lacks the statements that they are judged against, so it also states what was due, as a
+// statement of no ballot.
+#pragma once
+
+#include "ledger/query.h"
+
+namespace sidelink::ledger {
+
+// Every row of the filter's days, from that section on, in batches, and then the losses. `take` is called by
+// one thread at a time.
+Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
+                       size_t threads = 1);
+
+// Whether read_sections() states what is due.
+inline bool is_part_of_the_ledger(const Filter& filter) {
+  return filter.section == Section::kEntries &&
+         (filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last);
+}
+
+inline bool states_what_is_due(const Row& row) {
+  return row.key.section() == Section::kStatements &&
+         to_entry_key(row.key).stream == statement_id(row.key.day(), 0);
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,268 @@
+// Closing, backups and bills after more was lost than the ledger covers: a day that is closed twice, a
+// statement that has yet to arrive, and the periods that a loss puts in doubt.
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "ledger/open_store.h"
+#include "ledger/sqlite/archives.h"
+#include "ledger/sqlite/close.h"
+#include "ledger/sqlite/database.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class Restoring : public Closing {
+ protected:
+  using Rows = absl::btree_map<RowKey, Row>;
+
+  void close_now(int number) {
+    city_.wall += 1s;
+    ASSERT_TRUE(
+        close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask(), city_.wall).value());
+    city_.run_for(25s);
+  }
+  Rows rows() { return city_.nodes[site(0)].disk.totals; }
+  void lose_every_disk_and_restore(const Rows& backup) {
+    city_.acknowledged.clear();
+    for (const SiteId id : first_sites(5)) city_.stop(id);
+    city_.run_for(1s);
+    for (auto& [id, node] : city_.nodes) node.disk = {.totals = backup};
+    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+    ASSERT_TRUE(comes_up(city_, 5s));
+  }
+  void restore(SiteId id, const Rows& backup) {
+    city_.stop(id);
+    for (const auto& [key, row] : backup)
+      merge(city_.nodes[id].disk.totals.try_emplace(key, row).first->second, row);
+    ASSERT_TRUE(city_.start(id));
+    ASSERT_TRUE(comes_up(city_, 5s));
+  }
+  void restore_everywhere(const Rows& backup) {
+    for (const SiteId id : first_sites(5)) restore(id, backup);
+    city_.run_for(25s);
+  }
+  Doubts doubts(int first, int last) {
+    return read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value();
+  }
+  Connect connect() {
+    return [this] {
+      return [this](SiteId home, const Question& question) {
+        const std::scoped_lock lock(mutex_);
+        return city_.ask()(home, question);
+      };
+    };
+  }
+  void back_up(const char* name, const Filter& filter = {}) {
+    const auto read = [&](const RowSink& take) { return read_sections(layout_, filter, city_.ask(), take); };
+    ASSERT_TRUE(write_backup(folder_ / name, read, filter));
+  }
+
+  const ScratchFolder folder_;
+  std::mutex mutex_;
+};
+
+TEST_F(Restoring, ADayThatIsClosedTwiceKeepsItsLastStatementAndBillsTheOthersBytesOnce) {
+  for (int on = 0; on < 16; on += 2) {  // each draws other ballots
+    save({count(on, Side::kCar, 50, 0)});
+    city_.run_for(1s);
+    const Rows backup = rows();
+    save({count(on, Side::kCar, 100, 0), count(on, Side::kCar, 7, 0, 2)});
+    close_now(on);
+    const Rows archive = rows();
+    lose_every_disk_and_restore(backup);
+    close_now(on);
+    restore_everywhere(archive);
+    EXPECT_EQ(total(on, on).billed.up, 50);
+    EXPECT_EQ(total(on + 1, on + 1).adjustment, 57);
+    EXPECT_EQ(rows_held(Section::kLegs, on), 10);
+    close_now(on + 1);
+    save({count(on, Side::kCar, 100, 0)});
+    EXPECT_EQ(total(0, 99).billed.up, 107 * (on / 2 + 1));
+    EXPECT_EQ(sum_of(lines(0, 99, {}).value()), total(0, 99));
+    EXPECT_EQ(doubts(0, 99).warning(), "");
+  }
+}
+
+// The first history has 100 bytes in day 0, and 20 more as an adjustment in day 1.
+class TwoHistories : public Restoring {
+ protected:
+  void close_again_with(uint64_t bytes) {
+    const Rows backup = rows();
+    save({count(0, Side::kCar, 100, 0)});
+    close_now(0);
+    save({count(0, Side::kCar, 120, 0)});
+    close_now(1);
+    const Rows archives = rows();
+    lose_every_disk_and_restore(backup);
+    save({count(0, Side::kCar, bytes, 0)});
+    close_now(0);
+    restore_everywhere(archives);
+  }
+};
+
+TEST_F(TwoHistories, AnAdjustmentToTheRivalHidesNothing) {
+  close_again_with(50);
+  EXPECT_EQ(total(2, 2).adjustment, 50);
+  close_now(2);
+  EXPECT_EQ(total(0, 99).billed.up, 120);
+  EXPECT_EQ(doubts(0, 99).warning(), "");
+}
+
+TEST_F(TwoHistories, AnAdjustmentThatRepeatsBytesPutsItsOwnDayInDoubt) {
+  close_again_with(110);
+  EXPECT_THAT(doubts(1, 1).warning(), HasSubstr("the bill of car 7 is too high"));
+  EXPECT_EQ(doubts(0, 0).warning(), "");
+  EXPECT_EQ(doubts(2, 99).warning(), "");
+}
+
+TEST_F(Restoring, AShardThatHasABallotWithoutItsStatementIsUnsureAndClosesNothingTwice) {
+  save({count(0, Side::kCar, 50, 0)});
+  city_.run_for(1s);
+  const Rows backup = rows();
+  close_now(0);
+  const Rows archive = rows();
+  lose_every_disk_and_restore(backup);
+  const SiteId asked_first = layout_.homes(kShard)[kShard % 5];
+  restore(asked_first, archive);
+  ASSERT_TRUE(lines(5, 5));  // this writes the ballot back
+  city_.stop(asked_first);
+  for (const int on : {0, 1})
+    EXPECT_THAT(lines(on, on).error().message, HasSubstr("part of its statement is missing"));
+  EXPECT_FALSE(close_days(layout_, kShard, std::array{day(1)}, city_.entropy, city_.ask()));
+  ASSERT_TRUE(city_.start(asked_first) && comes_up(city_, 5s));
+  close_now(1);
+  EXPECT_EQ(total(0, 9).billed.up, 50);
+}
+
+TEST_F(Restoring, NothingIsClosedOrSureWhileAnArchiveHasWhatTheLedgerLacks) {
+  save({count(0, Side::kCar, 50, 0)});
+  city_.run_for(1s);
+  const Rows backup = rows();
+  save({count(0, Side::kCar, 60, 0)});
+  ASSERT_TRUE(close_and_archive(layout_, day(0), day(1), folder_ / "month.db", connect()));
+  city_.run_for(25s);
+  const Rows archive = rows();
+  lose_every_disk_and_restore(backup);
+  for (const int on : {0, 2}) {
+    EXPECT_THAT(close_and_archive(layout_, day(on), day(on), folder_ / "day.db", connect()).error().message,
+                HasSubstr("month.db has a statement of 2027-07-01 that the relays lack"));
+  }
+  EXPECT_EQ(rows_held(Section::kBallots, -21'000), 0);
+  EXPECT_FALSE(check_against_archives(layout_, {day(0), day(0), kCar}, folder_.path(), city_.ask(), 1));
+  EXPECT_TRUE(check_against_archives(layout_, {.car = CarId{8}}, folder_.path(), city_.ask(), 1));
+  EXPECT_TRUE(check_against_archives(layout_, {day(-9), day(-1)}, folder_.path(), city_.ask(), 1));
+  restore_everywhere(archive);
+  EXPECT_TRUE(close_and_archive(layout_, day(2), day(2), folder_ / "day.db", connect()));
+}
+
+TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {
+  save({count(-3, Side::kCar, 1, 0), count(-1, Side::kCar, 2, 0)});
+  close_now(-3);
+  close_now(0);  // early, so that late entries are due in day 1
+  city_.wall += 1s;
+  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
+  ASSERT_TRUE(comes_up(city_, 5s));
+  city_.wall += 1s;
+  close_now(-1);
+  for (const int on : {-2, -1, 1}) EXPECT_THAT(doubts(on, on).losses, Not(IsEmpty())) << on;
+  for (const int on : {-3, 0, 2}) EXPECT_THAT(doubts(on, on).losses, IsEmpty()) << on;
+  EXPECT_THAT(doubts(-3, 9).warning(), HasSubstr("(site 0, site 1, site 2)"));
+}
+
+TEST_F(Restoring, AnArchiveFromBeforeALossEndsTheDoubtAboutItsDay) {
+  save({count(0, Side::kCar, 50, 0)});
+  for (const size_t i : {3, 4}) city_.stop(site(i));
+  close_now(0);
+  const Rows archive = rows();
+  city_.wall += 1s;
+  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city_.start(site(i)));
+  ASSERT_TRUE(comes_up(city_, 5s));
+  EXPECT_THAT(doubts(0, 0).losses, Not(IsEmpty()));
+  restore(site(0), archive);
+  city_.run_for(45s);
+  EXPECT_THAT(doubts(0, 0).losses, IsEmpty());
+  EXPECT_EQ(total(0, 0).billed.up, 50);
+}
+
+TEST_F(Restoring, ALossWithoutADateTouchesEveryDayUntilARelayHasDatedIt) {
+  const Row of_an_earlier_release{marked_key(kShard, Section::kLosses, {.number = 2}), 1};
+  ASSERT_TRUE(write_rows(layout_, kShard, std::array{of_an_earlier_release}, city_.ask()));
+  EXPECT_THAT(doubts(9, 9).losses, Not(IsEmpty()));
+  city_.run_for(25s);
+  EXPECT_THAT(doubts(9, 9).losses, IsEmpty());
+  EXPECT_THAT(doubts(0, 0).warning(), HasSubstr("covers (site 2)"));
+}
+
+TEST_F(Restoring, ADayThatOnlySomeShardsHaveClosedIsHalfClosed) {
+  close_now(0);
+  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().half_closed, day(0));
+  EXPECT_EQ(read_doubts(layout_, {day(1)}, city_.ask()).value().half_closed, std::nullopt);
+  ASSERT_TRUE(close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect()));
+  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().half_closed, std::nullopt);
+}
+
+TEST_F(Restoring, APeriodsBackupHasItsAdjustmentsForReadingAndForRestoring) {
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_TRUE(close_and_archive(layout_, day(0), day(1), folder_ / "before.db", connect()));
+  save({count(0, Side::kCar, 130, 0), count(-21'000, Side::kCar, 5, 0), count(3, Side::kCar, 1000, 0)});
+  back_up("period.db", {day(2), day(4)});
+  ASSERT_EQ(total(2, 4).adjustment, 35);
+  for (const Grouping& by : {kBySite, Grouping{}}) {
+    EXPECT_EQ(bill_from_backup(folder_ / "period.db", {}, by).value(), lines(2, 4, by).value());
+    EXPECT_EQ(bill_from_backup(folder_ / "period.db", {day(3), day(3)}, by).value(), lines(3, 3, by).value());
+  }
+  EXPECT_THAT(bill_from_backup(folder_ / "period.db", {day(0), day(1)}, {}).error().message,
+              HasSubstr("holds only"));
+  for (const char* name : {"period.db", "before.db"})
+    ASSERT_TRUE(restore_all(folder_ / name, folder_ / "relay"));
+  EXPECT_EQ(bill_from_backup(folder_ / "relay/ledger.db", {}, kBySite).value(), lines(0, 9).value());
+}
+
+TEST_F(Restoring, ABackupThatOverlapsACloseHasThatDayOpen) {
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_TRUE(write_rows(layout_, kShard,
+                         std::array{ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)})},
+                         city_.ask()));
+  back_up("all.db");
+  EXPECT_EQ(sum_of(bill_from_backup(folder_ / "all.db", {}, {}).value()).open, 100);
+}
+
+TEST_F(Restoring, ABackupWhoseIndexOfDaysIsDamagedIsRefused) {
+  save({count(0, Side::kCar, 100, 0)});
+  back_up("all.db");
+  Database(folder_ / "all.db", Database::Access::kWrite, {})
+      .execute("UPDATE day_digests SET key = x'000001'");
+  EXPECT_THAT(bill_from_backup(folder_ / "all.db", {.car = kCar}, {}).error().message,
+              HasSubstr("a day's entries do not match"));
+}
+
+TEST_F(Restoring, AFolderIsOnlyForTheSiteThatItWasRestoredFor) {
+  back_up("all.db");
+  ASSERT_TRUE(restore_backup(folder_ / "all.db", layout_, site(0), folder_ / "relay"));
+  EXPECT_THAT(restore_backup(folder_ / "all.db", layout_, site(1), folder_ / "relay").error().message,
+              HasSubstr("the folder of site 0"));
+  OpenStore store(folder_ / "relay");
+  EXPECT_THAT(Replica::start(site(1), layout_, *store, city_.entropy).error().message,
+              HasSubstr("restored for site 0"));
+  EXPECT_TRUE(Replica::start(site(0), layout_, *store, city_.entropy));
+}
+
+TEST_F(Restoring, ADamagedFileIsSetAsideAndWhatIsSoundInItIsKept) {
+  const Row damaged = to_row(entry_of(1, 0x123456));
+  const Row since_the_backup = to_row(entry_of(2, 99));
+  ASSERT_TRUE(write_backup(folder_ / "all.db", [&](const RowSink& take) { return take({damaged}); }));
+  OpenStore(folder_ / "relay").run({.kind = StoreJob::Kind::kCopy, .rows = {damaged, since_the_backup}});
+  flip_a_total(folder_ / "relay/ledger.db");
+  EXPECT_EQ(restore_all(folder_ / "all.db", folder_ / "relay").value().set_aside,
+            folder_ / "relay/damaged-1.db");
+  EXPECT_THAT(rows_in(*OpenStore(folder_ / "relay")),
+              testing::UnorderedElementsAre(damaged, since_the_backup));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
