@@ -47,7 +47,9 @@ enum class ViewTrouble : uint8_t {
   kUndecoded,
   kOutput,
   kHeld,
-  kSlowDecoder
+  kSlowDecoder,
+  kNoPlayer,
+  kSlowPlayer
 };
 
 constexpr std::string_view describe(SenderTrouble trouble) {
@@ -100,6 +102,10 @@ constexpr std::string_view describe(ViewTrouble trouble) {
       return "video comes late and in bursts, as when a radio is in power save";
     case ViewTrouble::kSlowDecoder:
       return "frames come in time, but the decoder or the screen is too slow for them";
+    case ViewTrouble::kNoPlayer:
+      return "no player reads the output";
+    case ViewTrouble::kSlowPlayer:
+      return "the player does not take the pictures in time";
   }
   return "it has a trouble that this version does not know";
 }

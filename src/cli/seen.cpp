@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 
+#include <deque>
 #include <map>
 
 #include "cli/command.h"
@@ -10,6 +11,7 @@
 #include "media/display/display.h"
 #include "media/display/overlay.h"
 #include "node/record/driver_record.h"
+#include "node/record/picture_entry.h"
 
 namespace sidelink::cli {
 namespace {
@@ -76,34 +78,62 @@ class Film {
  public:
   Film(const std::filesystem::path& path, const Span& span) : writer_(path, kFps), span_(span) {}
 
-  Result<> add(absl::Time at, ByteView jpeg) {
+  Result<> add(const node::PictureEntry& entry) {
+    const absl::Time at = absl::FromUnixMicros(entry.unix_micros);
+    if (entry.lost) return at < span_.to ? blank(at, *entry.lost) : Result<>();
+    // The wall clock may yet be set back, so a picture after the span says only how far the film may go.
+    if (at >= span_.to) {
+      goes_on_ = true;
+      if (!size_ && !size_after_) size_after_ = size_of(decoder_.decode(entry.jpeg));
+      return {};
+    }
     next_ = std::min(next_, std::max(at, span_.from));
-    if (at + held_for_ < span_.from || next_ >= span_.to) return {};
-    const Result<const media::Picture*> picture = decoder_.decode(jpeg);
-    if (!size_) size_ = picture ? (*picture)->size() : media::PictureSize{};
-    if (Result<> filled = run_until(std::min(at, span_.to)); !filled) return filled;
+    goes_on_ = false;
+    if (at + held_for_ < span_.from) {
+      words_.clear();
+      return {};
+    }
+    const Result<const media::Picture*> picture = decoder_.decode(entry.jpeg);
+    if (!size_) size_ = size_of(picture);
+    if (Result<> filled = run_until(at); !filled) return filled;
     shown_ = picture ? media::scaled_with_bars(**picture, *size_) : media::Picture(*size_);
     if (!picture)
       media::Text("SHOWN, BUT NOT KEPT", 2)
           .draw_centred(shown_, {0, 0, size_->width, size_->height}, media::kWhite);
     shown_at_ = at;
+    shown_until_ = at + held_for_;
+    words_.clear();
     return {};
   }
 
   // It has as much of the span as lies between the first picture that was kept and a second after the last.
   Result<> finish() {
-    return run_until(std::min(span_.to, shown_at_ + absl::Seconds(1))).and_then([&] {
+    if (!size_) size_ = size_after_;
+    return run_until(goes_on_ ? span_.to : std::min(span_.to, shown_at_ + absl::Seconds(1))).and_then([&] {
       return writer_.finish();
     });
   }
-  bool begun() const { return size_.has_value(); }
+  bool begun() const { return size_ || (size_after_ && goes_on_ && next_ < span_.to); }
 
  private:
+  static media::PictureSize size_of(const Result<const media::Picture*>& picture) {
+    return picture ? (*picture)->size() : media::PictureSize{};
+  }
+
+  // Blanks are filmed only once it is known how far the film goes.
+  Result<> blank(absl::Time at, const std::string& words) {
+    shown_until_ = std::min(shown_until_, at);
+    words_.emplace_back(at, words);
+    return {};
+  }
+
   Result<> run_until(absl::Time end) {
     if (end - next_ > kVideoMax)
       return fail("the video would have a gap of over an hour: give --from and --to");
     for (; next_ < end; next_ += absl::Seconds(1) / kFps) {
-      Result<> written = writer_.write(next_ - shown_at_ < held_for_ ? shown_ : media::lost_view(*size_));
+      while (words_.size() > 1 && words_[1].first <= next_) words_.pop_front();
+      const std::string words = words_.empty() ? "" : words_.front().second;
+      Result<> written = writer_.write(next_ < shown_until_ ? shown_ : media::lost_view(*size_, words));
       if (!written) return written;
     }
     return {};
@@ -114,8 +144,12 @@ class Film {
   Span span_;
   media::JpegDecoder decoder_{{4096, 4096}};
   std::optional<media::PictureSize> size_;
+  std::optional<media::PictureSize> size_after_;
+  bool goes_on_ = false;  // after the span
   media::Picture shown_;
   absl::Time shown_at_ = absl::InfinitePast();
+  absl::Time shown_until_ = absl::InfinitePast();
+  std::deque<std::pair<absl::Time, std::string>> words_;  // of the blanks since then
   absl::Time next_ = absl::InfiniteFuture();
 };
 
@@ -126,14 +160,11 @@ Result<> write_video(const Options& options, const Span& span) {
        node::RingFiles::list(options.data / node::kRecordFolder, node::kPicturesExtension)) {
     const Result<std::string> bytes = read_file(file);
     if (!bytes) return fail(bytes.error());
-    for (ByteReader in(bytes_of(*bytes)); in.remaining() > 0;) {
-      const absl::Time at = absl::FromUnixMicros(static_cast<int64_t>(in.get<uint64_t>()));
-      const ByteView output = in.get_bytes(in.get_varint());
-      const ByteView jpeg = in.get_bytes(in.get_varint());
-      if (!in.ok() || output.empty()) break;
-      if (options.output.empty() && !film.begun()) filmed.assign(output.begin(), output.end());
-      if (!std::ranges::equal(output, bytes_of(filmed))) continue;
-      if (Result<> added = film.add(at, jpeg); !added) return added;
+    ByteReader in(bytes_of(*bytes));
+    while (const std::optional<node::PictureEntry> entry = node::read_entry(in)) {
+      if (options.output.empty() && !film.begun() && !entry->lost) filmed = entry->output;
+      if (entry->output != filmed) continue;
+      if (Result<> added = film.add(*entry); !added) return added;
     }
   }
   if (!film.begun())

@@ -214,6 +214,20 @@ TEST_F(Vp8OutputTest, BothOfAStockPlayersDecodersGetTheSamePixels) {
   }
 }
 
+TEST(LostView, IsSentBeforeTheFirstFrameAndAsSoonAsTheViewIsBlanked) {
+  const Instant now{1h};
+  RtpOutput output(Codec::kVp8, 1);
+  output.tick(now);
+  EXPECT_FALSE(output.take_datagrams().empty());
+  const ReceivedFrame key{
+      .codec = Codec::kVp8, .deadline = now + 40ms, .bytes = lost_view_frame(Codec::kVp8, false)};
+  ASSERT_TRUE(output.on_frame(key, now).value());
+  output.take_datagrams();
+  output.blank();
+  output.tick(now + 1ms);
+  EXPECT_FALSE(output.take_datagrams().empty());
+}
+
 TEST(LostView, DecodesAsVp8) {
   Vp8Decoder decoder;
   const Picture& picture = *decoder.decode(lost_view_frame(Codec::kVp8, false)).value();

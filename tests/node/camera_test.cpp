@@ -150,8 +150,9 @@ TEST(ViewHealth, NamesEachCauseAfterTwoSeconds) {
   EXPECT_EQ(diagnose_view({}, {}, now), ViewTrouble::kNothingArrives);
   EXPECT_EQ(diagnose_view({}, {.video_at = lately}, now), ViewTrouble::kIncomplete);
   EXPECT_EQ(diagnose_view({}, {.video_at = lately, .key_wanted = true}, now), ViewTrouble::kNoKeyFrame);
-  EXPECT_EQ(diagnose_view({.late = lately}, {.video_at = lately}, now), ViewTrouble::kLate);
-  EXPECT_EQ(diagnose_view({.undecoded = lately}, {.video_at = lately}, now), ViewTrouble::kUndecoded);
+  EXPECT_EQ(diagnose_view({{}, lately, ViewTrouble::kLate}, {.video_at = lately}, now), ViewTrouble::kLate);
+  EXPECT_EQ(diagnose_view({{}, lately, ViewTrouble::kUndecoded}, {.video_at = lately}, now),
+            ViewTrouble::kUndecoded);
 }
 
 // One picture every 33 ms for 3 s, with a key frame each `key_every`.

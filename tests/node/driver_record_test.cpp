@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "node/record/picture_entry.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -16,7 +19,8 @@ TEST(DriverRecord, PicturesThatAreNotKeptKeepTheirPlace) {
     Witness witness(record, "ahead");
     const media::Picture picture({1280, 720});
     // The others are in a bitstream that the record does not follow.
-    for (int frame = 0; frame < 10; ++frame) witness.shown({}, frame % 2 == 0 ? &picture : nullptr, "", "");
+    for (int frame = 0; frame < 10; ++frame)
+      witness.shown({.picture = witness.copy(frame % 2 == 0 ? &picture : nullptr)});
   }
   std::string kept;
   for (const auto& file : RingFiles::list(folder.path() / kRecordFolder, kPicturesExtension)) {
@@ -28,6 +32,35 @@ TEST(DriverRecord, PicturesThatAreNotKeptKeepTheirPlace) {
     }
   }
   EXPECT_EQ(kept, "P-P-P-P-P-");
+}
+
+TEST(DriverRecord, ACarThatDoesNotStartTouchesNothing) {
+  const ScratchFolder folder;
+  const std::filesystem::path seen = folder.path() / kRecordFolder;
+  {
+    DriverRecord record(folder.path(), 1);
+    Witness(record, "ahead").shown({});
+  }
+  const std::string lines = read_file(RingFiles::list(seen, kLinesExtension).at(0)).value();
+  {
+    DriverRecord refused(folder.path(), 0);
+    Witness(refused, "ahead").lost("nothing has been shown yet");
+  }
+  EXPECT_EQ(RingFiles::list(seen, kPicturesExtension).size(), 1U);
+  EXPECT_EQ(read_file(RingFiles::list(seen, kLinesExtension).back()), lines);
+}
+
+TEST(DriverRecord, PicturesAreDeletedByTheTimeThatTheNewerOnesCover) {
+  const ScratchFolder folder;
+  const std::filesystem::path seen = folder.path() / kRecordFolder;
+  std::filesystem::create_directory(seen);
+  for (int run = 0; run < 70; ++run) {  // of a second each, and an hour apart
+    std::string entries;
+    for (int64_t n = 0; n <= 10; ++n) entries += write_entry({run * 3'600'000'000 + n * 100'000, "ahead"});
+    std::ofstream(seen / fmt::format("{:010}{}", run, kPicturesExtension)) << entries << "torn";
+  }
+  for (int run = 0; run < 5; ++run) DriverRecord(folder.path(), 1).start();
+  EXPECT_EQ(RingFiles::list(seen, kPicturesExtension).size(), 60U);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "media/codec/tile_encoder.h"
+#include "media/rtp/lost_view.h"
 #include "media/sources/road.h"
 #include "node/car/notes.h"
 #include "node/io/clock.h"
@@ -17,10 +18,10 @@ using ::testing::Key;
 
 struct NotingScreen : Screen {
   Takes takes() const override { return Takes::kPictures; }
-  bool show(const ReceivedFrame& frame, const media::Picture*) override {
+  Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
     stuck.wait(true);
     seen.push_back(fmt::format("show {}", frame.number));
-    return true;
+    return Delivery::kTaken;
   }
   void skip(const ReceivedFrame& frame) override { seen.push_back(fmt::format("skip {}", frame.number)); }
   void blank() override {
@@ -120,9 +121,9 @@ struct KeepingScreen : Screen {
     decoded = frame.number == fails_at ? nullptr : decoder.decode(frame.bytes).value_or(nullptr);
     return decoded != nullptr;
   }
-  bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
+  Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt&) override {
     shown[frame.number] = picture != nullptr ? *picture : *decoded;
-    return true;
+    return Delivery::kTaken;
   }
   void blank() override {}
 
@@ -212,14 +213,57 @@ TEST(View, ADecoderBeyondTheScreenGetsPlainVp8AndItsKeyFramesAreMadeHere) {
     EXPECT_GT(media::psnr_db(picture, pictures.shown.at(number)), 36) << number;
 }
 
+TEST(View, AScreensDecoderGetsAKeyFrameWhenOurEncoderComesBackAfterAnother) {
+  const media::PictureFormat format{{320, 176}};
+  media::Road road(format);
+  KeepingScreen player(Screen::Takes::kBitstream);
+  player.fails_at = 99;
+  ViewCounters counters;
+  {
+    View view(player, counters, [] {});
+    for (FrameNumber n = 0; n < 3; ++n) {
+      ReceivedFrame key = frame(n, {}, 1h + 1s * n, n == 1 ? Codec::kVp8 : Codec::kVp8Tiles);
+      key.stream = StreamId{n};
+      key.bytes = n == 1 ? media::lost_view_frame(Codec::kVp8, false) : Bytes{};
+      const auto take = [&](const SourceFrame& piece) { ByteWriter(key.bytes).put_bytes(piece.bytes); };
+      if (n != 1)
+        media::TileEncoder::create({.format = format})
+            .value()
+            ->encode(*road.read().value(), {}, take)
+            .value();
+      view.offer(key);
+    }
+  }
+  EXPECT_THAT(player.keys, ElementsAre(0, 1, 2));
+}
+
+TEST(View, OnlyWhatTheReaderTookCountsAsShown) {
+  struct Pipe : NotingScreen {
+    Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt& later) override {
+      later(frame.number == 2 ? Delivery::kTaken : Delivery::kUnread, system_now());
+      return Delivery::kPending;
+    }
+  } pipe;
+  ViewCounters counters;
+  const auto withheld = std::make_shared<std::atomic<int>>(0);
+  {
+    View view(pipe, counters, [] {});
+    for (FrameNumber n = 1; n <= 3; ++n)
+      view.offer(frame(n, {}, 1h), std::make_shared<FrameAccount>(withheld));
+  }
+  EXPECT_EQ(counters.shown, 1U);
+  EXPECT_EQ(counters.untaken, 2U);
+  EXPECT_EQ(*withheld, 2);
+}
+
 TEST(View, ARegularKeyFrameFollowsItsPictureAndIsNotShown) {
   struct Player : KeepingScreen {
     Player() : KeepingScreen(Takes::kBitstream) { fails_at = 99; }
     bool wants_regular_keys() const override { return true; }
-    bool show(const ReceivedFrame& frame, const media::Picture* picture) override {
+    Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) override {
       given += frame.reference ? '.' : 'K';
       if (frame.number == 0) std::this_thread::sleep_for(kRegularKeyGap / 2 + 1ms);
-      return KeepingScreen::show(frame, picture);
+      return KeepingScreen::show(frame, picture, later);
     }
     void skip(const ReceivedFrame& frame) override { given += frame.reference ? '?' : 'k'; }
     std::string given;

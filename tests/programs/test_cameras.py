@@ -268,9 +268,12 @@ class Rtp(CameraTest):
         self.assertIn("VP8/90000", (self.folder / "ahead.sdp").read_text())
 
     def test_the_sender_hears_why_a_receiver_shows_nothing(self) -> None:
+        self.start_rtp(Camera(shoot()), "reencode = true")
+        self.expect_trouble("car 2 has shown nothing for 2 s: no player reads")
+
+    def test_a_receiver_says_why_its_output_cannot_show_the_video(self) -> None:
         self.start_rtp(Camera(shoot()), "reencode = false")
         self.expect_said(self.receiver, "car 1 sends H.264")
-        self.expect_trouble("car 2 has shown nothing for 2 s: its output cannot")
 
     def test_a_silent_camera_is_named_at_both_ends(self) -> None:
         self.start_cars(f'rtp = "127.0.0.1:{self.port}"')

@@ -117,9 +117,11 @@ class Readers(CameraTest):
                 ages.append(age_ms(number_of(picture[8 * WIDTH:]), time.monotonic()))
         self.assertLess(statistics.median(ages), 55)
 
-        self.read(pipe, 1000)
-        time.sleep(0.5)
-        self.assertTrue(is_lost(bytes(994) + self.read(pipe, PICTURE_BYTES - 994)))
+        while (begun := self.read(pipe, 1000))[6:] == begun[6:7] * 994:  # the lost view is plain at its top
+            self.read(pipe, PICTURE_BYTES - 994)
+        until("the picture is given up", lambda: "stalled inside" in self.receiver.log.read_text())
+        self.assertEqual(pipe.read(PICTURE_BYTES), b"")
+        pipe = self.open_pipe()
         self.assertTrue(self.read(pipe).startswith(b"FRAME\n"))
         time.sleep(0.1)
         self.receiver.stop()

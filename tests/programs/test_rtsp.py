@@ -43,6 +43,8 @@ class Rtsp(FleetTest):
         self.assertIn(f"rtsp://127.0.0.1:{self.port}/main", trouble)
         until("the view is lost", lambda: receiver.api("GET", "status")["watching"][0]["view_lost"])
         self.start_camera()
+        player = subprocess.Popen(["cat", "view.y4m"], cwd=self.folder, stdout=subprocess.DEVNULL)
+        self.addCleanup(self.enterContext(player).kill)
         receiver.await_more("frames_shown_total", 10)
         self.assertEqual(sender.stop(), 0)
         self.assertNotIn(PASSWORD, trouble + sender.log.read_text())

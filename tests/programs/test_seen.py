@@ -24,11 +24,17 @@ class Seen(FleetTest):
     def lines(self, *options: str) -> list[list[str]]:
         return [line.split("\t") for line in self.sidelink("seen", "data/car-2", *options).splitlines()]
 
+    def start_player(self) -> None:
+        player = subprocess.Popen(["cat", "dash.y4m"], cwd=self.folder, stdout=subprocess.DEVNULL)
+        self.addCleanup(self.enterContext(player).kill)
+
     def drive(self, video: str, output: str, keys: str = "keep_video_minutes = 1") -> Member:
         """The sender stands still for 1.5 s, and then the viewer is killed."""
         self.found_city(2)
         sender = self.loopback_car(1, ALONE + video).start()
         viewer = self.loopback_car(2, f'{ALONE}[[outputs]]\nname = "dash"\nwatch = 1\n{output}', keys).start()
+        if "raw" in output:
+            self.start_player()
         viewer.await_more("frames_shown_total", 45)
         sender.send(signal.SIGSTOP)
         time.sleep(1.5)
@@ -40,7 +46,7 @@ class Seen(FleetTest):
 
     def blackout(self) -> tuple[list[str], float]:
         """The line that begins the longest one, and its seconds."""
-        lines = self.lines()[1:]
+        lines = list(itertools.dropwhile(lambda line: line[2] == "lost", self.lines()))
         changes = [next(same) for _, same in itertools.groupby(lines, lambda line: line[2] == "lost")]
         seconds, line = max(
             ((datetime.fromisoformat(after[0]) - datetime.fromisoformat(line[0])).total_seconds(), line)
@@ -92,6 +98,7 @@ class Seen(FleetTest):
 
     def test_vp8_that_goes_to_a_player_is_kept(self) -> None:
         self.drive(ROAD, f'rtp = "127.0.0.1:{free_port()}"\ncodec = "vp8"')
+        self.assertTrue(all("not known to be seen" in line[4] for line in self.lines() if line[2] != "lost"))
         self.check_video()
 
     def test_h264_that_is_passed_through_is_kept(self) -> None:
@@ -103,6 +110,32 @@ class Seen(FleetTest):
         video += "reencode = false\n"
         self.drive(video, f'rtp = "127.0.0.1:{free_port()}"\ncodec = "h264"')
         self.check_video()
+
+    def test_the_record_the_film_and_the_status_have_only_what_a_player_took(self) -> None:
+        self.found_city(2)
+        self.loopback_car(1, ALONE + ROAD).start()
+        output = '[[outputs]]\nname = "dash"\nwatch = 1\nraw = "dash.y4m"'
+        viewer = self.loopback_car(2, ALONE + output, "keep_video_minutes = 1").start()
+
+        def expect_lost(why: str) -> None:
+            until(f"the status says {why}", lambda: why in viewer.call("GET", "/v1/status")[1])
+            self.assertTrue(viewer.api("GET", "status")["watching"][0]["view_lost"])
+            until(f"the record says {why}", lambda: why in self.lines()[-1][4])
+
+        expect_lost("no player reads")
+        self.assertEqual({line[2] for line in self.lines()}, {"lost"})
+        self.assertLessEqual(viewer.metric("frames_shown_total"), viewer.metric("frames_untaken_total") / 4)
+        with (self.folder / "dash.y4m").open("rb"):
+            expect_lost("does not take the pictures")
+        self.start_player()
+        viewer.await_more("frames_shown_total", 10)
+        # Without a position there is no car ahead. The film has that gap from its first moment.
+        viewer.api("PUT", "watching/ahead", output="dash")
+        until("it is on record", lambda: "position" in self.lines()[-1][4])
+        viewer.stop()
+        ended = [line for line in self.lines() if line[4] == "the watch has ended"][0][0]
+        after = datetime.fromisoformat(ended) + timedelta(seconds=0.02)
+        self.assertTrue(all(map(is_lost, self.film("--from", after.isoformat()))))
 
     def test_a_record_that_cannot_be_written_is_reported_and_stops_no_video(self) -> None:
         self.found_city(2)

@@ -3,12 +3,17 @@
 namespace sidelink::media {
 
 Showing Display::offer(const ReceivedFrame& frame, Instant now) {
+  const Showing showing = admit(frame, now);
+  if (showing == Showing::kShown) note_shown(now);
+  return showing;
+}
+
+Showing Display::admit(const ReceivedFrame& frame, Instant now) {
   if (!follows_last(frame)) return Showing::kOutOfOrder;
   if (now > frame.deadline) return Showing::kLate;
   stream_ = frame.stream;
   number_ = frame.number;
   deadline_ = frame.deadline;
-  blank_at_ = now + kViewLostAfter;
   return Showing::kShown;
 }
 

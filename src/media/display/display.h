@@ -20,6 +20,9 @@ class Display {
  public:
   // `now` must be read after decoding, just before the frame would appear.
   Showing offer(const ReceivedFrame& frame, Instant now);
+  // Its two halves, for a screen that may not take what it is given.
+  Showing admit(const ReceivedFrame& frame, Instant now);
+  void note_shown(Instant at) { blank_at_ = at + kViewLostAfter; }
 
   // True once for each lost view, at the first call at or after next_wakeup(): blank, and say so.
   bool tick(Instant now);

@@ -34,6 +34,8 @@ std::string write_sdp(Codec codec, const std::string& host, uint16_t port) {
                             : "");
 }
 
+std::string write_sdp_source(uint32_t ssrc) { return fmt::format("a=ssrc:{} cname:sidelink\r\n", ssrc); }
+
 Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
   if (frame.codec != codec_)
     return fail("car {} sends {} frames, but this output's SDP says {}", raw(frame.sender),

@@ -15,6 +15,8 @@ namespace sidelink::media {
 
 // What to give the player. `host` is a numeric address.
 std::string write_sdp(Codec codec, const std::string& host, uint16_t port);
+// A last line for it, by which a player can tell this output's packets from another's.
+std::string write_sdp_source(uint32_t ssrc);
 
 class RtpOutput {
  public:
@@ -29,6 +31,7 @@ class RtpOutput {
   // fresh.
   Result<bool> on_frame(const ReceivedFrame& frame, Instant now);
 
+  void blank() { lost_view_at_ = kLongAgo; }  // at the next tick
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(display_.next_wakeup(), lost_view_at_); }
 
@@ -53,7 +56,7 @@ class RtpOutput {
   uint32_t ssrc_;
   Display display_;
   PlayerChain chain_;
-  Instant lost_view_at_ = kNever;
+  Instant lost_view_at_ = kLongAgo;  // the player may still hold a road from an earlier run
   bool lost_view_odd_ = false;
   std::string lost_reason_;
 

@@ -106,8 +106,10 @@ bool sidelink_status(SidelinkVehicle* vehicle, SidelinkStatus* status) {
     copy_text(now.modem_trouble, status->modem_trouble);
     copy_text(now.radio_trouble, status->radio_trouble);
     copy_text(now.source_trouble, status->source_trouble);
-    SIDELINK_ASSERT(now.watches.size() <= SIDELINK_WATCHES_MAX);
     for (const node::WatchStatus& watch : now.watches) {
+      // A car that is also watched as the one ahead is listed once.
+      if (status->watch_count > 0 && status->watches[status->watch_count - 1].car == raw(watch.car)) continue;
+      SIDELINK_ASSERT(status->watch_count < SIDELINK_WATCHES_MAX);
       SidelinkWatchStatus& out = status->watches[status->watch_count++];
       out = {raw(watch.car), state_of(watch), watch.view_lost};
       copy_text(watch.reason, out.reason);

@@ -77,9 +77,11 @@ bool ViewerScreen::decode(const ReceivedFrame& frame) {
   return viewer_.on_decode == nullptr || call(viewer_.on_decode, frame);
 }
 
-bool ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture) {
-  if (viewer_.on_show != nullptr) call(viewer_.on_show, frame, picture);
-  return true;
+node::Delivery ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
+                                  const node::Receipt& /*later*/) {
+  if (viewer_.on_show == nullptr) return node::Delivery::kCounted;
+  call(viewer_.on_show, frame, picture);
+  return node::Delivery::kTaken;
 }
 
 void ViewerScreen::skip(const ReceivedFrame& frame) {

@@ -24,7 +24,8 @@ class ViewerScreen final : public node::Screen {
 
   void decode_piece(const ReceivedPiece& piece) override;
   bool decode(const ReceivedFrame& frame) override;
-  bool show(const ReceivedFrame& frame, const media::Picture* picture) override;
+  node::Delivery show(const ReceivedFrame& frame, const media::Picture* picture,
+                      const node::Receipt& later) override;
   void skip(const ReceivedFrame& frame) override;
   void blank() override;
   void annotate(const node::Notes& notes) override { warning_ = notes.warning; }

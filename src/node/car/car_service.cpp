@@ -41,7 +41,9 @@ constexpr Duration kFeedEndWait = 800ms;
 class NoScreen final : public Screen {
  public:
   Takes takes() const override { return Takes::kNothing; }
-  bool show(const ReceivedFrame&, const media::Picture*) override { return true; }
+  Delivery show(const ReceivedFrame&, const media::Picture*, const Receipt&) override {
+    return Delivery::kCounted;
+  }
   void blank() override {}
 };
 
@@ -81,6 +83,7 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
         *car->config_.gpsd, std::bind_front(&CarService::set_fix, car), [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
+  service->driver_record_.start();
   return service;
 }
 
@@ -114,7 +117,7 @@ Result<> CarService::start_core() {
                             [this] { return direct_->too_slow(); }, [this] { return direct_->down(); }},
                    car::Config{member_files_.identity, city, config_.policy, file->state().entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
-  process_->on_piece([this](ReceivedPiece piece) { watches_->deliver(std::move(piece)); });
+  process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.city->trust.revocation_version());
@@ -165,6 +168,8 @@ Result<> CarService::start_video() {
     if (!screen) return blame(output.table, output.rtp ? "rtp" : "raw", screen.error());
     (*screen)->witness = std::make_shared<Witness>(driver_record_, output.name);
     outputs_.emplace_back(output.name, watches_->open(std::move(*screen)));
+    ask(network_.loop(),
+        [this] { outputs_.back().second->view.explain_absence(std::string(kNothingShownYet)); });
     if (Result<> watching = output.watch ? watch(*output.watch, output.name) : Result<>(); !watching)
       return blame(output.table, "watch", watching.error());
   }
@@ -343,8 +348,9 @@ std::vector<car::HeardOffer> CarService::offers() {
 }
 
 Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen) {
-  screen->witness = std::make_shared<Witness>(driver_record_,
-                                              target.car ? fmt::format("car-{}", raw(*target.car)) : "ahead");
+  std::string name = target.car ? fmt::format("car-{}", raw(*target.car)) : "ahead";
+  while (std::ranges::count(config_.outputs, name, &OutputConfig::name) > 0) name += "-viewer";
+  screen->witness = std::make_shared<Witness>(driver_record_, name);
   const std::shared_ptr<Outlet> outlet = watches_->open(std::move(screen));
   await_viewers(target);
   return ask(network_.loop(), [&] { return show(target, outlet); });
@@ -361,8 +367,11 @@ Result<> CarService::watch(const Target& target, const std::optional<std::string
     for (const auto& [name, outlet] : outputs_) {
       const std::optional<Target> shown = shown_on(*outlet);
       if (output ? name != *output : shown.has_value()) continue;
+      if (Result<> free = check_unwatched(target); !free) return free;
       if (shown) stop_showing(*shown);
-      return show(target, outlet);
+      Result<> switched = show(target, outlet);
+      if (!switched && shown) std::ignore = show(*shown, outlet);  // too many cars are watched
+      return switched;
     }
     if (output) return fail("the config file has no output \"{}\"", *output);
     return fail("none of the config file's {} [[outputs]] is free", outputs_.size());
@@ -386,18 +395,25 @@ void CarService::await_viewers(const std::optional<Target>& target) {
     if (target.value_or(whose) == whose) ended.wait();
 }
 
-Result<> CarService::show(const Target& target, const std::shared_ptr<Outlet>& outlet) {
+Result<> CarService::check_unwatched(const Target& target) const {
   if (target.car == own_) return fail("a car cannot watch itself");
   if (closing_) return fail("the car is stopping");
-  if (target.car) return watches_->add(*target.car, outlet);
-  if (follower_) return fail("the car ahead is already being watched");
+  if (!target.car && follower_) return fail("the car ahead is already being watched");
+  if (target.car && watches_->has(*target.car, Watches::As::kNumber))
+    return fail("car {} is already being watched", raw(*target.car));
+  return {};
+}
+
+Result<> CarService::show(const Target& target, const std::shared_ptr<Outlet>& outlet) {
+  if (Result<> free = check_unwatched(target); !free) return free;
+  if (target.car) return watches_->add(*target.car, Watches::As::kNumber, outlet);
   follower_ = std::make_unique<Follower>(network_.loop(), *process_, fixes_, *watches_, outlet);
   return {};
 }
 
 std::shared_ptr<Outlet> CarService::stop_showing(const Target& target) {
   if (!target.car) return follower_ ? std::exchange(follower_, nullptr)->outlet() : nullptr;
-  return follower_ && follower_->status().car == target.car ? nullptr : watches_->remove(*target.car);
+  return watches_->remove(*target.car, Watches::As::kNumber);
 }
 
 std::optional<Target> CarService::shown_on(const Outlet& outlet) const {
@@ -487,6 +503,7 @@ Metrics CarService::metrics() {
   out.counter("narrow_frames_shown", "Frames shown with reduced detail", views.narrow);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
+  out.counter("frames_untaken", "Pictures that no reader of a raw output took in time", views.untaken);
   out.counter("views_lost", "Times that a view was blanked", views.lost);
   out.counter("disk_failures", "Writes of state, traces or the driver's record that failed or hung",
               disk_writer_->failures() + driver_record_.failures());

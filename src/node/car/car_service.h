@@ -106,6 +106,7 @@ class CarService {
   void say_farewell();
 
   // On the loop's thread.
+  Result<> check_unwatched(const Target& target) const;
   Result<> show(const Target& target, const std::shared_ptr<Outlet>& outlet);
   std::shared_ptr<Outlet> stop_showing(const Target& target);
   std::optional<Target> shown_on(const Outlet& outlet) const;

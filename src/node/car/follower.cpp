@@ -23,11 +23,14 @@ Follower::Follower(EventLoop& loop, CarProcess& car, const car::Fixes& fixes, Wa
       watches_(watches),
       outlet_(std::move(outlet)),
       status_{screen_, {}, "looking for the car ahead"},
-      task_(loop, [this] { return look(); }) {}
+      task_(loop, [this] { return look(); }) {
+  outlet_->view.explain_absence(status_.reason);
+}
 
 Follower::~Follower() {
-  if (status_.car) watches_.remove(*status_.car);
+  if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead);
   outlet_->view.annotate({});
+  outlet_->view.explain_absence(std::string(kWatchEnded));
 }
 
 FollowerStatus Follower::choose() {
@@ -58,8 +61,9 @@ FollowerStatus Follower::choose() {
 Instant Follower::look() {
   FollowerStatus next = choose();
   if (next.car != status_.car) {
-    if (status_.car) watches_.remove(*status_.car);
-    if (const Result<> added = next.car ? watches_.add(*next.car, outlet_) : Result<>(); !added)
+    if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead);
+    if (const Result<> added = next.car ? watches_.add(*next.car, Watches::As::kAhead, outlet_) : Result<>();
+        !added)
       next = {screen_, {}, added.error().message};
   }
   if (next.car) watches_.set_whereabouts(*next.car, ahead_.whereabouts());

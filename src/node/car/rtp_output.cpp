@@ -58,11 +58,19 @@ class RtpScreen final : public Screen {
 
   bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
   Takes takes() const override { return Takes::kBitstream; }
-  // An H.264 camera makes key frames unasked, and a VP8 encoder that follows our advice does not.
-  bool wants_regular_keys() const override { return codec_ == Codec::kVp8; }
-  bool show(const ReceivedFrame& frame, const media::Picture*) override { return pass(frame); }
+  bool wants_regular_keys() const override { return true; }
+  Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
+    if (pass(frame)) return Delivery::kSent;
+    return system_now() > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
+  }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
-  void blank() override {}
+
+  void blank() override {
+    thread_.loop().dispatch([this] {
+      output_.blank();
+      timer_.wake(tick(system_now()));
+    });
+  }
 
   bool needs_key() override {
     return ask_at_once(thread_.loop(), [this] { return output_.needs_key(); });
@@ -108,16 +116,19 @@ class RtpScreen final : public Screen {
 
 Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
                                                 const std::filesystem::path& data) {
-  Numbering numbering(data.string() + to_string(*config.rtp));
+  std::error_code ignored;
+  Numbering numbering(std::filesystem::weakly_canonical(data, ignored).string() + to_string(*config.rtp));
   auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}});
   if (!socket) socket = UdpSocket::open({});
   if (!socket) return fail(socket.error());
   if (!config.sdp.empty()) {
     const std::string sdp = media::write_sdp(config.codec, ip_to_string(*config.rtp), config.rtp->port);
-    // The disk may be read-only.
+    const std::string with_source = sdp + media::write_sdp_source(numbering.ssrc());
+    // The disk may be read-only, and a file that names no source will do.
+    const Result<std::string> found = read_file(config.sdp);
     const Result<> written =
-        read_file(config.sdp) == sdp ? Result<>() : write_file_atomically(config.sdp, sdp);
-    if (!written) return fail(written.error());
+        found == with_source ? Result<>() : write_file_atomically(config.sdp, with_source);
+    if (!written && found != sdp) return fail(written.error());
   }
   return std::make_unique<RtpScreen>(std::move(*socket), *config.rtp, config.codec, std::move(numbering));
 }

@@ -1,6 +1,7 @@
 // What a view shows on: a pipe, an RTP player, or the car's own software.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -19,6 +20,22 @@ struct Notes {
 
   bool operator==(const Notes&) const = default;
 };
+
+// What became of a frame that a screen was asked to show. The timer for a lost view, the status, the driver's
+// record and the ledger all follow from this.
+enum class Delivery : uint8_t {
+  kTaken,    // its reader has the whole picture
+  kSent,     // to a player that cannot say whether it got it
+  kCounted,  // by an output with no screen
+  kPending,  // a receipt will tell
+  kLate,
+  kUndecoded,  // a decoder beyond the screen could not be given the frame
+  kNoPlayer,
+  kUnread,    // the reader did not take it in time
+  kWithdrawn  // the view was blanked first
+};
+// Called once, on any thread, and in the order of the frames that are taken. It must not wait.
+using Receipt = std::function<void(Delivery, Instant at)>;
 
 // Those calls that are not const come from the view's thread.
 class Screen {
@@ -41,9 +58,8 @@ class Screen {
   // read. False if it failed.
   virtual void decode_piece(const ReceivedPiece& /*piece*/) {}
   virtual bool decode(const ReceivedFrame& /*frame*/) { return true; }
-  // `picture` is set if the screen takes pictures and the frame is VP8. False if a decoder beyond the screen
-  // could not be given the frame.
-  virtual bool show(const ReceivedFrame& frame, const media::Picture* picture) = 0;
+  // `picture` is set if the screen takes pictures and the frame is VP8. `later` is only for kPending.
+  virtual Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) = 0;
   virtual void skip(const ReceivedFrame& /*late*/) {}
   virtual void blank() = 0;
   virtual bool needs_key() { return false; }  // a decoder beyond the screen has nothing to build on

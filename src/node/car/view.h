@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "media/display/display.h"
 #include "node/car/renderer.h"
@@ -12,15 +13,36 @@
 #include "node/car/view_health.h"
 #include "node/io/clock.h"
 #include "node/io/loop_thread.h"
+#include "node/record/driver_record.h"
 
 namespace sidelink::node {
+
+inline constexpr std::string_view kNothingShownYet = "nothing has been shown yet";
+inline constexpr std::string_view kWatchEnded = "the watch has ended";
 
 struct ViewCounters {
   std::atomic<uint64_t> shown = 0;
   std::atomic<uint64_t> narrow = 0;  // of those shown
   std::atomic<uint64_t> late = 0;
   std::atomic<uint64_t> undecoded = 0;
+  std::atomic<uint64_t> untaken = 0;  // by a raw output's reader
   std::atomic<uint64_t> lost = 0;
+};
+
+// One frame that came in time, for all the views that are offered it. If none shows it, that is counted when
+// the last lets go.
+class FrameAccount {
+ public:
+  explicit FrameAccount(std::shared_ptr<std::atomic<int>> withheld) : withheld_(std::move(withheld)) {}
+  ~FrameAccount() { *withheld_ += shown_ ? 0 : 1; }
+  FrameAccount(const FrameAccount&) = delete;
+  FrameAccount& operator=(const FrameAccount&) = delete;
+
+  void note_shown() { shown_ = true; }
+
+ private:
+  std::shared_ptr<std::atomic<int>> withheld_;
+  std::atomic<bool> shown_ = false;
 };
 
 class View {
@@ -32,9 +54,9 @@ class View {
 
   // All from one thread.
   void offer(ReceivedPiece piece);
-  void offer(ReceivedFrame frame);
+  void offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account = {});
   void annotate(Notes notes);
-  void refuse(std::string reason);
+  void refuse(std::string reason);  // an empty one ends the refusal
   // A view outlasts its watches. Between two it is blank, and the driver's record may be told why.
   void begin_watch();
   void end_watch();
@@ -44,25 +66,38 @@ class View {
   bool key_wanted() const { return keys_needed_ > keys_offered_; }
 
   ViewHistory history() const {
-    return {shown_at_, late_at_, undecoded_at_, system_now() < slow_until_.load()};
+    return {shown_at_, missed_at_, missed_for_, system_now() < slow_until_.load()};
   }
-  // Frames that were offered in time and not shown, since the last call.
-  int take_withheld() { return withheld_.exchange(0); }
 
   bool lost() const { return lost_; }
-  Duration decode_time() const { return decode_time_; }  // from offer() to ready, for the last frame
+  Duration decode_time() const { return decode_time_; }  // from offer() to its reader, for the last frame
 
  private:
+  // A frame on its way through the view.
+  struct Passage {
+    Instant offered;
+    std::shared_ptr<FrameAccount> account;
+    Witness::Showing showing;
+    uint64_t blanks_before = 0;
+  };
+  using Way = std::shared_ptr<Passage>;
+  // For receipts, which may outlast the view.
+  struct Letterbox {
+    std::mutex mutex;
+    bool open = true;
+  };
+
   bool renders(Codec codec) const;
-  void present(const ReceivedFrame& frame, Instant offered);
-  void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, Instant offered);
-  void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, Instant offered);
-  void note_late();
+  void present(const ReceivedFrame& frame, const Way& way);
+  void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
+  void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way);
+  Receipt receipt_for(const Way& way);
+  void settle(const Passage& passage, Delivery delivery, Instant at);
+  void note_missed(ViewTrouble cause);
   void give_up();
-  void note_undecoded();
   void want_key();
   void blank();
-  void record_loss(std::string_view why);
+  void record_loss();
   Instant watch_for_loss();
 
   Screen& screen_;
@@ -70,6 +105,12 @@ class View {
   std::function<void()> on_key_wanted_;
   Renderer renderer_;
   Notes notes_;
+  StreamId stream_{};
+  bool watching_ = false;
+  std::string absence_;  // why there is no video, if the view has been told
+  Instant explained_at_ = kLongAgo;
+  uint64_t blanks_ = 0;
+  int pending_ = 0;                  // frames whose receipts have not come
   Instant plain_key_at_ = kLongAgo;  // of the frames encoded again; long ago if the screen needs one
   media::Display display_;
   bool broken_ = false;        // a frame was not decoded, so only one that stands alone can follow
@@ -78,16 +119,16 @@ class View {
   uint64_t keys_presented_ = 0;
   std::atomic<uint64_t> keys_needed_ = 0;
   std::atomic<Instant> shown_at_ = system_now();
-  std::atomic<Instant> late_at_ = kLongAgo;
-  std::atomic<Instant> undecoded_at_ = kLongAgo;
+  std::atomic<Instant> missed_at_ = kLongAgo;
+  std::atomic<ViewTrouble> missed_for_{};
   Recurring slow_;
   std::atomic<Instant> slow_until_ = kLongAgo;
-  std::atomic<int> withheld_ = 0;
   std::atomic<int> backlog_ = 0;
   std::atomic<int> piece_backlog_ = 0;
   std::atomic<bool> lost_ = true;
   std::atomic<Duration> decode_time_{};
   LoopThread thread_;
+  const std::shared_ptr<Letterbox> letterbox_ = std::make_shared<Letterbox>();
   Task timer_;
 };
 

@@ -9,8 +9,7 @@ ViewTrouble diagnose_view(const ViewHistory& view, const car::Troubles::Watched&
   if (link.held.lasts(now)) return ViewTrouble::kHeld;
   if (view.slow) return ViewTrouble::kSlowDecoder;
   if (now - view.shown < kExplainAfter) return ViewTrouble::kNone;
-  if (lately(view.late)) return ViewTrouble::kLate;
-  if (lately(view.undecoded)) return ViewTrouble::kUndecoded;
+  if (lately(view.missed)) return view.missed_for;
   if (!lately(link.video_at)) return ViewTrouble::kNothingArrives;
   return link.key_wanted ? ViewTrouble::kNoKeyFrame : ViewTrouble::kIncomplete;
 }

@@ -10,8 +10,8 @@ namespace sidelink::node {
 // When each thing last happened to a frame of one view.
 struct ViewHistory {
   Instant shown;  // or the watch began
-  Instant late = kLongAgo;
-  Instant undecoded = kLongAgo;
+  Instant missed = kLongAgo;
+  ViewTrouble missed_for{};
   bool slow = false;  // frames keep being missed for the time that they take here
 };
 

@@ -8,6 +8,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kReviewEvery = 200ms;
+constexpr Duration kKeyFrameJourney = 200ms;  // from asking for one to showing it
 
 std::string what_it_needs(Codec codec) {
   if (is_vp8(codec)) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
@@ -26,108 +27,156 @@ std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
   const auto ask_for_keys = [this] {
     // Asking makes the car forget all that it has handed over, and a key frame may be among that by now.
     for (const auto& [sender, watch] : watches_)
-      if (watch.view->key_wanted()) car_.change().note_decode_failed(sender);
+      if (std::ranges::any_of(watch.viewings,
+                              [](const auto& each) { return each.second.view->key_wanted(); }))
+        car_.change().note_decode_failed(sender);
   };
   return std::make_shared<Outlet>(std::move(screen), counters_,
                                   [this, ask_for_keys] { loop_.post(ask_for_keys); });
 }
 
-Result<> Watches::add(CarId sender, const std::shared_ptr<Outlet>& outlet) {
-  if (watches_.contains(sender)) return fail("car {} is already being watched", raw(sender));
-  return car_.change().watch(sender, car_.now()).map([&] {
-    watches_.emplace(sender, Watch{outlet});
-    outlet->view.begin_watch();
-    task_.wake();
-  });
+bool Watches::has(CarId sender, As as) const {
+  return watches_.contains(sender) && watches_.at(sender).viewings.contains(as);
 }
 
-std::shared_ptr<Outlet> Watches::remove(CarId sender) {
-  const auto removed = watches_.extract(sender);
-  if (!removed) return nullptr;
+Result<> Watches::add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet) {
+  if (has(sender, as)) return fail("car {} is already being watched", raw(sender));
+  if (!watches_.contains(sender)) {
+    if (watches_.size() == car::kWatchesMax)
+      return fail("a car can watch at most {} others", car::kWatchesMax);
+    if (Result<> begun = car_.change().watch(sender, car_.now()); !begun) return begun;
+  }
+  watches_[sender].viewings.emplace(as, Viewing{outlet});
+  outlet->view.begin_watch();
+  follow_offers();
+  task_.wake();
+  return {};
+}
+
+std::shared_ptr<Outlet> Watches::remove(CarId sender, As as) {
+  if (!has(sender, as)) return nullptr;
+  std::map<As, Viewing>& viewings = watches_.at(sender).viewings;
+  std::shared_ptr<Outlet> outlet = viewings.extract(as).mapped().outlet;
+  outlet->view.end_watch();
+  if (!viewings.empty()) return outlet;
+  watches_.erase(sender);
   car_.change().unwatch(sender, car_.now());
   car_.troubles().watched.erase(sender);
-  removed.mapped().view->end_watch();
-  return removed.mapped().outlet;
+  return outlet;
 }
 
 std::optional<CarId> Watches::shown_on(const Outlet& outlet) const {
   for (const auto& [sender, watch] : watches_)
-    if (watch.outlet.get() == &outlet) return sender;
+    for (const auto& [as, viewing] : watch.viewings)
+      if (viewing.outlet.get() == &outlet) return sender;
   return std::nullopt;
 }
 
-void Watches::deliver(ReceivedPiece piece) {
+void Watches::deliver(const ReceivedPiece& piece) {
   const auto found = watches_.find(piece.sender);
-  if (found != watches_.end() && found->second.screen->shows(piece.codec))
-    found->second.view->offer(std::move(piece));
+  if (found == watches_.end()) return;
+  for (const auto& [as, viewing] : found->second.viewings)
+    if (viewing.screen->shows(piece.codec)) viewing.view->offer(piece);
 }
 
 void Watches::deliver(ReceivedFrame frame) {
-  const auto found = watches_.find(frame.sender);
+  const CarId sender = frame.sender;
+  const auto found = watches_.find(sender);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  watch.unfit = watch.screen->shows(frame.codec) ? std::nullopt : std::optional(frame.codec);
-  for (int left = watch.view->take_withheld(); left > 0; --left) car_.change().note_not_shown(frame.sender);
-  if (watch.unfit && system_now() <= frame.deadline) car_.change().note_not_shown(frame.sender);
-  if (watch.unfit) return;
+  watch.codec = frame.codec;
   if (!frame.reference) watch.key_at = frame.deadline;
-  watch.coverage = frame.coverage;
-  annotate(frame.sender, watch);
-  // Tiles are encoded again for such a screen, so its key frames are made in this car.
-  if (watch.screen->wants_regular_keys() && frame.codec != Codec::kVp8Tiles &&
-      frame.deadline - watch.key_at > kRegularKeyGap)
-    car_.change().ask_for_key_frame(frame.sender);
-  // Told a frame late, which saves this thread a wake-up for each.
-  if (const Duration spent = watch.view->decode_time(); spent > 0us)
-    car_.note_decode_time(frame.sender, spent);
-  watch.view->offer(std::move(frame));
+  // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
+  const bool key_due =
+      frame.codec != Codec::kVp8Tiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
+  auto account = system_now() <= frame.deadline ? std::make_shared<FrameAccount>(watch.withheld) : nullptr;
+  Duration spent{};  // Told a frame late, which saves this thread a wake-up for each.
+  for (auto& [as, viewing] : watch.viewings) {
+    if (watch.unfit(viewing)) continue;
+    viewing.coverage = frame.coverage;
+    annotate(sender, viewing);
+    if (key_due && viewing.screen->wants_regular_keys()) car_.change().ask_for_key_frame(sender);
+    spent = std::max(spent, viewing.view->decode_time());
+    viewing.view->offer(frame, account);
+  }
+  account.reset();
+  if (spent > 0us) car_.note_decode_time(sender, spent);
+  for (int left = watch.withheld->exchange(0); left > 0; --left) car_.change().note_not_shown(sender);
 }
 
 void Watches::set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead) {
-  if (const auto found = watches_.find(sender); found != watches_.end()) found->second.ahead = ahead;
+  if (has(sender, As::kAhead)) watches_.at(sender).viewings.at(As::kAhead).ahead = ahead;
+}
+
+WatchStatus Watches::status_of(CarId sender, const Watch& watch, const Viewing& viewing) const {
+  const car::WatchState state = car_.core().watch_state(sender).value_or(car::WatchState::kWaiting);
+  std::string refusal;
+  if (state == car::WatchState::kRefusedFull)
+    refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
+  if (watch.unfit(viewing))
+    refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.codec));
+  const bool lost = viewing.view->lost();
+  return {sender,         state,
+          refusal,        lost,
+          viewing.screen, refusal.empty() ? viewing.reason : refusal,
+          viewing.ahead,  lost ? std::nullopt : std::optional(viewing.coverage)};
 }
 
 std::vector<WatchStatus> Watches::status() const {
   std::vector<WatchStatus> all;
-  for (const auto& [sender, watch] : watches_) {
-    const car::WatchState state = car_.core().watch_state(sender).value_or(car::WatchState::kWaiting);
-    std::string refusal;
-    if (watch.unfit) refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.unfit));
-    if (state == car::WatchState::kRefusedFull)
-      refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
-    all.push_back({sender, state, refusal, watch.view->lost(), watch.screen,
-                   refusal.empty() ? watch.reason : refusal, watch.ahead,
-                   watch.view->lost() ? std::nullopt : std::optional(watch.coverage)});
-  }
+  for (const auto& [sender, watch] : watches_)
+    for (const auto& [as, viewing] : watch.viewings) all.push_back(status_of(sender, watch, viewing));
   return all;
 }
 
 Instant Watches::review() {
-  for (const WatchStatus& now : status()) review(now.car, watches_.at(now.car), now);
+  follow_offers();
+  for (auto& [sender, watch] : watches_) {
+    ViewTrouble worst = ViewTrouble::kNone;
+    for (auto& [as, viewing] : watch.viewings) worst = std::max(worst, review(sender, watch, viewing));
+    car_.troubles().watched[sender].view = worst;
+  }
   return watches_.empty() ? kNever : system_now() + kReviewEvery;
 }
 
-void Watches::annotate(CarId sender, Watch& watch) {
-  const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
-  if (Notes notes = notes_for(sender, watch.ahead, trouble, watch.coverage.still); notes != watch.notes)
-    watch.view->annotate(watch.notes = std::move(notes));
+// Video that no screen can show is not worth one of its sender's places, or any repair.
+void Watches::follow_offers() {
+  const std::vector<car::HeardOffer> offers = car_.core().offers(car_.now());
+  for (auto& [sender, watch] : watches_) {
+    const auto offer = std::ranges::find(offers, sender, &car::HeardOffer::car);
+    if (offer != offers.end()) watch.codec = offer->codec;
+    if (offer == offers.end() && !watch.joined) watch.codec.reset();
+    const bool wanted = std::ranges::any_of(
+        watch.viewings, [&found = watch](const auto& each) { return !found.unfit(each.second); });
+    if (wanted == watch.joined) continue;
+    watch.joined = wanted && car_.change().watch(sender, car_.now());
+    if (!wanted) car_.change().unwatch(sender, car_.now());
+  }
 }
 
-void Watches::review(CarId sender, Watch& watch, const WatchStatus& status) {
-  if (watch.view->lost()) watch.coverage.still = false;
-  annotate(sender, watch);
+void Watches::annotate(CarId sender, Viewing& viewing) {
+  const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
+  if (Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.coverage.still); notes != viewing.notes)
+    viewing.view->annotate(viewing.notes = std::move(notes));
+}
+
+ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) {
+  if (viewing.view->lost()) viewing.coverage.still = false;
+  annotate(sender, viewing);
+  const WatchStatus status = status_of(sender, watch, viewing);
   const Instant now = system_now();
-  car::Troubles::Watched& link = car_.troubles().watched[sender];
-  link.view = diagnose_view(watch.view->history(), link, now);
-  if (link.view != ViewTrouble::kNone && watch.unfit) link.view = ViewTrouble::kOutput;
-  watch.reason =
-      status.refusal.empty() ? explain_view(sender, status.state, link.view, link.senders(now)) : "";
-  if (const std::string down = car_.radio_down(); !down.empty()) watch.reason = down;
-  if (!watch.reason.empty() && watch.logged.is_news(watch.reason, now))
-    spdlog::warn("watching: {}", watch.reason);
-  if (std::exchange(watch.refusal, status.refusal) == status.refusal || status.refusal.empty()) return;
-  spdlog::warn("refused: {}", status.refusal);
-  watch.view->refuse(status.refusal);
+  const car::Troubles::Watched& link = car_.troubles().watched[sender];
+  ViewTrouble trouble = diagnose_view(viewing.view->history(), link, now);
+  if (trouble != ViewTrouble::kNone && watch.unfit(viewing)) trouble = ViewTrouble::kOutput;
+  viewing.reason =
+      status.refusal.empty() ? explain_view(sender, status.state, trouble, link.senders(now)) : "";
+  if (const std::string down = car_.radio_down(); !down.empty()) viewing.reason = down;
+  if (!viewing.reason.empty() && viewing.logged.is_news(viewing.reason, now))
+    spdlog::warn("watching: {}", viewing.reason);
+  if (std::exchange(viewing.refusal, status.refusal) == status.refusal) return trouble;
+  if (!status.refusal.empty()) spdlog::warn("refused: {}", status.refusal);
+  viewing.view->refuse(status.refusal);
+  return trouble;
 }
 
 }  // namespace sidelink::node

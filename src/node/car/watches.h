@@ -36,22 +36,23 @@ class Watches {
   std::shared_ptr<Outlet> open(std::shared_ptr<Screen> screen);  // on any thread
 
   // On the loop's thread.
-  Result<> add(CarId sender, const std::shared_ptr<Outlet>& outlet);
-  std::shared_ptr<Outlet> remove(CarId sender);  // null if that car was not being watched
+  // A car may be watched twice: by its number, and as the one ahead.
+  enum class As : uint8_t { kNumber, kAhead };
+  bool has(CarId sender, As as) const;
+  Result<> add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet);
+  std::shared_ptr<Outlet> remove(CarId sender, As as);  // null if it was not being watched so
   std::optional<CarId> shown_on(const Outlet& outlet) const;
-  void deliver(ReceivedPiece piece);
+  void deliver(const ReceivedPiece& piece);
   void deliver(ReceivedFrame frame);
   void set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead);
-  std::vector<WatchStatus> status() const;
+  std::vector<WatchStatus> status() const;  // of each outlet, by car
   const ViewCounters& counters() const { return counters_; }
 
  private:
-  struct Watch {
+  struct Viewing {
     std::shared_ptr<Outlet> outlet;
     Screen* screen = outlet->screen.get();
     View* view = &outlet->view;
-    std::optional<Codec> unfit;  // the sender's codec, if the screen does not show it
-    Instant key_at = kLongAgo;
     std::string refusal;
     std::string reason;
     RepeatFilter logged;
@@ -59,10 +60,21 @@ class Watches {
     Coverage coverage;
     Notes notes;
   };
+  struct Watch {
+    bool unfit(const Viewing& viewing) const { return codec && !viewing.screen->shows(*codec); }
 
+    std::map<As, Viewing> viewings;
+    std::optional<Codec> codec;
+    bool joined = true;  // The core watches. It does not while no screen could show the video.
+    Instant key_at = kLongAgo;
+    std::shared_ptr<std::atomic<int>> withheld = std::make_shared<std::atomic<int>>(0);
+  };
+
+  WatchStatus status_of(CarId sender, const Watch& watch, const Viewing& viewing) const;
   Instant review();
-  void review(CarId sender, Watch& watch, const WatchStatus& status);
-  void annotate(CarId sender, Watch& watch);
+  void follow_offers();
+  ViewTrouble review(CarId sender, const Watch& watch, Viewing& viewing);
+  void annotate(CarId sender, Viewing& viewing);
 
   EventLoop& loop_;
   CarProcess& car_;

@@ -5,38 +5,66 @@
 
 #include "base/background.h"
 #include "media/codec/jpeg.h"
+#include "media/display/drawing.h"
 #include "media/syntax/h264.h"
 #include "node/io/clock.h"
+#include "node/record/picture_entry.h"
 
 namespace sidelink::node {
 namespace {
 
 constexpr size_t kMegabyte = 1'000'000;
-constexpr RingFiles::Limits kLineLimits{
-    .writes_per_file = 600, .files = 2000, .bytes = 30 * kMegabyte, .bytes_waiting = kMegabyte};
+
+RingFiles::Limits line_limits() {
+  return {.bytes_per_file = 64'000, .bytes = 30 * kMegabyte, .bytes_waiting = kMegabyte, .lines = true};
+}
 
 // Each file has 10 s.
 RingFiles::Limits picture_limits(size_t minutes) {
   return {.writes_per_file = 20,
-          .files = minutes == 0 ? 0 : 6 * minutes + 1,
           .bytes = 500 * kMegabyte * minutes,
-          .bytes_waiting = 30 * kMegabyte};
+          .bytes_waiting = 30 * kMegabyte,
+          .time_in = time_shown_in,
+          .time = std::chrono::minutes(minutes)};
+}
+
+std::string_view note_on(Witness::Proof proof) {
+  if (proof == Witness::Proof::kSent) return "sent to a player, and not known to be seen";
+  return proof == Witness::Proof::kNoScreen ? "only counted, since this output has no screen" : "";
+}
+
+Bytes jpeg_of(const media::Picture& picture, Witness::Proof proof) {
+  constexpr int kQuality = 70;
+  if (proof == Witness::Proof::kTaken) return media::to_jpeg(picture, kQuality).value_or(Bytes{});
+  media::Picture labelled = picture;
+  const int scale = std::max(1, picture.height() / 360);
+  const media::Text words("SENT, NOT KNOWN TO BE SEEN", scale);
+  const int width = media::even(words.width() + 8);
+  const int height = 10 * scale;
+  const media::Box box{media::even((picture.width() - width) / 2), picture.height() - height, width, height};
+  media::fill(labelled, box, {16});
+  words.draw_centred(labelled, box, media::kWhite);
+  return media::to_jpeg(labelled, kQuality).value_or(Bytes{});
 }
 
 constexpr Duration kLineGap = 1s;  // while video is shown
 constexpr int kPictureBacklogMax = 15;
 constexpr int kFrameBacklogMax = 300;
-constexpr int kQuality = 70;
 
 }  // namespace
 
 DriverRecord::DriverRecord(const std::filesystem::path& data, size_t video_minutes)
     : keeps_video_(video_minutes > 0),
-      lines_(data / kRecordFolder, std::string(kLinesExtension), kLineLimits),
+      lines_(data / kRecordFolder, std::string(kLinesExtension), line_limits()),
       pictures_(data / kRecordFolder, std::string(kPicturesExtension), picture_limits(video_minutes)) {
   if (!keeps_video_) return;
   encoder_.loop().post([] { run_in_background("record", 10); });
   encoder_.start();
+}
+
+void DriverRecord::start() {
+  lines_.start();
+  pictures_.start();
 }
 
 void Witness::write(std::string_view view, std::string_view whose, std::string_view why) {
@@ -80,36 +108,47 @@ void Witness::decoding(const ReceivedFrame& frame) {
   });
 }
 
-void Witness::shown(const ReceivedFrame& frame, const media::Picture* picture, const std::string& caption,
-                    const std::string& warning) {
-  const std::string_view cause = frame.coverage.whole() ? "" : describe(frame.coverage.cause);
-  write(frame.coverage.whole() ? "whole" : "reduced",
-        caption.empty() ? fmt::format("CAR {}", raw(frame.sender)) : caption,
-        fmt::format("{}{}{}", cause, cause.empty() || warning.empty() ? "" : "; ", warning));
-  if (!record_.keeps_video_) return;
+std::shared_ptr<media::Picture> Witness::copy(const media::Picture* picture) const {
+  const bool wanted = picture != nullptr && record_.keeps_video_ && record_.backlog_ < kPictureBacklogMax;
+  return wanted ? std::make_shared<media::Picture>(*picture) : nullptr;
+}
 
-  // A frame whose picture cannot be kept leaves an empty entry, so that it is not taken for a gap. That waits
-  // behind the earlier pictures, since the file is read as being in order.
-  const auto keep = [&record = record_, output = output_,
-                     at = absl::ToUnixMicros(absl::Now())](const media::Picture* kept) {
-    const Bytes jpeg = kept == nullptr ? Bytes{} : media::to_jpeg(*kept, kQuality).value_or(Bytes{});
-    Bytes entry;
-    ByteWriter out(entry);
-    out.put(static_cast<uint64_t>(at));
-    for (const ByteView part : {bytes_of(output), ByteView(jpeg)}) {
-      out.put_varint(part.size());
-      out.put_bytes(part);
-    }
-    record.pictures_.append({entry.begin(), entry.end()});
+// Each entry waits behind the earlier pictures, since the file is read as being in order.
+void Witness::shown(const Showing& showing, Proof proof) {
+  if (!std::exchange(has_shown_, true)) record_.start();
+  const bool whole = showing.coverage.whole();
+  std::string why;
+  for (const std::string_view part :
+       {whole ? "" : describe(showing.coverage.cause), std::string_view(showing.warning), note_on(proof)})
+    why += fmt::format("{}{}", why.empty() || part.empty() ? "" : "; ", part);
+  write(whole ? "whole" : "reduced",
+        showing.caption.empty() ? fmt::format("CAR {}", raw(showing.sender)) : showing.caption, why);
+  if (!record_.keeps_video_) return;
+  words_.reset();
+
+  // A picture that cannot be kept leaves an empty entry, so that it is not taken for a gap.
+  const auto keep = [&record = record_, proof,
+                     empty =
+                         PictureEntry{absl::ToUnixMicros(absl::Now()), output_}](const media::Picture* kept) {
+    const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof);
+    record.pictures_.append(write_entry({empty.unix_micros, empty.output, jpeg}), write_entry(empty));
   };
-  if (record_.backlog_ >= kPictureBacklogMax || (picture == nullptr && (!decoder_ || undecoded_)))
+  if (record_.backlog_ >= kPictureBacklogMax ||
+      (!showing.picture && (!showing.decoded || !decoder_ || undecoded_)))
     return record_.encoder_.loop().post([keep] { keep(nullptr); });
   ++record_.backlog_;
-  record_.encoder_.loop().post([&record = record_, keep, decoder = decoder_,
-                                copy = picture == nullptr ? std::nullopt : std::optional(*picture)] {
-    keep(copy ? &*copy : decoder->picture);
+  record_.encoder_.loop().post([&record = record_, keep, decoder = decoder_, copy = showing.picture] {
+    keep(copy ? copy.get() : decoder->picture);
     --record.backlog_;
   });
+}
+
+void Witness::blanked(const std::string& words) {
+  if (!record_.keeps_video_ || !has_shown_ || std::exchange(words_, words) == words) return;
+  record_.encoder_.loop().post(
+      [&record = record_, entry = write_entry({absl::ToUnixMicros(absl::Now()), output_, {}, words})] {
+        record.pictures_.append(entry, entry);
+      });
 }
 
 }  // namespace sidelink::node

@@ -18,15 +18,24 @@ inline constexpr const char* kRecordTimeFormat = "%Y-%m-%dT%H:%M:%E3SZ";
 // Takes one screen's evidence. It is called by one thread at a time, and no call waits.
 class Witness {
  public:
-  Witness(class DriverRecord& record, std::string output) : record_(record), output_(std::move(output)) {
-    lost("nothing has been shown yet");
-  }
+  // What is known of a picture's way to the driver.
+  enum class Proof : uint8_t { kTaken, kSent, kNoScreen };
+  struct Showing {
+    CarId sender{};
+    Coverage coverage;
+    std::string caption;
+    std::string warning;
+    std::shared_ptr<media::Picture> picture;  // from copy()
+    bool decoded = false;                     // or else it is the frame that was last given to decoding()
+  };
+
+  Witness(class DriverRecord& record, std::string output) : record_(record), output_(std::move(output)) {}
 
   void decoding(const ReceivedFrame& frame);  // The screen's own decoder has been given it.
-  // Without a picture, it is the frame that was last given to decoding().
-  void shown(const ReceivedFrame& frame, const media::Picture* picture, const std::string& caption,
-             const std::string& warning);
+  std::shared_ptr<media::Picture> copy(const media::Picture* picture) const;  // null unless it could be kept
+  void shown(const Showing& showing, Proof proof = Proof::kTaken);
   void lost(std::string_view why);
+  void blanked(const std::string& words);  // what the screen says in place of video
 
  private:
   // The picture thread's. It follows the screen's own decoder.
@@ -45,14 +54,19 @@ class Witness {
   std::string output_;
   std::string said_;  // the last line's gist
   Instant said_at_ = kLongAgo;
+  bool has_shown_ = false;
+  std::optional<std::string> words_;  // of the last entry, if that was a blank
   std::shared_ptr<Decoder> decoder_;
   bool undecoded_ = false;  // it has missed a frame
 };
 
 class DriverRecord {
  public:
-  // With no minutes of video, any that an earlier run kept is deleted.
   DriverRecord(const std::filesystem::path& data, size_t video_minutes);
+
+  // A car that fails to start leaves the files alone: they are touched only after this, or once something has
+  // been shown. With no minutes of video, any that an earlier run kept is then deleted.
+  void start();
 
   uint64_t failures() const { return lines_.failures() + pictures_.failures(); }
   Result<> timely() const {

@@ -14,9 +14,8 @@ namespace fs = std::filesystem;
 RingFiles::RingFiles(fs::path folder, std::string extension, Limits limits)
     : folder_(std::move(folder)),
       extension_(std::move(extension)),
-      limits_(limits),
+      limits_(std::move(limits)),
       task_(thread_.loop(), [this] { return flush(); }) {
-  thread_.loop().post([this] { prune(limits_.files); });
   thread_.start();
 }
 
@@ -25,8 +24,19 @@ RingFiles::~RingFiles() {
   flush();
 }
 
-void RingFiles::append(std::string bytes) {
-  if (bytes_waiting_ > limits_.bytes_waiting) return static_cast<void>(++failures_);
+void RingFiles::start() {
+  if (!started_.exchange(true))
+    thread_.loop().post([this] {
+      if (!file_) prune();
+    });
+}
+
+void RingFiles::append(std::string bytes, std::string stand_in) {
+  if (bytes_waiting_ > limits_.bytes_waiting) {
+    ++failures_;
+    if (stand_in.empty() || bytes_waiting_ > 2 * limits_.bytes_waiting) return;
+    bytes = std::move(stand_in);
+  }
   bytes_waiting_ += bytes.size();
   thread_.loop().post([this, bytes = std::move(bytes)] { waiting_ += bytes; });
 }
@@ -40,32 +50,59 @@ std::vector<fs::path> RingFiles::list(const fs::path& folder, std::string_view e
   return files;
 }
 
-void RingFiles::prune(size_t files_kept) {
+// While no file is open.
+void RingFiles::prune() {
   const std::vector<fs::path> files = list(folder_, extension_);
   std::error_code error;
   size_t bytes = 0;
-  for (size_t age = 0; age < files.size(); ++age) {
-    const fs::path& file = files[files.size() - 1 - age];
-    if (const uintmax_t size = fs::file_size(file, error); !error) bytes += size;
-    if (age >= files_kept || bytes > limits_.bytes) fs::remove(file, error);
+  Duration covered{};
+  const Instant measure_until = system_now() + 500ms;  // On a slow disk, the rest waits for the next time.
+  for (auto file = files.rbegin(); file != files.rend(); ++file) {
+    if (const uintmax_t size = fs::file_size(*file, error); !error) bytes += size;
+    if (bytes > limits_.bytes || (limits_.time_in && covered >= limits_.time)) {
+      fs::remove(*file, error);
+      times_.erase(*file);
+    } else if (limits_.time_in) {
+      if (!times_.contains(*file) && system_now() < measure_until) times_[*file] = limits_.time_in(*file);
+      if (times_.contains(*file)) covered += times_[*file];
+    }
   }
 }
 
+bool RingFiles::resume(const fs::path& last) {
+  Descriptor file(::open(last.c_str(), O_RDWR | O_CLOEXEC));
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  char end = '\n';
+  if (size < 0 || static_cast<size_t>(size) >= limits_.bytes_per_file) return false;
+  if ((size > 0 && pread(file.get(), &end, 1, size - 1) != 1) || end != '\n') return false;
+  file_ = std::move(file);
+  file_bytes_ = size;
+  return true;
+}
+
+Result<> RingFiles::open_next() {
+  file_ = Descriptor();
+  file_bytes_ = 0;
+  writes_ = 0;
+  std::error_code ignored;  // The file's opening names the cause.
+  fs::create_directories(folder_, ignored);
+  prune();
+  const std::vector<fs::path> files = list(folder_, extension_);
+  if (limits_.lines && !files.empty() && resume(files.back())) return {};
+  const uint64_t last = files.empty() ? 0 : std::strtoull(files.back().filename().c_str(), nullptr, 10);
+  const fs::path next = folder_ / fmt::format("{:010}{}", last + 1, extension_);
+  file_ = Descriptor(::open(next.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640));
+  if (!file_) return fail("{}", last_error());
+  times_.erase(next);
+  for (const fs::path& folder : {folder_, folder_.parent_path()})
+    fsync(Descriptor(::open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  return {};
+}
+
 Result<> RingFiles::write() {
-  if (!file_ || writes_ >= limits_.writes_per_file) {
-    std::error_code ignored;  // The file's opening names the cause.
-    fs::create_directories(folder_, ignored);
-    const std::vector<fs::path> files = list(folder_, extension_);
-    const uint64_t last = files.empty() ? 0 : std::strtoull(files.back().filename().c_str(), nullptr, 10);
-    const fs::path next = folder_ / fmt::format("{:010}{}", last + 1, extension_);
-    prune(limits_.files - 1);
-    file_ = Descriptor(::open(next.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640));
-    if (!file_) return fail("{}", last_error());
-    for (const fs::path& folder : {folder_, folder_.parent_path()})
-      fsync(Descriptor(::open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
-    file_bytes_ = 0;
-    writes_ = 0;
-  }
+  const bool full =
+      writes_ >= limits_.writes_per_file || static_cast<size_t>(file_bytes_) >= limits_.bytes_per_file;
+  if (Result<> opened = !file_ || full ? open_next() : Result<>(); !opened) return opened;
   errno = ENOSPC;  // which a short write does not say
   if (pwrite(file_.get(), waiting_.data(), waiting_.size(), file_bytes_) != std::ssize(waiting_) ||
       fdatasync(file_.get()) != 0) {
@@ -81,7 +118,7 @@ Result<> RingFiles::write() {
 // What could not be written waits for the next time.
 Instant RingFiles::flush() {
   const Instant next = system_now() + 500ms;
-  if (waiting_.empty()) return next;
+  if (waiting_.empty() || !started_) return next;
   const Overdue::Job job = overdue_.begin("writing the driver's record to the disk");
   if (const Result<> written = write(); !written) {
     ++failures_;

@@ -1,9 +1,11 @@
 // Numbered files in one folder, to the newest of which a thread appends and syncs twice a second. The oldest
-// are deleted. Each run begins a new file, so only a file's end can be torn by a power cut.
+// are deleted, by what the newer ones hold and never by their number, so restarts erase nothing. Nothing is
+// written after an end that a power cut may have torn.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "base/file.h"
@@ -15,17 +17,25 @@ namespace sidelink::node {
 class RingFiles {
  public:
   struct Limits {
-    size_t writes_per_file = 0;
-    size_t files = 0;
+    size_t writes_per_file = SIZE_MAX;
+    size_t bytes_per_file = SIZE_MAX;
     size_t bytes = 0;  // of all but the newest file
     size_t bytes_waiting = 0;
+    bool lines = false;  // so a file's end is known to be whole, and a later run may go on in it
+    // If this can measure a file, one is deleted once the newer ones cover `time`.
+    std::function<Duration(const std::filesystem::path&)> time_in;
+    Duration time{};
   };
 
   RingFiles(std::filesystem::path folder, std::string extension, Limits limits);
-  ~RingFiles();  // writes what is waiting
+  ~RingFiles();  // writes what is waiting, if it was started
 
-  // From any thread. It never waits for the disk: with too much waiting, it drops the bytes and counts that.
-  void append(std::string bytes);
+  // Until then it touches no file.
+  void start();
+
+  // From any thread. It never waits for the disk. With too much waiting, it counts that, and appends only the
+  // short `stand_in`, which has as much room again.
+  void append(std::string bytes, std::string stand_in = {});
   uint64_t failures() const { return failures_ + overdue_.count(); }
   const Overdue& overdue() const { return overdue_; }
 
@@ -36,16 +46,20 @@ class RingFiles {
  private:
   Instant flush();
   Result<> write();
-  void prune(size_t files_kept);
+  bool resume(const std::filesystem::path& last);
+  Result<> open_next();
+  void prune();
 
   std::filesystem::path folder_;
   std::string extension_;
   Limits limits_;
+  std::atomic<bool> started_ = false;
   std::string waiting_;
   std::atomic<size_t> bytes_waiting_ = 0;
   std::atomic<uint64_t> failures_ = 0;
   Overdue overdue_;
   std::string failure_;
+  std::map<std::filesystem::path, Duration> times_;  // of files that are finished
   Descriptor file_;
   off_t file_bytes_ = 0;
   size_t writes_ = 0;

@@ -1,0 +1,132 @@
+"""sidelink-play behind an RTP output, while packets are lost, it stalls, and others send to it."""
+
+import signal
+import socket
+import subprocess
+import threading
+import time
+import unittest
+from typing import IO
+
+from fleet import SIDELINK, free_port, until, watching
+from scripted_camera import Camera, age_ms, number_of, shoot
+from test_cameras import HEIGHT, PICTURE_BYTES, WIDTH, CameraTest, is_narrow
+from test_players import ROOT, is_lost
+
+
+def has_ipv6() -> bool:
+    try:
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as probe:
+            probe.bind(("::1", 0))
+        return True
+    except OSError:
+        return False
+
+
+class PlayerFaults(CameraTest):
+    def play(self, sdp: str = "ahead.sdp") -> None:
+        sink = f"video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink"
+        command = [str(ROOT / "packaging/sidelink-play"), sdp, sink]
+        self.player = self.enterContext(subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE))
+        self.addCleanup(self.player.kill)
+        self.roads: list[tuple[bytes, float]] = []
+        self.blanks = 0
+
+        def watch(window: IO[bytes]) -> None:
+            while len(picture := window.read(PICTURE_BYTES)) == PICTURE_BYTES:
+                if is_lost(picture):
+                    self.blanks += 1
+                else:
+                    self.roads.append((picture, time.monotonic()))
+
+        threading.Thread(target=watch, args=[self.player.stdout], daemon=True).start()
+
+    def await_roads(self, count: int = 10) -> None:
+        wanted = len(self.roads) + count
+        until("the road is shown", lambda: len(self.roads) >= wanted)
+
+    def start_by_proxy(self, codec: str) -> None:
+        """The player is behind a forwarder, which gives each packet to self.forward."""
+        proxy = self.proxy = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        proxy.bind(("127.0.0.1", 0))
+        port, self.player_port = proxy.getsockname()[1], free_port()
+        self.host, self.flipped, self.losing = "127.0.0.1", 0, False
+        output = f'rtp = "127.0.0.1:{port}"\nsdp = "ahead.sdp"\ncodec = "{codec}"'
+        self.start_rtp(Camera(shoot()), f"reencode = {str(codec == 'vp8').lower()}", output)
+        described = (self.folder / "ahead.sdp").read_text()
+        (self.folder / "far.sdp").write_text(described.replace(f"video {port}", f"video {self.player_port}"))
+
+        def forward() -> None:
+            try:
+                while packet := bytearray(proxy.recv(2000)):
+                    packet[11] ^= self.flipped
+                    if not (self.losing and is_key(packet)):
+                        proxy.sendto(packet, (self.host, self.player_port))
+            except OSError:
+                pass
+
+        def is_key(packet: bytearray) -> bool:
+            if codec == "vp8":
+                return packet[12] == 0x10 and packet[13] & 1 == 0
+            return packet[12] & 31 == 5 or (packet[12] & 31 == 28 and packet[13] & 0x5F == 0x45)
+
+        threading.Thread(target=forward, daemon=True).start()
+        self.play("far.sdp")
+        self.await_roads()
+
+    def expect_only_blanks(self) -> None:
+        blanks = self.blanks
+        until("the view is lost", lambda: self.blanks > blanks + 2)
+        roads = len(self.roads)
+        until("it stays lost", lambda: self.blanks > blanks + 8)
+        self.assertEqual(len(self.roads), roads)
+
+    def expect_nothing_built_on_a_lost_packet(self, codec: str) -> None:
+        self.start_by_proxy(codec)
+        self.losing = True
+        self.expect_only_blanks()
+        self.losing = False
+        self.await_roads()
+
+    def test_vp8_that_lacks_a_packet(self) -> None:
+        self.expect_nothing_built_on_a_lost_packet("vp8")
+
+    def test_h264_that_lacks_a_packet(self) -> None:
+        self.expect_nothing_built_on_a_lost_packet("h264")
+
+    def test_another_address_of_the_machine_and_another_source(self) -> None:
+        self.start_by_proxy("vp8")
+        self.host = "127.0.0.2"
+        self.expect_only_blanks()
+        self.flipped, self.host = 1, "127.0.0.1"
+        self.expect_only_blanks()
+        self.flipped = 0
+        self.await_roads()
+
+    def test_no_backlog_is_played_after_a_stall(self) -> None:
+        self.start_by_proxy("vp8")
+        self.player.send_signal(signal.SIGSTOP)
+        time.sleep(0.9)
+        before = len(self.roads)
+        self.player.send_signal(signal.SIGCONT)
+        self.await_roads(30)
+        whole = [each for each in self.roads[before:] if not is_narrow(each[0])]
+        ages = [age_ms(number_of(picture[8 * WIDTH:]), at) for picture, at in whole]
+        # The stall may have caught a picture inside the sink.
+        self.assertLessEqual(sum(age > 400 for age in ages), 2, ages)
+
+    @unittest.skipUnless(has_ipv6(), "it needs IPv6 on loopback")
+    def test_ipv6(self) -> None:
+        self.start_rtp(Camera(shoot()), "reencode = true", f'rtp = "[::1]:{free_port()}"\nsdp = "ahead.sdp"')
+        self.play()
+        self.await_roads()
+
+    def test_a_late_player_gets_h264_from_an_encoder_that_makes_key_frames_only_when_asked(self) -> None:
+        output = f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"\ncodec = "h264"'
+        receiver = self.loopback_car(2, watching(1) + output).start()
+        config = self.loopback_car(1, "").config
+        command = [str(SIDELINK.with_name("example_h264_sender")), str(config), "60", "chain"]
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stdout=subprocess.DEVNULL)).kill)
+        receiver.await_more("frames_shown_total", 30)
+        self.play()
+        self.await_roads()

@@ -1,0 +1,61 @@
+"""Several outputs and several viewers of one car."""
+
+import threading
+import time
+
+from fleet import GENERATED, FleetTest, Member, free_port, until, watching
+
+ALONE = "[cellular]\nrepair = false\n"
+ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
+
+
+def shown_on(car: Member) -> dict[str, int]:
+    watches = car.api("GET", "status")["watching"]
+    return {each["output"]: each["car"] for each in watches if not each["view_lost"]}
+
+
+class Watches(FleetTest):
+    def drive(self, leads: dict[Member, float]) -> None:
+        ended, began = threading.Event(), time.monotonic()
+
+        def give_fixes() -> None:
+            while not ended.wait(0.2):
+                for car, metres in leads.items():
+                    north = (metres + 15 * (time.monotonic() - began)) / 111_000
+                    fix = f'"latitude":{36 + north},"longitude":1,"heading":360,"speed":15,"accuracy":0.3'
+                    car.call("PUT", "/v1/position", "{" + fix + "}")
+
+        driver = threading.Thread(target=give_fixes)
+        driver.start()
+        self.addCleanup(driver.join)
+        self.addCleanup(ended.set)
+
+    def test_the_car_ahead_may_also_be_watched_by_its_number(self) -> None:
+        self.found_city(3)
+        leader, _ = (self.loopback_car(number, ALONE + ROAD).start() for number in (1, 2))
+        side = f'[[outputs]]\nname = "side"\nwatch = 2\nrtp = "127.0.0.1:{free_port()}"\n'
+        ours = self.loopback_car(3, f'{ALONE}[[outputs]]\nname = "ahead"\nwatch = "ahead"\n{side}').start()
+        self.drive({leader: 30, ours: 0})
+        until("each output has its car", lambda: shown_on(ours) == {"ahead": 1, "side": 2})
+        ours.api("PUT", "watching/1", output="side")
+        until("both have the leader", lambda: shown_on(ours) == {"ahead": 1, "side": 1})
+        self.assertEqual(leader.metric("receivers"), 1)
+        self.assertEqual(ours.call("PUT", "/v1/watching/ahead", '{"output":"side"}')[0], 409)
+        ours.api("DELETE", "watching/ahead")
+        until("the other goes on", lambda: shown_on(ours) == {"side": 1})
+        ours.api("PUT", "watching/ahead")
+        until("both have the leader again", lambda: shown_on(ours) == {"ahead": 1, "side": 1})
+
+    def test_cars_that_cannot_show_the_video_leave_its_places_free_until_they_can(self) -> None:
+        self.found_city(5)
+        sender = self.loopback_car(1, ALONE + GENERATED + "bitrate_mbps = 1").start()
+        refused = [
+            self.loopback_car(number, f'{ALONE}{watching(1)}rtp = "127.0.0.1:{free_port()}"').start()
+            for number in (2, 3, 4)
+        ]
+        for car in refused:
+            until("it is refused", lambda: car.api("GET", "status")["watching"][0]["state"] == "refused")
+        self.loopback_car(5, ALONE + watching(1)).start().await_more("frames_shown_total", 10)
+        sender.stop()
+        self.loopback_car(1, ALONE + ROAD).start()
+        until("one of them has video", lambda: any(shown_on(car) for car in refused))
