@@ -8,6 +8,7 @@
 #include <random>
 
 #include "car/ahead/fixes.h"
+#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
@@ -52,6 +53,7 @@ struct Driver {
   Duration fixes_until = 1h;
   std::pair<Duration, Duration> unheard{};
   Duration hangs_at = 1h;  // Its source then repeats its last fix.
+  Offset error;            // of its fixes, which lasts
 };
 
 // What the cars' GNSS receivers give.
@@ -94,7 +96,8 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
     const Offset place = place_of(driver, seconds);
     const Offset velocity = (place - place_of(driver, seconds - 0.01)) * 100;
     const double shaky = gnss.noise > 0 ? 1 : 0;
-    const Position at = moved(kOrigin, place + Offset{normal(random), normal(random)} * gnss.noise);
+    const Position at =
+        moved(kOrigin, place + driver.error + Offset{normal(random), normal(random)} * gnss.noise);
     const double course = std::fmod(heading_of(velocity) + shaky * normal(random) + 360, 360);
     Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms};
     if (gnss.heading) fix.heading = velocity.length() < 0.5 ? 0 : course;
@@ -205,6 +208,37 @@ TEST_P(Road, ALeaderInASideStreetIsSaidToHaveTurnedAndIsSoonDropped) {
   EXPECT_NEAR(said_turned_s, 8, 1);
 }
 
+TEST_P(Road, ALeaderThatComesOutInAStreetBesideOursIsNotShownAgain) {
+  // It goes 80 m to the left, and then on our way again, while we wait.
+  const Curve far = [](double seconds) {
+    return stopping(40)(std::min(seconds, 40.0)) + 3 * std::max(0.0, seconds - 44);
+  };
+  EXPECT_THAT(drive({{stopping(0)}, {far, shift(0, 80, 31, 16)}}, 74s), ElementsAre(1, kNone));
+}
+
+TEST_P(Road, ACarThatChangesLaneInAJamIsDropped) {
+  const auto crawling = [](double start) {
+    return [=](double seconds) {
+      const double braking = std::clamp(seconds - 30, 0.0, 4.5);
+      return start + 10 * std::min(seconds, 30.0) + braking * (10 - braking) + std::max(0.0, seconds - 34.5);
+    };
+  };
+  EXPECT_THAT(drive({{crawling(0)}, {crawling(12), shift(0, kLane, 45, 12)}}, 300s), ElementsAre(1, kNone));
+}
+
+TEST_P(Road, ALeaderThatStaysInAnotherLaneIsDroppedHoweverRoughTheFixesAreSaidToBe) {
+  gnss.accuracy = true;
+  gnss.stated_min = 8;
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(40, 20), shift(0, -2 * kLane, 60)}}, 100s),
+              ElementsAre(1, kNone));
+}
+
+TEST_P(Road, ALeaderWithoutPositionsIsNotShownOnceItCouldHaveBrakedPastUs) {
+  ASSERT_THAT(drive({{steady(0, 25)}, {.far = steady(30, 25), .fixes_until = 30s}}, 40s),
+              ElementsAre(1, kNone));
+  EXPECT_LT(changed_at[1], 33);
+}
+
 TEST_P(Road, ALeaderThatMakesAUTurnIsDroppedBeforeItComesBack) {
   straight = 380;
   radius = 4;
@@ -230,6 +264,34 @@ TEST_P(Road, ALeaderIsNotShownOnAPositionSoOldThatItCouldHaveTurnedRound) {
               ElementsAre(1, kNone));
   EXPECT_LT(changed_at[1], 36.5);
 }
+
+class ExactFixes : public Road {};
+class KnownBug : public Road {};
+
+TEST_P(ExactFixes, ASlowOvertakeKeepsTheView) {
+  const Curve gaining = [](double seconds) { return 22 * seconds + std::max(0.0, seconds - 10); };
+  EXPECT_THAT(drive({{gaining, shift(0, kLane, 10)}, {steady(60, 22)}}, 60s), ElementsAre(1));
+}
+
+TEST_P(ExactFixes, OfTwoCarsThatSeemAbreastInOurLaneNeitherIsShown) {
+  const Driver beside{.far = steady(39, 20), .left = steady(kLane), .error = {-kLane, 0}};
+  EXPECT_THAT(drive({{steady(0, 20)}, {steady(40, 20)}, beside}, 30s), IsEmpty());
+}
+
+TEST_P(KnownBug, AnErrorThatLastsPicksTheNextLane) {
+  const Driver beside{.far = steady(20, 20), .left = steady(kLane), .error = {-kLane, 0}};
+  const std::vector<int> shown = drive({{steady(0, 20)}, beside}, 30s);
+  known_bug([&] { EXPECT_THAT(shown, IsEmpty()); });
+}
+
+TEST_P(KnownBug, ASourceThatHangsAtAStandstillKeepsACarThatHasLeft) {
+  const Driver leaving{.far = stopping(12), .left = shift(0, 80, 50, 10), .hangs_at = 45s};
+  const std::vector<int> shown = drive({{stopping(0)}, leaving}, 74s);
+  known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
+
+INSTANTIATE_TEST_SUITE_P(Once, ExactFixes, testing::Values(std::tuple(kReceivers[0], 1)));
+INSTANTIATE_TEST_SUITE_P(Once, KnownBug, testing::Values(std::tuple(kReceivers[0], 1)));
 
 // It gives a fix a second, and states an error of 5 m, of which its fixes show little.
 class OrdinaryReceiver : public Road {};
@@ -286,9 +348,10 @@ TEST_P(Road, ACarThatLosesItsFixIsNotReplacedByOneFurtherOn) {
               ElementsAre(1, kNone));
 }
 
-TEST_P(Road, ABurstOfThreeSecondsKeepsTheView) {
-  EXPECT_THAT(drive({{steady(0, 25)}, {.far = steady(40, 25), .unheard = {30s, 33s}}, {steady(90, 25)}}, 40s),
-              ElementsAre(1));
+TEST_P(Road, ABurstOfThreeSecondsKeepsTheViewOfACarThatMustStillBeAhead) {
+  EXPECT_THAT(
+      drive({{steady(0, 25)}, {.far = steady(80, 25), .unheard = {30s, 33s}}, {steady(130, 25)}}, 40s),
+      ElementsAre(1));
 }
 
 TEST_P(Road, WithoutAFixOfOurOwnNothingIsShown) {

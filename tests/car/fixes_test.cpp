@@ -48,21 +48,33 @@ TEST_F(OwnFixes, HeadingAndSpeedFollowFromPositionsAlone) {
   EXPECT_NEAR(fixes.newest().value().speed, 12, 0.5);
 }
 
-TEST_F(OwnFixes, CreepingGivesAHeadingToo) { EXPECT_THAT(go(0.8, 15s, 0), Optional(DoubleNear(90, 1))); }
+TEST_F(OwnFixes, ASlowFirstMoveMayBeInReverseUntilItHasGoneFar) {
+  go(0, 2s, std::nullopt);
+  EXPECT_EQ(go(1, 2s, 90), std::nullopt);
+  EXPECT_EQ(go(0, 2s, 90), std::nullopt) << "that is only its last course";
+  EXPECT_EQ(go(2, 60s, 90), std::nullopt);
+  EXPECT_THAT(go(0.8, 120s, 0), Optional(DoubleNear(90, 1)));
+}
+
+TEST_F(OwnFixes, ACompassVouchesForAFirstMoveItsWay) {
+  go(0, 2s, 90);
+  EXPECT_EQ(go(2, 1s, 90), 90);
+}
 
 TEST_F(OwnFixes, ReversingDoesNotTurnTheCarRound) {
-  go(3, 5s, 90);
+  go(5, 5s, 90);
   go(0, 1s, 0);
   EXPECT_EQ(go(-2, 4s, 270), std::nullopt);
   EXPECT_EQ(go(0, 2s, 0), std::nullopt);
   EXPECT_EQ(go(2, 1s, 90), 90);
   go(0, 1s, 0);
   EXPECT_EQ(go(-4, 30s, 270), std::nullopt);
-  EXPECT_EQ(go(-6, 1s, 270), 270);
+  EXPECT_EQ(go(-7, 5s, 270), std::nullopt);
+  EXPECT_EQ(go(-9, 1s, 270), 270);
 }
 
 TEST_F(OwnFixes, ACarThatCrawlsFarEnoughTheOtherWayHasTurnedRound) {
-  go(3, 5s, 90);
+  go(5, 5s, 90);
   EXPECT_EQ(go(-3, 60s, 270), std::nullopt);
   EXPECT_EQ(go(-3, 10s, 270), 270);
 }
@@ -73,7 +85,35 @@ TEST_F(OwnFixes, ACarThatShuntsAtWalkingPaceMayFaceAnyWay) {
   go(0.5, 4s, 40);
   EXPECT_EQ(go(-0.5, 6s, 160), std::nullopt);
   EXPECT_EQ(go(0, 20s, 0), std::nullopt);
-  EXPECT_EQ(go(-6, 5s, 270), 270);
+  EXPECT_EQ(go(-9, 5s, 270), 270);
+}
+
+TEST_F(OwnFixes, PositionsAloneShowAShuntThatEndsWhereItBegan) {
+  for (const double velocity : {10, 7, 4, 2, 0}) go(velocity, 3s, std::nullopt, false);
+  EXPECT_THAT(go(1, 4s, std::nullopt, false), Optional(DoubleNear(90, 1)));
+  go(-1, 4s, std::nullopt, false);
+  EXPECT_EQ(go(0, 20s, std::nullopt, false), std::nullopt);
+}
+
+TEST_F(OwnFixes, AfterAGapNoHeadingIsBelievedUntilTheCarDrivesOn) {
+  for (const double given : {270, 90, 0}) {
+    go(10, 5s, 90);
+    EXPECT_EQ(go(0, 2s, 90), 90);
+    now += 4s;
+    EXPECT_EQ(go(0, 20s, given), std::nullopt);
+    EXPECT_EQ(go(2, 1s, 90), 90);
+  }
+}
+
+TEST_F(OwnFixes, OfFixesThatWereHeldUpTheNewestStands) {
+  for (const int held : {1, 4}) {
+    for (int step = 0; step < 10 + held; ++step) {
+      at = moved(at, {25, 0});
+      now += step < 9 ? 1s : step == 9 ? (held + 1) * 1s : 100us;
+      ASSERT_TRUE(fixes.take({at.latitude, at.longitude, 90, 25}, now));
+    }
+    EXPECT_LT(offset_between(at, fixes.newest()->position()).length(), 1) << held;
+  }
 }
 
 TEST_F(OwnFixes, TheHeadingIsForgottenBeyondATunnel) {

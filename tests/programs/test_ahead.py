@@ -67,9 +67,9 @@ class Ahead(FleetTest):
 
         def ahead(stopped_at: float | None, heading: float | None) -> Any:
             for member, start in zip(cars, (12, 0, -12)):
-                south = start + 3 * ((stopped_at or time.monotonic()) - began)
+                south = start + 9 * ((stopped_at or time.monotonic()) - began)
                 fix = {"latitude": -south / 111_320, "longitude": 0, "heading": heading, "accuracy": 1}
-                member.api("PUT", "position", speed=0 if stopped_at else 3, **fix)
+                member.api("PUT", "position", speed=0 if stopped_at else 9, **fix)
             return cars[1].api("GET", "status")["ahead"]["car"]
 
         self.assertEqual(until("a car is ahead", lambda: ahead(None, 180)), 1)

@@ -9,18 +9,25 @@ constexpr double kCarLength = 4.5;  // metres
 constexpr double kRange = 200;
 constexpr double kErrorMin = 0.7;  // Cars wander in their lanes, however exact their fixes are.
 
-// In ordinary driving, one car accelerates against another by at most this many m/s2.
-constexpr double kAcceleration = 2;
+constexpr double kBrakingMax = 8;  // metres a second, lost in each second
 
-constexpr double kStandingSpeed = 2;
+// Under this speed, a lane is judged once for each so many metres, or so many standard errors if that is
+// more.
+constexpr double kCrawlingSpeed = 2;
+constexpr double kCrawlStep = 4;
+constexpr double kCrawlStepErrors = 4;
 
 // A pose that is older says little of the car's lane: it may have veered by this share of its way since.
 constexpr Duration kPoseAgeUsual = 1700ms;
 constexpr double kVeer = 0.5;
 
-// We are still overtaking for as long as the gap shrinks by kOvertakeGain in each kOvertakeLookGap.
+// We are still overtaking for as long as the gap shrinks in each kOvertakeLookGap: by that share, or by so
+// many standard errors.
 constexpr Duration kOvertakeLookGap = 8s;
 constexpr double kOvertakeGain = 0.15;
+constexpr double kOvertakeGainErrors = 4;
+// Rough fixes can put a car in the next lane for this long by chance.
+constexpr Duration kBenefitOfDoubt = 20s;
 
 // A car whose heading is kTurned degrees from ours is still ahead for a while, since we may follow it. One
 // that has turned as far as kTurnedRound looks at the road behind us.
@@ -63,42 +70,57 @@ void CarAhead::place(Track& track, const Pose& own, double heading, double secon
   const double unseen = pose.speed * std::max(0.0, to_seconds(now - pose.at - kPoseAgeUsual));
   const Lookout us{own.position_at(now), heading, own.heading_error,
                    2 * kLaneWidth + 3 * track.error + kVeer * unseen};
-  std::optional<Placing> placing = track.trail.place(us, now);
+  const std::optional<Placing> placing = track.trail.place(us, now);
   if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) {
     track.ahead.reset();
     track.judge = {};
     return;
   }
   track.turn = turn_between(heading, pose.heading.value_or(heading));
+  if (std::abs(placing->turn) > std::abs(track.turn)) track.turn = placing->turn;
+  track.aside = std::abs(placing->right);
   if (std::abs(track.turn) <= kTurned) track.faced_our_way = now;
   const double bearing = heading_of(offset_between(us.position, pose.position_at(now)));
   const bool in_front = std::abs(turn_between(heading, bearing)) < kAbeam + 2 * own.heading_error;
   const bool gone = std::abs(track.turn) > kTurnedRound + own.heading_error + pose.heading_error ||
                     now - track.faced_our_way > kTurnedMax;
   track.ahead = in_front && !gone ? std::optional(placing->ahead) : std::nullopt;
-  if (now - pose.at > kPoseAgeUsual) return;
-  // While we stand, we are compared with one old mark of its trail, whose error no waiting averages out. A
-  // verdict then stands, and only the car's present position can give a first one.
-  if (own.speed < kStandingSpeed) {
-    if (track.judge.lane() != Lane::kUnknown) return;
-    placing = track.trail.place_newest(us, now);
+  if (now - pose.at <= kPoseAgeUsual) judge_lane(track, own, us, *placing, seconds, now);
+}
+
+// While we stand, we are compared with one old mark of its trail, whose error no waiting averages out. So at
+// a crawl the evidence goes by distance, and only the car's present position can give a first verdict.
+void CarAhead::judge_lane(Track& track, const Pose& own, const Lookout& us, const Placing& placing,
+                          double seconds, Instant now) {
+  const auto see = [&](const Placing& seen, double weight) {
+    track.judge.see(seen.right, std::hypot(track.error, seen.guess), weight);
+    track.judged_from = us.position;
+  };
+  if (own.speed >= kCrawlingSpeed) return see(placing, seconds);
+  if (track.judge.lane() == Lane::kUnknown) {
+    if (const std::optional<Placing> newest = track.trail.place_newest(us, now)) see(*newest, seconds);
+  } else if (offset_between(track.judged_from, us.position).length() >=
+             std::max(kCrawlStep, kCrawlStepErrors * own.accuracy)) {
+    see(placing, 1);
   }
-  if (placing) track.judge.see(placing->right, std::hypot(track.error, placing->guess), seconds);
 }
 
 void CarAhead::watch_overtake(Instant now) {
   const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
   if (chosen == tracks_.end() || chosen->second.judge.lane() == Lane::kOurs) return overtake_.reset();
   const double metres = chosen->second.ahead.value_or(0);
-  if (!overtake_ && chosen->second.judge.lane() == Lane::kOther) overtake_ = {now, metres};
-  if (overtake_ && now - overtake_->looked >= kOvertakeLookGap)
-    overtake_ = {now, metres, metres < (1 - kOvertakeGain) * overtake_->metres};
+  if (!overtake_ && chosen->second.judge.lane() == Lane::kOther) overtake_ = {now, now, metres};
+  if (!overtake_ || now - overtake_->looked < kOvertakeLookGap) return;
+  const double gain_min =
+      std::min(kOvertakeGain * overtake_->metres, kOvertakeGainErrors * chosen->second.error);
+  overtake_ = {overtake_->began, now, metres, metres < overtake_->metres - gain_min};
 }
 
 // A choice that has left our lane is kept while we overtake it. With rough fixes it may only seem to have
-// left, so then it is kept until another car is in our lane.
+// left, so then it is kept for a while, unless it is far aside or another car is in our lane.
 bool CarAhead::can_keep(const Track& track, Instant now) const {
   if (!overtake_ || overtake_->gaining) return true;
+  if (now - overtake_->began > kBenefitOfDoubt || track.aside > kLaneWidth + 2 * track.error) return false;
   return track.error > kLaneWidth / 2 && std::ranges::none_of(tracks_, [&](const auto& each) {
            return each.second.ahead && each.second.judge.lane() == Lane::kOurs &&
                   !each.second.trail.newest().expired(now);
@@ -126,11 +148,22 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(Instant now) co
   const auto [metres, car] = *nearest;
   const Track& track = tracks_.at(car);
   const Pose& pose = track.trail.newest();
-  const double drift = kAcceleration * std::pow(to_seconds(now - pose.at), 2) / 2;
+  // How far it is behind where we reckon it to be, if it braked as soon as it was last placed.
+  const double age = to_seconds(now - pose.at);
+  const double braking = std::min(age, pose.speed / kBrakingMax);
+  const double drift = kBrakingMax * braking * (age - braking / 2);
   if (pose.expired(now) && (car != choice_ || drift > track.ahead || now - pose.at > kTurningRound))
     return {std::nullopt, Doubt::kPositionLost};
   if (!pose.heading) return {std::nullopt, Doubt::kHeading};
   if (car != choice_ && (track.judge.lane() != Lane::kOurs || metres < kCarLength))
+    return {std::nullopt, Doubt::kLane};
+  // Two cars cannot be abreast in one lane, so the positions of one of them are off.
+  const auto is_abreast = [&, car = car](const auto& each) {
+    const Track& other = each.second;
+    return each.first != car && other.ahead && other.judge.lane() == Lane::kOurs &&
+           !other.trail.newest().expired(now) && std::abs(*other.ahead - *track.ahead) < kCarLength / 2;
+  };
+  if (track.judge.lane() == Lane::kOurs && std::ranges::any_of(tracks_, is_abreast))
     return {std::nullopt, Doubt::kLane};
   return {car, Doubt::kNone};
 }

@@ -49,12 +49,15 @@ class CarAhead {
     LaneJudge judge;
     std::optional<double> ahead;  // metres along the road; none unless it is ahead of us and in range
     double error = 0;             // of the offset between the two cars, as in Pose::accuracy
-    double turn = 0;              // degrees from our heading to its
+    double turn = 0;              // degrees from our heading to the furthest that it has swung ahead of us
+    double aside = 0;             // metres from us to its way
+    Position judged_from;         // where we were when its lane was last judged
     Instant faced_our_way = kLongAgo;
   };
 
   // The chosen car is in another lane. This is the gap at the last look.
   struct Overtake {
+    Instant began;
     Instant looked;
     double metres = 0;
     bool gaining = true;
@@ -62,6 +65,8 @@ class CarAhead {
 
   void listen(const std::vector<HeardOffer>& offers, Instant now);
   static void place(Track& track, const Pose& own, double heading, double seconds, Instant now);
+  static void judge_lane(Track& track, const Pose& own, const Lookout& us, const Placing& placing,
+                         double seconds, Instant now);
   void watch_overtake(Instant now);
   bool can_keep(const Track& track, Instant now) const;
   std::pair<std::optional<CarId>, Doubt> judge(Instant now) const;

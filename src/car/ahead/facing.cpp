@@ -11,9 +11,11 @@ constexpr double kReversal = 120;
 // A course within this many degrees of the way that the car faced shows that it still does.
 constexpr double kSameWay = 45;
 
-// A car is in a forward gear once it has gone so many metres at such a speed, or so many at any.
+// A car is in a forward gear once it has gone so many metres at a speed that is brisk for reversing, or so
+// many at any. If it was seen to set off the opposite way, it needs a speed at which nobody reverses.
 constexpr double kForwardMetres = 20;
-constexpr double kForwardSpeed = 5;
+constexpr double kBriskSpeed = 4.5;
+constexpr double kForwardSpeed = 8;
 constexpr double kReversedMax = 200;
 
 // A car can turn round at walking pace, within the noise of its positions. The headings that it gives
@@ -26,40 +28,73 @@ constexpr double kSteady = 10;
 constexpr double kCreptMin = 4;     // metres
 constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
 
-// After a jump of more than this many metres, as through a tunnel, the car may face any way.
+constexpr double kBackedMin = 2.5;
+constexpr double kAtRestMax = 1;
+
+// After a jump of more than this many metres, as through a tunnel, the old course says nothing.
 constexpr double kJumpMax = 50;
 
 }  // namespace
 
+bool Facing::is_forward(const Position& position, const Course& course, double speed) const {
+  const std::optional<Course> known = driven_ || !given_at_rest_ || given_wanders_ ? driven_ : given_;
+  const double turn = known ? std::abs(turn_between(known->heading, course.heading)) : 0;
+  if (known ? turn <= (doubted_at_ || !driven_ ? kSameWay : kReversal) : speed >= kForwardSpeed) return true;
+  const bool fast = speed >= (turn > kReversal ? kForwardSpeed : kBriskSpeed);
+  return offset_between(doubted_at_.value_or(position), position).length() >=
+         (fast ? kForwardMetres : kReversedMax);
+}
+
 void Facing::drive(const Position& position, const Course& course, double speed) {
   position_ = position;
-  crept_astray_ = 0;
-  const double turn = driven_ ? std::abs(turn_between(driven_->heading, course.heading)) : 0;
-  if (turn > (doubted_at_ ? kSameWay : kReversal)) {
+  crept_astray_ = furthest_ = 0;
+  if (!is_forward(position, course, speed)) {
     if (!doubted_at_) doubted_at_ = position;
-    const double gone = offset_between(*doubted_at_, position).length();
-    if (gone < (speed >= kForwardSpeed ? kForwardMetres : kReversedMax)) return;
+    return;
   }
   doubted_at_.reset();
   driven_ = course;
 }
 
-void Facing::linger(const Position& position, double error, std::optional<double> given, double crept) {
-  const Offset chord = offset_between(position_, position);
-  if (crept_astray_ == 0 && chord.length() > std::max(kCreptMin, kCreptErrors * error))
-    drive(position, {heading_of(chord), std::atan2(error, chord.length()) / to_radians(1)}, 0);
+void Facing::linger(const Lingering& fix) {
+  if (has_backed(fix)) {
+    doubted_at_ = doubted_at_.value_or(fix.position);
+    position_ = fix.position;
+    furthest_ = 0;
+  }
+  const Offset chord = offset_between(position_, fix.position);
+  if (crept_astray_ == 0 && chord.length() > std::max(kCreptMin, kCreptErrors * fix.error))
+    drive(fix.position, {heading_of(chord), std::atan2(fix.error, chord.length()) / to_radians(1)}, 0);
+  crept_ += fix.crept.value_or(0);
   // Exactly 0 is what many receivers say when they have no course.
-  if (!given || *given == 0) return;
-  const bool astray = driven_ && std::abs(turn_between(driven_->heading, *given)) > kSameWay;
-  crept_astray_ = std::clamp(crept_astray_ + (astray ? crept : -crept), 0.0, 2 * kAstrayMax);
-  if (crept_astray_ > kAstrayMax && !doubted_at_) doubted_at_ = position;
-  if (!given_) given_ = Course{*given};
-  given_wanders_ |= std::abs(turn_between(given_->heading, *given)) > kSteady;
+  if (fix.heading.value_or(0) != 0) note_given(fix);
 }
 
-void Facing::jump_to(const Position& position) {
+// A turn in three points may end where it began, so its fixes show it only by going back on their way.
+bool Facing::has_backed(const Lingering& fix) {
+  if (!driven_ || fix.crept == 0) return false;
+  const double along = offset_between(position_, fix.position).along(direction_of(driven_->heading));
+  furthest_ = std::max(furthest_, along);
+  return furthest_ - along > std::max(kBackedMin, kCreptErrors * fix.scatter);
+}
+
+void Facing::note_given(const Lingering& fix) {
+  const double crept = fix.crept.value_or(0);
+  const bool astray = driven_ && std::abs(turn_between(driven_->heading, *fix.heading)) > kSameWay;
+  crept_astray_ = std::clamp(crept_astray_ + (astray ? crept : -crept), 0.0, 2 * kAstrayMax);
+  if (crept_astray_ > kAstrayMax && !doubted_at_) doubted_at_ = fix.position;
+  if (given_) given_wanders_ |= std::abs(turn_between(given_->heading, *fix.heading)) > kSteady;
+  if (given_ || crept > 0 || crept_ > kAtRestMax || doubted_at_) return;
+  given_ = Course{*fix.heading};
+  given_at_rest_ = fix.crept.has_value();
+}
+
+void Facing::jump_to(const Position& position, bool unseen) {
+  const bool has_driven = driven_.has_value();
   if (offset_between(position_, position).length() > kJumpMax) *this = {};
+  if (unseen && has_driven) doubted_at_ = position;
   position_ = position;
+  furthest_ = 0;
 }
 
 std::optional<Course> Facing::course() const {

@@ -1,6 +1,7 @@
 // Which way a car faces. A GNSS receiver knows only which way the car moves: at a standstill its course is 0,
-// stale or random, and in reverse it points backwards. So the car is taken to face the way it last drove.
-// After it has reversed or shunted, that is not known until it clearly drives forward again.
+// stale or random, and in reverse it points backwards. So the car is taken to face the way it last drove
+// forward. At first, and after it has reversed, shunted or gone unseen, that is not known until it clearly
+// does.
 #pragma once
 
 #include <optional>
@@ -15,27 +16,42 @@ struct Course {
   double error = 2;  // that of a heading which a receiver gives
 };
 
+// A fix of a car that stands, or moves too slowly for a course.
+struct Lingering {
+  Position position;
+  double error = 0;               // of that position, in metres
+  double scatter = 0;             // the part of that error which its fixes show
+  std::optional<double> heading;  // whatever the fix had
+  std::optional<double> crept;  // the metres that its speed, if it gave one, has covered since the fix before
+};
+
 class Facing {
  public:
   // The car is moving on that course, at so many metres a second.
   void drive(const Position& position, const Course& course, double speed);
-  // The car stands, or moves too slowly for a course. `given` is whatever heading its fix had, and
-  // `crept` the metres that its speed has covered since the fix before.
-  void linger(const Position& position, double error, std::optional<double> given, double crept);
-  // The fixes have begun, or resumed, at that position.
-  void jump_to(const Position& position);
+  void linger(const Lingering& fix);
+  // The fixes have begun, resumed or jumped, at that position. If `unseen`, the car may have turned
+  // meanwhile.
+  void jump_to(const Position& position, bool unseen);
 
   std::optional<Course> course() const;
 
  private:
+  bool is_forward(const Position& position, const Course& course, double speed) const;
+  bool has_backed(const Lingering& fix);
+  void note_given(const Lingering& fix);
+
   Position position_;  // where the car last had a course
   std::optional<Course> driven_;
   std::optional<Position> doubted_at_;
   double crept_astray_ = 0;  // metres, less those crept the way that it faced
+  double furthest_ = 0;      // from `position_`, the way that it faced
 
-  // Until the car has driven, a heading is believed if it holds steady, as that of a compass does.
+  // Until the car has moved, a heading is believed if it holds steady, as that of a compass does.
   std::optional<Course> given_;
+  bool given_at_rest_ = false;  // by its own speed, so that it was no course
   bool given_wanders_ = false;
+  double crept_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -20,6 +20,8 @@ constexpr Duration kLegStanding = 2s;
 // Even in a U-turn, a car gets this share of a leg's length away from its start.
 constexpr double kStraightnessMin = 0.3;
 
+constexpr Duration kHeldUpMax = 10s;
+
 }  // namespace
 
 bool FixJudge::believes(const Position& position, std::optional<double> speed, double error, Instant at) {
@@ -28,7 +30,8 @@ bool FixJudge::believes(const Position& position, std::optional<double> speed, d
   last_ = position;
   const Duration gap = at - std::exchange(last_at_, at);
   if (gap > kPoseLife) {
-    leg_ = {position, at};
+    const double claimed = leg_ ? speed.value_or(0) * to_seconds(std::min(gap, kHeldUpMax)) : 0;
+    leg_ = {.from = position, .began = at, .owed = leg_ ? still_owed(claimed, position) : 0};
     return agrees_ = true;
   }
   if (speed && moving) leg_->least += *speed * to_seconds(gap);
@@ -38,11 +41,17 @@ bool FixJudge::believes(const Position& position, std::optional<double> speed, d
   const double gone = leg_->furthest =
       std::max(leg_->furthest, offset_between(leg_->from, position).length());
   if (std::max(gone, leg_->least) < length && (moving || at - leg_->began < kLegStanding)) return agrees_;
-  agrees_ =
-      (leg_->least < length || gone >= kStraightnessMin * leg_->least) && gone <= 2 * leg_->most + length;
+  agrees_ = (leg_->least < length || gone >= kStraightnessMin * leg_->least) &&
+            gone <= 2 * leg_->most + leg_->owed + length;
   pace_ = agrees_ && at > leg_->began ? gone / to_seconds(at - leg_->began) : 0;
-  leg_ = {position, at};
+  const double owed = agrees_ && moving ? still_owed(leg_->least + leg_->owed, position) : 0;
+  leg_ = {.from = position, .began = at, .owed = std::min(owed, speed.value_or(0) * to_seconds(kHeldUpMax))};
   return agrees_;
+}
+
+// Fixes that were held up come in a burst, in which the newer ones make up the way that the oldest lacks.
+double FixJudge::still_owed(double claimed, const Position& position) const {
+  return std::max(0.0, claimed - offset_between(leg_->from, position).length());
 }
 
 }  // namespace sidelink::car

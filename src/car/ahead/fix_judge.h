@@ -25,8 +25,11 @@ class FixJudge {
     Instant began;
     double least = 0;
     double most = 0;
+    double owed = 0;      // what earlier legs fell short of their speeds, which this one may make up
     double furthest = 0;  // from its start, by the positions
   };
+
+  double still_owed(double claimed, const Position& position) const;
 
   std::optional<Leg> leg_;
   Position last_;

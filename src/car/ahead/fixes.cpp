@@ -70,11 +70,12 @@ void Fixes::Scatter::see(const Seen& fix) {
   recent_.push_back(fix);
 }
 
-double Fixes::Scatter::metres() const { return std::max(kScatterMin, std::sqrt(variance_)); }
+double Fixes::Scatter::metres() const { return std::sqrt(variance_); }
 
 // The filter starts afresh after a pause in the fixes, or a jump that no car could have made.
-MotionFilter& Fixes::track(const Seen& fix, double error) {
-  if (filter_ && newest_ && !newest_->expired(fix.at)) {
+MotionFilter& Fixes::track(const Seen& fix, double error, bool has_course) {
+  const bool paused = !filter_ || !newest_ || newest_->expired(fix.at);
+  if (!paused) {
     const double seconds = to_seconds(fix.at - newest_->at);
     gap_seconds_ = std::lerp(gap_seconds_, seconds, 0.3);
     filter_->advance(seconds);
@@ -84,7 +85,7 @@ MotionFilter& Fixes::track(const Seen& fix, double error) {
     }
   }
   scatter_.skip();
-  facing_.jump_to(fix.position);
+  facing_.jump_to(fix.position, paused || !has_course);
   return filter_.emplace(fix.position, error);
 }
 
@@ -93,14 +94,14 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   const Seen seen{{fix.latitude, fix.longitude}, now - fix.age};
   if (newest_ && seen.at < newest_->at) return *newest_;
 
-  double error = scatter_.metres();
+  double error = std::max(kScatterMin, scatter_.metres());
   if (fix.accuracy)
     error = std::max(kErrorMin, std::clamp(error, kOwnErrorShare * *fix.accuracy, *fix.accuracy));
   if (!judge_.believes(seen.position, fix.speed, error, seen.at) && newest_) {
     disbelieved_at_ = now;
     return *newest_;
   }
-  MotionFilter& filter = track(seen, error);
+  MotionFilter& filter = track(seen, error, fix.speed >= kMovingSpeed && fix.heading);
   scatter_.see(seen);
   if (fix.speed && *fix.speed < kMovingSpeed)
     filter.see_velocity({}, kSpeedError + *fix.speed);
@@ -108,11 +109,12 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
     filter.see_velocity(direction_of(*fix.heading) * *fix.speed,
                         kSpeedError + *fix.speed * to_radians(Course{}.error));
 
+  std::optional<double> crept;
+  if (fix.speed) crept = *fix.speed > kSpeedError ? *fix.speed * gap_seconds_ : 0;
   if (const std::optional<Course> course = course_of(fix, filter))
     facing_.drive(filter.position(), *course, fix.speed.value_or(filter.velocity().length()));
   else
-    facing_.linger(filter.position(), error, fix.heading,
-                   fix.speed > kSpeedError ? *fix.speed * gap_seconds_ : 0);
+    facing_.linger({filter.position(), error, scatter_.metres(), fix.heading, crept});
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
   return newest_.emplace(Pose{.latitude = filter.position().latitude,

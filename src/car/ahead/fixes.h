@@ -47,7 +47,7 @@ class Fixes {
     int samples_ = 1;
   };
 
-  MotionFilter& track(const Seen& fix, double error);
+  MotionFilter& track(const Seen& fix, double error, bool has_course);
 
   std::optional<MotionFilter> filter_;
   FixJudge judge_;

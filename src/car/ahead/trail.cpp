@@ -49,9 +49,28 @@ std::optional<Placing> Trail::place_behind(const Mark& mark, const Lookout& us) 
   return placing;
 }
 
+// From that mark on. Where marks are missing, the line across the gap stands for them.
+double Trail::widest_turn(size_t first, double heading) const {
+  double widest = 0;
+  const auto see = [&](double way, double error) {
+    const double turn = turn_between(heading, way);
+    if (const double sure = std::abs(turn) - 2 * error; sure > std::abs(widest))
+      widest = std::copysign(sure, turn);
+  };
+  for (size_t i = first; i < marks_.size(); ++i) {
+    see(marks_[i].heading, marks_[i].heading_error);
+    if (i == first) continue;
+    if (const Offset leg = offset_between(marks_[i - 1].position, marks_[i].position);
+        leg.length() > kStrayMax)
+      see(heading_of(leg), 0);
+  }
+  return widest;
+}
+
 // The nearest point of the line through the marks, unless that is one of its ends.
 std::optional<Placing> Trail::place_on_marks(const Lookout& us, const Mark& present) const {
   std::optional<Placing> best;
+  size_t next_mark = 0;
   double nearest = us.reach;
   for (size_t i = 0; i < marks_.size(); ++i) {
     const bool last = i + 1 == marks_.size();
@@ -66,10 +85,12 @@ std::optional<Placing> Trail::place_on_marks(const Lookout& us, const Mark& pres
     const double its_heading = from.heading + share * turn_between(from.heading, to.heading);
     if (distance > nearest || std::abs(turn_between(us.heading, its_heading)) > kBendMax) continue;
     nearest = distance;
+    next_mark = i + 1;
     best = Placing{.ahead = present.odometer - std::lerp(from.odometer, to.odometer, share),
                    .right = (ours - leg * share).right_of(direction_of(its_heading))};
     if ((i == 0 && share == 0) || (last && share == 1)) best.reset();
   }
+  if (best) best->turn = widest_turn(next_mark, us.heading);
   return best;
 }
 
@@ -86,6 +107,7 @@ std::optional<Placing> Trail::place(const Lookout& us, Instant now) const {
   std::optional<Placing> placing = place_behind(marks_.front(), us);
   if (!placing || placing->ahead < 0) return std::nullopt;
   placing->ahead += present.odometer - marks_.front().odometer;
+  placing->turn = widest_turn(0, us.heading);
   return placing;
 }
 

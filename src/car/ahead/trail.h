@@ -21,6 +21,7 @@ struct Placing {
   double ahead = 0;  // along its way; negative once we have passed it
   double right = 0;  // of its way, we are this far to the right
   double guess = 0;  // how far `right` may be out because the road between us is not known
+  double turn = 0;   // degrees from our heading to the furthest that its way has swung between us and it
 };
 
 class Trail {
@@ -45,6 +46,7 @@ class Trail {
 
   Mark mark_at(Instant now, double heading_otherwise) const;
   std::optional<Placing> place_on_marks(const Lookout& us, const Mark& present) const;
+  double widest_turn(size_t first, double heading) const;
   static std::optional<Placing> place_behind(const Mark& mark, const Lookout& us);
 
   Pose newest_;

@@ -61,8 +61,6 @@ STORIES = {
                                      [Move(10, 3), Move(4, 0), Move(_LENGTH, -2)], 70, 180),
     "hangs and turns round": Story([_ON, _STOP], [_ON, Move(5, 3, -180), _STOP], 60, hangs_at=13),
 }
-# Its fixes are the very same as those of a car that faces our way.
-_UNKNOWABLE = "backs away"
 
 
 class Pose(NamedTuple):
@@ -140,9 +138,7 @@ def judge(scene: Ahead) -> Verdict:
             verdict.figures[f"ahead.shown_s: {name}"] += called / _FIXES_PER_S
             if called and (at > true + _TURN_SHOWN + _NEWS or at > not_round + _NEWS):
                 wrong.append(at)
-        if wrong and name == _UNKNOWABLE:
-            verdict.excused.append(f"a car that {name} was shown for {len(wrong) / _FIXES_PER_S:.1f} s")
-        elif wrong:
+        if wrong:
             verdict.fail("frames.wrong_car", wrong[0], f"{name}: for {len(wrong) / _FIXES_PER_S:.1f} s")
     verdict.demand("ahead.shown_s: follows")
     for case in scene.bad_exits:
