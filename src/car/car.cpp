@@ -24,6 +24,7 @@ struct Car::Parts {
   // How much of the present stream's cellular spend has been counted for the ledger.
   int64_t spend_counted = 0;
   Instant ticked_at;
+  Instant radio_dead_since = kNever;
   // This is empty when the credentials in use must be checked again.
   std::optional<uint32_t> trust_version_enforced;
 
@@ -209,6 +210,14 @@ void Car::set_shared_time(std::optional<wire::SharedTime> time) {
 }
 
 void Car::set_radio_queue(size_t bytes) { parts_->context.radio_queue_bytes = bytes; }
+
+void Car::note_unaired(size_t video_bytes, bool dead, Instant now) {
+  Parts& parts = *parts_;
+  parts.radio_dead_since = dead ? std::min(parts.radio_dead_since, now) : kNever;
+  if (!parts.sender || !parts.sender->begun()) return;
+  if (video_bytes > 0) parts.sender->note_unaired(video_bytes);
+  if (dead && now - parts.radio_dead_since > kCaptureGapMax) parts.end_stream(now);
+}
 
 bool Car::key_wanted(Instant now) const {
   const std::optional<Sender>& sender = parts_->sender;

@@ -42,6 +42,9 @@ class Car {
   void stop_streaming(Instant now);  // the stream ends once its last frame is past repair
   void set_shared_time(std::optional<wire::SharedTime> time);  // none while the clock is not synchronised
   void set_radio_queue(size_t bytes);  // still waiting for the direct radio; say it just before references()
+  // Video from output() that never left the car earns no budget. A stream ends once its radio has been `dead`
+  // for as long as a gap in capture may last. Say it just before send_frame().
+  void note_unaired(size_t video_bytes, bool dead, Instant now);
   // Call it once for each frame, before encoding it. It moves the budget and the choice of sizes on.
   ReferenceState references(Instant capture);
   bool key_wanted(Instant now) const;  // by a receiver

@@ -1,6 +1,7 @@
 // Cars and relays together: the cap when answers come late, what headers cost, and counts that one end
 // forgets.
 #include "car/sending/budget.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -66,6 +67,21 @@ TEST(Budget, KeepsAnAnswerInEveryWindowUntilSomethingLaterIsAnswered) {
   budget.note_answered(asked);
   stream_for(11s);
   EXPECT_EQ(untouched.available(now), budget.available(now));
+}
+
+TEST(Budget, EarnsNothingFromVideoThatNeverLeftTheCar) {
+  car::Budget budget(0.08, 90'000);
+  Instant now{};
+  int64_t spent = 0;
+  for (int frame = 0; frame < 750; ++frame, now += 40ms) {
+    budget.on_frame(now, 4000, now);
+    budget.take_back(3000);
+    const int64_t room = std::max<int64_t>(budget.available(now), 0);
+    budget.spend(room);
+    spent += frame >= 500 ? room : 0;
+  }
+  EXPECT_TRUE(budget.below_floor());
+  EXPECT_LT(spent, 0.08 * 250 * 1000);
 }
 
 TEST(Budget, HasNothingToLendWithoutAFloor) { EXPECT_EQ(car::Budget(0.08, 0).lendable(), 0); }
@@ -157,6 +173,18 @@ TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   trip->run(4s);
   ASSERT_GT(overtakers, 0);
   EXPECT_EQ(trip->car(kNear).counters()[car::Counter::kCellularBytes], billed);
+}
+
+// A window that begins just before a repair has only the video that follows. See
+// journal/bug-J35-dark-source.md.
+TEST(KnownBug, ASourceThatGoesDarkAfterRepairsBreaksTheCap) {
+  Trip trip(stream_of(4, 2));
+  trip.loses = [](const wire::PacketHeader& header) { return header.index == 0; };
+  trip.run(12s);
+  ASSERT_THAT(trip.violations(), IsEmpty());
+  trip.camera.bytes = [](FrameNumber) { return 400; };
+  trip.run(11s);
+  known_bug([&] { EXPECT_THAT(trip.violations(), IsEmpty()); });
 }
 
 TEST(Tariff, CountsEachFragmentAsIpv4CutsThem) {

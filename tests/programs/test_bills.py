@@ -138,6 +138,12 @@ class NeverLeft(BillsTest):
         receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
+    def test_what_the_queue_of_a_relay_drops_is_not_billed(self) -> None:
+        sender, receiver = self.pair()
+        self.drop_repairs_in_queue(self.relays[1].prefix, "eth0")
+        receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
     def test_what_a_relay_cannot_send_is_not_billed(self) -> None:
         sender, receiver = self.pair()
         relay = self.relays[1]

@@ -68,6 +68,20 @@ class Fence(NamespaceTest):
         receiver.await_more("frames_received_total", 10)
         self.assertEqual(self.strays(), 0)
 
+    def test_a_stream_ends_with_its_radio_and_costs_nothing_more(self) -> None:
+        self.city()
+        sender, receiver = self.car(1, GENERATED), self.car(2, watching(1))
+        receiver.await_more("frames_repaired_total", 1)
+        self.shell(sender.prefix, "ip link set radio0 down")
+        until("it has no receiver", lambda: sender.api("GET", "status")["streaming"]["receivers"] == 0)
+        until("nor has the other a stream", lambda: receiver.api("GET", "status")["path"] == "idle")
+        time.sleep(2)  # for the last reports
+        carried = self.carried()
+        time.sleep(1.5)
+        self.assertEqual(self.carried(), carried)
+        self.shell(sender.prefix, "ip link set radio0 up")
+        receiver.await_more("frames_repaired_total", 1)
+
     def test_a_camera_gpsd_and_a_display_are_not_sought_over_cellular(self) -> None:
         self.city()
         camera = '[video]\nsource = "rtsp://10.55.0.2/road"\ncapture_delay_ms = 5\nautostart = true\n'

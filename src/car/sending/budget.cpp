@@ -42,6 +42,7 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   const auto usual_bytes = static_cast<int64_t>(small ? 0 : bytes);
   streamed_ += static_cast<int64_t>(bytes);
   if (small) short_by_choice_at_ = capture;
+  newest_is_small_ = small;
   marks_.push_back({capture, now, streamed_, spent_, gone == marks_.rend() ? 0 : gone->spent,
                     last.usual_bytes + usual_bytes, last.usual_seconds + seconds});
 
@@ -56,6 +57,19 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   for (const Mark& mark : marks_) {
     shortfall_ = std::max(shortfall_, floor_ * (newest.usual_seconds - mark.usual_seconds) -
                                           static_cast<double>(newest.usual_bytes - mark.usual_bytes));
+  }
+}
+
+void Budget::take_back(size_t video_bytes) {
+  if (marks_.empty()) return;
+  const int64_t bytes = std::min(static_cast<int64_t>(video_bytes), streamed_);
+  const int64_t usual_bytes = marks_.back().usual_bytes - (newest_is_small_ ? 0 : bytes);
+  streamed_ -= bytes;
+  if (!newest_is_small_) shortfall_ += static_cast<double>(bytes);
+  short_by_choice_at_ = marks_.back().capture;
+  for (Mark& mark : marks_) {
+    mark.streamed = std::min(mark.streamed, streamed_);
+    mark.usual_bytes = std::min(mark.usual_bytes, usual_bytes);
   }
 }
 

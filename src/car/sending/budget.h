@@ -19,6 +19,9 @@ class Budget final : public Allowance {
   // A frame that was asked to be `small` earns only what it holds, but says nothing of the source's rate.
   void on_frame(Instant capture, size_t bytes, Instant now, bool small = false);
 
+  // So much of the newest frames never left the car. That excuses no window.
+  void take_back(size_t video_bytes);
+
   void note_frame_held_back(Instant capture) { short_by_choice_at_ = capture; }
 
   // Until they are released, only what the stream earns from now on can be spent.
@@ -105,6 +108,7 @@ class Budget final : public Allowance {
   int64_t frozen_ = 0;
   double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
   Instant short_by_choice_at_ = kLongAgo;  // the last frame that was made small, or not sent
+  bool newest_is_small_ = false;
   std::deque<Mark> marks_;
 };
 

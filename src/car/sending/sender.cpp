@@ -131,8 +131,15 @@ void Sender::earn(size_t bytes, Instant now) {
   budget_.on_frame(newest_capture_, bytes, now,
                    granter_.asked_small(newest_capture_) || newest_capture_ <= narrowed_capture_);
   context_.counters.add(Counter::kFramesSent);
-  context_.counters.add(Counter::kStreamBytes, bytes);
+  const size_t unaired = std::min(bytes, unaired_bytes_);
+  unaired_bytes_ -= unaired;
+  context_.counters.add(Counter::kStreamBytes, bytes - unaired);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
+}
+
+void Sender::note_unaired(size_t video_bytes) {
+  budget_.take_back(video_bytes);
+  unaired_bytes_ += video_bytes;
 }
 
 void Sender::begin_packets(const SourceFrame& frame, Instant now) {

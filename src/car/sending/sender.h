@@ -21,6 +21,7 @@ class Sender {
   void skip_frame(Instant now);
   ReferenceState references(Instant capture);
   bool key_wanted(Instant capture) const;
+  void note_unaired(size_t video_bytes);
   void stop() { stopped_ = true; }  // no frame will follow
   void end(Instant now);
 
@@ -87,6 +88,7 @@ class Sender {
   // because its welcomes go before it and lend from all that it earns.
   enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;
   size_t frame_bytes_ = 0;
+  size_t unaired_bytes_ = 0;  // that are yet to be taken off the counter of video, which never goes back
   // The pieces that are being gathered. Else the last frame, if it stands alone and was not sent: nobody
   // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
   // refers to it, or a first receiver is in time for it.

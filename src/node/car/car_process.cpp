@@ -73,6 +73,8 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   core_.set_wall_time(clock_.wall());
   follow_suspend();
   follow_modem();
+  const Port::Unaired unaired = links_.direct.take_unaired();
+  core_.note_unaired(unaired.video_bytes, unaired.dead, now());
   Result<> outcome = core_.send_frame(frame, now());
   transmit();
   if (!frame.more) links_.cellular.look_at_network();

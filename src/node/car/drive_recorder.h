@@ -27,6 +27,7 @@ class TappedPort final : public Port {
   std::span<const size_t> unsent() const override { return inner_.unsent(); }
   size_t queued_bytes() const override { return inner_.queued_bytes(); }
   void take_fates(std::vector<Fate>& out) override { inner_.take_fates(out); }
+  Unaired take_unaired() override { return inner_.take_unaired(); }
   Bearers bearers() const override { return inner_.bearers(); }
   void look_at_network() override { inner_.look_at_network(); }
   bool is_up() override { return inner_.is_up(); }

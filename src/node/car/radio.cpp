@@ -1,5 +1,6 @@
 #include "node/car/radio.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include "base/frame.h"
@@ -7,6 +8,7 @@
 #include "node/io/clock.h"
 #include "node/io/routes.h"
 #include "wire/direct.h"
+#include "wire/packet.h"
 
 namespace sidelink::node {
 namespace {
@@ -19,6 +21,13 @@ constexpr Duration kIdlePoll = 100ms;
 constexpr Duration kRateJudgedOver = 1s;
 constexpr Duration kBusyMin = kRateJudgedOver / 20;  // a shorter time says little about the rate
 constexpr double kRateMargin = 1.2;                  // for headers, feedback and uneven frames
+
+size_t video_bytes_in(ByteView datagram) {
+  constexpr size_t kWrapBytes = wire::kPacketHeaderBytes + wire::kTagBytes;
+  const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
+  return parsed && parsed->kind == wire::Kind::kVideo ? std::max(parsed->body.size(), kWrapBytes) - kWrapBytes
+                                                      : 0;
+}
 
 }  // namespace
 
@@ -68,15 +77,18 @@ Instant Radio::pump() {
 
 void Radio::pump(Lane& lane, Instant now) {
   // Asking binds the socket again if the interface has been reset.
-  lane.socket->is_up();
+  const bool up = lane.socket->is_up();
+  absl::InlinedVector<size_t, 32> video_bytes;  // of each datagram since the last flush
   size_t in_kernel = lane.socket->queued_bytes();
   if (in_kernel > 0 && lane.busy_at != kNever) lane.busy_for += now - lane.busy_at;
   while (!lane.waiting.empty() && (in_kernel < kKernelBytesMax || lane.waiting.front().send_by < now)) {
     const Waiting& next = lane.waiting.front();
     if (next.send_by < now) {
       ++expired_;
+      lane.unaired_bytes += video_bytes_in(next.bytes);
     } else {
       lane.socket->send(lane.to, next.bytes);
+      video_bytes.push_back(video_bytes_in(next.bytes));
       lane.sent_bytes += next.bytes.size();
       in_kernel += next.bytes.size();
     }
@@ -84,6 +96,12 @@ void Radio::pump(Lane& lane, Instant now) {
     lane.waiting.pop_front();
     if (in_kernel < kKernelBytesMax && !lane.waiting.empty()) continue;
     lane.socket->flush();
+    const std::span<const size_t> unsent = lane.socket->unsent();
+    for (size_t place = 0; place < video_bytes.size(); ++place) {
+      lane.dead = !up || std::ranges::binary_search(unsent, place);
+      if (lane.dead) lane.unaired_bytes += video_bytes[place];
+    }
+    video_bytes.clear();
     in_kernel = lane.socket->queued_bytes();
   }
   lane.busy_at = in_kernel > 0 ? now : kNever;
@@ -149,6 +167,14 @@ size_t Radio::queued_bytes() const {
   size_t least = SIZE_MAX;
   for (const Lane& lane : lanes_) least = std::min(least, lane.waiting_bytes + lane.socket->queued_bytes());
   return least;
+}
+
+// Video counts once, however many peers it is sent to, so the best lane speaks for the radio.
+Port::Unaired Radio::take_unaired() {
+  Unaired all{SIZE_MAX, true};
+  for (Lane& lane : lanes_)
+    all = {std::min(all.video_bytes, std::exchange(lane.unaired_bytes, 0)), all.dead && lane.dead};
+  return all;
 }
 
 PortCounters Radio::counters() const {

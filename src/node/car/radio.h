@@ -24,6 +24,7 @@ class Radio final : public Port {
   void flush() override { task_.wake(pump()); }
   size_t queued_bytes() const override;
   bool is_up() override { return listener().is_up(); }
+  Unaired take_unaired() override;
   PortCounters counters() const override;
 
   // Each text is empty if there is no such trouble.
@@ -45,6 +46,8 @@ class Radio final : public Port {
     Instant busy_at = kNever;  // the last look, if the kernel then had something to send
     Duration busy_for{};       // since the rate was last judged
     size_t sent_bytes = 0;     // likewise
+    size_t unaired_bytes = 0;  // of video
+    bool dead = false;
   };
 
   Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps);

@@ -72,6 +72,12 @@ class Port {
   virtual size_t queued_bytes() const { return 0; }
 
   virtual void take_fates(std::vector<Fate>& /*out*/) {}  // appends those that have become known
+  // What a radio knows that it did not send.
+  struct Unaired {
+    size_t video_bytes = 0;  // to any peer, since the last call
+    bool dead = false;       // the kernel refuses all that it is given, or has no link for it
+  };
+  virtual Unaired take_unaired() { return {}; }
   virtual Bearers bearers() const { return {}; }
 
   // False while the interface has no carrier, or sends fail for want of a network.
