@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "lab/record/archive.h"
+#include "lab/record/run_info.h"
 #include "lab/run/cores.h"
 #include "lab/run/ports.h"
 #include "run/realtime/program.h"
@@ -27,14 +28,21 @@ convoys = [{ count = 5, receivers = 1, session_s = [2, 2], idle_s = [60, 60] }]
 events = [{ at_s = 4.9, do = "kill", site = [0, 1, 2], for_s = 0.1, disk = "power_loss" }]
 )";
 
-// The time that the first convoy's cars spent in stalls of over a frame, with a frame added for each.
-Duration long_stalls(const std::filesystem::path& out) {
+// A camera that is held up skips frames, which are then not due. Gives the most that the stalls on record can
+// explain at 30 frames a second, for one receiver of each convoy.
+double frames_in_stalls(const std::filesystem::path& out) {
   using namespace lab::record;
-  const ConvoyRecords records = Archive::open(out).value().read_convoy(0).value();
+  const RunInfo run = read_run_info(out).value();
+  const Archive archive = Archive::open(out).value();
   Duration total{};
-  for (const CarFault& fault : records.all<CarFault>())
-    if (fault.until - fault.at > 33ms) total += fault.until - fault.at + 34ms;
-  return total;
+  for (const uint32_t convoy : archive.convoys()) {
+    const ConvoyRecords records = archive.read_convoy(convoy).value();
+    for (const CarFault& fault : records.all<CarFault>()) {
+      const Duration length = std::min(fault.until, Instant{run.duration}) - std::max(fault.at, Instant{});
+      if (fault.car == run.convoys[convoy].cars.front() && length > 33ms) total += length + 34ms;
+    }
+  }
+  return 30 * to_seconds(total);
 }
 
 struct RunCommand : testing::Test {
@@ -95,11 +103,10 @@ convoys = [{ count = 1, handoff_every_s = [2, 3], clock_offset_ms = [-500, 500] 
   EXPECT_GT(figure("out/counters.json", "/car.handoffs"), 0);
 
   expect_exit("sim s.toml --out simulated", 0);
-  // A camera that is held up skips frames, which are then not due. Only a stall on record explains that.
   const double due = figure("simulated/summary.json", "/frames/due");
   const double skipped = due - figure("out/summary.json", "/frames/due");
   EXPECT_GE(skipped, 0);
-  EXPECT_LE(skipped, due * std::min(0.2, to_seconds(long_stalls(folder / "out")) / 6));
+  EXPECT_LE(skipped, std::min(0.2 * due, 3 * frames_in_stalls(folder / "out")));
 }
 
 TEST_F(RunCommand, EveryKindOfFaultBreaksNoPromise) {
@@ -178,7 +185,9 @@ TEST_F(RunCommand, RolesStartedApartMakeOneRun) {
   }
   std::filesystem::copy(folder / "all/c/run.json", folder / "all");
   expect_exit("check all", 0);
-  EXPECT_NEAR(figure("all/summary.json", "/frames/due"), 6 * 3 * 30, 30);
+  const double due = figure("all/summary.json", "/frames/due");
+  EXPECT_LE(due, 6 * 3 * 30);
+  EXPECT_GE(due + frames_in_stalls(folder / "all"), 6 * 3 * 30 - 30);
   EXPECT_GT(figure("all/summary.json", "/relay/datagrams"), 0);
 }
 
