@@ -3,6 +3,7 @@
 #include "cli/real_time.h"
 #include "lab/demo/director.h"
 #include "lab/demo/film.h"
+#include "lab/demo/ledger_view.h"
 #include "lab/report/report.h"
 #include "lab/run/cores.h"
 
@@ -12,16 +13,17 @@ namespace {
 using namespace lab::demo;
 
 Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
-  const auto judgement = lab::report::judge_and_report(settings.folder);
+  const auto judgement = lab::report::judge_and_report(
+      settings.folder, 1, [&](const lab::check::Convoy& convoy) { show_final_bill(convoy, page); });
   if (!judgement) return fail(judgement.error());
   fmt::print("{}", judgement->verdict);
   const std::filesystem::path report = std::filesystem::absolute(settings.folder / lab::record::kReportFile);
   const std::filesystem::path video = std::filesystem::absolute(settings.folder / Film::kFile);
   const Result<std::string> html = read_file(report);
   if (!html) return fail(html.error());
-  page.show_report(*html);
   page.show("verdict", {{"passed", judgement->passed},
                         {"text", judgement->verdict},
+                        {"report", page.serve_report(*html)},
                         {"files", fmt::format("The report is kept as {}, and these three views as {}.",
                                               report.string(), video.string())}});
   const Result<uint64_t> left_out = film.finish();

@@ -19,7 +19,7 @@ file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   set(cores 4)
-  if(name STREQUAL test_demo)
+  if(name MATCHES ^test_demo)
     set(cores 8)  # It has a browser beside the convoy and the relays.
   endif()
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})

@@ -1,17 +1,13 @@
 """`sidelink demo` as a visitor meets it: alone, and with its page open in headless Chromium."""
 
-import http.client
 import http.server
 import json
-import re
 import subprocess
-import tempfile
 import threading
 import time
-from pathlib import Path
 from typing import Any
 
-from browser import BrowserTest
+from demo_rig import DemoRig
 from fleet import SIDELINK, until
 from selenium.webdriver.common.by import By
 
@@ -19,33 +15,7 @@ from selenium.webdriver.common.by import By
 SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImageData(320, 8, 1, 1).data]"
 
 
-class DemoTest(BrowserTest):
-    def setUp(self) -> None:
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-
-    def start(self, *options: str) -> None:
-        command = [str(SIDELINK), "demo", "--out", str(self.folder), *options]
-        self.demo = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
-        self.addCleanup(self.demo.kill)
-        assert self.demo.stdout
-        found = (re.search(r"http://(127\.0\.0\.1:\d+)/", line) for line in self.demo.stdout)
-        self.address = next(match[1] for match in found if match)
-
-    def end(self, status: int = 0) -> Any:
-        verdict = self.demo.communicate(timeout=60)[0]
-        self.assertEqual(self.demo.returncode, status, verdict)
-        return json.loads((self.folder / "summary.json").read_text())
-
-    def call(self, method: str, path: str, host: str = "") -> tuple[int, bytes]:
-        connection = http.client.HTTPConnection(self.address, timeout=10)
-        self.addCleanup(connection.close)
-        connection.request(method, path, headers={"Host": host or self.address})
-        reply = connection.getresponse()
-        return reply.status, reply.read()
-
-    def figures(self) -> Any:
-        return json.loads(self.call("GET", "/state")[1]).get("run", {"now_s": 0})
-
+class DemoTest(DemoRig):
     def test_ends_by_itself_and_leaves_the_video(self) -> None:
         self.start("--duration", "4")
         self.assertIn(self.end()["run"]["duration_s"], (4, 5))

@@ -4,6 +4,7 @@ import json
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from browser import BrowserTest
 from fleet import SIDELINK
@@ -73,3 +74,57 @@ class Report(BrowserTest):
         self.assertEqual(self.text("promises").count("✓ held"), 5)
         self.assertRegex(self.text("promises"), r"(?s)under 0.1% .*✗ broken \d+ time.*At \d+\.\d+ s")
         self.assertRegex(self.text("promises"), r"Broken \d+ times? \(window\)")
+
+    def simulate(self, scenario: str, *options: str, expect: int = 0) -> Any:
+        (self.folder / "scenario.toml").write_text(scenario)
+        self.show("sim", "scenario.toml", "--out", "out", *options, expect=expect)
+        return json.loads((self.folder / "out/summary.json").read_text())
+
+    def tile(self, label: str) -> list[str]:
+        lines = self.text("tiles").splitlines()
+        self.assertIn(label, lines)
+        return lines[lines.index(label) + 1:][:2]
+
+    def test_nothing_reassures_beside_a_broken_promise(self) -> None:
+        self.simulate("""
+            duration_s = 8
+            city = { sites = 3 }
+            convoys = [{ count = 3, session_s = [3, 3], idle_s = [60, 60] }]
+            events = [{ at_s = 7, do = "kill", site = [0, 1, 2], for_s = 1, disk = "empty" }]
+            """, expect=1)
+        self.assertRegex(self.text("promises"), r"counts none twice. ✗ broken [\d,]+ times\nBroken ")
+        self.assertNotIn("independent count", self.text("promises"))
+        again = subprocess.run([SIDELINK, "check", "out"], cwd=self.folder, capture_output=True, text=True)
+        self.assertRegex(again.stdout, r"BROKEN  The ledger .*\n +Broken ")
+
+    def test_with_no_repairs_the_direct_link_alone_missed_what_was_missed(self) -> None:
+        self.simulate("""
+            duration_s = 6
+            video = { adaptive = true, built_in = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5 }
+            convoys = [{ count = 12, channel = 12 }]
+            """, "--repair", "off", "--direct-resend", "off")
+        saved, note = self.tile("Frames saved")
+        self.assertEqual((saved, note.split()[-1]), ("0", self.tile("Frames missed")[0]))
+
+    def test_a_reduced_picture_counts_although_its_frame_is_not_small(self) -> None:
+        frames = self.simulate("""
+            duration_s = 8
+            video = { adaptive = true, built_in = true }
+            convoys = [{ count = 3, channel = 3 }]
+            """)["frames"]
+        reduced = float(self.tile("Reduced pictures")[0].rstrip("%")) / 100
+        self.assertGreater(1 - frames["view_share"], frames["small_share"] + 0.1)
+        self.assertGreaterEqual(reduced, 1 - frames["view_share"])
+        self.assertNotIn("resolution", self.tile("Small frames")[1])
+
+    def test_a_power_cut_is_told_from_a_kill(self) -> None:
+        self.simulate("""
+            duration_s = 6
+            city = { sites = 3 }
+            convoys = [{ count = 1 }]
+            events = [{ at_s = 1, do = "kill", site = 0, for_s = 1 },
+                      { at_s = 4, do = "kill", site = [0, 1, 2], for_s = 1, disk = "power_loss" }]
+            """)
+        self.assertEqual(self.text("fault-list").splitlines(), [
+            "1.0 to 2.0 s: the relay is killed, at site 0. Its disk keeps all that was synced.",
+            "4.0 to 5.0 s: the relay loses power, at every site. Its disk loses all that was not synced."])

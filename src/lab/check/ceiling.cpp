@@ -122,7 +122,6 @@ void measure_ceiling(const Convoy& convoy, Findings& findings) {
                     share_of(frame->sent->bytes, frame->sent->packets) + convoy.group().overhead_bytes,
                     purchases);
     std::ranges::stable_sort(purchases, {}, &Purchase::price);
-    figures.missed_on_direct += missed;
     figures.missed_with_foresight +=
         missed - buy(purchases, Spendable(stream, convoy.run().budget_share, true));
     figures.missed_with_foresight_no_window +=

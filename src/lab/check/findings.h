@@ -58,6 +58,7 @@ struct FrameSums {
   uint64_t frozen_us = 0;
   uint64_t blank_us = 0;
   uint64_t small = 0;                   // shown, and under half the nominal size by choice
+  uint64_t reduced = 0;                 // shown, with part of the picture at less than full resolution
   uint64_t view_parts = 0;              // that shown frames covered; a whole one has Narrowed::kWhole
   uint64_t shrunk_without_trouble = 0;  // frames sent, each counted once
   Peak softened_s;                      // small frames for another receiver's sake: the longest stretch
@@ -71,14 +72,13 @@ struct FrameSums {
   Counts causes_in_burst;
   Counts causes_outside_bursts;
   Counts missed_by_packets_lost;
-  uint64_t missed_on_direct = 0;  // the next three are the ceiling's
-  uint64_t missed_with_foresight = 0;
+  uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small,
+  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small, reduced,
                   view_parts, shrunk_without_trouble, softened_s, softened_share, picture_scores, ages,
                   stages_whole, stages_repaired, first, first_outside_bursts, causes_in_burst,
-                  causes_outside_bursts, missed_by_packets_lost, missed_on_direct, missed_with_foresight,
+                  causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
                   missed_with_foresight_no_window, receivers)
 };
 
@@ -189,6 +189,8 @@ struct SumsBySecond {
   BySecond handoffs;
   SIDELINK_FIELDS(due, missed, rescued, stream_bytes, cellular_bytes, worst_window_share, handoffs)
 };
+
+inline constexpr const char* kPowerCut = "power_cut";  // in place of a kill's own name
 
 // A fault as the report draws it.
 struct FaultSpan {

@@ -17,6 +17,7 @@ const char* size_of_loss(const Frame& frame, const FrameAtReceiver& delivery) {
 void count_shown(const Frame& frame, const FrameAtReceiver& delivery, FrameSums& figures,
                  SumsBySecond& timeline) {
   ++figures.shown;
+  figures.reduced += frame.narrowed != nullptr ? 1 : 0;
   figures.view_parts += frame.narrowed != nullptr ? frame.narrowed->view : record::Narrowed::kWhole;
   figures.ages.add(delivery.shown - frame.capture());
   // An encoder that follows acknowledgements would have chosen another reference, so only a chained source's

@@ -317,7 +317,8 @@ void conclude_ledger(const RunInfo& run, Findings& findings) {
   const bool relay_gone = std::ranges::any_of(findings.faults, [](const FaultSpan& fault) {
     using enum SiteTrouble;
     const auto is = [&](SiteTrouble trouble) { return fault.what == name_of(trouble); };
-    return fault.until == kNever && (is(kKilled) || is(kPaused) || is(kCut) || is(kFullDisk));
+    return fault.until == kNever &&
+           (is(kKilled) || fault.what == kPowerCut || is(kPaused) || is(kCut) || is(kFullDisk));
   });
   if (ledger.cars_unanswered > 0 && !relay_gone)
     findings.violate(

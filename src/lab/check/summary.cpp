@@ -67,6 +67,7 @@ Json describe(const FrameSums& frames) {
           {"frozen_share", share_of(frames.frozen_us, frames.viewing_us)},
           {"blank_share", share_of(frames.blank_us, frames.viewing_us)},
           {"small_share", share_of(frames.small, frames.shown)},
+          {"reduced_share", share_of(frames.reduced, frames.shown)},
           {"view_share", share_of(frames.view_parts, frames.shown * record::Narrowed::kWhole)},
           {"psnr_db_mean", psnr_mean},
           {"psnr_db_p1", psnr_p1},
@@ -90,7 +91,8 @@ Json describe(const FrameSums& frames) {
           {"causes_outside_bursts", ranked(frames.causes_outside_bursts)},
           {"missed_by_packets_lost", frames.missed_by_packets_lost},
           {"ceiling",
-           {{"direct_only_missed_share", share_of(frames.missed_on_direct, frames.due)},
+           {{"direct_only_missed_share",
+             share_of(frames.due - frames.shown + frames.rescued + frames.resent, frames.due)},
             {"missed_share", share_of(frames.missed_with_foresight, frames.due)},
             {"missed_share_no_window", share_of(frames.missed_with_foresight_no_window, frames.due)}}}};
 }

@@ -46,6 +46,23 @@ std::string details_of(const SiteFault& fault, size_t sites) {
                      fmt::join(others, " or "));
 }
 
+FaultSpan describe(const SiteFault& fault, const RunRecords& records, size_t sites) {
+  FaultSpan span{fault.at,
+                 fault.until,
+                 fmt::format("site {}", raw(fault.site)),
+                 name_of(fault.trouble),
+                 receiver_hit_by(fault, records),
+                 details_of(fault, sites)};
+  const auto is_this = [&](const PowerCut& cut) { return cut.at == fault.at && cut.site == fault.site; };
+  if (fault.trouble == SiteTrouble::kBlackout) {
+    span.what = fmt::format("direct link loses {}%", fault.loss_percent);
+  } else if (fault.trouble == SiteTrouble::kKilled && std::ranges::any_of(records.all<PowerCut>(), is_this)) {
+    span.what = kPowerCut;
+    span.how = "Its disk loses all that was not synced.";
+  }
+  return span;
+}
+
 void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   check_frames(convoy, findings);
   check_once(convoy, findings);
@@ -83,11 +100,7 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
   }
   for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
   for (const SiteFault& fault : faults.injected())
-    findings.faults.push_back({fault.at, fault.until, fmt::format("site {}", raw(fault.site)),
-                               fault.trouble == SiteTrouble::kBlackout
-                                   ? fmt::format("direct link loses {}%", fault.loss_percent)
-                                   : name_of(fault.trouble),
-                               receiver_hit_by(fault, records), details_of(fault, faults.site_count())});
+    findings.faults.push_back(describe(fault, records, faults.site_count()));
   return findings;
 }
 

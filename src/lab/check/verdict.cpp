@@ -49,8 +49,10 @@ std::string list_cases(const Json& cases, const std::string& promise, const char
   return out;
 }
 
-// The figures that stand beside a promise.
+// The figures that show a promise to have held. Beside a broken one they would mislead, so it has only its
+// cases.
 std::string evidence(const Json& summary, const std::string& promise) {
+  if (summary["violations"][promise] != 0) return {};
   const Json& cellular = summary["cellular"];
   if (promise == "frames")
     return fmt::format("The oldest of the {} shown was {:.1f} ms old.", count(summary["frames"]["shown"]),
@@ -101,8 +103,8 @@ std::string write_verdict(const Json& summary) {
       text(run["scenario"]), run["mode"] == "sim" ? "simulated" : "real processes", run["seed"].dump(),
       number(run["duration_s"]), counted(run["cars"], "car"), counted(run["sites"], "relay"));
   for (const auto& [promise, violations] : summary["violations"].items()) {
-    out += fmt::format("  {:<8}{}\n          {}\n", violations == 0 ? "held" : "BROKEN",
-                       state_promise(summary, promise), evidence(summary, promise));
+    out += fmt::format("  {:<8}{}\n", violations == 0 ? "held" : "BROKEN", state_promise(summary, promise));
+    if (violations == 0) out += fmt::format("          {}\n", evidence(summary, promise));
     out += list_cases(summary["violation_details"], promise, "Broken");
     out += list_cases(summary["set_aside"], promise, "Set aside, as the promise allows,");
   }

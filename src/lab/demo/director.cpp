@@ -62,9 +62,11 @@ Instant Director::cycle() {
     // A stop is refused if a visitor has just done the same, or the run is about to end. That is no harm.
     if (tour_next_ < kTour.size() && now >= kTour[tour_next_].at)
       std::ignore = press(kTour[tour_next_++].button);
-    if (now >= unwatched_end_ - kEndNotice && !page_.watched()) std::ignore = run_.cut_short();
+    if (now >= unwatched_end_ - kEndNotice && !page_.watched()) std::ignore = finish();
     note_spend({now, progress.cars["stream_bytes"], progress.cars["cellular_bytes"]});
   }
+  // The relays are about to be shut down, which is no fault of theirs.
+  if (progress.now >= progress.end) ledger_view_.request_stop();
   show(std::move(progress));
   return node::system_now() + run::kReportEvery;
 }
@@ -74,8 +76,13 @@ Result<> Director::press(const std::string& button) {
   if (button == "burst") return black_out("collision burst", kBurstLasts, kBurstLevel);
   if (button == "handoff") return hand_off();
   if (button == "kill") return kill_relay();
-  if (button == "finish") return run_.cut_short();
+  if (button == "finish") return finish();
   return fail("there is no button {}", button);
+}
+
+// Every tab learns of it from the state, which says so before the press is answered.
+Result<> Director::finish() {
+  return run_.cut_short().map([this] { page_.show("finishing", true); });
 }
 
 // Blacks out the link of the car that is shown. It does so at every site, because the convoy may be between

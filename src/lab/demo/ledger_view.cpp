@@ -26,9 +26,24 @@ std::jthread start_ledger_view(const Product& product, LivePage& page) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
-    while (!stopped.wait_for(lock, stop, kAskEvery, [&] { return stop.stop_requested(); }))
-      if (page.watched()) page.show("ledger", ask(*client));
+    while (!stopped.wait_for(lock, stop, kAskEvery, [&] { return stop.stop_requested(); })) {
+      if (!page.watched()) continue;
+      nlohmann::json bill = ask(*client);
+      if (!stop.stop_requested()) page.show("ledger", std::move(bill));
+    }
   });
+}
+
+void show_final_bill(const check::Convoy& convoy, LivePage& page) {
+  bool settled = false;
+  nlohmann::json rows = nlohmann::json::array();
+  for (const record::LedgerAnswer& answer : convoy.all<record::LedgerAnswer>()) {
+    if (!answer.settled) continue;
+    settled = true;
+    for (const record::LedgerRow& row : answer.rows)
+      rows.push_back({{"car", answer.car}, {"site", row.site}, {"bytes", row.up + row.down}});
+  }
+  page.show("ledger", {{"final", true}, {"unsure", !settled}, {"rows", rows}});
 }
 
 }  // namespace sidelink::lab::demo

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "lab/check/convoy.h"
 #include "lab/demo/live_page.h"
 #include "lab/world/product.h"
 
@@ -10,5 +11,8 @@ namespace sidelink::lab::demo {
 
 // It asks once a second while a browser watches, until the thread is stopped. The page must outlive it.
 std::jthread start_ledger_view(const Product& product, LivePage& page);
+
+// Shows the settled answer that the checker judges, which is the last that the ledger gave.
+void show_final_bill(const check::Convoy& convoy, LivePage& page);
 
 }  // namespace sidelink::lab::demo

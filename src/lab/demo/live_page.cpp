@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kOpenLasts = 5s;  // enough for a reload, and for a hidden tab, which asks once a second
 constexpr const char* kHtml = "text/html; charset=utf-8";
+constexpr const char* kOtherReport =
+    "<!DOCTYPE html><title>sidelink demo</title><p>That report is of an earlier demo, which left it in its "
+    "folder as report.html. <a href=/>Another demo</a> is running here now.";
 
 }  // namespace
 
@@ -32,7 +35,8 @@ std::vector<node::Route> LivePage::routes() {
       {Method::kGet, "/keeper.js",
        [](const HttpRequest&) { return HttpReply{.body = kKeeper, .type = "text/javascript"}; }},
       {Method::kGet, "/state", [this](const HttpRequest&) { return state(); }},
-      {Method::kGet, "/report", [this](const HttpRequest&) { return report(); }},
+      {Method::kGet, R"(/report/(\w{1,32}))",
+       [this](const HttpRequest& request) { return report(request.captured); }},
       {Method::kGet, "/picture", [this](const HttpRequest&) { return next_picture(); }},
       {Method::kPut, R"(/watching/(\w{1,32}))",
        [this](const HttpRequest& request) {
@@ -86,14 +90,16 @@ node::HttpReply LivePage::note_tab(const std::string& tab, Instant open_until) {
   return {.body = "{}"};
 }
 
-void LivePage::show_report(std::string html) {
+std::string LivePage::serve_report(std::string html) {
   const std::scoped_lock lock(mutex_);
   report_ = std::move(html);
+  report_name_ = std::to_string(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  return "/report/" + report_name_;
 }
 
-node::HttpReply LivePage::report() {
+node::HttpReply LivePage::report(const std::string& name) {
   const std::scoped_lock lock(mutex_);
-  if (report_.empty()) return node::error_reply(404, "there is no report until the demo has ended");
+  if (name != report_name_) return {.status = 404, .body = kOtherReport, .type = kHtml};
   return {.body = report_, .type = kHtml};
 }
 

@@ -3,7 +3,7 @@
 //   GET /             the page           PUT /watching/TAB   keeps the demo going for a few seconds more
 //   GET /state        the figures        PUT /buttons/NAME   burst, jam, handoff, kill or finish
 //   GET /picture      the next picture   PUT /leaving/TAB    that tab has read the verdict
-//   GET /report       once there is one
+//   GET /report/NAME  once there is one
 //   GET /keeper.js    the page's service worker
 #pragma once
 
@@ -29,7 +29,8 @@ class LivePage {
   void show(const char* part, nlohmann::json figures);
   void show(std::shared_ptr<const media::Picture> picture);
 
-  void show_report(std::string html);
+  // Gives its path, which no other demo's report has. So an old link never opens a later demo's.
+  std::string serve_report(std::string html);
 
   // They are called on the server's threads. Once this has returned, the earlier ones are no longer in use.
   void set_buttons(Buttons buttons);
@@ -41,7 +42,7 @@ class LivePage {
   LivePage() = default;
   std::vector<node::Route> routes();
   node::HttpReply state();
-  node::HttpReply report();
+  node::HttpReply report(const std::string& name);
   node::HttpReply note_tab(const std::string& tab, Instant open_until);
   bool any_tab_open();
   node::HttpReply next_picture();
@@ -51,6 +52,7 @@ class LivePage {
   std::condition_variable changed_;
   nlohmann::json state_ = nlohmann::json::object();
   std::string report_;
+  std::string report_name_;
   std::map<std::string, Instant> open_until_;  // by tab
   std::shared_ptr<const media::Picture> picture_;
   std::mutex buttons_mutex_;

@@ -6,6 +6,7 @@ const viewNames = ["camera", "direct", "repaired"];
 const buttons = [...document.querySelectorAll("button")];
 const tab = Math.random().toString(36).slice(2);
 const cacheName = "verdict";
+const reportsKept = 10;
 const stateEveryMs = 250;
 const staleAfterMs = 300;
 const refusalLastsMs = 3000;
@@ -20,6 +21,7 @@ let faults = [];
 let over = false;
 let filming = true;
 let finishing = false;
+let pressing; // the last press of a button, which is settled once the demo has answered it
 let refusal = { words: "", until: 0 };
 let blankWords = "WAITING";
 let staleTimer;
@@ -141,8 +143,9 @@ function showRelays(run, ended) {
   byId("relay-note").textContent = `${counted(run.repairs, "packet")} repaired so far.`;
 }
 
-function showLedger({ rows, unsure }, relays) {
-  byId("ledger-note").textContent = unsure ? "Too few relays can answer just now. The ledger gives no total rather than a low one." : "Billed kB, read from a majority of the relays.";
+function showLedger({ rows, unsure, final }, relays) {
+  const sure = final ? "The final bill in kB, as the checker judged it." : "Billed kB, read from a majority of the relays.";
+  byId("ledger-note").textContent = unsure ? `Too few relays ${final ? "answered the last query" : "can answer just now"}. The ledger gives no total rather than a low one.` : sure;
   byId("ledger").hidden = Boolean(unsure);
   if (unsure) return;
   const sum = (chosen) => kilobytes(chosen.reduce((total, row) => total + row.bytes, 0));
@@ -175,10 +178,11 @@ function showNews(happening) {
 }
 
 // keeper.js serves these copies once the demo has exited. A browser that cannot keep them only loses the reload.
-async function keepForReload() {
-  const cache = await caches.open(cacheName);
+async function keepForReload(reportPath) {
+  const [verdict, reports] = await Promise.all([caches.open(cacheName), caches.open("reports")]);
   await navigator.serviceWorker.register("/keeper.js");
-  await Promise.all([navigator.serviceWorker.ready, cache.addAll(["/", "/state", "/report"])]);
+  await Promise.all([navigator.serviceWorker.ready, verdict.addAll(["/", "/state"]), reports.add(reportPath)]);
+  await Promise.all((await reports.keys()).slice(0, -reportsKept).map((old) => reports.delete(old)));
 }
 
 // Another demo may have had this port before, and its verdict must not pass for this one's.
@@ -187,9 +191,9 @@ async function forgetEarlierDemo() {
 }
 
 // The demo exits once this page has its results, so the link is to a copy of the report. The keeper's copy outlasts a reload.
-async function showVerdict({ passed, text, files }, views) {
+async function showVerdict({ passed, text, files, report: reportPath }, views) {
   over = true;
-  const report = await fetch("/report").then((reply) => reply.blob()).catch(() => null);
+  const report = await fetch(reportPath).then((reply) => reply.blob()).catch(() => null);
   showPhase(passed ? "Every promise held" : "A promise was broken", "THE DEMO HAS ENDED");
   document.title = `${byId("verdict").textContent}: sidelink demo`;
   byId("verdict").className = passed ? "held" : "broken";
@@ -201,7 +205,7 @@ async function showVerdict({ passed, text, files }, views) {
     : "";
   byId("files").textContent = files;
   window.scrollTo(0, 0);
-  await keepForReload().then(() => { byId("report").href = "/report"; }, () => {});
+  await keepForReload(reportPath).then(() => { byId("report").href = reportPath; }, () => {});
 }
 
 function showRun({ run, views, ledger }, ended) {
@@ -229,7 +233,11 @@ function showFinishing() {
 async function followState() {
   let last = {};
   while (!over) {
+    const press = pressing;
+    await press;
     const state = await fetch("/state").then((reply) => reply.json()).catch(() => null);
+    if (press !== pressing) continue; // it may be from before that press
+    finishing = Boolean(state?.finishing);
     if (state && !state.verdict && Object.keys(last).length === 0) await forgetEarlierDemo().catch(() => {});
     last = state ?? last;
     byId("picture").textContent = last.picture ?? "";
@@ -247,8 +255,8 @@ for (const button of buttons) {
       finishing = true;
       showFinishing();
     }
-    const { error } = await put(`/buttons/${button.id}`);
-    if (error) finishing = false;
+    pressing = put(`/buttons/${button.id}`);
+    const { error } = await pressing;
     refusal = error ? { words: `Not just now: ${error}.`, until: performance.now() + refusalLastsMs } : { until: 0 };
   });
 }

@@ -194,6 +194,13 @@ struct BlackoutOfOne {
   SIDELINK_FIELDS(at, site, until, position)
 };
 
+// The kill that struck that site at this moment was a loss of power.
+struct PowerCut {
+  Instant at;
+  SiteId site{};
+  SIDELINK_FIELDS(at, site)
+};
+
 // The billed bytes of one car for one stream at one site.
 struct LedgerRow {
   StreamId stream{};

@@ -10,6 +10,7 @@ const words = (name) => name.replaceAll("_", " ");
 const row = (tag, cells) => element("tr", cells.map((cell) => element(tag, cell)));
 const faultWords = {
   kill: "the relay is killed",
+  power_cut: "the relay loses power",
   pause: "the relay is frozen",
   cut: "the relay is cut off",
   lag: "the relay is too slow",
@@ -72,11 +73,15 @@ function showHeader() {
 }
 
 function showTiles() {
+  const resends = video.resent > 0 ? `, and ${count(video.resent)} more by resends` : "";
   const tiles = [
     ["Frames missed", percent(video.missed_share), `${count(video.due - video.shown)} of ${count(video.due)}`],
-    ["Frames saved", count(video.rescued), `by repairs; the direct link alone lost ${percent(video.ceiling.direct_only_missed_share)}`],
+    ["Frames saved", count(video.rescued), `by repairs${resends}; the direct link alone would have missed ${percent(video.ceiling.direct_only_missed_share)}`],
     ["Time blank", percent(video.blank_share), "a view blanks after 200 ms"],
-    ...(run.adaptive ? [["Small frames", percent(video.small_share), `on average ${percent(video.view_share, 0)} of the picture was at full resolution`]] : []),
+    ...(run.adaptive ? [
+      ["Reduced pictures", percent(video.reduced_share), `of those shown; on average ${percent(video.view_share, 0)} of the picture was at full resolution`],
+      ["Small frames", percent(video.small_share), "of those shown had under half the usual bytes"],
+    ] : []),
     ["Cellular bytes", percent(cellular.share), `of the video's; ${(cellular.bytes / 1e6).toFixed(1)} MB in all`],
     ["First frame in", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
   ];
@@ -126,6 +131,7 @@ function showGroups() {
     "Saved by a repair": (group) => count(group.frames.rescued),
     "Time with no picture": (group) => percent(group.frames.blank_share),
     "Mbps": (group) => group.video.mbps_mean.toFixed(2),
+    "Reduced pictures": (group) => percent(group.frames.reduced_share, 0),
     "Picture at full resolution": (group) => percent(group.frames.view_share, 0),
     "Time waiting for the channel": (group) => percent(group.channel?.waiting_share ?? 0),
     "Cellular bytes": (group) => percent(group.cellular.share),

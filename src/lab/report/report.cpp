@@ -24,8 +24,9 @@ std::string assemble_page(const char* page, const char* script) {
       page, {{"{{look}}", kLook}, {"{{library}}", kLibrary}, {"{{script}}", std::string(kHelpers) + script}});
 }
 
-Result<check::Judgement> judge_and_report(const std::filesystem::path& folder, unsigned threads) {
-  auto judgement = check::judge(folder, threads);
+Result<check::Judgement> judge_and_report(const std::filesystem::path& folder, unsigned threads,
+                                          const check::Onlooker& onlooker) {
+  auto judgement = check::judge(folder, threads, onlooker);
   if (!judgement) return judgement;
   auto written = write_file_atomically(folder / record::kSummaryFile, judgement->summary.dump(2) + "\n");
   if (written) written = write_file_atomically(folder / record::kReportFile, render(*judgement));

@@ -13,6 +13,7 @@ std::string assemble_page(const char* page, const char* script);
 
 // Judges the records in the folder, and leaves summary.json and report.html there. The caller prints the
 // verdict.
-Result<check::Judgement> judge_and_report(const std::filesystem::path& folder, unsigned threads = 0);
+Result<check::Judgement> judge_and_report(const std::filesystem::path& folder, unsigned threads = 0,
+                                          const check::Onlooker& onlooker = {});
 
 }  // namespace sidelink::lab::report

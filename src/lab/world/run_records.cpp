@@ -112,6 +112,7 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
       }
     }
     recorder.add(fault);
+    if (event.disk == DiskFate::kPowerLoss) recorder.add(record::PowerCut{fault.at, site});
     if (event.fault == Fault::kBlackout && event.car != 0)
       recorder.add(record::BlackoutOfOne{fault.at, site, fault.until, event.car});
   }
