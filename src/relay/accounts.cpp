@@ -144,7 +144,7 @@ void Accounts::submit_report(const Payer& payer, uint32_t counter, const wire::U
   }
   if (std::optional<CarStanding> standing = report.standing) {
     standing->car = payer.car;
-    standing->seen = std::chrono::floor<std::chrono::hours>(context_.wall);
+    standing->seen = std::chrono::floor<std::chrono::hours>(agreed_time(now));
     submission.entries.push_back(to_entry(*standing));
   }
   tickets_.push_back({now, receipt, key_of(payer, first.stream), own ? first.up : 0});

@@ -1,5 +1,7 @@
 #include "relay/admission.h"
 
+#include "relay/renewals.h"
+
 namespace sidelink::relay {
 namespace {
 
@@ -105,6 +107,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   if (session == nullptr) return;
   count(session->payer());
 
+  session->renewal_waits = renewal_for(session->credential, context_) != nullptr;
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
   reply.strangers = stranger;

@@ -83,6 +83,17 @@ TEST(Accounts, ASilentCarsDownlinksMoveOnAtMidnightByTheCarsClocksAlone) {
   EXPECT_EQ(accounts.day_after_midnight(kDay - std::chrono::days{9}, now + 3s), kDay - std::chrono::days{9});
 }
 
+TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
+  constexpr Day kDay{std::chrono::year{2027} / 1 / 5};
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy, .wall = kDay + std::chrono::days{60}};
+  relay::Accounts accounts(context);
+  accounts.submit_report({}, {},
+                         {.entries = {{}}, .clock = wire::ClockCheck{kDay + 1h}, .standing = CarStanding{}},
+                         {}, Instant{});
+  EXPECT_EQ(to_standing(context.output.submissions.at(0).entries.back()).seen, kDay + 1h);
+}
+
 TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy};

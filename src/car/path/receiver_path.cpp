@@ -1,5 +1,7 @@
 #include "car/path/receiver_path.h"
 
+#include "car/path/upkeep.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -114,7 +116,10 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
   }
   wakeup_ = std::min(
       {probe_at_, now >= overdue_at_ ? search(now) : overdue_at_, summoned_ ? now + kTryGap / 2 : kNever});
-  link_.fetch_revocations({place(relay_), credit_, credit_.available(now) / 2}, now);
+  // While the path works, what a record costs is lent again, so only the next probe must be left.
+  const auto probe_bytes = static_cast<int64_t>(message_bytes(context_.prices(credit_)));
+  link_.fetch_revocations({place(relay_), credit_, searching(now) ? credit_.available(now) / 2 : probe_bytes},
+                          now);
 }
 
 Instant ReceiverPath::due(SiteId site) const {

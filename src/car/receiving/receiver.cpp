@@ -39,6 +39,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       key_(welcome.stream_key),
       clock_(welcome.timing.clock),
       path_(context, link, stream, sender, credit_),
+      inquiry_(context, link, stream, credit_),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
@@ -50,6 +51,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       feedback_at_(now) {
   take_credit(welcome, now);
   path_.begin(welcome, now);
+  inquiry_.begin(welcome, now);
 }
 
 void Receiver::take_credit(const wire::Welcome& welcome, Instant now) {
@@ -99,11 +101,15 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     assembler_.forget_guesses_after(header->frame);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
   frame_clock_.observe_size(*header);
-  if (kind == wire::Kind::kVideo) detector_.on_original(*header, arrived);
+  if (kind == wire::Kind::kVideo) {
+    detector_.on_original(*header, arrived);
+    inquiry_.on_video(packet.size(), arrived);
+  }
   wakeup_ = kLongAgo;
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
+  inquiry_.on_cellular(delivery);
   credit_.note_answered(delivery.asked);
   if (delivery.place.stream != stream_ || delivery.place.sender != sender_) return;
   if (delivery.header_bytes > header_bytes_paid_)
@@ -216,6 +222,7 @@ void Receiver::tick(Instant now) {
   }
 
   path_.tick([&] { return feedback_for_probe(now); }, now);
+  inquiry_.tick(now);
 
   keep_sender_told(now);
   wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.next_wakeup(),
@@ -373,6 +380,7 @@ void Receiver::leave(Instant now) {
     send_direct(farewell, now);
   }
   path_.end(now);
+  inquiry_.end(now);
 }
 
 }  // namespace sidelink::car

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "car/path/receiver_path.h"
+#include "car/path/relay_inquiry.h"
 #include "car/receiving/cellular_arrivals.h"
 #include "car/receiving/needed_repairs.h"
 #include "car/receiving/request_router.h"
@@ -71,6 +72,7 @@ class Receiver {
   Credit credit_;
   size_t header_bytes_paid_ = 0;  // by the sender, for each downlink to us. We pay for any more
   ReceiverPath path_;
+  RelayInquiry inquiry_;
   Assembler assembler_;
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};

@@ -29,6 +29,9 @@ constexpr Duration kAllCreditIncome = 700ms;
 // three receivers.
 constexpr int64_t kHeldDivisor = 11;
 
+// With less, a receiver could never pay for a revocation or its renewal beside a round's probe.
+constexpr int64_t kCreditForRecord = 650;
+
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
@@ -256,8 +259,10 @@ int64_t Audience::seats_taken() const {
 int64_t Audience::search_credit_max(int64_t seats) const {
   int64_t left = budget_.lendable() / 2;
   for (const Debt& debt : debts_) left -= debt.bytes;
-  const int64_t most = std::min(context_.prices(budget_).for_headers(kCreditKept),
-                                budget_.lendable() / (kHeldDivisor * seats));
+  const Prices prices = context_.prices(budget_);
+  const int64_t least = std::min(prices.for_headers(kCreditForRecord), budget_.lendable() / (2 * seats));
+  const int64_t most =
+      std::clamp(budget_.lendable() / (kHeldDivisor * seats), least, prices.for_headers(kCreditKept));
   return std::clamp(left / seats, most / 6, most);
 }
 

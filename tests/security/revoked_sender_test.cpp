@@ -1,0 +1,110 @@
+// A viewer learns that its sender is revoked, and takes its renewal, with no help from that sender.
+#include <numeric>
+
+#include "support/known_bug.h"
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+constexpr std::array kViewers{kNear, kFar, CarId{4}};
+
+struct Stream {
+  size_t frame_bytes;
+  double floor_share;
+  bool repairs = true;
+
+  friend std::ostream& operator<<(std::ostream& out, const Stream& each) {
+    return out << each.frame_bytes << " bytes, floor " << each.floor_share << ", repairs " << each.repairs;
+  }
+};
+
+class Viewers : public TripTest {
+ protected:
+  void set_out(const Stream& stream) {
+    Plan plan = Trip::plan();
+    plan.camera.bytes = [=](FrameNumber) { return stream.frame_bytes; };
+    plan.camera.fixed_bytes_per_s = static_cast<double>(stream.frame_bytes) / 0.033;
+    plan.camera.floor_bytes_per_s = stream.floor_share * plan.camera.fixed_bytes_per_s;
+    trip.emplace(plan);
+    trip->add_car(kViewers.back(), kSender, SiteId{0});
+    plan.policy.repair = stream.repairs;
+    trip->start_car(trip->car_identities.at(kSender), plan.policy);
+  }
+
+  // It is not the first record, and those before it are as long as any can be.
+  void revoke_sender() {
+    std::vector<uint32_t> others(2 * wire::kRevokedIdsMax);
+    std::iota(others.begin(), others.end(), 100);
+    trip->fleet.revoke(wire::Role::kCar, others);
+    trip->fleet.revoke(wire::Role::kCar, raw(kSender));
+    trip->publish();
+  }
+
+  size_t viewers_with_video() {
+    std::map<CarId, size_t> before;
+    for (const CarId car : kViewers) before[car] = trip->frames_shown(car);
+    trip->run(1s);
+    return std::ranges::count_if(kViewers, [&](CarId car) { return trip->frames_shown(car) > before[car]; });
+  }
+};
+
+class ViewersOf : public Viewers, public testing::WithParamInterface<Stream> {};
+
+TEST_P(ViewersOf, ASenderThatWasRevokedBeforeItBeganDropIt) {
+  set_out(GetParam());
+  revoke_sender();
+  ASSERT_EQ(viewers_with_video(), kViewers.size());
+  trip->run(7s);
+  EXPECT_EQ(viewers_with_video(), 0);
+}
+
+TEST_P(ViewersOf, ASenderThatIsRevokedWhileTheRelaysRestartDropIt) {
+  set_out(GetParam());
+  trip->run(12s);
+  ASSERT_EQ(viewers_with_video(), kViewers.size());
+  revoke_sender();
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->start_relay(site);
+  trip->run(9s);
+  EXPECT_EQ(viewers_with_video(), 0);
+}
+
+TEST_P(ViewersOf, ARevokedSenderAskAnotherRelayIfTheirOwnIsDown) {
+  set_out(GetParam());
+  revoke_sender();
+  trip->stop_relay(SiteId{0});
+  trip->run(11s);
+  EXPECT_EQ(viewers_with_video(), 0);
+}
+
+TEST_P(ViewersOf, AnHonestSenderKeepItsVideoAndTakeTheirRenewals) {
+  set_out(GetParam());
+  const auto list = std::make_shared<wire::CredentialList>();
+  for (const CarId car : kViewers) {
+    wire::Identity& identity = trip->car_identities.at(car);
+    identity.credential = trip->fleet.renew(identity.credential, kStart + 24h);
+    trip->start_car(identity);
+    list->add(trip->fleet.renew(identity.credential, kStart + 2000h));
+  }
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->core(site).relay().set_credentials(list);
+  trip->run(2s);
+  EXPECT_EQ(trip->run_counting_missed(8s, {kViewers.begin(), kViewers.end()}), 0);
+  for (const CarId car : kViewers) EXPECT_TRUE(trip->car(car).renewal()) << raw(car);
+}
+
+INSTANTIATE_TEST_SUITE_P(Streams, ViewersOf,
+                         testing::Values(Stream{16'500, 0.9}, Stream{2100, 0.4}, Stream{2100, 0.25},
+                                         Stream{16'500, 0.9, false}, Stream{2100, 0.25, false}));
+
+// A thin stream must spend nothing, so its viewers ask no relay.
+using KnownBugOfViewers = Viewers;
+TEST_F(KnownBugOfViewers, ARevokedSenderOfAThinStreamIsDropped) {
+  set_out({1500, 0.9});
+  revoke_sender();
+  ASSERT_EQ(viewers_with_video(), kViewers.size());
+  trip->run(20s);
+  known_bug([&] { EXPECT_EQ(viewers_with_video(), 0); });
+}
+
+}  // namespace
+}  // namespace sidelink::test
