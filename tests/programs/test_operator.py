@@ -76,14 +76,18 @@ class Operator(FleetTest):
         receiver.start().await_more("frames_due_total", 90)
         for car in (receiver, sender):
             car.stop()
-        self.assertEqual(self.billed(), 0)
-        self.loopback_car(1, GENERATED, "site = 0").start()
-        receiver.start()
 
         def causes() -> list[str]:
             bill = self.sidelink("ledger", "--video", "--car", "2", "--by", "stream", "--format", "json")
             return [line.get("main_cause") for line in json.loads(bill)["rows"]]
 
+        # Only the receiver's questions about revocations have crossed, and they carry no report.
+        self.assertEqual(self.billed("--car", "1"), 0)
+        for name in ("attaches_total", "seats_total"):
+            self.assertFalse(any(relay.metric(name) for relay in self.relays))
+        self.assertFalse(any(causes()))
+        self.loopback_car(1, GENERATED, "site = 0").start()
+        receiver.start()
         until("the first drive has its line", lambda: "repairs_off" in causes())
 
     def test_a_party_on_version_1_is_named(self) -> None:

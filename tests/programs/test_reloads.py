@@ -101,3 +101,10 @@ class Reloads(FleetTest):
         until("it has reloaded", lambda: relay.log.read_text().count("] reloaded") >= 2)
         time.sleep(1)
         self.assertEqual(relay.log.read_text().count("] reloaded"), 2)
+
+    def test_a_car_starts_though_the_site_in_its_config_has_been_retired(self) -> None:
+        car = self.loopback_car(1, "", "site = 2").start()
+        car.stop()
+        self.sidelink("site", "retire", "2")
+        self.assertTrue(car.start().ready())
+        until("it says so", lambda: "has no site 2; the car chooses another" in car.log.read_text())

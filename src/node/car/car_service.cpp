@@ -71,9 +71,15 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
   log_in_background();
   Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kCar, Clock().wall());
   if (!member_files) return fail(member_files.error());
-  if (config.site && member_files->city->find(*config.site) == nullptr)
-    return blame(config.member.file, "site",
-                 {fmt::format("{} has no site {}", config.member.city.string(), raw(*config.site))});
+  if (config.site && member_files->city->find(*config.site) == nullptr) {
+    // On a car that has driven before, the site has been retired since, and nobody is there to mend the
+    // config.
+    const auto unknown =
+        blame(config.member.file, "site",
+              {fmt::format("{} has no site {}", config.member.city.string(), raw(*config.site))});
+    if (std::error_code error; !std::filesystem::exists(config.member.data, error)) return unknown;
+    spdlog::warn("{}; the car chooses another", unknown.value().message);
+  }
   Handle service(new CarService(std::move(config), std::move(*member_files)));
   for (const auto step :
        {&CarService::open_links, &CarService::start_core, &CarService::start_video, &CarService::start_http})
