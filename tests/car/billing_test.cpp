@@ -161,11 +161,11 @@ TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
     if (is_uplink_of(kNear, datagram) || to_near(datagram))
       billed += datagram.bytes.size() + kIpv4HeaderBytes;
     if (!to_near(datagram) || trip->now() < restart || trip->now() >= greeted) return 0us;
+    lose_a_packet_of_every(2);  // only once the greeting is on its way, or repairs would have stopped by then
     if (datagram.kind() != Kind::kRepair) return greeted - trip->now();
     ++overtakers;
     return 0us;
   };
-  lose_a_packet_of_every(2);
   trip->run(4s);
   trip->start_relay(SiteId{0});
   trip->run(3s);

@@ -96,7 +96,7 @@ TEST_F(Recovery, ARelayThatLagsTowardOneReceiverIsLeftUntilItIsWell) {
   }
 }
 
-enum class Harm { kCutBothWays, kCutDown, kCutUp, kLagDown };
+enum class Harm { kCutBothWays, kCutDown, kCutUp, kLagDown, kDropLarge };
 
 struct EightOfNine : Recovery, testing::WithParamInterface<Harm> {};
 
@@ -106,7 +106,7 @@ TEST_P(EightOfNine, RelaysAreOfNoUseToOneReceiverAndTheNinthIsFoundAndKept) {
     begin_with(9, left + 1);
     const Harm harm = GetParam();
     const auto struck = [=](const Datagram& datagram) {
-      return !touches(datagram, SiteId(left)) &&
+      return !touches(datagram, SiteId(left)) && (harm != Harm::kDropLarge || datagram.bytes.size() > 600) &&
              ((harm != Harm::kCutUp && goes_down(datagram, kFar)) ||
               ((harm == Harm::kCutUp || harm == Harm::kCutBothWays) && goes_up(datagram, kFar)));
     };
@@ -118,7 +118,66 @@ TEST_P(EightOfNine, RelaysAreOfNoUseToOneReceiverAndTheNinthIsFoundAndKept) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, EightOfNine,
-                         testing::Values(Harm::kCutBothWays, Harm::kCutDown, Harm::kCutUp, Harm::kLagDown));
+                         testing::Values(Harm::kCutBothWays, Harm::kCutDown, Harm::kCutUp, Harm::kLagDown,
+                                         Harm::kDropLarge));
+
+// Repairs do not cross a receiver's uplink, but its tries come to each relay after the sender's first call.
+TEST_F(Recovery, AReceiverWithASlowUplinkFollowsItsStream) {
+  for (const Duration slower : {45ms, 150ms}) {
+    begin_with(9);
+    trip->loses = [](const wire::PacketHeader&) { return false; };
+    trip->extra_delay = [=](const Datagram& datagram) { return goes_up(datagram, kFar) ? slower : 0ms; };
+    trip->run(3s);
+    trip->drops = [](const Datagram& datagram) {
+      return is_on_leg(datagram, kFar) && touches(datagram, kMiddle);
+    };
+    trip->run(slower);
+    EXPECT_LE(slower + time_to_round_trip(kFar), 2s) << to_ms(slower);
+  }
+}
+
+TEST_F(Recovery, AReceiverThatItsSenderCannotHearAsksOverCellular) {
+  begin_with(2);
+  trip->hears = [](CarId listener, const Datagram&) { return listener != kSender; };
+  expect_repairs_to_resume_for(5s);
+}
+
+Plan thin_plan(double mbps, double floor_share) {
+  Plan plan = Trip::plan();
+  plan.relays = 5;
+  plan.camera.bytes = [=](FrameNumber) { return static_cast<size_t>(mbps * 1e6 / 8 * 0.033); };
+  plan.camera.fixed_bytes_per_s = mbps * 1e6 / 8;
+  plan.camera.floor_bytes_per_s = floor_share * plan.camera.fixed_bytes_per_s;
+  return plan;
+}
+
+TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
+  for (Duration blind = 3s; blind < 9s; blind += 700ms) {
+    trip.emplace(thin_plan(0.7, 0.25));
+    trip->add_car(CarId{4}, kSender, SiteId{0});
+    trip->run(12s);
+    black_out();
+    trip->run(blind);
+    trip->stop_relay(trip->car(kSender).relay().value());
+    EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(blind);
+  }
+}
+
+TEST_F(Recovery, AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers) {
+  std::array<size_t, 2> repairs{};
+  for (const bool deaf : {false, true}) {
+    begin(thin_plan(0.6, 0.9));
+    trip->drops = [=](const Datagram& datagram) { return deaf && goes_down(datagram, kFar); };
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return listener != kNear || !packet || packet->frame % 5 != 0 || packet->index != 0;
+    };
+    trip->run(30s);
+    repairs.at(deaf ? 1 : 0) = trip->repairs.size();
+    EXPECT_EQ(moves(), 0);
+  }
+  EXPECT_GT(repairs[1], repairs[0] / 2);
+}
 
 TEST_F(Recovery, AReceiversOwnSlowCellMovesNoStreamAndCostsTheOtherNothing) {
   begin_with(3);
@@ -273,6 +332,18 @@ TEST_F(RadioRange, ReceiversThatHaveLeftItMakeRoomThoughTheyHaveCellular) {
   EXPECT_EQ(trip->frames_shown(kBehind), 0);
   trip->run(2500ms);
   EXPECT_GT(trip->frames_shown(kBehind), 0);
+}
+
+TEST_F(RadioRange, AFourthCarThatAsksTogetherWithThreeIsSoonToldThatThereIsNoRoom) {
+  trip.emplace();
+  trip->add_car(kThird, kSender, SiteId{0});
+  trip->add_car(kBehind, kSender, SiteId{0});
+  trip->run(400ms);
+  std::multiset<car::WatchState> states;
+  for (const CarId car : {kNear, kFar, kThird, kBehind})
+    states.insert(trip->car(car).watch_state(kSender).value());
+  EXPECT_EQ(states.count(car::WatchState::kWatching), 3);
+  EXPECT_EQ(states.count(car::WatchState::kRefusedFull), 1);
 }
 
 TEST_F(RadioRange, AStreamWhoseReceiversHaveAllLeftItStopsSpending) {

@@ -387,6 +387,11 @@ TEST_F(Sharing, NoStreamTakesThePlaceThatAnOverdueOneNeedsThoughThereIsRoomWhere
   EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
+TEST_F(Sharing, AnEmptyChannelIsLeftToAnOverdueStreamThatNeedsAllOfIt) {
+  run(1s, [&] { hear_offers(30, 1, Standing::kWaiting, 20s, {0.62, 0.62, kPeriod}); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
 TEST_F(Sharing, AnOverdueStreamDoesNotWaitForOneThatIsTooFarToHearIt) {
   int pictures = 0;
   const auto edge = [&](bool far_offer_heard) {

@@ -44,11 +44,14 @@ class Auditions {
     absl::InlinedVector<Subject, kReceiversMax> subjects;
     Instant began;
     Instant summoned = kNever;
-    bool collected = false;
+    int calls = 0;
 
     Subject* subject(CarId car) {
       const auto found = std::ranges::find(subjects, car, &Subject::car);
       return found == subjects.end() ? nullptr : &*found;
+    }
+    bool awaits_a_try() const {
+      return std::ranges::any_of(subjects, [](const Subject& each) { return !each.number && !each.passed; });
     }
     bool won() const {
       return needs_all ? std::ranges::all_of(subjects, &Subject::passed)

@@ -109,9 +109,11 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
     probe_at_ = kNever;
     const Bytes carried = feedback();
     // Feedback must leave something for a search. A bare probe need not, or it could never afford a report.
-    const int64_t kept = carried.empty() ? 0 : context_.prices(credit_).for_headers(kCreditKept) / 4;
-    if (!post(relay_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now) &&
-        !post(relay_, {.probe = {{.answer_wanted = true}}}, 0, now))
+    // Nor need feedback after that, since the sender renews only the credit that it knows to be spent.
+    const int64_t kept =
+        carried.empty() || withheld_feedback_ ? 0 : context_.prices(credit_).for_headers(kCreditKept) / 4;
+    withheld_feedback_ = !post(relay_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now);
+    if (withheld_feedback_ && !post(relay_, {.probe = {{.answer_wanted = true}}}, 0, now))
       overdue_at_ = std::min(overdue_at_, now);
   }
   wakeup_ = std::min(

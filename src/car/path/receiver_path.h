@@ -67,6 +67,7 @@ class ReceiverPath {
   Instant last_notice_ = kLongAgo;
   Instant overdue_at_ = kNever;  // the answer to the oldest probe that has had none
   Instant probe_at_ = kNever;
+  bool withheld_feedback_ = false;  // from the last probe, for want of credit
   Instant posted_at_ = kLongAgo;
   Instant try_at_ = kLongAgo;  // the search pauses until then
   std::map<SiteId, Instant> tried_;

@@ -4,7 +4,16 @@ namespace sidelink::car {
 
 using enum Trouble;
 
-constexpr Duration kDearGapMax = 30s;
+// A padded sounding is dear, and if none passes, it is seldom the relays that mind a datagram's size. So a
+// relay that has had so many waits this long for the next.
+constexpr std::array<Duration, 4> kPaddedGaps{0s, kRoundGap, 6s, 30s};
+
+void RelaySearch::note_tried(SiteId site, Instant trouble_since, Instant now) {
+  Rival& rival = rivals_[site];
+  if (rival.tried < trouble_since) rival.padded_soundings = 0;
+  rival.tried = tried_at_ = now;
+  rival.answered = false;
+}
 
 int64_t RelaySearch::reach(SiteId site) const {
   if (!link_.in_reach(link_.home(), site)) return -1;
@@ -25,7 +34,7 @@ bool RelaySearch::would_do(SiteId site, SiteId in_use, Trouble trouble, Instant 
   return trouble == kAstray || (site == link_.home() && now >= rival(site).shunned);
 }
 
-std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble, bool dear, Instant since,
+std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble, Instant since,
                                                  Instant now) const {
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::ranges::stable_sort(sites, {}, [&](SiteId site) {
@@ -34,14 +43,16 @@ std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble,
                       site != left_last_);
   });
   // Only these two are sure to be the relay's own fault. The others may last for as long as the stream.
-  const Duration gap_max = dear ? kDearGapMax : trouble >= kUnfit ? kRoundGap : 2 * kRoundGap;
-  const Instant from = tried_at_ + (dear ? kRepeatGap : kTryGap);
+  const Duration gap_max = trouble >= kUnfit ? kRoundGap : 2 * kRoundGap;
+  const Instant from = tried_at_ + kTryGap;
   std::pair first{kNoSite, kNever};
   for (const SiteId site : sites) {
-    const Duration gap_min = dear                                         ? kDearGapMax / 4
-                             : trouble < kDoubted || rival(site).answered ? kRoundGap
-                                                                          : kRepeatGap;
-    const Instant due = repeat_at(rival(site).tried, since, gap_min, gap_max);
+    const Duration gap_min = trouble < kDoubted || rival(site).answered ? kRoundGap : kRepeatGap;
+    const int padded =
+        trouble == kAstray ? std::min<int>(rival(site).padded_soundings, kPaddedGaps.size() - 1) : 0;
+    const Duration gap_padded = kPaddedGaps.at(padded);
+    const Instant due =
+        repeat_at(rival(site).tried, since, std::max(gap_min, gap_padded), std::max(gap_max, gap_padded));
     if (due < first.second && would_do(site, in_use, trouble, now)) first = {site, due};
   }
   return {first.first, std::max(first.second, from)};

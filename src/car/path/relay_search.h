@@ -16,36 +16,42 @@ enum class Trouble : uint8_t {
   kSilent,
 };
 
+// Why a relay was left, if only the receivers could tell.
+enum class Suspicion : uint8_t {
+  kNone,
+  kOfReach,  // it did not reach one of them, or not in time
+  kOfSize,   // it carried small messages, but not repairs
+};
+
 class RelaySearch {
  public:
   RelaySearch(const RelayLink& link, StreamId stream) : link_(link), stream_(stream) {}
 
   void set_homes(absl::InlinedVector<SiteId, kReceiversMax> homes) { homes_ = std::move(homes); }
-  void note_tried(SiteId site, Instant now) {
-    rivals_[site].tried = tried_at_ = now;
-    rivals_[site].answered = false;
-  }
-  void note_entered(SiteId site) { rivals_[site].suspect = false; }
-  void note_left(SiteId site, bool failed_a_receiver) {
-    rivals_[site].suspect = failed_a_receiver;
+  void note_tried(SiteId site, Instant trouble_since, Instant now);
+  void note_padded_sounding(SiteId site) { ++rivals_[site].padded_soundings; }
+  void note_entered(SiteId site) { rivals_[site].suspicion = Suspicion::kNone; }
+  void note_left(SiteId site, Suspicion suspicion) {
+    rivals_[site].suspicion = suspicion;
     left_last_ = site;
   }
   void note_answered(SiteId site) { rivals_[site].answered = true; }
   void shun(SiteId site, Instant until) { rivals_[site].shunned = std::max(rival(site).shunned, until); }
 
-  bool is_suspect(SiteId site) const { return rival(site).suspect; }
+  Suspicion suspicion(SiteId site) const { return rival(site).suspicion; }
+  Instant tried_at() const { return tried_at_; }
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
-  // In trouble that began at `since`. It is kNever if no relay would do. Tries that are `dear` are rarer.
-  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, bool dear, Instant since,
-                                      Instant now) const;
+  // In trouble that began at `since`. It is kNever if no relay would do.
+  std::pair<SiteId, Instant> next_try(SiteId in_use, Trouble trouble, Instant since, Instant now) const;
 
  private:
   struct Rival {
     Instant tried = kLongAgo;
     Instant shunned = kLongAgo;  // until then it comes after the others
     bool answered = false;       // its last try, which therefore was not lost
-    bool suspect = false;        // it was left because it failed a receiver
+    Suspicion suspicion = Suspicion::kNone;
+    int padded_soundings = 0;  // in this trouble
   };
 
   Rival rival(SiteId site) const { return rivals_.contains(site) ? rivals_.at(site) : Rival{}; }

@@ -15,6 +15,13 @@ constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only usin
 // Journeys that have been late for longer than any spike are the way's fault.
 constexpr Duration kLateFor = 400ms;
 
+// After a lost repair, auditions have this long to find a relay.
+constexpr Duration kAuditionsEnd = kFailoverMax - kMoveWait;
+
+constexpr int64_t kPaddedAuditionsBytes = 4 * wire::kDatagramBytesMax;  // both legs of two soundings
+
+constexpr double kLongSearchShare = 0.2;  // of the income
+
 // A notice names one relay, so a summons gets this long on the air before the next.
 constexpr Duration kSummonsGap = kTryGap / 3;
 
@@ -154,7 +161,10 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
       sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
   if (subject) subject->tried = false;
   if (!link_.post({place(sounding.site), budget_, kept}, {.answers = {answer}}, now)) return {};
-  if (subject) subject->number = number, subject->sounded = now;
+  if (subject == nullptr) return number;
+  subject->number = number;
+  subject->sounded = now;
+  if (sounding.padded) search_.note_padded_sounding(sounding.site);
   return number;
 }
 
@@ -220,7 +230,7 @@ void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
         (trouble_ == kSilent || contact_.asked != kNever))
       leader_ = {site, {delivery.asked, took}, wins};
   } else if (fit && took < std::max(kFrameDeadline, contact_.took + kClearlySooner)) {
-    if (search_.is_suspect(site) || !search_.would_do(site, relay_, kMisplaced, now))
+    if (search_.suspicion(site) != Suspicion::kNone || !search_.would_do(site, relay_, kMisplaced, now))
       return audition(site, took, now);
     trouble_ = kMisplaced;
     move_to(site, took, now);
@@ -233,9 +243,12 @@ void SenderPath::audition(SiteId site, Duration took, Instant now) {
   for (const auto& [car, peer] : peers_) {
     const Lateness& lateness = peer.news.lateness;
     if (audition.needs_all && !peer.news.offline) {
-      audition.subjects.push_back({car, std::max(lateness.allowed, lateness.usual + kClearlySooner / 5)});
+      audition.subjects.push_back({car, std::max(lateness.allowed, lateness.usual + kClearlySooner / 5),
+                                   search_.suspicion(site) == Suspicion::kOfSize});
     } else if (is_astray(peer, now)) {
       audition.subjects.push_back({car, kMoveWait});
+    } else if (has_lost_repair(peer, kRoundGap, now)) {
+      audition.subjects.push_back({car, kMoveWait, true});
     } else if (is_late(peer)) {
       audition.subjects.push_back({car, lateness.allowed, lateness.of_size});
     }
@@ -284,8 +297,15 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   const bool lost = std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.lost != kNever; });
   const bool hidden = trouble_ == kAstray || (trouble_ == kUnfit && lost);
   if (leaving && (failed || lost)) search_.shun(relay_, now + (hidden ? kShunTimeLong : kShunTime));
-  const auto ill_served = [&](const Peer& peer) { return is_astray(peer, now) || is_late(peer); };
-  if (leaving) search_.note_left(relay_, hidden || std::ranges::any_of(values(peers_), ill_served));
+  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
+  const auto of_size = [&](const Peer& peer) {
+    return has_lost_repair(peer, kRoundGap, now) || (is_late(peer) && peer.news.lateness.of_size);
+  };
+  if (leaving) {
+    search_.note_left(relay_, std::ranges::any_of(values(peers_), of_size)      ? Suspicion::kOfSize
+                              : std::ranges::any_of(values(peers_), ill_served) ? Suspicion::kOfReach
+                                                                                : Suspicion::kNone);
+  }
   search_.note_entered(site);
   for (auto& [car, peer] : peers_) {
     if (leaving && peer.news.blind) tell({.car = car, .elsewhere = site}, now);
@@ -375,8 +395,13 @@ Trouble SenderPath::find_trouble(Instant now) {
   if (session(relay_) == nullptr || session(relay_)->channel.counter() >= wire::kCounterWorn ||
       is_due(contact_.asked + reply_wait() + kAnswerWait, now))
     return kSilent;
-  // If the receiver is missed too, it takes an audition to find a better relay.
-  const auto lost = [&](const Peer& peer) { return !peer.missed() && is_due(peer.lost + kRoundGap, now); };
+  // Auditions find a relay that carries repairs. If they are beyond the stream's means or find none, any
+  // other will do.
+  const auto lost = [&](const Peer& peer) {
+    return has_lost_repair(peer, kRoundGap, now) &&
+           (contact_.slow_since == kLongAgo || budget_.spare(now) < kPaddedAuditionsBytes ||
+            has_lost_repair(peer, kAuditionsEnd, now));
+  };
   if (now < contact_.unfit_until || std::ranges::any_of(values(peers_), lost)) return kUnfit;
   if (contact_.slow_since == kLongAgo) return kSlow;
   const auto doubts = [&](const Peer& peer) {
@@ -384,7 +409,7 @@ Trouble SenderPath::find_trouble(Instant now) {
   };
   if (is_due(contact_.asked + reply_wait(), now) || std::ranges::any_of(values(peers_), doubts))
     return kDoubted;
-  const auto ill_served = [&](const Peer& peer) { return is_astray(peer, now) || is_late(peer); };
+  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
   if (std::ranges::any_of(values(peers_), ill_served)) return kAstray;
   return search_.misplaced(relay_, now) ? kMisplaced : kNone;
 }
@@ -401,23 +426,34 @@ bool SenderPath::is_late(const Peer& peer) const {
          lateness.until - kLateFor >= std::max(lateness.from, contact_.began);
 }
 
+// While the receiver is missed, that is the trouble.
+bool SenderPath::has_lost_repair(const Peer& peer, Duration ago, Instant now) {
+  return !peer.missed() && is_due(peer.lost + ago, now);
+}
+
+bool SenderPath::is_ill_served(const Peer& peer, Instant now) {
+  return is_astray(peer, now) || is_late(peer) || has_lost_repair(peer, kRoundGap, now);
+}
+
 void SenderPath::search(Instant now) {
-  // Padded soundings are dear, and it is seldom the relay that minds a datagram's size.
-  const auto cheap = [&](const Peer& peer) {
-    return is_astray(peer, now) || (is_late(peer) && !peer.news.lateness.of_size);
-  };
-  const bool dear = trouble_ == kAstray && std::ranges::none_of(values(peers_), cheap);
-  const auto [site, due] = search_.next_try(relay_, trouble_, dear, trouble_since_, now);
+  const auto [site, due] = search_.next_try(relay_, trouble_, trouble_since_, now);
   if (!is_due(due, now) || leader_.wins < now + kTryGap) return;
   is_due(now + kTryGap, now);
-  // A receiver may stay astray for good, so a long search for it leaves what the rest of the window needs.
+  // A receiver may stay astray for good, so a long search for it leaves what the rest of the window needs. It
+  // also leaves most of the stream's income to the receivers that are served.
   if (trouble_ <= kAstray && now > trouble_since_ + kFailoverMax / 2 && budget_.spare(now) < 0) return;
+  const auto served = [&](const Peer& peer) { return !is_ill_served(peer, now); };
+  const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
+                            (kLongSearchShare * context_.policy().budget_share * nominal_);
+  if (trouble_ == kAstray && now > trouble_since_ + kFailoverMax &&
+      std::ranges::any_of(values(peers_), served) && now < search_.tried_at() + from_seconds(audition_s))
+    return;
   // The relay in use is called at the same moment, as a race. What is less likely to help must leave enough
   // for the receivers' seats.
   const int64_t kept =
       failover_bytes(context_.prices(budget_), peers_.size()) / (contact_.took > 2 * kFrameDeadline ? 3 : 2);
   if (!link_.attach({place(site), budget_, trouble_ == kSilent ? 0 : kept}, now)) return;
-  search_.note_tried(site, now);
+  search_.note_tried(site, trouble_since_, now);
   const bool given_up =
       trouble_ == kSilent && (now >= trouble_since_ + kMoveWait || budget_.available(now) < 2 * kept);
   if (is_race(trouble_) && site != relay_ && !given_up) call(relay_, now);
@@ -430,8 +466,9 @@ void SenderPath::run_round(Instant now) {
     if (peer.owed) continue;
     if (peer.missed_since == kNever) call_at = std::min(call_at, peer.due);
     if (peer.missed())
-      summon_at = std::min(summon_at, repeat_at(std::max(contact_.summoned, peer.answered), peer.missed_since,
-                                                kRepeatGap / 2, kRepeatGap));
+      summon_at = std::min(
+          summon_at, repeat_at(std::max(contact_.summoned, peer.answered), peer.missed_since, kRepeatGap / 2,
+                               now < peer.missed_since + kFailoverMax ? kRepeatGap : kRoundGap));
   }
   // A call waits for the reply to the last. That is repeated once, in case it was only lost.
   if (contact_.asked != kNever) call_at = contact_.called + reply_wait();
@@ -460,8 +497,9 @@ void SenderPath::run_auditions(Instant now) {
         if (peer.news.blind && !peer.missed()) tell({.car = car, .elsewhere = audition.site}, now);
       }
     }
-    if (audition.summoned != kNever && !audition.collected &&
-        is_due(audition.summoned + gathering_time(), now))
+    // A receiver's uplink may be much slower than ours, so there is a second call.
+    if (audition.summoned != kNever && audition.calls < 2 && audition.awaits_a_try() &&
+        is_due(audition.summoned + gathering_time() + audition.calls * kRepeatGap, now))
       call(audition.site, now);
   }
 }
@@ -488,7 +526,7 @@ void SenderPath::call(SiteId site, Instant now) {
     seat.invited = std::min(seat.invited, now);
     seat.introduced = true;
   }
-  if (audition) audition->collected = true;
+  if (audition) ++audition->calls;
   if (site != relay_) return;
   if (now >= contact_.collect_at) contact_.collect_at = kNever;
   contact_.asked = std::min(contact_.asked, now);

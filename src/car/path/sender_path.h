@@ -148,6 +148,8 @@ class SenderPath {
   void summon(Peer& peer, SiteId site, Instant now);
   bool is_astray(const Peer& peer, Instant now);
   bool is_late(const Peer& peer) const;
+  bool has_lost_repair(const Peer& peer, Duration ago, Instant now);
+  bool is_ill_served(const Peer& peer, Instant now);
   void call(SiteId site, Instant now);
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
 

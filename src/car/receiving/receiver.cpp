@@ -308,7 +308,8 @@ void Receiver::ask(bool fresh, Instant now) {
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
     return send_request(feedback, router_.copies_least(), now);
-  const RequestRouter::Heard sender{last_direct_, large_refused_};
+  const RequestRouter::Heard sender{last_direct_, large_refused_,
+                                    notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter};
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());

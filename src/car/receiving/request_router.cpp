@@ -103,7 +103,7 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
   const bool last_resort = request.since_shown > kFreezeNear && frame_clock_.count() == 1;
   if (sender.large_refused && request.requests.back().whole && !last_resort) return false;
-  if (!context_.policy().request_copy) return true;
+  if (!context_.policy().request_copy || sender.is_deaf) return true;
   const Duration silence = now - sender.last_direct;
   if (silence <= frame_clock_.interval() * 3 / 4) return false;
   const double loss = detector_.loss_now();

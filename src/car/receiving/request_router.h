@@ -12,6 +12,7 @@ class RequestRouter {
   struct Heard {
     Instant last_direct;
     bool large_refused = false;
+    bool is_deaf = false;  // it is heard, but does not hear us
   };
 
   RequestRouter(Context& context, const FrameClock& frame_clock, const LossDetector& detector)

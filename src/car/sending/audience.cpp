@@ -197,9 +197,11 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   const auto proved = std::ranges::find_if(pending_, [&](Pending& each) {
     return each.watcher.car == car && each.watcher.channel.open(sealed, counter);
   });
-  // A car that lost a race for the last place hears no notice. It then asks to join again, and is refused
-  // with the reason.
-  if (proved == pending_.end() || !has_room_for(car, now)) return nullptr;
+  if (proved == pending_.end()) return nullptr;
+  if (!has_room_for(car, now)) {
+    proved->lost_race = true;
+    return nullptr;
+  }
   // A car that has joined again has given up the credit of its earlier join.
   if (Watcher* earlier = find(car)) earlier->state.leaving = true;
   remove(car, now);
@@ -223,6 +225,13 @@ Watcher* Audience::open(CarId car, ByteView sealed, const wire::Feedback& feedba
   }
   take_in(*watcher, feedback, arrived);
   return watcher;
+}
+
+Watcher* Audience::take_loser() {
+  const auto loser = std::ranges::find(pending_, true, &Pending::lost_race);
+  if (loser == pending_.end()) return nullptr;
+  loser->lost_race = false;
+  return &loser->watcher;
 }
 
 void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant arrived) {

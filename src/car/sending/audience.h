@@ -67,6 +67,9 @@ class Audience {
   // The watcher that sealed it, unless it is forged or a copy. Takes in its news, but not its requests.
   Watcher* open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived, Instant now);
 
+  // A car whose feedback has just proved its join, but after others had taken the last place.
+  Watcher* take_loser();
+
   void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
 
   bool is_asked_for(Instant now) const;  // by a car that has not withdrawn its join
@@ -105,6 +108,7 @@ class Audience {
   struct Pending {
     Watcher watcher;
     Bytes welcome;
+    bool lost_race = false;
   };
   // Credit whose holder is gone, but may still spend it.
   struct Debt {

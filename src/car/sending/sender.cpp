@@ -281,6 +281,8 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(sealed);
   if (!feedback) context_.counters.add(Counter::kMalformed);
   Watcher* watcher = feedback ? audience_.open(car, sealed, *feedback, arrived, now) : nullptr;
+  // It then asks to join again, and is refused with the reason.
+  if (Watcher* loser = audience_.take_loser()) send_notice(*loser, {.rejoin = true}, now);
   if (watcher == nullptr) return;
   if (feedback->leaving) return audience_.leave(car, now);
   const wire::ClockSample sample{feedback->sent, wire::stamp(arrived)};
