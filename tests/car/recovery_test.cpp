@@ -163,6 +163,20 @@ TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
   }
 }
 
+TEST_F(Recovery, AThinStreamDoesNotSpendItsRescuesOnFollowingItsSenderHome) {
+  std::array<size_t, 2> repairs{};
+  for (const bool moving : {false, true}) {
+    begin(thin_plan(0.5, 0.9));
+    lose_a_packet_of_every(5);
+    for (uint16_t second = 1; second <= 30; ++second) {
+      if (moving) trip->hand_off(kSender, SiteId(second % 2));
+      trip->run(1s);
+    }
+    repairs.at(moving ? 1 : 0) = trip->repairs.size();
+  }
+  EXPECT_GT(repairs[1], repairs[0] * 4 / 5);
+}
+
 TEST_F(Recovery, AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers) {
   std::array<size_t, 2> repairs{};
   for (const bool deaf : {false, true}) {

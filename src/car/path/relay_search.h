@@ -40,6 +40,7 @@ class RelaySearch {
 
   Suspicion suspicion(SiteId site) const { return rival(site).suspicion; }
   Instant tried_at() const { return tried_at_; }
+  int64_t reach(SiteId site) const;  // how many receivers can reach it, or -1 if we cannot
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
   // In trouble that began at `since`. It is kNever if no relay would do.
@@ -55,7 +56,6 @@ class RelaySearch {
   };
 
   Rival rival(SiteId site) const { return rivals_.contains(site) ? rivals_.at(site) : Rival{}; }
-  int64_t reach(SiteId site) const;  // how many receivers can reach it, or -1 if we cannot
 
   const RelayLink& link_;
   StreamId stream_;

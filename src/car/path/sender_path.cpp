@@ -18,7 +18,7 @@ constexpr Duration kLateFor = 400ms;
 // After a lost repair, auditions have this long to find a relay.
 constexpr Duration kAuditionsEnd = kFailoverMax - kMoveWait;
 
-constexpr int64_t kPaddedAuditionsBytes = 4 * wire::kDatagramBytesMax;  // both legs of two soundings
+constexpr int64_t kTwoRepairsBytes = 4 * wire::kDatagramBytesMax;  // of one packet, or two padded soundings
 
 constexpr double kLongSearchShare = 0.2;  // of the income
 
@@ -399,7 +399,7 @@ Trouble SenderPath::find_trouble(Instant now) {
   // other will do.
   const auto lost = [&](const Peer& peer) {
     return has_lost_repair(peer, kRoundGap, now) &&
-           (contact_.slow_since == kLongAgo || budget_.spare(now) < kPaddedAuditionsBytes ||
+           (contact_.slow_since == kLongAgo || budget_.spare(now) < kTwoRepairsBytes ||
             has_lost_repair(peer, kAuditionsEnd, now));
   };
   if (now < contact_.unfit_until || std::ranges::any_of(values(peers_), lost)) return kUnfit;
@@ -442,6 +442,10 @@ void SenderPath::search(Instant now) {
   // A receiver may stay astray for good, so a long search for it leaves what the rest of the window needs. It
   // also leaves most of the stream's income to the receivers that are served.
   if (trouble_ <= kAstray && now > trouble_since_ + kFailoverMax / 2 && budget_.spare(now) < 0) return;
+  // A move that only brings the stream home can wait until it costs no receiver a rescue.
+  if (trouble_ == kMisplaced && search_.reach(site) == search_.reach(relay_) &&
+      budget_.spare(now) < std::ssize(peers_) * kTwoRepairsBytes)
+    return;
   const auto served = [&](const Peer& peer) { return !is_ill_served(peer, now); };
   const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
                             (kLongSearchShare * context_.policy().budget_share * nominal_);
