@@ -148,6 +148,27 @@ TEST_F(Billing, AnAttachTellsARestartedRelayOfTheUplinksThatItHadNoKeysFor) {
   EXPECT_EQ((trip->outcome().ledger[{kSender, SiteId{0}, Side::kCarriedOn}].first), by_last_attach);
 }
 
+TEST_F(Billing, AReceiverReportsItsSearchForASenderThatWasSwitchedOff) {
+  for (const size_t relays : {2, 3, 9}) {
+    trip.emplace(stream_of(4, relays));
+    uint64_t sent = 0;
+    trip->drops = [&](const Datagram& datagram) {
+      if (is_uplink_of(kNear, datagram)) sent += datagram.bytes.size() + kIpv4HeaderBytes;
+      return false;
+    };
+    trip->run(5s);
+    trip->camera.on = false;
+    trip->machine(kSender).paused = true;
+    trip->run(16s);
+    auto ledger = trip->outcome().ledger;
+    uint64_t billed = 0;
+    for (const wire::Site& site : trip->city.sites)
+      billed +=
+          std::max(ledger[{kNear, site.id, Side::kCar}].first, ledger[{kNear, site.id, Side::kRelay}].first);
+    EXPECT_EQ(billed, sent) << relays << " relays";
+  }
+}
+
 TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   trip.emplace(stream_of(4, 1));
   size_t overtakers = 0;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/relay.h"
+#include "support/known_bug.h"
 #include "wire/attach.h"
 #include "wire/fleet.h"
 
@@ -356,6 +357,42 @@ TEST_F(Crowd, AttachesThatWereHeldUpGetAFewAnswersAndAreAllCounted) {
   run(1s);
   EXPECT_EQ(relay.output().submissions.size(), 101);
   EXPECT_TRUE(is_answered_at_once(attach_of(known)));
+}
+
+// One attach that names that day, at a relay that has just started.
+struct LoneAttach : Crowd {
+  LoneAttach(Day day, WallTime wall) {
+    const Identity sender = fleet.issue(Role::kCar, 1, entropy, wall + 24h);
+    relay.set_wall_time(wall);
+    datagram = secret_of(sender).write_attach(StreamId{1}, day, kSite,
+                                              {.car = CarId{1}, .credential = sender.credential});
+    feed(datagram);
+    relay.tick(now);
+    relay.note_left(take_sends().at(0).charge.value(), now);
+    run(1s);
+    entry = relay.output().submissions.back().entries.at(0);
+  }
+  void TestBody() override {}
+
+  Bytes datagram;
+  LedgerEntry entry;
+};
+
+TEST(KnownBug, ARecordedAttachWithoutADateIsBilledAnAnswerOnEachDayOfItsReplay) {
+  const LoneAttach first(kNoDay, kWall);
+  const LoneAttach replayed(kNoDay, kWall + 24h);
+  ASSERT_EQ(wire::attach_name(first.datagram), raw(first.entry.key.writer));
+  known_bug([&] { EXPECT_EQ(day_of(replayed.entry.key.stream), day_of(first.entry.key.stream)); });
+}
+
+TEST(KnownBug, OnlyItsCarCountsAnAttachWithoutADate) {
+  const LoneAttach attach(kNoDay, kWall);
+  known_bug([&] { EXPECT_GT(attach.entry.up, 0); });
+}
+
+TEST(KnownBug, AnIdleRelayFilesItsAnswerToAnAttachThatWasHeldPastMidnightUnderTheDayBefore) {
+  const LoneAttach attach(day_of(kWall - 1s), kWall + 20s);
+  known_bug([&] { EXPECT_EQ(day_of(attach.entry.key.stream), day_of(kWall)); });
 }
 
 }  // namespace

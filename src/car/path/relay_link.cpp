@@ -11,6 +11,8 @@ constexpr Duration kReportGap = 2 * kRoundGap - kRepeatGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kLastReportTries = 3;
 constexpr Duration kLastReportGap = 600ms;
+constexpr int kPartingReports = 2;
+constexpr Duration kPartingTime = 1200ms;  // in which a search comes back to every relay
 constexpr Duration kSettleGap = 1ms;
 constexpr Duration kSettleWaitMax = 50ms;
 constexpr size_t kSmallBodyBytes = 32;  // a report of two or three entries
@@ -73,11 +75,26 @@ bool RelayLink::attach(const Route& route, Instant now) {
   return true;
 }
 
+// A search for a sender that has gone ends only with the credit, which leaves nothing for a last report. But
+// a relay counts only the tries of a car that it has seated. So near the end, tries at such a relay carry a
+// report, and none goes elsewhere that could not be reported any more. Gives true if it has dealt with the
+// try.
+bool RelayLink::post_parting_try(const Route& route, wire::UpMessage& message, Instant now) {
+  if (std::exchange(tried_last_, route.place) != route.place) parting_reports_owed_ = kPartingReports;
+  const int64_t left = route.allowance.available(now + kPartingTime);
+  if (left >= context_.prices(route.allowance).for_headers(kCreditKept) / 3) return false;
+  if (sessions_.find(route.place) == nullptr) return left == 0 && route.allowance.available(now) > 0;
+  if (parting_reports_owed_ == 0 || !send(route, message, wire::kReportEntriesMax, now)) return false;
+  --parting_reports_owed_;
+  return true;
+}
+
 bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
   // An acknowledgement rides on the session's next downlink. A call's reply comes too soon for that, so a
   // call has a report only when answers have had none for long.
   const bool is_try = message.probe && message.probe->trying;
+  if (is_try && post_parting_try(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
   const Duration gap = is_call ? 2 * kReportGap : awaited_in_ ? kRepeatGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
