@@ -7,6 +7,7 @@ from fleet import GENERATED, Member, until, watching
 from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
+ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n'
 
 
 class Fence(NamespaceTest):
@@ -82,11 +83,17 @@ class Fence(NamespaceTest):
         self.shell(sender.prefix, "ip link set radio0 up")
         receiver.await_more("frames_repaired_total", 1)
 
+    def test_a_display_on_the_ethernet_that_leads_to_the_modem_is_served(self) -> None:
+        self.city()
+        self.car(1, ROAD)
+        self.car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        until("the router's own port has had pictures", lambda: self.strays() > 20_000)
+
     def test_a_camera_gpsd_and_a_display_are_not_sought_over_cellular(self) -> None:
         self.city()
         camera = '[video]\nsource = "rtsp://10.55.0.2/road"\ncapture_delay_ms = 5\nautostart = true\n'
         car = self.car(3, camera + watching(1) + 'rtp = "10.55.0.3:5004"\n', 'gpsd = "10.55.0.4:2947"')
-        self.car(1, '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n')
+        self.car(1, ROAD)
         car.await_more("frames_received_total", 30)
         time.sleep(1)
         self.assertEqual(self.strays(), 0)

@@ -14,6 +14,10 @@ namespace {
 // A VPN takes the default route's place with two halves of it, or on IPv6 with 2000::/3.
 constexpr int kDefaultPrefixBitsMax = 3;
 
+// A modem may be a router on the car's Ethernet, where a display or a camera is its neighbour. But one that
+// passes its carrier's address through may answer for all of 10.0.0.0/8.
+constexpr int kSubnetPrefixBitsMin = 16;
+
 struct Fences {
   std::mutex mutex;
   std::multiset<std::string> modems;
@@ -48,7 +52,8 @@ Result<unsigned> way_off_cellular(const Address& to) {
   const std::optional<Routes::Way> way = routes->way_to(to);
   if (!way) return fail("there is no route to {}", ip_to_string(to));
   if (way->local) return 0;
-  if (modems.contains(way->name) || way->translator)
+  const bool beside_modem = way->neighbour && way->prefix_bits >= kSubnetPrefixBitsMin;
+  if ((modems.contains(way->name) && !beside_modem) || way->translator)
     return fail("the only route to {} is over cellular, by \"{}\"", ip_to_string(to), way->name);
   if (way->prefix_bits <= kDefaultPrefixBitsMax && (modems.contains("") || way->tunnel))
     return fail("the only route to {} is the default one, by \"{}\", which may lead over cellular",

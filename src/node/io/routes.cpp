@@ -87,6 +87,7 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
        at += RTA_ALIGN(attribute.rta_len)) {
     std::memcpy(&attribute, &answer.attributes[at], sizeof attribute);
     if (attribute.rta_len < sizeof attribute) break;
+    for (const int type : {RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}) route.gateway |= attribute.rta_type == type;
     if (attribute.rta_type == RTA_OIF)
       std::memcpy(&route.interface, &answer.attributes[at + sizeof attribute], sizeof route.interface);
   }
@@ -103,7 +104,9 @@ std::optional<Routes::Way> Routes::way_to(const Address& to) {
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (!route || ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return {};
   Way way{route->interface, device.ifr_name, entry->header.rtm_dst_len, entry->header.rtm_type == RTN_LOCAL};
-  way.tunnel = ask_about(probe, way.name, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_POINTOPOINT) != 0;
+  const int flags = ask_about(probe, way.name, SIOCGIFFLAGS, device) ? device.ifr_flags : int{IFF_NOARP};
+  way.tunnel = (flags & IFF_POINTOPOINT) != 0;
+  way.neighbour = !entry->gateway && (flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
   way.translator = ask_about(probe, way.name, SIOCGIFADDR, device) &&
                    is_translator_address(from_socket_address({.any = device.ifr_addr}));
   return way;

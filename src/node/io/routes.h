@@ -30,6 +30,7 @@ class Routes {
     int prefix_bits = 0;      // of the route
     bool local = false;       // the address is this machine's
     bool tunnel = false;      // the interface is point to point
+    bool neighbour = false;   // the address is on an Ethernet of this machine's, with no gateway between
     bool translator = false;  // it is that of 464XLAT
   };
   // The way that a socket which is bound to nothing would take.
@@ -39,6 +40,7 @@ class Routes {
   struct Route {
     rtmsg header;
     unsigned interface = 0;
+    bool gateway = false;
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
