@@ -1,5 +1,6 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
 #include "ledger/standings.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -128,6 +129,19 @@ TEST_F(Reports, FramesWhoseRepairsWouldBeLateAreLaidToTheCell) {
   trip->run(8s);
   const Video video = video_of(kNear);
   EXPECT_GT(video.missed_slow_cell, (video.due - video.shown) * 2 / 3);
+}
+
+using KnownBugOfReports = Reports;
+TEST_F(KnownBugOfReports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
+  begin();
+  trip->run(20s);
+  const ledger::Grouping all{false, false, false, false, false};
+  const ledger::BillLine total =
+      ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
+  known_bug([&] {
+    EXPECT_NEAR(static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total()), 1,
+                0.01);
+  });
 }
 
 TEST_F(Reports, ASendersCountOfItsStreamsSpendIsCloseToTheBill) {

@@ -7,6 +7,7 @@
 
 #include "car/car.h"
 #include "car/sending/budget.h"
+#include "support/known_bug.h"
 #include "wire/fleet.h"
 #include "wire/joining.h"
 
@@ -145,6 +146,19 @@ TEST_F(Sharing, ForgedMarksOfARealStreamNeverHoldAFramePastItsTime) {
   EXPECT_GT(longest, 10ms);
   EXPECT_LT(longest, 38ms) << "4 ms had gone, and 5,000 bytes take 3 ms";
   EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
+}
+
+using KnownBugOfSharing = Sharing;
+TEST_F(KnownBugOfSharing, AForgedMarkDelaysNoFrame) {
+  run(1s, [&] { hear_offers(1, 1, Standing::kSending); });
+  Duration longest{};
+  for (int frame = 0; frame < 30; ++frame, now += kPeriod) {
+    hear_offers(1, 1, Standing::kSending);
+    const auto forge = [&] { hear_video(StreamId{1}, {5ms, 5ms, 15ms}); };
+    forge();
+    longest = std::max(longest, wait_of_frame(forge));
+  }
+  known_bug([&] { EXPECT_EQ(longest, 0us); });
 }
 
 TEST_F(Sharing, ForgedVideoDoesNotKeepAStreamCountedOnceItsOffersStop) {
