@@ -139,7 +139,7 @@ TEST_F(Recovery, AReceiverWithASlowUplinkFollowsItsStream) {
 TEST_F(Recovery, AReceiverThatItsSenderCannotHearAsksOverCellular) {
   begin_with(2);
   trip->hears = [](CarId listener, const Datagram&) { return listener != kSender; };
-  expect_repairs_to_resume_for(5s);
+  expect_repairs_to_resume_for(25s);
 }
 
 Plan thin_plan(double mbps, double floor_share) {
@@ -161,6 +161,22 @@ TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
     trip->stop_relay(trip->car(kSender).relay().value());
     EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(blind);
   }
+}
+
+// It hears every summons, and each answer to a try puts its next probe off.
+TEST_F(Recovery, AReceiverThatItsSenderCannotHearIsNotSummonedWithoutEnd) {
+  begin(thin_plan(0.55, 0.9));
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    return listener != kSender || Street::car_at(datagram.from) != kFar;
+  };
+  trip->run(1s);
+  trip->start_relay(SiteId{0});
+  trip->run(3s);
+  const size_t probes = trip->sent[Kind::kProbeUp];
+  const uint64_t moved = moves();
+  EXPECT_EQ(trip->run_counting_missed(17s), 0);
+  EXPECT_LT(trip->sent[Kind::kProbeUp] - probes, 2 * 2 * 17);
+  EXPECT_LE(moves(), moved + 1);  // home
 }
 
 TEST_F(Recovery, AThinStreamDoesNotSpendItsRescuesOnFollowingItsSenderHome) {

@@ -104,7 +104,8 @@ wire::Answers SenderPath::answers_owed(Instant now) const {
       next = std::min(next, peer.due - gathering_time());
     }
   }
-  for (wire::Answer& answer : answers) answer.probe_gap = std::max(next - now, round_trip().wait());
+  for (wire::Answer& answer : answers)
+    answer.probe_gap = std::max(peers_.at(answer.car).unconfirmed() ? 0us : next - now, round_trip().wait());
   return answers;
 }
 
@@ -468,11 +469,13 @@ void SenderPath::run_round(Instant now) {
   Instant summon_at = kNever;
   for (const Peer& peer : values(peers_)) {
     if (peer.owed) continue;
-    if (peer.missed_since == kNever) call_at = std::min(call_at, peer.due);
-    if (peer.missed())
-      summon_at = std::min(
-          summon_at, repeat_at(std::max(contact_.summoned, peer.answered), peer.missed_since, kRepeatGap / 2,
-                               now < peer.missed_since + kFailoverMax ? kRepeatGap : kRoundGap));
+    if (peer.missed_since == kNever || (peer.unconfirmed() && contact_.called < peer.due))
+      call_at = std::min(call_at, peer.due);
+    if (!peer.missed()) continue;
+    const Duration gap_max = now < peer.missed_since + kFailoverMax ? kRepeatGap : kRoundGap;
+    const Instant repeat =
+        repeat_at(std::max(contact_.summoned, peer.answered), peer.missed_since, kRepeatGap / 2, gap_max);
+    summon_at = std::min(summon_at, peer.unconfirmed() ? std::max(repeat, peer.due + reply_wait()) : repeat);
   }
   // A call waits for the reply to the last. That is repeated once, in case it was only lost.
   if (contact_.asked != kNever) call_at = contact_.called + reply_wait();

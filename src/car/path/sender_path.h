@@ -112,6 +112,8 @@ class SenderPath {
     Instant lost = kNever;                             // when one was granted that should have come by now
 
     bool missed() const { return missed_since != kNever && (news.blind || !news.offline); }
+    // Only its next probe can show that it had the answer to its try, so that one is asked for at once.
+    bool unconfirmed() const { return trying && news.blind; }
   };
 
   // How things stand with the relay in use. A move begins it anew.

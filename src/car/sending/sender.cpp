@@ -17,6 +17,13 @@ constexpr Duration kGapSlack = kCaptureGapMax / wire::ClockBound::kDriftDivisor;
 // A wish for a key frame that was sent before the last one could have arrived is already met.
 constexpr Duration kKeyFrameFlight = 55ms;
 
+// Of feedback that came over cellular. A probe's wants a notice whenever the direct link has brought none for
+// a round, and a request names single packets only if others have come.
+bool shows_that_we_are_heard(const wire::Feedback& feedback) {
+  if (feedback.requests.empty()) return !feedback.notice_wanted;
+  return feedback.burst_loss == 0 && !feedback.requests.back().whole;
+}
+
 }  // namespace
 
 Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
@@ -289,8 +296,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   direct ? watcher->clock.observe_steady(sample) : watcher->clock.observe(sample);
   const Instant sent = arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent);
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
-  // A probe's feedback wants a notice whenever the direct link has brought none for a round.
-  if (direct || (feedback->requests.empty() && !feedback->notice_wanted))
+  if (direct || shows_that_we_are_heard(*feedback))
     watcher->last_in_range = std::max(watcher->last_in_range, arrived);
   if (direct) {
     watcher->last_direct = arrived;
