@@ -58,8 +58,9 @@ groups:
         expr: >
           increase(sidelink_relay_ledger_store_failures_total[10m]) > 0
           or increase(sidelink_relay_ledger_files_lost_total[10m]) > 0
+          or min_over_time(sidelink_relay_ledger_disk_stuck[1m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "The disk of {{ $labels.instance }} is full or damaged"}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, stuck or damaged"}
       - alert: LedgerNotClosed
         expr: time() - min(sidelink_relay_ledger_oldest_open_day_timestamp_seconds) > 4 * 86400
         for: 1h

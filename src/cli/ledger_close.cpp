@@ -4,6 +4,7 @@
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
+#include "ledger/read.h"
 #include "ledger/silent_sites.h"
 #include "ledger/sqlite/close.h"
 
@@ -113,6 +114,17 @@ void warn_of_future_days(const Relays& relays, Day today) {
              bytes, to_string(lines->front().day));
 }
 
+// As by an early close of its month that was interrupted.
+bool has_begun_to_close(const Relays& relays, const Period& period) {
+  bool begun = false;
+  const AskSite ask = relays.connect();
+  const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
+  const auto note = [&](const ClosedDays& days) {
+    begun |= days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
+  };
+  return gather_shards({}, QueryClient::kThreads, read, note) && begun;
+}
+
 Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (options.period.empty() && !options.older_than)
     return fail("name a day like 2027-01-05 or a month like 2027-01, or give --older-than");
@@ -128,9 +140,10 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
       today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
   const Day today = *agreed;
-  if (period->first > today)
+  const bool finishing = period->last >= today && has_begun_to_close(relays, *period);
+  if (period->first > today && !finishing)
     return fail("{} has not begun; it is {} in UTC", options.period, to_string(today));
-  if (period->last >= today && !options.early)
+  if (period->last >= today && !options.early && !finishing)
     return fail(
         "{} is not over in UTC. With --early it is closed now, and the rest of its bytes become adjustments",
         options.period);

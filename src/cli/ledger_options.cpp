@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/operator_files.h"
+#include "ledger/billing/bills_seen.h"
 #include "ledger/billing/sliced_bill.h"
 #include "ledger/doubts.h"
 #include "ledger/read.h"
@@ -26,26 +27,49 @@ struct Source {
   Witnesses witnesses{};
 };
 
+// Gives the warning for a bill with these doubts, and remembers one that has none.
+std::string judge(const Doubts& doubts, const BillsSeen& earlier, const BillsSeen& seen, const Filter& filter,
+                  const std::filesystem::path& path) {
+  if (std::string warning = doubts.warning(); !warning.empty() || path.empty()) return warning;
+  if (const auto lacking = seen.shortfall(earlier, filter, doubts.moved_on))
+    return fmt::format(
+        "the relays lack at least {} bytes that an earlier bill had, from {} on ({}). Disks were lost or put "
+        "back; "
+        "restore a later backup if there is one",
+        lacking->bytes, to_string(lacking->first), path.string());
+  // A folder that cannot be written only leaves this machine without that witness.
+  (void)seen.save(path);
+  return {};
+}
+
 Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
                          const BillUse& use) {
   WholeBill bill{BillSpool(grouping)};
+  const BillsSeen earlier = BillsSeen::load(source.witnesses.bills_seen);
+  BillsSeen seen;
+  const bool whole_shards = BillsSeen::covers_shards(filter);
+  Grouping finer = grouping;
+  if (whole_shards) finer.car = finer.day = true;
   Result<> kept;
   const auto keep = [&](const std::vector<BillLine>& lines) {
+    for (const BillLine& line : lines) seen.add(line);
     return kept = kept.and_then([&] { return bill.lines.add(lines); });
   };
   const auto read = [&] {
-    return check_against_archives(source.layout, filter, source.witnesses.archives, source.ask,
-                                  source.threads)
-        .and_then([&] {
-          return read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads);
-        });
+    const auto& [layout, ask, threads, is_file, witnesses] = source;
+    Result<> done = check_against_archives(layout, filter, witnesses.archives, ask, threads);
+    if (done) done = read_bill_in_slices(layout, filter, finer, ask, keep, threads);
+    if (!done || whole_shards) return done;
+    return BillsSeen::sample(earlier, layout, filter, ask, threads).map([&](BillsSeen sample) {
+      seen = std::move(sample);
+    });
   };
   const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
   if (!kept) return fail(kept.error());
   if (!doubts) return source.is_file ? Result<int>(fail(doubts.error())) : unsure(doubts.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
-  bill.warning = doubts->warning();
+  bill.warning = judge(*doubts, earlier, seen, filter, source.witnesses.bills_seen);
   if (bill.warning.empty()) return use(bill);
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);
   return use(bill).map([](int code) { return code == kExitOk ? kExitFailed : code; });
@@ -96,7 +120,9 @@ int unsure(const Error& error) {
   return kExitFailed;
 }
 
-Witnesses witnesses_of(const LedgerOptions& options) { return {folder_of(options.city) / "archive"}; }
+Witnesses witnesses_of(const LedgerOptions& options) {
+  return {folder_of(options.city) / "archive", folder_of(options.city) / "bills-seen.txt"};
+}
 
 Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
                       const Filter& filter, const Grouping& grouping, const BillUse& use) {

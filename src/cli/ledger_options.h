@@ -45,7 +45,8 @@ int unsure(const Error& error);
 
 // What this machine has seen of the ledger, and which no relay's disk can take with it.
 struct Witnesses {
-  std::filesystem::path archives;  // their folder
+  std::filesystem::path archives;    // their folder
+  std::filesystem::path bills_seen;  // see ledger/billing/bills_seen.h
 };
 Witnesses witnesses_of(const LedgerOptions& options);  // those beside the city file
 

@@ -34,12 +34,21 @@ Result<> check_missing(const std::vector<RelayReport>& reports, SiteId site) {
   return {};
 }
 
+// Whatever is written off, an entry is saved only by a majority of its shard's homes.
+bool leaves_every_shard_a_majority(const ledger::Layout& layout, const std::vector<SiteId>& missing) {
+  const auto is_left = [&](SiteId home) { return std::ranges::count(missing, home) == 0; };
+  for (size_t shard = 0; shard < ledger::kShards; ++shard) {
+    if (std::cmp_less(std::ranges::count_if(layout.homes(shard), is_left), layout.majority())) return false;
+  }
+  return true;
+}
+
 int refuse_loss(const Options& options) {
   fmt::print(
       stderr,
       "Refused: without site {}, more disks would be lost than the ledger covers, so acknowledged bytes "
       "could vanish from the bill. Bring a missing site back with its disk. If that is impossible, add "
-      "--accept-loss; every later answer will then say that it may be low.\n",
+      "--accept-loss; bills up to today will then say that they may be low, and exit 1.\n",
       fmt::join(options.without, " and site "));
   return kExitFailed;
 }
@@ -57,6 +66,16 @@ Result<int> run(const Options& options) {
   }
   if (std::ranges::none_of(reports, [](const RelayReport& report) { return report.status.has_value(); })) {
     fmt::print(stderr, "No relay answers. Start those that you can, with their disks, and run this again.\n");
+    return kExitFailed;
+  }
+  if (!leaves_every_shard_a_majority(client.layout(), sites)) {
+    fmt::print(stderr,
+               "Refused: without site {}, some shard has no majority of its homes, and those disks may have "
+               "the only "
+               "copies of acknowledged bytes. Keep them, and bring a site back with its disk. If that is "
+               "impossible, "
+               "start a relay with an empty folder in the place of one, and run this again.\n",
+               fmt::join(options.without, " and site "));
     return kExitFailed;
   }
   ledger::WriteOff order{sites};
@@ -84,7 +103,7 @@ Result<int> run(const Options& options) {
       "with it or with an empty folder, or is retired.\n",
       fmt::join(options.without, " and of site "));
   if (order.loss_accepted)
-    fmt::print("Loss was accepted, and answers now say so. What a returning disk holds will be billed.\n");
+    fmt::print("Loss was accepted, and bills that it may touch say so until enough disks have returned.\n");
   return kExitOk;
 }
 
@@ -94,7 +113,7 @@ Action define(CLI::App& app) {
       ->required()
       ->delimiter(',');
   app.add_flag("--accept-loss", options->accept_loss,
-               "Go on even if more disks are lost than the ledger covers. Answers say so from then on");
+               "Go on even if more disks are lost than the ledger covers. Bills that it may touch say so");
   app.add_option("--city", options->city, "The city file")->capture_default_str();
   app.add_option("--identity", options->identity, "An operator's identity file")->capture_default_str();
   app.add_option("--wait", options->wait_s, "Seconds to wait for the relays to catch up")

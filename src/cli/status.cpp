@@ -49,6 +49,9 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
     std::string& trouble = report.status->trouble;
     if (twin != twins.end()) trouble = twin->second;
     if (trouble.empty()) trouble = how_city_differs(*report.status, city, digest);
+    if (trouble.empty() && report.status->shards_without_majority > 0)
+      trouble = fmt::format("it reaches too few other relays to save entries of {} of its shards",
+                            report.status->shards_without_majority);
     if (trouble.empty() && report.status->moving)
       trouble = "a change of sites has not finished on every relay";
   }
@@ -86,6 +89,13 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
            report.status->shards_caught_up < report.status->shards;
   };
   for (const RelayReport& report : reports) {
+    if (report.status && report.status->file_damaged) {
+      fmt::print(
+          "Site {} has a damaged ledger.db, which it rebuilds once enough other relays have sound ones. If "
+          "they have not, stop it and run `sidelink ledger restore` on its folder.\n",
+          raw(report.site));
+      continue;
+    }
     if (!report.status || !report.status->disk_failing) continue;
     fmt::print(
         "Site {} cannot use its disk, which may be full. Free space there or mend it, and keep ledger.db.\n",
@@ -109,7 +119,8 @@ void print_cars(const std::vector<RelayReport>& reports) {
     for (const auto& [version, cars] : report.status->cars_by_version) by_version[version] += cars;
     expiring += report.status->cars_expiring;
   }
-  const bool partial = std::ranges::any_of(reports, [](const RelayReport& report) { return !report.status; });
+  const bool partial = std::ranges::any_of(
+      reports, [](const RelayReport& report) { return !report.status || !report.status->cars_counted; });
   const char* bound = partial ? "at least " : "";
   for (const auto& [version, cars] : by_version)
     fmt::print("Cars seen with version {}: {}{}\n", version, bound, cars);

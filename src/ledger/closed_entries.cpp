@@ -42,6 +42,7 @@ struct Stated {
           by_tally = true;
         } else if (!has_leg(legs, leg_of(line))) {
           archives.insert(closed);
+          adjusted_without_entries.insert(leg_of(line));
         }
       }
     }
@@ -55,12 +56,15 @@ struct Stated {
   // Release 0.3.0 kept or dropped each of a day's own legs whole.
   bool has_all_of(const Row& entry) const {
     const EntryKey key = to_entry_key(entry.key);
-    return archives.empty() || (!by_tally && has_leg(own_legs, {key.stream, key.site}));
+    const std::pair leg{key.stream, key.site};
+    return archives.empty() ||
+           (!by_tally && has_leg(own_legs, leg) && !adjusted_without_entries.contains(leg));
   }
 
   BillLine total;
   std::vector<BillLine> billed;  // legs, and adjustments to them
   std::set<Day> adjusted_in;
+  std::set<std::pair<StreamId, SiteId>> adjusted_without_entries;
   std::vector<Row> entries;
   std::vector<BillLine> own_legs;  // those kept in the day's own statement
   std::set<Day> archives;          // the statements whose entries were dropped

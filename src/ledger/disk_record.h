@@ -26,6 +26,7 @@ struct Claim {
   ShardSet held;
   Stamp at_start;
   ShardSet regained{};  // it has caught up on these in this life, whatever it began with
+  ShardSet moved{};     // see DiskRecord
 };
 
 struct Sighting {
@@ -55,6 +56,7 @@ struct DiskRecord {
   Incarnation held_since{};
   Incarnation caught_up_in{};
   std::map<SiteId, Sightings> seen;  // its own site's too
+  ShardSet moved{};  // of those held, the ones that it has brought through the last change of the city
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

@@ -50,8 +50,11 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       doubts.unsettled.add(std::move(*unsettled));
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
-      for (const Proposal& each : days->rivals(filter.day_first, filter.day_last))
-        doubts.rivalled.insert(each.day);
+      for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {
+        const auto touched = [&](const Loss& loss) { return touches(loss, *days, each.day, each.day); };
+        if (!days->state(each.day).rivals.empty() || std::ranges::any_of(before[shard].made_up, touched))
+          doubts.moved_on.emplace(each.day, shard);
+      }
       for (const Loss& loss : losses.all()) {
         if (!before[shard].made_up.contains(loss) &&
             touches(loss, before[shard].days, filter.day_first, filter.day_last))

@@ -10,7 +10,9 @@ struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
   Unsettled unsettled;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
-  std::set<Day> rivalled;          // those that were closed twice, which alone is no doubt
+  // Days that were closed a second time, or during a loss that has been made up. What they lack is in
+  // adjustments.
+  std::set<std::pair<Day, Shard>> moved_on;
 
   std::string warning() const;  // empty if the figures are exact
 };

@@ -223,7 +223,7 @@ Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Questi
       .map([&] { return std::move(late); });
 }
 
-void Unsettled::add(Unsettled more) {
+void Unsettled::add(Unsettled&& more) {
   for (auto& [day, cars] : more.archives) archives[day].merge(cars);
   for (auto& [day, cars] : more.overbilled) overbilled[day].merge(cars);
 }

@@ -32,7 +32,7 @@ struct Unsettled {
   ArchivesWanted archives;
   CarsByDay overbilled;  // see Judgement
 
-  void add(Unsettled more);
+  void add(Unsettled&& more);
 };
 Result<Unsettled> read_unsettled(const Layout& layout, const Question& question, const ClosedDays& days,
                                  const AskSite& ask);

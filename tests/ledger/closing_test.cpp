@@ -6,6 +6,7 @@
 
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
+#include "ledger/seeds.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/close.h"
 #include "ledger/whole_reads.h"
@@ -470,13 +471,7 @@ TEST(ClosingModel, ClosersThatTakeTurnsAtRandomGiveOneStatement) {
 }
 
 TEST(ClosingModel, NoStatementChangesNoTotalFallsAndEveryByteIsBilledOnce) {
-  uint64_t first = 1;
-  uint64_t seeds = 12;
-  if (const char* given = std::getenv("LEDGER_SEEDS")) std::istringstream(given) >> first >> seeds;
-  for (uint64_t seed = first; seed < first + seeds && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    ClosingStorm(seed).run();
-  }
+  for_each_seed(12, [](uint64_t seed) { ClosingStorm(seed).run(); });
 }
 
 }  // namespace

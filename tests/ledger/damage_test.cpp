@@ -22,15 +22,19 @@ const StoreJob kListAll{.kind = Kind::kList, .listing = {kEverything[0], Level::
 // Replicas on real files that all hold the same rows, some of them with a bit flipped.
 class Homes {
  public:
-  Homes(size_t count, size_t damaged) : layout_(first_sites(count)) {
+  // The sites that are `added` start with the others, on empty disks.
+  Homes(size_t count, size_t damaged, size_t added = 0) : layout_(first_sites(count + added)) {
     for (size_t i = 0; i < count; ++i) {
       OpenStore store(folder(i));
       store.run({.kind = Kind::kCopy, .rows = rows});
-      store.run({.kind = Kind::kRemember,
-                 .membership = change_membership({.record = {.held = ~ShardSet()}}, layout_).value()});
+      store.run(
+          {.kind = Kind::kRemember,
+           .membership =
+               change_membership({.record = {.held = ~ShardSet()}}, Layout(first_sites(count))).value()});
     }
     for (size_t i = 0; i < damaged; ++i) flip_a_total(folder(i) / "ledger.db");
-    for (size_t i = 0; i < count; ++i)
+    for (size_t i = 0; i < damaged && added > 0; ++i) overwrite(folder(i) / "ledger.db", 0, "not a database");
+    for (size_t i = 0; i < count + added; ++i)
       replicas.push_back(Replica::start(site(i), layout_, *stores.emplace_back(folder(i)), entropy_).value());
   }
 
@@ -73,6 +77,14 @@ TEST(Damage, AFlippedBitIsNeverAnsweredAndTheFileIsRebuiltFromTheOthers) {
       EXPECT_EQ(rows_in(*homes.stores[i]), homes.rows);
     }
   }
+}
+
+TEST(Damage, TwoFilesAreRebuiltWhileASiteIsAdded) {
+  Homes homes(5, 2, 1);
+  homes.run_until([&] {
+    return std::ranges::all_of(homes.replicas, [](const auto& each) { return each->status().ready(); });
+  });
+  EXPECT_TRUE(homes.set_aside(0) && homes.set_aside(1));
 }
 
 TEST(Damage, NoFileGoesWhileTooFewOthersAreSound) {

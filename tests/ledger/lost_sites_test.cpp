@@ -267,6 +267,17 @@ TEST_P(EmptiedDisks, OneIsNoLossThoughTwoOthersRestartInTheMiddleOfAChange) {
   EXPECT_THAT(read_doubts(Layout(first_sites(6)), {}, city.ask()).value().losses, IsEmpty());
 }
 
+TEST_P(EmptiedDisks, OneThatWasDisplacedNoLongerCountsOnceTheShardHasMoved) {
+  give_file(city, first_sites(6));
+  restart_empty(city, site(0));
+  ASSERT_TRUE(comes_up(city, 400ms));
+  for (const size_t i : {1, 2}) restart_empty(city, site(i));
+  for (const size_t i : {3, 4, 5}) ASSERT_TRUE(city.start(site(i)));
+  ASSERT_TRUE(city.nodes[site(3)].replica->status().moving);
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_THAT(read_doubts(Layout(first_sites(6)), {}, city.ask()).value().losses, IsEmpty());
+}
+
 TEST(LostSites, AllHomesOfAShardAreNamedByTheRestOfTheCity) {
   ModelCity city(12, 1);
   ASSERT_TRUE(comes_up(city));
@@ -276,6 +287,22 @@ TEST(LostSites, AllHomesOfAShardAreNamedByTheRestOfTheCity) {
   for (const SiteId id : homes) restart_empty(city, id);
   ASSERT_TRUE(comes_up(city, 5s));
   EXPECT_THAT(sites_named_lost(city, first_sites(12)), testing::ElementsAreArray(homes));
+}
+
+// The new site has voted, so undoing its addition takes a disk away.
+TEST(LostSites, ASiteWhoseAdditionIsUndoneCountsAsALostDisk) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  give_file(city, first_sites(6));
+  ASSERT_TRUE(comes_up(city, 400ms));
+  city.run_for(50ms);
+  city.stop(site(5));
+  for (const size_t i : {0, 1}) city.stop(site(i));
+  for (const size_t i : {0, 1}) city.nodes[site(i)].disk = {};
+  give_file(city, first_sites(5));
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
+              testing::HasSubstr("(site 0, site 1, site 5)"));
 }
 
 TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {

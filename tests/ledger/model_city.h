@@ -41,6 +41,7 @@ class ModelCity {
   // What a sure answer gives must stay, as if it had been acknowledged.
   void query(CarId car, const Layout& layout, const std::function<bool(SiteId)>& in_reach);
   Ticket submit(SiteId id, std::vector<LedgerEntry> entries);
+  void tick(SiteId id);
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration span_max);
 
@@ -76,7 +77,6 @@ class ModelCity {
     }
   };
 
-  void tick(SiteId id);
   void check(Shard shard);
   void check_majorities(Shard shard, size_t majority,
                         const std::vector<std::pair<SiteIncarnation, Answer>>& answers);

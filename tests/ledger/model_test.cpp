@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <set>
-#include <sstream>
 
 #include "ledger/model_city.h"
+#include "ledger/seeds.h"
 #include "ledger/whole_reads.h"
 
 namespace sidelink::ledger {
@@ -56,6 +56,25 @@ class Storm {
     }
   }
 
+  // A site starts late, files are reopened or put back under their relays, several sites are added at once,
+  // and operators write sites off while the city changes.
+  void meddle(Duration span) {
+    if (const SiteId late = any_site(); draw(2) == 0) {
+      city_.stop(late);
+      after(4s, [=, this] { ASSERT_TRUE(city_.start(late).has_value()); });
+    }
+    for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
+      if (draw(12) == 0) disturb_links(any_site(), true);
+      if (draw(12) == 0) reopen(any_site(), draw(2) == 0);
+      if (const SiteId id = any_site(); draw(12) == 0) snapshots_[id] = node(id).disk;
+      if (draw(40) == 0) add_too_many();
+      if (draw(20) == 0) change_city();
+      if (draw(60) == 0) restart_all();
+      step();
+      city_.check_everything();
+    }
+  }
+
   void heal_and_demand_progress() {
     for (; !later_.empty(); later_.erase(later_.begin())) later_.begin()->second();
     city_.loss_percent = 0;
@@ -71,6 +90,7 @@ class Storm {
     const Ticket ticket = city_.submit(any_site(), everything);
     ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
     ASSERT_EQ(read(), everything);
+    ASSERT_EQ(read_doubts(Layout(sites_), {}, city_.ask()).value().warning(), "");
   }
 
  private:
@@ -177,6 +197,30 @@ class Storm {
     after(draw(3) == 0 ? Duration(2s) : 50ms, [=, this] { ASSERT_TRUE(city_.start(id).has_value()); });
   }
 
+  void reopen(SiteId id, bool put_back) {
+    if (!node(id).replica) return;
+    if (put_back && lost_.size() < losses_covered()) {
+      lost_.insert(id);
+      node(id).disk = snapshots_[id];
+      node(id).disk.membership.record.held.reset();
+    }
+    node(id).store->reopen();
+    city_.tick(id);
+  }
+
+  // The old relays refuse that file, and the new ones are stopped again.
+  void add_too_many() {
+    if (std::exchange(added_too_many_, true)) return;
+    std::vector<SiteId> all = sites_;
+    for (size_t more = 2 + draw(8); more > 0; --more) all.push_back(site(1000 + more));
+    const Layout layout(all);
+    for (const SiteId id : std::span(all).subspan(sites_.size())) {
+      city_.nodes[id].file = layout;
+      ASSERT_TRUE(city_.start(id).has_value());
+      later_.emplace(city_.now + 3s, [=, this] { city_.nodes.erase(id); });
+    }
+  }
+
   // A site with two processes counts as one lost disk.
   void swap_process() {
     const SiteId id = haunted_.empty() || draw(4) == 0 ? any_site() : *haunted_.begin();
@@ -199,7 +243,7 @@ class Storm {
       crash(id, draw(4) == 0);
       if (!stays_down) continue;
       after(2s, [=, this] {
-        ASSERT_TRUE(!node(id).replica || id == missing ||
+        ASSERT_TRUE(!node(id).replica || id == missing || !node(id).file->has(missing) ||
                     node(id).replica->write_off({&missing, 1}).has_value());
       });
     }
@@ -220,7 +264,7 @@ class Storm {
       city_.stop(retired);
       std::erase(sites_, retired);
     } else {
-      sites_.push_back(site(city_.nodes.size()));
+      sites_.push_back(site(sites_ever_++));
       city_.nodes[sites_.back()].file.emplace(sites_);
       after(1s, [this, id = sites_.back()] { ASSERT_TRUE(city_.start(id).has_value()); });
     }
@@ -235,6 +279,8 @@ class Storm {
   ModelCity city_;
   std::vector<SiteId> sites_;
   size_t sites_before_ = city_.nodes.size();
+  size_t sites_ever_ = city_.nodes.size();
+  bool added_too_many_ = false;
   std::set<SiteId> lost_;  // disks that were lost, and have not caught up since
   std::set<SiteId> haunted_;
   std::map<SiteId, MemoryDisk> snapshots_;
@@ -243,14 +289,11 @@ class Storm {
 };
 
 void search(uint64_t count, void (Storm::*faults)(Duration)) {
-  uint64_t first = 1;
-  if (const char* seeds = std::getenv("LEDGER_SEEDS")) std::istringstream(seeds) >> first >> count;
-  for (uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("LEDGER_SEEDS=\"{} 1\"", seed));
+  for_each_seed(count, [&](uint64_t seed) {
     Storm storm(seed);
     (storm.*faults)(12s);
     storm.heal_and_demand_progress();
-  }
+  });
 }
 
 TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) { search(100, &Storm::rage); }
@@ -258,6 +301,8 @@ TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) {
 TEST(LedgerModel, TheSameWhileDisksAreLostOneAfterAnother) { search(20, &Storm::grind); }
 
 TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::haunt); }
+
+TEST(LedgerModel, TheSameWhileOperatorsMeddle) { search(30, &Storm::meddle); }
 
 }  // namespace
 }  // namespace sidelink::ledger

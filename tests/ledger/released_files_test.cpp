@@ -1,4 +1,4 @@
-// Files of formats 2 and 3, as the released programs wrote them, open with every figure unchanged.
+// Files of formats 2 to 4, as the released programs wrote them, open with every figure unchanged.
 #include "ledger/closing_city.h"
 #include "ledger/late_entries.h"
 #include "ledger/open_store.h"
@@ -111,6 +111,10 @@ struct Version3 : Released {
   Version3() : Released(VERSION_3_FILES) {}
 };
 
+struct Version4 : Released {
+  Version4() : Released(VERSION_4_FILES) {}
+};
+
 TEST_F(Version2, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
   const std::string backup = read_file(folder_ / "backup.db").value();
   EXPECT_EQ(bill_in("killed-relay/ledger.db"), released("bill.csv"));
@@ -179,6 +183,42 @@ TEST_F(Version3, TheArchiveBringsBackTheStreams) {
   restore_the_archive();
   close_a_month();
   EXPECT_EQ(printed(streams().value(), {}), released("streams.csv"));
+}
+
+TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
+  for (const char* name : {"archive.db", "backup.db"})
+    ASSERT_TRUE(restore_all(folder_ / name, folder_ / "new"));
+  for (const char* name : {"killed-relay/ledger.db", "backup.db", "new/ledger.db"})
+    EXPECT_EQ(bill_in(name), released("bill.csv")) << name;
+  EXPECT_EQ(bill_in("archive.db", {}), released("streams.csv"));
+  EXPECT_TRUE(OpenStore(folder_ / "killed-relay")->membership().record.held.all());
+}
+
+TEST_F(Version4, ARestoredArchiveGetsTheManifestsThatItLacks) {
+  const Day archived{std::chrono::year{2027} / 1 / 8};
+  const auto manifest = [&] {
+    return read_closed_days(layout_, shard_of(kSender), city_.ask()).value().state(archived).manifest;
+  };
+  const uint64_t before = billed();
+  EXPECT_EQ(manifest(), std::nullopt);
+  restore_the_archive();
+  EXPECT_GT(manifest().value_or(Manifest{}).weight, 0);
+  open_ = archived + kOneDay;
+  close_a_month();
+  EXPECT_EQ(billed(), before);
+}
+
+TEST(AnAdjustmentWhoseEntryWasDropped, IsNotBilledAgainThoughItsOwnDayIsRestored) {
+  const Row closed = to_row(count(0, Side::kCar, 1000, 0));
+  const Row late = to_row(count(0, Side::kCar, 1350, 0));
+  std::vector<Row> packed = pack(kCar, statement_id(day(0), 1), {&closed, 1});
+  Adjustments dropped = judge_late_entries({&late, 1}, packed).due;
+  dropped.entries.clear();
+  std::ranges::move(pack(kCar, statement_id(day(1), 1), {}, dropped), std::back_inserter(packed));
+  normalize(packed);
+  const Judgement judged = judge_late_entries({&late, 1}, packed);
+  EXPECT_THAT(judged.due.lines, testing::IsEmpty());
+  EXPECT_THAT(judged.archives, testing::ElementsAre(day(1)));
 }
 
 TEST(BytesBilledByATally, AreNotBilledAgainWhenTheirEntryComes) {

@@ -75,6 +75,19 @@ TEST(Replica, OneThatNobodyHearsReachesNobody) {
   EXPECT_EQ(city.nodes[site(0)].replica->status().peers_reachable, 4);
 }
 
+TEST(Replica, EachHalfOfASplitCityKnowsThatItHasNoMajority) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  EXPECT_EQ(city.nodes[site(0)].replica->status().shards_without_majority, 0);
+  for (const size_t a : {0, 1}) {
+    for (const size_t b : {2, 3})
+      city.links[{site(a), site(b)}].cut = city.links[{site(b), site(a)}].cut = true;
+  }
+  city.run_for(5s);
+  for (const auto& [id, node] : city.nodes)
+    EXPECT_EQ(node.replica->status().shards_without_majority, kShards);
+}
+
 TEST(Replica, ARestartedHomeNeitherVotesNorAnswersUntilItHasCaughtUp) {
   ModelCity city(3, 1);
   ASSERT_TRUE(comes_up(city));

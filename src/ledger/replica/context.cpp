@@ -19,6 +19,8 @@ void Context::read_record() {
   const std::map<SiteId, Sightings> seen = std::move(record.seen);
   record = record_on_disk = membership.record;
   record.site = self;
+  if (membership.current != layout.sites() || membership.current_homes != layout.moved_homes())
+    record.moved.reset();
   // A file of an earlier release holds its shards without saying since when.
   const auto own = std::ranges::find(membership.incarnations, self, &SiteIncarnation::site);
   if (record.held.any() && record.caught_up_in == Incarnation{} && own != membership.incarnations.end())
@@ -56,10 +58,12 @@ const Sightings& Context::sightings_of(SiteId site) const {
 }
 
 // A full disk can still answer for what it holds.
-bool Context::hold(Shard shard) {
+bool Context::hold(Shard shard, bool moved) {
   if (record.held.none()) record.held_since = incarnation;
   record_news |= !record.held[shard] || record.caught_up_in != incarnation;
+  record_news |= moved && !record.moved[shard];
   record.held.set(shard);
+  if (moved) record.moved.set(shard);
   regained_.set(shard);
   record.caught_up_in = incarnation;
   return record_on_disk.held[shard] && (record_on_disk.caught_up_in == incarnation || record_failed);

@@ -51,7 +51,9 @@ class Context {
   bool ready() const { return caught_up == layout.shards_of(self); }
 
   Claim claim() const {
-    return store_.damaged() ? Claim{} : Claim{record.held, at_start_, regained_ & record.held};
+    return store_.damaged()
+               ? Claim{}
+               : Claim{record.held, at_start_, regained_ & record.held, record.moved & record.held};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -59,7 +61,7 @@ class Context {
   void sight(SiteId site, const Sighting& sighting);
   const Sightings& sightings_of(SiteId site) const;
   // Adds the shard to the record, and says whether it may be voted for yet.
-  bool hold(Shard shard);
+  bool hold(Shard shard, bool moved);
 
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }

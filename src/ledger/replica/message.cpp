@@ -49,6 +49,7 @@ void put(ByteWriter& out, const Hello& hello) {
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
+  put_shards(out, hello.more->claim.moved);
   out.put(hello.more->commits);
   if (hello.more->begun.any()) put_shards(out, hello.more->begun);
 }
@@ -60,7 +61,7 @@ void get(ByteReader& in, Hello& hello) {
   hello.takes_more = (flags & kTakesMore) != 0;
   hello.deaf = (flags & kDeaf) != 0;
   if (in.remaining() == 0) return;
-  hello.more = {{get_shards(in), get_stamp(in), get_shards(in)}, in.get<uint64_t>()};
+  hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};
   if (in.remaining() > 0) hello.more->begun = get_shards(in);
 }
 

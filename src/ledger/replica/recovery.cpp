@@ -91,6 +91,9 @@ void Recovery::on_result(const PullResult& result) {
     return review_losses(result.shard,
                          whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
   }
+  // Even a pull that fails tells these, so a home with a damaged file learns them too.
+  if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
+  if (context_.layout.has(result.former)) progress.formers.insert(result.former);
   // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
   // of the sources remembering it, one that does survives the other losses that are covered.
   if (result.merged && result.forgetful && progress.forgetful == kNoSite) progress.forgetful = result.source;
@@ -102,8 +105,6 @@ void Recovery::on_result(const PullResult& result) {
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
   progress.moving |= result.moving;
-  if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
-  if (context_.layout.has(result.former)) progress.formers.insert(result.former);
   // A source whose last hello is out of date would be asked over and over.
   if (result.source_caught_up || !roster_.caught_up(result.source, result.shard)) advance(result.shard);
 }
@@ -138,15 +139,19 @@ bool Recovery::is_written_off(SiteId site) const {
 
 bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
 
-// A source is taken as it was when its pull began. If it has vouched since, its rows hold any loss that it
-// recorded.
+// A source is taken as it was when its pull began.
+Claim Recovery::claim_of(SiteId site, Shard shard) const {
+  return progress_[shard].has_merged(site) ? progress_[shard].claims.at(site) : roster_.claim_of(site);
+}
+
+// If a source has vouched, its rows hold any loss that it recorded.
 Disk Recovery::disk_of(SiteId site, Shard shard) const {
   const Sightings& seen = context_.sightings_of(site);
   if (!context_.layout.has(site)) return seen.shards().test(shard) ? Disk::kLost : Disk::kEmpty;
   const Progress& progress = progress_[shard];
   const bool merged = progress.has_merged(site);
   if (merged ? progress.vouched.contains(site) : roster_.caught_up(site, shard)) return Disk::kSound;
-  const Claim claim = merged ? progress.claims.at(site) : roster_.claim_of(site);
+  const Claim claim = claim_of(site, shard);
   const Incarnation life =
       site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
   if (seen.lost_by(life, claim)[shard]) return Disk::kLost;
@@ -163,7 +168,10 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
   std::vector<HomeDisk> before;
   add(now, context_.layout.homes(shard));
   // A home that has caught up since the change has all that the earlier homes had.
-  if (progress.vouched.empty()) add(before, progress.previous_homes);
+  const auto has_moved = [&](const HomeDisk& home) {
+    return home.disk == Disk::kSound && claim_of(home.site, shard).moved.test(shard);
+  };
+  if (std::ranges::none_of(now, has_moved)) add(before, progress.previous_homes);
   // Release 0.4.0 names only the home that was displaced.
   if (progress.previous_homes.empty()) add(now, progress.formers);
   return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
@@ -313,7 +321,7 @@ void Recovery::advance(Shard shard) {
 
 // The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
 void Recovery::finish(Shard shard) {
-  if (!context_.hold(shard)) return;
+  if (!context_.hold(shard, !progress_[shard].previous_homes.empty())) return;
   context_.caught_up.set(shard);
   progress_[shard] = {.turn = progress_[shard].turn};
   roster_.greet_fellow_homes_soon();

@@ -87,6 +87,7 @@ class Recovery {
   void advance(Shard shard);
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
+  Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
   LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
   bool is_held(Shard shard) const;

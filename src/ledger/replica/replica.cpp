@@ -63,6 +63,7 @@ Result<> Replica::set_layout(const Layout& layout) {
       context_.caught_up.reset(shard);
   }
   context_.layout = layout;
+  context_.record.moved.reset();
   acceptor_.abandon_rounds();
   roster_.greet_afresh();
   restart_recovery();
@@ -338,6 +339,7 @@ LedgerStatus Replica::status() const {
           .moving = !membership_.previous.empty(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
+          .shards_without_majority = roster_.shards_without_majority(),
           .counters = context_.counters};
 }
 

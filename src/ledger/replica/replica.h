@@ -23,6 +23,7 @@ struct LedgerStatus {
   bool moving = false;          // a site was added or retired, and some relay has not caught up since
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
   bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
+  size_t shards_without_majority = 0;  // too few of their homes are in reach
   Counters counters;
 
   bool ready() const { return shards_caught_up == shards; }

@@ -214,6 +214,18 @@ std::vector<SiteId> Roster::never_reached() const {
   return sites;
 }
 
+size_t Roster::shards_without_majority() const {
+  const ShardSet own = context_.layout.shards_of(context_.self);
+  const auto in_reach = [&](SiteId home) { return home == context_.self || reachable(home); };
+  size_t count = 0;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (own[shard] && std::cmp_less(std::ranges::count_if(context_.layout.homes(shard), in_reach),
+                                    context_.layout.majority()))
+      ++count;
+  }
+  return count;
+}
+
 bool Roster::all_ready() const {
   return std::ranges::all_of(context_.layout.sites(), [&](SiteId site) {
     return site == context_.self ||

@@ -52,8 +52,9 @@ class Roster {
   std::vector<SiteId> never_reached() const;  // under this layout, in this replica's life
   bool begun(Shard shard) const {
     return begun_[shard];
-  }                        // a peer has seen this site and a majority of its homes with it
-  bool all_ready() const;  // every other site has caught up all of its shards
+  }                                        // a peer has seen this site and a majority of its homes with it
+  size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
+  bool all_ready() const;                  // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:

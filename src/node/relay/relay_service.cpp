@@ -19,6 +19,7 @@ constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kCensusEvery = 10s;
+constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
 
 std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
   std::vector<uint16_t> numbers(sites.size());
@@ -46,7 +47,7 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
               count.votes_superseded);
   out.counter("ledger_writes_shed", "Writes dropped because the disk was behind", count.writes_shed);
   out.counter("ledger_store_failures", "Jobs that the disk failed", count.store_failures);
-  out.counter("ledger_files_lost", "Damaged files set aside", count.files_lost);
+  out.counter("ledger_files_lost", "Times that its file was damaged, or changed under it", count.files_lost);
   out.counter("ledger_superseded", "Times that it learnt that another process had run as this site",
               count.superseded);
   out.gauge("ledger_sites_missing", "Sites without which it cannot catch up", ledger.missing.size());
@@ -218,6 +219,7 @@ Instant RelayService::keep_sample() {
 }
 
 Instant RelayService::review_alarms() {
+  (void)store_->timely();  // which logs a disk that hangs
   alarms_.review(site_, process_->core().ledger_status(), twins());
   const Instant now = clock_.now();
   const WallTime wall = clock_.wall();
@@ -251,9 +253,13 @@ Instant RelayService::look_for_open_days() {
 }
 
 Instant RelayService::count_cars() {
+  if (!process_->core().ledger_status().ready()) return system_now() + kCensusRetry;
   files_.loop().post([this, files = member_files_] {
     if (const Result<CarCensus> census = take_census(*store_, files, site_, clock_.wall()))
-      loop_.post([this, census] { census_ = *census; });
+      loop_.post([this, census] {
+        census_ = *census;
+        counted_cars_ = true;
+      });
   });
   return system_now() + kCensusEvery;
 }
@@ -263,6 +269,8 @@ Result<> RelayService::readiness() const {
   if (process_->handing_over()) return fail("handing its cars over");
   if (!member_files_.city->trust.still_valid(member_files_.identity.credential, clock_.wall()))
     return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
+  if (Result<> timely = store_->timely(); !timely) return timely;
+  if (store_->damaged()) return fail("its ledger.db is damaged");
   if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
@@ -284,6 +292,7 @@ RelayStatus RelayService::status() const {
           .version = to_string(this_version()),
           .cars_by_version = census_.by_version,
           .cars_expiring = census_.expiring,
+          .cars_counted = counted_cars_,
           .city_version = member_files_.city->version,
           .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),
           .city_records = member_files_.city->trust.revocation_version(),
@@ -298,7 +307,9 @@ RelayStatus RelayService::status() const {
           .shards_caught_up = ledger.shards_caught_up,
           .entries_waiting = ledger.entries_waiting,
           .moving = ledger.moving,
-          .disk_failing = ledger.counters.store_failures > before.store_failures,
+          .disk_failing = ledger.counters.store_failures > before.store_failures || !store_->timely(),
+          .file_damaged = store_->damaged(),
+          .shards_without_majority = ledger.shards_without_majority,
           .missing = numbers_of(ledger.missing),
           .past_cover = ledger.past_cover,
           .twins = std::move(twinned),
@@ -334,6 +345,7 @@ Metrics RelayService::metrics() const {
   if (alarms_.archives_wanted().empty()) out.gauge("ledger_archive_wanted", wanted, 0);
   for (const auto& [day, cars] : alarms_.archives_wanted())
     out.gauge("ledger_archive_wanted", wanted, cars.size(), {{"day", ledger::to_string(day)}});
+  out.gauge("ledger_disk_stuck", "Whether a write to its disk has gone on for over 5 s", !store_->timely());
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }

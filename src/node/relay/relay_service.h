@@ -79,6 +79,7 @@ class RelayService {
   std::optional<std::chrono::sys_days> oldest_open_day_;
   Task open_day_seeker_;
   CarCensus census_;
+  bool counted_cars_ = false;
   Task census_taker_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;

@@ -15,6 +15,7 @@ struct RelayStatus {
   std::string version;
   std::map<std::string, uint64_t> cars_by_version;  // its part of the city's cars, as is the next
   uint64_t cars_expiring = 0;
+  bool cars_counted = true;  // since its ledger first caught up
   uint32_t city_version = 0;
   std::string city_digest;
   uint32_t city_records = 0;
@@ -30,6 +31,8 @@ struct RelayStatus {
   uint64_t entries_waiting = 0;
   bool moving = false;
   bool disk_failing = false;
+  bool file_damaged = false;
+  uint64_t shards_without_majority = 0;   // too few of their homes are in its reach
   std::vector<uint16_t> missing;          // the sites without which it cannot catch up
   bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
   std::map<uint16_t, std::string> twins;  // the sites of which it hears two processes, and where those are
@@ -44,7 +47,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, c
                                                 city_version, city_digest, city_records, reload_error,
                                                 uptime_s, time_s, cars, streams, peers, peers_reachable,
                                                 shards, shards_caught_up, entries_waiting, moving,
-                                                disk_failing, missing, past_cover, twins, datagrams_per_s,
+                                                disk_failing, file_damaged, shards_without_majority,
+                                                cars_counted, missing, past_cover, twins, datagrams_per_s,
                                                 cpu_share, hold_ms_p99, resident_bytes)
 
 }  // namespace sidelink::node

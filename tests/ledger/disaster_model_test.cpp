@@ -1,0 +1,222 @@
+// Two seeded searches past the ledger's cover. LEDGER_SEEDS="first count" searches further.
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "ledger/seeds.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// Each day, any number of disks are emptied, put back or missing, perhaps while a site is added or retired.
+// One relay always keeps its disk. A bill without a doubt must have every acknowledged entry.
+class Disasters {
+ public:
+  explicit Disasters(uint64_t seed)
+      : city_(3 + mix(seed) % 6, seed), sites_(first_sites(city_.nodes.size())) {}
+
+  void run() {
+    ASSERT_TRUE(comes_up(city_, 5s));
+    for (today_ = 0; today_ < 2 && !testing::Test::HasFailure(); ++today_) {
+      city_.wall = day(today_);
+      city_.run_for(1s);
+      write_while_some_are_cut_off();
+      if (draw(3) == 0) change_sites();
+      strike();
+      check();
+      for (const SiteId id : std::exchange(missing_, {})) start(id, draw(4) == 0);
+      ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s));
+      if (draw(4) == 0) city_.run_for(22s);
+      check();
+    }
+  }
+
+ private:
+  static constexpr uint32_t kCars = 8;
+
+  size_t draw(size_t bound) { return city_.entropy.next() % bound; }
+  SiteId any_site() { return sites_[draw(sites_.size())]; }
+  bool settled() {
+    return city_.all_ready() &&
+           std::ranges::none_of(sites_, [&](SiteId id) { return city_.nodes[id].replica->status().moving; });
+  }
+
+  void start(SiteId id, bool empty) {
+    if (empty) city_.nodes[id].disk = {};
+    city_.nodes[id].file.emplace(sites_);
+    ASSERT_TRUE(city_.start(id));
+  }
+
+  // The copies are from before the others last heard of those disks.
+  void write_while_some_are_cut_off() {
+    for (const SiteId id : sites_) copies_[id] = city_.nodes[id].disk;
+    for (const SiteId id : sites_) {
+      ASSERT_TRUE(city_.start(id));
+    }
+    ASSERT_TRUE(comes_up(city_, 5s));
+    city_.run_for(1s);
+    for (size_t cut = draw(3); cut > 0; --cut) cut_off(city_, any_site(), true);
+    for (uint32_t car = 0; car < kCars; ++car)
+      city_.submit(any_site(), {count(today_, Side::kCar, 10, 0, 1, CarId{car})});
+    city_.run_for(300ms);
+    for (const SiteId id : sites_) city_.stop(id);
+    city_.run_for(100ms);
+    city_.links.clear();
+  }
+
+  void change_sites() {
+    if (sites_.size() > 3 && draw(2) == 0) return void(std::erase(sites_, any_site()));
+    sites_.push_back(site(city_.nodes.size()));
+    city_.nodes[sites_.back()].file.emplace(sites_);
+  }
+
+  void strike() {
+    const SiteId witness = sites_[draw(sites_.size() - 1)];
+    const size_t harm = 1 + draw(4);
+    for (const SiteId id : sites_) {
+      const bool struck = id != witness && draw(5) < harm;
+      // Only a home of the shard can tell that a disk was put back, and only if it is there.
+      const bool put_back =
+          struck && sites_.size() <= kHomesMax && city_.nodes.size() <= kHomesMax && draw(3) == 0;
+      if (put_back) city_.nodes[id].disk = copies_[id];
+      if (struck && !put_back && missing_.size() < 2 && draw(2) == 0) {
+        missing_.push_back(id);
+      } else {
+        start(id, struck && !put_back);
+      }
+    }
+    for (int round = 0; round < 12 && !city_.all_ready(); ++round) {
+      city_.run_for(1s);
+      const bool refused = std::ranges::any_of(sites_, [&](SiteId id) {
+        return city_.nodes[id].replica && city_.nodes[id].replica->status().past_cover;
+      });
+      for (const SiteId id : sites_) {
+        if (Replica* replica = city_.nodes[id].replica.get(); replica != nullptr && !missing_.empty()) {
+          ASSERT_TRUE(replica->write_off(missing_, refused ? std::optional(city_.wall) : std::nullopt));
+        }
+      }
+    }
+  }
+
+  void check() {
+    for (uint32_t car = 0; car < kCars; ++car) {
+      const Filter filter{day(today_), day(today_), CarId{car}};
+      const auto doubts = read_doubts(Layout(sites_), filter, city_.ask());
+      const auto entries = read_entries(Layout(sites_), filter, city_.ask());
+      ASSERT_TRUE((doubts && entries) || !missing_.empty());
+      if (!doubts || !entries || !doubts->losses.empty()) continue;
+      const bool acknowledged =
+          city_.acknowledged.contains(to_key(count(today_, Side::kCar, 0, 0, 1, CarId{car}).key));
+      ASSERT_GE(entries->size(), acknowledged ? 1 : 0) << "car " << car << " on day " << today_;
+    }
+  }
+
+  ModelCity city_;
+  std::vector<SiteId> sites_;
+  std::vector<SiteId> missing_;
+  std::map<SiteId, MemoryDisk> copies_;
+  int today_ = 0;
+};
+
+TEST(LedgerModel, PastTheCoverABillWithoutADoubtIsNeverLow) {
+  for_each_seed(30, [](uint64_t seed) { Disasters(seed).run(); });
+}
+
+// Three homes of one shard lose every disk, and get older copies back one at a time, while the timer closes
+// days and late entries come. In the end each copy is restored, and every byte is billed once, or the bill
+// says why not.
+class Restores {
+ public:
+  explicit Restores(uint64_t seed) : entropy_(seed) {}
+
+  void run() {
+    for (; today_ < kDays; ++today_) {
+      for (int step = 0; step < 6; ++step) act();
+    }
+    for (const MemoryDisk& copy : copies_) {
+      for (size_t home = 0; home < disks_.size(); ++home) restore(home, copy);
+    }
+    std::vector<Row> all;
+    for (const auto& [key, entry] : writers_.entries) all.push_back(to_row(entry));
+    normalize(all);
+    for (const int last : {kDays, kDays + 1}) {
+      ASSERT_TRUE(close_up_to(last, 3));
+      const Filter filter{.car = kCar};
+      const uint64_t billed = sum_of(read_bill(layout_, filter, kBySite, ask(3)).value()).billed.total();
+      const uint64_t sent = sum_of(lines_of(all, kBySite)).billed.total();
+      if (read_doubts(layout_, filter, ask(3)).value().unsettled.overbilled.empty()) {
+        ASSERT_EQ(billed, sent);
+      } else {
+        ASSERT_GT(billed, sent);
+      }
+    }
+  }
+
+ private:
+  static constexpr int kDays = 6;
+
+  int draw(int bound) { return static_cast<int>(entropy_.next() % bound); }
+
+  AskSite ask(int down) {
+    return [this, down](SiteId home, const Question& question) -> Result<Answer> {
+      if (raw(home) == down) return fail("down");
+      MemoryStore store(disks_[raw(home)]);
+      if (question.want != Question::Want::kWrite) return answer_from(store, question);
+      return store.save(question.rows).map([] { return Answer{}; });
+    };
+  }
+
+  void restore(size_t home, const MemoryDisk& copy) {
+    for (const auto& [key, row] : copy.totals)
+      merge(disks_[home].totals.try_emplace(key, row).first->second, row);
+  }
+
+  MemoryDisk back_up() {
+    MemoryDisk all;
+    for (const MemoryDisk& disk : disks_) {
+      for (const auto& [key, row] : disk.totals) merge(all.totals.try_emplace(key, row).first->second, row);
+    }
+    return all;
+  }
+
+  bool close_up_to(int last, int down) {
+    for (int on = 0; on <= last; ++on) {
+      if (!close_days(layout_, kShard, std::array{day(on)}, entropy_, ask(down), now_ += 1s).value_or(false))
+        return false;
+    }
+    return true;
+  }
+
+  void act() {
+    const int kind = draw(12);
+    if (kind < 5) {
+      const Day on = draw(6) == 0 ? kNoDay : day(draw(today_ + 1));
+      const EntryKey key{kCar, make_stream_id(on, static_cast<uint64_t>(1 + draw(2)) << 16), site(0),
+                         Side(draw(2)), WriterId{1}};
+      ASSERT_TRUE(write_rows(layout_, kShard, std::array{to_row(writers_.add(key, draw(1000), draw(1000)))},
+                             ask(draw(4))));
+    }
+    if (kind == 5 || kind == 6) close_up_to(today_ - 1, draw(4));
+    if (kind == 7 || kind == 8) copies_.push_back(back_up());
+    if (kind == 8) disks_ = {};
+    if (kind == 9 && !copies_.empty()) restore(draw(3), copies_[draw(static_cast<int>(copies_.size()))]);
+    if (kind == 10) (void)read_bill(layout_, {day(today_), day(today_), kCar}, kBySite, ask(draw(4)));
+    if (kind == 11) {
+      MemoryStore store(disks_[draw(3)]);
+      for (int step = 0; step < 40; ++step) ASSERT_TRUE(store.save({}));  // each lets it sweep a little
+    }
+  }
+
+  SeededEntropy entropy_;
+  const Layout layout_{first_sites(3)};
+  std::array<MemoryDisk, 3> disks_;
+  std::vector<MemoryDisk> copies_;
+  Writers writers_;
+  WallTime now_{day(0)};
+  int today_ = 0;
+};
+
+TEST(ClosingModel, WhateverIsClosedDuringARestoreEveryByteIsBilledOnce) {
+  for_each_seed(300, [](uint64_t seed) { Restores(seed).run(); });
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
