@@ -93,7 +93,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .stream = parsed.stream,
                                     .address = uplink.from,
                                     .tariff = said,
-                                    .day = accounts_.day_for(parsed.day),
+                                    .day = accounts_.day_after_midnight(accounts_.day_for(parsed.day), now),
                                     .name = name,
                                     .echo = static_cast<uint16_t>(attach.number),
                                     .echo_arrived = uplink.moment.arrived,

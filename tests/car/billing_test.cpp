@@ -111,6 +111,19 @@ TEST_F(Billing, APeersLongHeadersAreForgottenWithItsStream) {
   EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking);
 }
 
+TEST_F(Billing, FragmentsAreUnderTheCapAndRaiseNoLeastRate) {
+  for (const double mbps : {0.55, 12.0}) {
+    trip.emplace(stream_of(mbps, 2));
+    for (const CarId car : {kSender, kNear, kFar})
+      trip->car(car).set_bearers({.ipv4 = {.mtu_up = 300, .mtu_down = 300}});
+    trip->tariff.mtu = 300;
+    trip->loses = [](const wire::PacketHeader& header) { return header.index < 2; };
+    trip->run(25s);
+    EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking) << mbps;
+    EXPECT_THAT(trip->violations(), IsEmpty()) << mbps;
+  }
+}
+
 TEST_F(Billing, LostDownlinksAreBilledWithTheHeadersThatOnlyTheirCarKnows) {
   trip.emplace(stream_of(4, 1));
   const Tariff translated{kIpv6HeaderBytes};

@@ -359,6 +359,24 @@ TEST_F(Crowd, AttachesThatWereHeldUpGetAFewAnswersAndAreAllCounted) {
   EXPECT_TRUE(is_answered_at_once(attach_of(known)));
 }
 
+TEST_F(Crowd, AnAttachThatWasHeldPastMidnightIsAnsweredUnderTheDayOfOtherCarsClocks) {
+  Sender other = attach(car(2));
+  const StreamId stream = on_day(other.stream, day_of(kWall));
+  const wire::UpMessage message{{.report = wire::UsageReport{.clock = wire::ClockCheck{kWall + 20s}}}};
+  Bytes report = wire::begin_cellular(
+      {message.kind(), other.stream, kNoSite, {}, other.channel.counter(), day_of(kWall)});
+  ByteWriter out(report);
+  wire::put_message(out, stream, message);
+  other.channel.seal(report);
+  feed(report);
+
+  const Identity held = car(1);
+  feed(secret_of(held).write_attach(StreamId{1}, day_of(kWall - 1s), kSite,
+                                    {.car = CarId{1}, .credential = held.credential}));
+  relay.tick(now);
+  EXPECT_EQ(day_of(take_sends().at(0).charge.value().stream), day_of(kWall));
+}
+
 // One attach that names that day, at a relay that has just started.
 struct LoneAttach : Crowd {
   LoneAttach(Day day, WallTime wall) {

@@ -18,7 +18,8 @@ std::optional<wire::PacketHeader> packet_in(const Datagram& datagram) {
   }
 }
 
-Trip::Trip(const Plan& plan) : Street(plan), step_(plan.step), policy_(plan.policy) {
+Trip::Trip(const Plan& plan)
+    : Street(plan), tariff{plan.policy.overhead_bytes}, step_(plan.step), policy_(plan.policy) {
   route = [this](const Datagram& datagram) {
     meter(datagram);
     return carry(datagram);
@@ -50,7 +51,7 @@ void Trip::meter(const Datagram& datagram) {
     note_feedback(car_at(datagram.from), wire::parse_direct(datagram.bytes).value().body);
   const std::optional<wire::CellularDatagram> cellular = wire::parse_cellular(datagram.bytes);
   if (!cellular) return;
-  add(cellular->stream, 0, datagram.bytes.size() + policy_.overhead_bytes);
+  add(cellular->stream, 0, tariff.billed(datagram.bytes.size()));
   if (kind == Kind::kProbeUp) {
     const ByteView feedback = wire::parse_up_message(*cellular).value().probe.value().feedback;
     if (!feedback.empty()) note_feedback(car_at(datagram.from), feedback);

@@ -52,6 +52,7 @@ class Trip : public Street {
   Loss loses = [](const wire::PacketHeader&) { return false; };  // originals, for every receiver
   std::function<bool(const Datagram&)> drops = [](const Datagram&) { return false; };
   std::function<Duration(const Datagram&)> extra_delay = [](const Datagram&) { return 0us; };
+  Tariff tariff;  // of every car
   Duration packet_spacing = 250us;
   bool keeps_floor = true;  // or the budget's windows are not promised
 

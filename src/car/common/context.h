@@ -26,7 +26,8 @@ struct Context {
   std::optional<Pose> pose;
   size_t radio_queue_bytes = 0;  // as the driver last said
   Bearers bearers;               // likewise
-  // The most that the car's carrier bills beyond a datagram's payload, to or from any relay in its reach.
+  // The most that the car's carrier bills beyond a whole datagram's payload, to or from any relay in its
+  // reach.
   size_t own_header_bytes = config.policy.overhead_bytes;
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
@@ -68,7 +69,7 @@ struct Context {
 
   // For the budget: the most that a datagram of that allowance's stream costs, to us or to a peer.
   Prices prices(const Allowance& stream) const {
-    return {std::max(own_header_bytes, stream.peers_header_bytes)};
+    return {std::max(own_header_bytes, stream.peers_header_bytes), bearers.ipv4.mtu_up};
   }
 };
 

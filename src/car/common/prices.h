@@ -3,15 +3,18 @@
 
 #include <algorithm>
 
-#include "base/address.h"
+#include "base/tariff.h"
 #include "wire/cellular.h"
 
 namespace sidelink::car {
 
 struct Prices {
-  size_t header_bytes = kIpv4HeaderBytes;  // what a carrier bills beyond a datagram's payload
+  size_t header_bytes = kIpv4HeaderBytes;  // what a carrier bills beyond a whole datagram's payload
+  size_t mtu = 0;  // of our own uplinks. A receiver pays for the fragments of its downlinks from its credit
 
-  size_t billed_up(size_t body_bytes) const { return body_bytes + wire::kUplinkWrapBytes + header_bytes; }
+  size_t billed_up(size_t body_bytes) const {
+    return Tariff{header_bytes, mtu}.billed(body_bytes + wire::kUplinkWrapBytes);
+  }
   size_t billed_down(size_t body_bytes) const { return body_bytes + wire::kDownlinkWrapBytes + header_bytes; }
 
   // Sums for upkeep are reckoned for IPv4. Its datagrams are small, so longer headers can double them.

@@ -47,8 +47,7 @@ size_t RelayLink::header_bytes_max() const {
   size_t most = Tariff::of(false, context_.policy().overhead_bytes).header_bytes;
   for (const wire::Site& site : context_.config.city->sites) {
     if (!in_reach(home_, site.id) || !context_.bearers.to(site.address).routed) continue;
-    for (const Tariff& tariff : {context_.tariff_up(site.id), context_.tariff_down(site.id)})
-      most = std::max(most, tariff.billed(wire::kDatagramBytesMax) - wire::kDatagramBytesMax);
+    most = std::max(most, context_.tariff_up(site.id).header_bytes);
   }
   return std::min<size_t>(most, UINT8_MAX);  // as a join can say it
 }
