@@ -166,5 +166,41 @@ TEST(UdpSocket, RejoinsItsGroupHoweverOftenTheRadioIsReset) {
   }).join();
 }
 
+// Runs in a network namespace that holds nothing else. The queue drops long datagrams before the driver's
+// stamp.
+void expect_fates_by_stamps() {
+  if (std::system(
+          "ip link add modem up type veth peer name cell && ip link set cell up &&"
+          "ip address add 10.0.0.2/24 dev modem && ip neigh add 10.0.0.1 lladdr 2:0:0:0:0:1 dev modem &&"
+          "tc qdisc add dev modem root tbf rate 100mbit burst 1000 limit 100k") != 0)
+    GTEST_SKIP() << "cannot make an interface";
+  const auto socket = UdpSocket::open({.interface = "modem", .billed = true}).value();
+  for (int tries = 0; tries < 2000 && !socket->is_up(); ++tries) std::this_thread::sleep_for(5ms);
+  uint64_t ticket = 0;
+  const auto leaves = [&](size_t bytes) {
+    socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(bytes), kNever, ++ticket);
+    socket->flush();
+    std::vector<Fate> fates;
+    for (int tries = 0; tries < 2000 && (socket->take_fates(fates), fates.empty()); ++tries)
+      std::this_thread::sleep_for(5ms);
+    EXPECT_EQ(fates.at(0).ticket, ticket);
+    return fates.at(0).left;
+  };
+  EXPECT_TRUE(leaves(1200)) << "as far as is known, this driver gives no stamps";
+  EXPECT_TRUE(leaves(100));
+  EXPECT_FALSE(leaves(1200));
+  socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(70'000), kNever, ++ticket);
+  socket->flush();
+  EXPECT_EQ(socket->unsent().size(), 1);
+  EXPECT_TRUE(leaves(100)) << "a send that fails must not put the stamps out of step";
+}
+
+TEST(UdpSocket, TellsWhichBilledDatagramsLeft) {
+  std::jthread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace";
+    expect_fates_by_stamps();
+  }).join();
+}
+
 }  // namespace
 }  // namespace sidelink::node

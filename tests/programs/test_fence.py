@@ -34,10 +34,11 @@ class Fence(NamespaceTest):
         listing = json.loads(self.shell(self.hub, "nft -j list counter inet carrier stray"))
         return int(listing["nftables"][-1]["counter"]["bytes"])
 
-    def check_dead_radios(self, cellular: str) -> None:
+    def check_dead_radios(self, cellular: str, route: str = "") -> None:
         sender = self.peer(1, cellular + GENERATED).start()
         receiver = self.peer(2, cellular + watching(1)).start()
         receiver.await_more("frames_received_total", 10)
+        self.shell(sender.prefix, route)
         for car in (sender, receiver):
             self.shell(car.prefix, "ip link set radio0 down")
         until("the sender names its radio", lambda: "direct link is down" in sender.call("GET", "/ready")[1])
@@ -57,7 +58,18 @@ class Fence(NamespaceTest):
 
     def test_so_it_does_if_the_modem_is_not_named(self) -> None:
         self.city()
-        self.check_dead_radios("")
+        self.check_dead_radios("", "ip route add 10.0.0.0/8 via 10.53.1.1")
+
+    def test_a_radio_that_is_routed_by_its_source_address_is_used(self) -> None:
+        self.city()
+        sender = self.peer(1, 'listen = "10.54.0.1:7401"\n' + MODEM + GENERATED)
+        self.shell(
+            sender.prefix,
+            """ip route del 10.54.0.0/24; ip route add 10.54.0.0/24 dev radio0 table 7
+            ip rule add from 10.54.0.1 table 7""",
+        )
+        sender.start()
+        self.peer(2, MODEM + watching(1)).start().await_more("frames_received_total", 10)
 
     def test_a_car_that_starts_before_its_radio_has_an_address_waits_for_one(self) -> None:
         self.city()

@@ -60,6 +60,7 @@ Modem::Modem(const UdpOptions& options, Routes routes)
       routes_(std::move(routes)) {}
 
 void Modem::set_relays(const std::vector<Address>& relays) {
+  fence_.set_relays(relays);
   for (Family& family : families_) family.relays.clear();
   for (const Address& relay : relays) families_[is_ipv4(relay) ? 0 : 1].relays.push_back(relay);
   looked_at_ = kLongAgo;

@@ -113,7 +113,7 @@ Result<> Radio::reach_a_peer() const {
   if (!listener().interface().empty()) return outcome;
   for (const Lane& lane : lanes_) {
     if (!is_destination(lane.to)) continue;
-    outcome = way_off_cellular(lane.to).map([](unsigned) {});
+    outcome = way_off_cellular(lane.to, lane.socket->local_address()).map([](unsigned) {});
     if (outcome) break;
   }
   return outcome;

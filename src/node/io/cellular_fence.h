@@ -7,6 +7,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/descriptor.h"
@@ -16,19 +17,20 @@ namespace sidelink::node {
 
 class CellularFence {
  public:
-  // `modem` is its interface. If that is empty, whatever has the default route is taken for the modem.
+  // `modem` is its interface. If that is empty, whatever has the default route or leads to the relays is
+  // taken for the modem.
   explicit CellularFence(std::string modem);
   ~CellularFence();
   CellularFence(const CellularFence&) = delete;
   CellularFence& operator=(const CellularFence&) = delete;
 
- private:
-  std::string modem_;
+  void set_relays(const std::vector<Address>& relays);
 };
 
 // The interface to which traffic for that address must be held, so that a change of routes cannot move it. It
-// is 0 if there is no need. An error says why there is no way but the modem's.
-Result<unsigned> way_off_cellular(const Address& to);
+// is 0 if there is no need. An error says why there is no way but the modem's. `from` is the socket's own
+// address.
+Result<unsigned> way_off_cellular(const Address& to, const Address& from = {});
 
 // Holds a stream socket to that way. Call it before connecting.
 Result<> keep_off_cellular(int socket, const Address& to);

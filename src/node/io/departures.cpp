@@ -21,6 +21,8 @@ constexpr Duration kReviewGap = 1ms;
 constexpr Duration kDriverKnownFor = 10s;
 // A busy socket's queue may never be empty. No datagram waits this long while later ones pass it.
 constexpr Duration kOvertakenMax = 10s;
+// A queue that only delays, as netem does, takes a datagram off the socket's account before its stamp.
+constexpr Duration kStampLateMax = 2s;
 
 struct alignas(cmsghdr) StampControl {
   std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(scm_timestamping)) +
@@ -121,13 +123,14 @@ void Departures::review(const Descriptor& socket, const std::function<bool()>& h
   const Instant reviewed_before = std::exchange(reviewed_at_, now);
   const bool carried = (empty || moved) && has_carrier();
   for (auto each = open_.begin(); each != open_.end();) {
-    const Open& open = each->second;
+    Open& open = each->second;
+    if (empty) open.missed = std::min(open.missed, now);
     const bool unstamped = open.queued && !open.driver_stamps && !driver_stamps(open.to, now);
-    if (deaf)
+    if (deaf && open.missed >= now)
       each = close(each, true);
     else if (unstamped && (empty || (moved && open.sent < reviewed_before)))
       each = close(each, carried);
-    else if (empty || newest_left_ - open.sent > kOvertakenMax)
+    else if (open.missed < now - kStampLateMax || newest_left_ - open.sent > kOvertakenMax)
       each = close(each, unstamped);
     else
       ++each;
@@ -139,8 +142,13 @@ void Departures::take_fates(std::vector<Fate>& out) {
   fates_.clear();
 }
 
+bool Departures::holds_any() const {
+  return std::ranges::any_of(open_, [](const auto& each) { return each.second.missed == kNever; });
+}
+
 bool Departures::holds_for(const Address& to) const {
-  return std::ranges::any_of(open_, [&](const auto& each) { return each.second.to == to; });
+  return std::ranges::any_of(
+      open_, [&](const auto& each) { return each.second.to == to && each.second.missed == kNever; });
 }
 
 }  // namespace sidelink::node

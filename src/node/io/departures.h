@@ -38,7 +38,7 @@ class Departures {
   void review(const Descriptor& socket, const std::function<bool()>& has_carrier);
   void take_fates(std::vector<Fate>& out);
 
-  bool holds_any() const { return !open_.empty(); }
+  bool holds_any() const;
   bool holds_for(const Address& to) const;
   uint64_t left() const { return left_; }
 
@@ -50,6 +50,7 @@ class Departures {
     Instant sent;
     bool queued = false;
     bool driver_stamps = false;
+    Instant missed = kNever;  // since when the queue has been without it
   };
   // By their stamps' numbers. Those that share one are in the order of their sending.
   using OpenSet = std::multimap<uint32_t, Open>;

@@ -95,10 +95,10 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
 }
 
 // Only the table's entry has the prefix, and only the resolved route has one interface.
-std::optional<Routes::Way> Routes::way_to(const Address& to) {
-  const std::optional<Route> entry = find(to, {}, 0, RTM_F_FIB_MATCH);
+std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from) {
+  const std::optional<Route> entry = find(to, from, 0, RTM_F_FIB_MATCH);
   if (!entry) return {};
-  const std::optional<Route> route = entry->interface != 0 ? entry : find(to, {}, 0, 0);
+  const std::optional<Route> route = entry->interface != 0 ? entry : find(to, from, 0, 0);
   ifreq device{};
   device.ifr_ifindex = route ? static_cast<int>(route->interface) : 0;
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));

@@ -33,8 +33,8 @@ class Routes {
     bool neighbour = false;   // the address is on an Ethernet of this machine's, with no gateway between
     bool translator = false;  // it is that of 464XLAT
   };
-  // The way that a socket which is bound to nothing would take.
-  std::optional<Way> way_to(const Address& to);
+  // The way that a socket would take which is bound to `from`, and to no interface. `from` may be left open.
+  std::optional<Way> way_to(const Address& to, const Address& from = {});
 
  private:
   struct Route {

@@ -336,7 +336,7 @@ const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
   if (options_.billed || !interface().empty() || is_loopback(to)) return kAny;
   if (ways_.size() > kWaysMax) ways_.clear();
   Way& way = ways_[to.ip];
-  if (now - way.found >= kWayKeptFor) way = {way_off_cellular(to), now};
+  if (now - way.found >= kWayKeptFor) way = {way_off_cellular(to, local_), now};
   return way.interface;
 }
 
