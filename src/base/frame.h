@@ -72,6 +72,12 @@ struct ReferenceState {
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
   Narrowing cause = Narrowing::kNone;  // why it is
   bool full_frames_only = false;       // a receiver of 0.3.0 is watching, which cannot show a reduced frame
+
+  // The same bits, counted from a later frame, which may still wait for its turn on the air.
+  uint64_t decoded_back_from(FrameNumber given) const {
+    const FrameNumber unsent = given - newest;
+    return unsent < 64 ? decoded << unsent : 0;
+  }
 };
 
 // A whole frame whose reference was handed over before it. Frames of a stream come in capture order.

@@ -103,6 +103,7 @@ struct UnknownKey {
 
 struct TomlTable::Document {
   std::filesystem::path path;
+  std::filesystem::path folder;  // absolute, since a program may change its working folder, or lose it
   toml::table root;
   std::unordered_set<const toml::node*> used;
   std::map<const toml::table*, std::set<std::string>> absent;  // keys that were looked for
@@ -200,7 +201,7 @@ struct TomlTable::Place {
   }
 
   std::filesystem::path resolve(const std::string& text) const {
-    return text.empty() ? std::filesystem::path() : document->path.parent_path() / text;
+    return text.empty() ? std::filesystem::path() : document->folder / text;
   }
 };
 
@@ -214,6 +215,8 @@ Result<TomlTable> TomlTable::parse(std::string_view text, const std::filesystem:
   if (const Result<> checked = check_key_lengths(text, name); !checked) return fail(checked.error());
   auto document = std::make_shared<Document>();
   document->path = name;
+  std::error_code unknown;
+  document->folder = (std::filesystem::current_path(unknown) / name).parent_path();
   try {
     document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {

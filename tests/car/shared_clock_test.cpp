@@ -1,5 +1,6 @@
 // Deadlines that follow a shared clock: what they win, when they fall back, and how far a lie can take them.
 #include "base/random.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -79,6 +80,23 @@ TEST_F(SharedClock, NoLieMakesAFrameLateByTheRadiosLeastDelayEvenIfTheRadioHolds
     const Duration lie = Duration{draw.next() % (held + 3ms).count()} - 1ms;
     EXPECT_LT(drive(2500ms, lie), kDirectDelay) << lie.count() << " with notices held for " << held.count();
   }
+}
+
+struct SharedClockScene : SharedClock {
+  using SharedClock::drive;
+  using SharedClock::trip;
+  void TestBody() override {}
+};
+
+TEST(KnownBug, ALyingClockOnAQuickRadioThatHoldsAllNoticesAlikeStaysWithinItsLeastDelay) {
+  constexpr Duration kLeastDelay = 300us;
+  SharedClockScene scene;
+  scene.trip.extra_delay = [&](const Datagram& datagram) {
+    if (!wire::parse_direct(datagram.bytes)) return Duration{};
+    return (wire::kind_of(datagram.bytes) == Kind::kNotice ? 4ms : kLeastDelay) - kDirectDelay;
+  };
+  const Duration late = scene.drive(6s, 2ms);
+  known_bug([&] { EXPECT_LE(late, kLeastDelay); });
 }
 
 }  // namespace

@@ -385,6 +385,15 @@ TEST_F(CInterface, TheConfigsSourceIsNotSaidToStartWhileAnotherStreams) {
   EXPECT_TRUE(sidelink_start_streaming(sender_) && sidelink_start_streaming(sender_));
 }
 
+TEST_F(CInterface, KeepsItsFilesWhenTheProgramChangesItsWorkingFolder) {
+  const std::filesystem::path usual = std::filesystem::current_path();
+  sidelink_close(sender_);
+  std::filesystem::current_path(folder_ / "fleet");
+  sender_ = sidelink_open("car-1.toml");
+  std::filesystem::current_path(usual);
+  EXPECT_TRUE(sidelink_reload(sender_)) << sidelink_error();
+}
+
 // Holds every descriptor that the process may have, but for a few.
 class Shortage {
  public:

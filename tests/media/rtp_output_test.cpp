@@ -104,6 +104,27 @@ TEST_F(RtpOutputTest, ALostViewIsCoveredUntilAKeyFrame) {
   EXPECT_EQ(output.next_wakeup(), Instant{534ms});
 }
 
+TEST_F(RtpOutputTest, APlayerIsNotToldToHoldPicturesBack) {
+  const auto reordering = [](ByteView stream) {
+    const Scratch scratch;
+    const std::string command =
+        fmt::format("ffprobe -v error -show_entries stream=has_b_frames -of csv=p=0 {} >{}",
+                    scratch.write("a.h264", stream), scratch.path("said"));
+    EXPECT_EQ(std::system(command.c_str()), 0);
+    return scratch.read("said").at(0) - '0';
+  };
+  FrameNumber number = 0;
+  for (const char* more :
+       {"", ":nal-hrd=vbr:crf=24:vbv-maxrate=9000:vbv-bufsize=900:sar=13/7:colorprim=bt709"}) {
+    const Units key = encode_h264(std::string("bframes=3:b-pyramid=normal") + more).front();
+    ASSERT_EQ(reordering(annex_b(key)), 2);
+    ASSERT_TRUE(offer(number += 10, key));
+    const Bytes sent = annex_b(played().at(0));
+    EXPECT_EQ(reordering(sent), 0);
+    EXPECT_EQ(decode_h264(sent), decode_h264(annex_b(key)));
+  }
+}
+
 TEST_F(RtpOutputTest, AFrameInAnotherCodecIsAnError) {
   EXPECT_THAT(output.on_frame({.codec = Codec::kVp8}, {}).error().message, testing::HasSubstr("sends VP8"));
 }

@@ -31,6 +31,15 @@ double lost_share(const std::string& csv, double length_ms) {
   return lost_ms / length_ms;
 }
 
+TEST(DirectTrace, GoesOnAfterALongBlackoutButNotAfterOneStrayHeader) {
+  DirectTrace trace(kPacketTime);
+  for (uint32_t frame = 0; frame <= 5000; ++frame) {
+    if (frame < 100 || frame >= 3100) trace.on_packet({frame, 0, 1, wire::stamp(Instant{kInterval * frame})});
+    if (frame == 50) trace.on_packet({90'000, 0, 1, wire::stamp(Instant{10min})});
+  }
+  EXPECT_NEAR(lost_share(trace.take_rows(true), to_ms(kInterval * 5000)), 0.6, 0.01);
+}
+
 TEST(DirectTrace, KeepsTheLossRateThroughFadesBlackoutsReorderingAndWraps) {
   constexpr uint32_t kFrames = 500;
   for (uint64_t seed = 0; seed < 30; ++seed) {

@@ -12,6 +12,9 @@ enable_language(C)
 add_executable(example_status ${PROJECT_SOURCE_DIR}/examples/status.c)
 target_link_libraries(example_status PRIVATE sidelink::sidelink)
 
+add_executable(global_vehicle global_vehicle.cpp)
+target_link_libraries(global_vehicle PRIVATE sidelink::sidelink)
+
 add_executable(seed_backup seed_backup.cpp)
 target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 

@@ -1,9 +1,10 @@
-"""Several outputs and several viewers of one car."""
+"""Several outputs and several viewers of one car, and the end of a program that watches."""
 
+import subprocess
 import threading
 import time
 
-from fleet import GENERATED, FleetTest, Member, free_port, until, watching
+from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -59,3 +60,15 @@ class Watches(FleetTest):
         sender.stop()
         self.loopback_car(1, ALONE + ROAD).start()
         until("one of them has video", lambda: any(shown_on(car) for car in refused))
+
+
+class Ends(FleetTest):
+    def test_a_global_vehicle_closes_at_exit_while_no_relay_answers(self) -> None:
+        self.found_city(2)
+        self.loopback_car(2, watching(1)).start()
+        car = self.loopback_car(1, GENERATED)
+        command = [SIDELINK.with_name("global_vehicle"), car.config]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as program:
+            until("it is up", car.ready)
+            until("it has spent bytes", lambda: car.metric("cellular_bytes_total") > 0)
+        self.assertEqual(program.returncode, 0)

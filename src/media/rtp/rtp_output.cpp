@@ -3,6 +3,7 @@
 #include "media/rtp/lost_view.h"
 #include "media/rtp/rtp.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/h264_reordering.h"
 
 namespace sidelink::media {
 namespace {
@@ -80,8 +81,11 @@ void RtpOutput::send(ByteView frame, Instant stamp) {
 
 void RtpOutput::send_h264(ByteView frame) {
   const std::vector<ByteView> units = h264::split_units(frame);
-  for (const ByteView& unit : units) {
-    const bool last = &unit == &units.back();
+  for (const ByteView& given : units) {
+    const bool last = &given == &units.back();
+    const Bytes sps =
+        h264::type_of(given[0]) == h264::UnitType::kSps ? h264::without_reordering(given) : Bytes{};
+    const ByteView unit = sps.empty() ? given : sps;
     if (unit.size() <= kPayloadBytesMax) {
       send_packet(unit, last);
       continue;

@@ -76,6 +76,11 @@ std::optional<Sps> read_sps(BitReader& in) {
   return in.ok() ? std::optional(sps) : std::nullopt;
 }
 
+void skip_cropping(BitReader& in) {
+  in.skip(1);  // direct prediction
+  if (in.get_flag()) in.skip_golombs(4);
+}
+
 // 7.3.2.2
 bool read_pps(BitReader in, SliceFormat& format) {
   in.skip_golombs(2);               // its id, and the SPS's
@@ -124,11 +129,16 @@ std::optional<StreamForm> parse_form(ByteView sps) {
   BitReader in(sps);
   const std::optional<Sps> read = read_sps(in);
   if (!read) return std::nullopt;
-  in.skip(1);                             // direct prediction
-  if (in.get_flag()) in.skip_golombs(4);  // cropping
+  skip_cropping(in);
   const SliceFormat& format = read->format;
   return StreamForm{uint64_t{16} * format.width, uint64_t{16} * (format.macroblocks / format.width),
                     read->plain, 1U << format.frame_number_bits, read_video_signal(in)};
+}
+
+bool skip_to_usability(BitReader& sps) {
+  if (!read_sps(sps)) return false;
+  skip_cropping(sps);
+  return sps.ok();
 }
 
 bool suits_openh264(const StreamForm& form) {

@@ -24,6 +24,7 @@ struct SliceFormat {
 
 // None if the SPS is malformed.
 std::optional<StreamForm> parse_form(ByteView sps);
+bool skip_to_usability(BitReader& sps);  // to the flag before its VUI. False if it is malformed
 
 // OpenH264 reads only plain video, up to the size that level 5.2 allows.
 bool suits_openh264(const StreamForm& form);

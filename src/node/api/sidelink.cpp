@@ -1,12 +1,21 @@
 // The library's C interface to a car's life, place, offers and status.
 #include "sidelink/sidelink.h"
 
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+
 #include <cmath>
 
 #include "node/api/calls.h"
 
 namespace sidelink {
 namespace {
+
+// What is made as the library loads outlasts the program's static objects, one of which may close a vehicle.
+[[gnu::constructor]] void outlast_the_program() {
+  spdlog::default_logger();
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr);  // with no option, it does nothing
+}
 
 static_assert(SIDELINK_WATCHES_MAX == car::kWatchesMax);
 

@@ -34,7 +34,8 @@ Advice EncodedFeed::advise(Instant capture) {
 
   // A chained encoder's key frames are several times the usual size.
   advice.key_wanted = state->key_wanted && (!chained_ || capture - key_last_ >= media::kKeyRequestGap);
-  if (!advice.key_wanted) advice.safe = chained_ ? 1 : state->decoded;
+  if (!advice.key_wanted)
+    advice.safe = chained_ ? 1 : state->decoded_back_from(static_cast<FrameNumber>(sent_ - 1));
   if (state->bytes_wanted != 0) advice.bytes = state->bytes_wanted;
   advice.small = state->small;
   cause_ = state->cause;

@@ -24,7 +24,6 @@ std::optional<double> known(double value) {
   return std::isfinite(value) ? std::optional(value) : std::nullopt;
 }
 
-// Its time is not used as an age, since that would need this car's wall clock to be right.
 car::Fix fix_of(const gps_fix_t& fix) {
   const std::optional<double> by_axes =
       known(std::hypot(fix.epx, fix.epy) / std::numbers::sqrt2 / kAxisBound);
@@ -88,28 +87,36 @@ bool Gpsd::ask(std::string_view command) const {
   return send(socket_.get(), command.data(), command.size(), MSG_NOSIGNAL) == std::ssize(command);
 }
 
-// False if the connection has ended.
+// False if the connection has ended. Of fixes that waited together, only the newest is taken.
 bool Gpsd::read(Instant now) {
-  std::array<char, 4096> block{};
+  Bytes block(kLineBytesMax);
   const ssize_t count = recv(socket_.get(), block.data(), block.size(), 0);
   if (count <= 0) return count < 0 && errno == EAGAIN;
-  unfinished_.append(block.data(), count);
+  unfinished_.append(block.begin(), block.begin() + count);
+  std::optional<car::Fix> newest;
   for (size_t end = 0; (end = unfinished_.find('\n')) != std::string::npos; unfinished_.erase(0, end + 1))
-    take_line(unfinished_.substr(0, end), now);
+    if (const std::optional<car::Fix> fix = parse(unfinished_.substr(0, end), now)) newest = fix;
+  if (newest && newest->age < kPoseLife) {
+    fixed_at_ = now;
+    const Result<> taken = take_(*newest);
+    say(taken ? "" : "gives a bad fix: " + taken.error().message);
+  }
   return unfinished_.size() <= kLineBytesMax;
 }
 
-void Gpsd::take_line(std::string line, Instant now) {
+std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
   heard_at_ = now;
   gps_->set = 0;
   gps_unpack(line.data(), gps_.get());
-  if ((gps_->set & LATLON_SET) == 0 || gps_->fix.mode < MODE_2D) return;
+  if ((gps_->set & LATLON_SET) == 0 || gps_->fix.mode < MODE_2D) return std::nullopt;
+  car::Fix fix = fix_of(gps_->fix);
+  const timespec& time = gps_->fix.time;
+  if (time.tv_sec <= 0) return fix;
+  const Duration date = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
   // It may report one fix once for each of the receiver's sentences.
-  const std::pair time{gps_->fix.time.tv_sec, gps_->fix.time.tv_nsec};
-  if (std::exchange(last_time_, time) == time && time.first != 0) return;
-  fixed_at_ = now;
-  const Result<> taken = take_(fix_of(gps_->fix));
-  say(taken ? "" : "gives a bad fix: " + taken.error().message);
+  if (std::exchange(last_date_, date) == date) return std::nullopt;
+  fix.age = ages_.of(date, now);
+  return fix;
 }
 
 void Gpsd::say(const std::string& trouble) {

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/descriptor.h"
 #include "car/ahead/fixes.h"
+#include "node/car/report_ages.h"
 #include "node/io/loop_thread.h"
 
 struct gps_data_t;
@@ -29,7 +30,7 @@ class Gpsd {
   Instant hang_up(Instant now, const std::string& trouble = "does not answer");
   bool ask(std::string_view command) const;
   bool read(Instant now);
-  void take_line(std::string line, Instant now);
+  std::optional<car::Fix> parse(std::string line, Instant now);
   void say(const std::string& trouble);
 
   const Address address_;
@@ -42,7 +43,8 @@ class Gpsd {
   Instant heard_at_;  // its last whole line, or the start of connecting
   Instant asked_at_;
   Instant fixed_at_;
-  std::pair<time_t, long> last_time_;
+  Duration last_date_{};
+  ReportAges ages_;
   std::optional<std::string> said_;
   LoopThread thread_;
   Task task_;

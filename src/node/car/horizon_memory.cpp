@@ -28,7 +28,7 @@ HorizonMemory::~HorizonMemory() {
 }
 
 void HorizonMemory::keep(Instant now) try {
-  static Overdue writes;  // of all streams, so that a hung disk holds one thread at most
+  static auto& writes = *new Overdue;  // of all streams, so that a hung disk holds one thread at most
   if (finder_.rows() == kept_ || now - kept_at_ < 5s || writes.busy()) return;
   kept_ = finder_.rows();
   kept_at_ = now;

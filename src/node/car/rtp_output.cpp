@@ -1,8 +1,10 @@
 #include "node/car/rtp_output.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include "base/background.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "media/rtp/rtp_output.h"
@@ -11,6 +13,8 @@
 
 namespace sidelink::node {
 namespace {
+
+constexpr Duration kSendTime = 500us;  // from reading the clock until a frame's last packet has left
 
 // A player takes a new SSRC for a second stream and a new port for a clash, and may drop packets whose
 // numbers have gone back. So all three outlast a restart: in shared memory, since video must not wait for a
@@ -24,7 +28,12 @@ class Numbering {
 
   explicit Numbering(std::string_view output)
       : name_(content_hash(bytes_of(output))),
-        memory_(shm_open(fmt::format("/sidelink-rtp-{:016x}", name_).c_str(), O_RDWR | O_CREAT, 0600)) {}
+        memory_(shm_open(fmt::format("/sidelink-rtp-{:016x}", name_).c_str(), O_RDWR | O_CREAT, 0600)) {
+    if (!keep(kept()))
+      spdlog::warn(
+          "cannot keep an RTP output's numbers in /dev/shm, so its player may not outlast a restart: {}",
+          last_error());
+  }
 
   uint32_t ssrc() const { return static_cast<uint32_t>(name_); }
   Kept kept() const {
@@ -48,6 +57,7 @@ class RtpScreen final : public Screen {
         numbering_(std::move(numbering)),
         output_(codec, numbering_.ssrc(), numbering_.kept().sequence),
         timer_(thread_.loop(), [this] { return tick(system_now()); }) {
+    thread_.loop().post(run_promptly);
     thread_.start();
   }
 
@@ -58,10 +68,11 @@ class RtpScreen final : public Screen {
 
   bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
   Takes takes() const override { return Takes::kBitstream; }
+  Duration handover_time() const override { return kSendTime; }
   bool wants_regular_keys() const override { return true; }
   Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
     if (pass(frame)) return Delivery::kSent;
-    return system_now() > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
+    return system_now() + kSendTime > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
   }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
 
@@ -83,7 +94,7 @@ class RtpScreen final : public Screen {
  private:
   bool pass(const ReceivedFrame& frame) {
     return ask_at_once(thread_.loop(), [&] {
-      const bool fresh = output_.on_frame(frame, system_now()).value_or(false);
+      const bool fresh = output_.on_frame(frame, system_now() + kSendTime).value_or(false);
       transmit();
       return fresh;
     });

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kRetry = 500ms;
 
+Result<> attempt(const ThreadFeed::Step& step) try { return step(); } catch (const std::system_error& error) {
+  return fail("{}", error.what());
+}
+
 }  // namespace
 
 ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config)
@@ -23,7 +27,7 @@ ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config)
 void ThreadFeed::start(Step step) {
   thread_ = std::jthread([this, step = std::move(step)] {
     while (!stop_.stop_requested()) {
-      const Result<> outcome = step();
+      const Result<> outcome = attempt(step);
       if (outcome || stop_.stop_requested()) continue;
       note_problem(outcome.error().message);
       sleep_until(system_now() + kRetry);

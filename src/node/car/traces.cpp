@@ -6,8 +6,9 @@ namespace sidelink::node {
 namespace {
 
 constexpr size_t kFramesWaiting = 4;
+constexpr int32_t kFramesToAgree = 3;
 constexpr Duration kRowEvery = 1s;     // so that a file cut short by a power loss still ends near the truth
-constexpr Duration kSilenceMax = 60s;  // beyond this a header is not believed
+constexpr Duration kSilenceMax = 60s;  // beyond this one header is not believed
 constexpr Duration kIdleMax = 2s;      // cellular is not sampled between streams, so that time is left out
 
 }  // namespace
@@ -18,9 +19,7 @@ void DirectTrace::on_packet(const wire::PacketHeader& header) {
   if (distance < 0) return;
   auto found = frames_.find(distance);
   if (found == frames_.end()) {
-    if (!frames_.empty() &&
-        (static_cast<uint32_t>(distance) < frames_.begin()->first ||
-         std::chrono::abs(header.capture - frames_.begin()->second.capture) > kSilenceMax))
+    if (!frames_.empty() && (static_cast<uint32_t>(distance) < frames_.begin()->first || !believes(header)))
       return;
     found = frames_.emplace(distance, Frame{header.capture, {}}).first;
   }
@@ -28,6 +27,17 @@ void DirectTrace::on_packet(const wire::PacketHeader& header) {
   arrived.resize(std::max<size_t>(arrived.size(), header.count_least()));
   arrived[header.index] = true;
   if (frames_.size() > kFramesWaiting) write_oldest();
+}
+
+// Headers are not authenticated. One that is far from the last is believed once a few frames agree with it.
+bool DirectTrace::believes(const wire::PacketHeader& header) {
+  if (std::chrono::abs(header.capture - frames_.rbegin()->second.capture) <= kSilenceMax) {
+    doubted_.reset();
+    return true;
+  }
+  const bool agrees = doubted_ && std::chrono::abs(header.capture - doubted_->capture) <= kRowEvery;
+  if (!agrees) doubted_ = header;
+  return wire::ahead(header.frame, doubted_->frame) >= kFramesToAgree;
 }
 
 void DirectTrace::write_oldest() {

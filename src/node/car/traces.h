@@ -27,11 +27,13 @@ class DirectTrace {
     std::vector<bool> arrived;
   };
 
+  bool believes(const wire::PacketHeader& header);
   void write_oldest();
   void write_row(Duration time, bool lost);
 
   Duration packet_time_;
   std::optional<FrameNumber> first_;
+  std::optional<wire::PacketHeader> doubted_;
   std::map<uint32_t, Frame> frames_;  // by distance from the first; they wait here for overtaken packets
   Duration time_{};                   // of the oldest in frames_
   Duration row_time_ = Duration::min();

@@ -9,6 +9,7 @@
 
 #include <cstring>
 
+#include "base/system_call.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
 #include "node/io/routes.h"
@@ -48,7 +49,7 @@ struct ReceiveSpace {
 
   ReceiveSpace() {
     void* pages = mmap(nullptr, sizeof(Slots), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    SIDELINK_ASSERT(pages != MAP_FAILED);
+    require_call(pages != MAP_FAILED, "cannot get memory for datagrams");
     madvise(pages, sizeof(Slots), MADV_NOHUGEPAGE);
     slots = static_cast<Slots*>(pages);
     for (size_t i = 0; i < kReceiveBatch; ++i) reset(i);

@@ -7,6 +7,7 @@
 #include "media/codec/jpeg.h"
 #include "media/display/drawing.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/h264_format.h"
 #include "node/io/clock.h"
 #include "node/record/picture_entry.h"
 
@@ -19,9 +20,8 @@ RingFiles::Limits line_limits() {
   return {.bytes_per_file = 64'000, .bytes = 30 * kMegabyte, .bytes_waiting = kMegabyte, .lines = true};
 }
 
-// Each file has 10 s.
 RingFiles::Limits picture_limits(size_t minutes) {
-  return {.writes_per_file = 20,
+  return {.time_per_file = 10s,
           .bytes = 500 * kMegabyte * minutes,
           .bytes_waiting = 30 * kMegabyte,
           .time_in = time_shown_in,
@@ -87,12 +87,29 @@ void Witness::Decoder::decode(const ReceivedFrame& frame) {
   broken = broken && frame.reference.has_value();
   if (broken) return;
   if (frame.codec == Codec::kVp8) picture = vp8.decode(frame.bytes).value_or(nullptr);
-  if (frame.codec != Codec::kH264) return;
+  if (frame.codec != Codec::kH264 && frame.codec != Codec::kH264LongTerm) return;
   const std::vector<ByteView> units = media::h264::split_units(frame.bytes);
+  if (frame.codec == Codec::kH264LongTerm) return decode_with_gaps(frame, units);
   for (const ByteView& unit : units)
     if (!h264.push(unit, &unit == &units.back(), [&](bool) { return media::FrameTime{frame.deadline}; }))
       return;
   picture = h264.take().value_or(media::TimedPicture{}).picture;
+}
+
+// A camera's decoder would take each frame that was skipped for a loss.
+void Witness::Decoder::decode_with_gaps(const ReceivedFrame& frame, const std::vector<ByteView>& units) {
+  using media::h264::UnitType;
+  for (const ByteView unit : units) {
+    const UnitType type = media::h264::type_of(unit[0]);
+    if (const auto form = type == UnitType::kSps ? media::h264::parse_form(unit) : std::nullopt;
+        form && !frame.reference)
+      long_term =
+          media::h264::suits_openh264(*form) ? media::make_openh264_decoder(form->signal, kSizeMax) : nullptr;
+    if (!long_term) continue;
+    const bool slice = type <= UnitType::kKeySlice;
+    if (slice ? !long_term->decode({.unit = unit}) : !long_term->add_unit(unit)) return long_term.reset();
+  }
+  if (long_term) picture = long_term->take().value_or(media::TimedPicture{}).picture;
 }
 
 void Witness::decoding(const ReceivedFrame& frame) {

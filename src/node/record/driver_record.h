@@ -40,10 +40,14 @@ class Witness {
  private:
   // The picture thread's. It follows the screen's own decoder.
   struct Decoder {
+    static constexpr media::PictureSize kSizeMax{4096, 4096};
+
     void decode(const ReceivedFrame& frame);
+    void decode_with_gaps(const ReceivedFrame& frame, const std::vector<ByteView>& units);
 
     media::Vp8Decoder vp8;
-    media::NalDecoder h264{media::CameraCodec::kH264, {4096, 4096}};
+    media::NalDecoder h264{media::CameraCodec::kH264, kSizeMax};
+    std::unique_ptr<media::SliceDecoder> long_term;
     const media::Picture* picture = nullptr;
     bool broken = false;
   };

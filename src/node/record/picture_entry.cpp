@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::string_view kLostMark = "lost\t";  // which no JPEG file begins with
 // So that files with nothing but blanks do not pile up for ever.
-constexpr Duration kBlankWeight = 10ms;
+constexpr Duration kFileWeightMin = 100ms;
 constexpr size_t kHeadBytesMax = 1024;
 
 bool is_blank(ByteView content) {
@@ -57,13 +57,12 @@ Duration time_shown_in(const std::filesystem::path& file) {
     const auto at = in.get<uint64_t>();
     const bool named = !in.get_bytes(in.get_varint()).empty();
     const uint64_t size = in.get_varint();
-    if (!in.ok() || !named || size > kFileBytesMax) return total;
+    if (!in.ok() || !named || size > kFileBytesMax) return std::max(total, kFileWeightMin);
     place += static_cast<off_t>(count - in.remaining() + size);
     const bool lost = size >= kLostMark.size() && is_blank(in.get_rest());
     // Two outputs' pictures may be a little out of order, and the wall clock may have been set.
     if (shown_at && at > *shown_at)
       total += Duration(std::min<uint64_t>(at - *shown_at, media::kViewLostAfter / 1us));
-    if (lost) total += kBlankWeight;
     shown_at = lost ? std::nullopt : std::optional(at);
   }
 }

@@ -83,7 +83,7 @@ bool RingFiles::resume(const fs::path& last) {
 Result<> RingFiles::open_next() {
   file_ = Descriptor();
   file_bytes_ = 0;
-  writes_ = 0;
+  opened_at_ = system_now();
   std::error_code ignored;  // The file's opening names the cause.
   fs::create_directories(folder_, ignored);
   prune();
@@ -100,8 +100,8 @@ Result<> RingFiles::open_next() {
 }
 
 Result<> RingFiles::write() {
-  const bool full =
-      writes_ >= limits_.writes_per_file || static_cast<size_t>(file_bytes_) >= limits_.bytes_per_file;
+  const bool full = system_now() - opened_at_ >= limits_.time_per_file ||
+                    static_cast<size_t>(file_bytes_) >= limits_.bytes_per_file;
   if (Result<> opened = !file_ || full ? open_next() : Result<>(); !opened) return opened;
   errno = ENOSPC;  // which a short write does not say
   if (pwrite(file_.get(), waiting_.data(), waiting_.size(), file_bytes_) != std::ssize(waiting_) ||
@@ -111,7 +111,6 @@ Result<> RingFiles::write() {
     return fail("{}", cause);
   }
   file_bytes_ += std::ssize(waiting_);
-  ++writes_;
   return {};
 }
 

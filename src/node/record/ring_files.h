@@ -17,7 +17,7 @@ namespace sidelink::node {
 class RingFiles {
  public:
   struct Limits {
-    size_t writes_per_file = SIZE_MAX;
+    Duration time_per_file = Duration::max();
     size_t bytes_per_file = SIZE_MAX;
     size_t bytes = 0;  // of all but the newest file
     size_t bytes_waiting = 0;
@@ -62,7 +62,7 @@ class RingFiles {
   std::map<std::filesystem::path, Duration> times_;  // of files that are finished
   Descriptor file_;
   off_t file_bytes_ = 0;
-  size_t writes_ = 0;
+  Instant opened_at_;
   LoopThread thread_;
   Task task_;
 };
