@@ -133,6 +133,18 @@ std::vector<Proposal> ClosedDays::decided(Day first, Day last) const {
   return all;
 }
 
+std::set<Day> ClosedDays::closed_out_of_turn() const {
+  std::set<Day> days;
+  WallTime earliest = WallTime::max();
+  for (auto it = days_.rbegin(); it != days_.rend(); ++it) {
+    if (it->second.stage < CloseStage::kDecided) continue;
+    const WallTime made = it->second.manifest.value_or(Manifest{}).made;
+    if (made > earliest || !it->second.rivals.empty()) days.insert(it->first);
+    earliest = std::min(earliest, made);
+  }
+  return days;
+}
+
 Day ClosedDays::next_short_of(CloseStage stage, Day day) const {
   for (auto it = first_from(day); it != days_.end() && it->first == day && it->second.stage >= stage; ++it)
     day += kOneDay;

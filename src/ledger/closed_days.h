@@ -9,6 +9,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -78,6 +79,10 @@ class ClosedDays {
   std::vector<Proposal> standing(Day first, Day last) const;    // the same
   std::vector<Proposal> rivals(Day first = {}, Day last = kNoDay) const;
   std::vector<Proposal> decided(Day first = {}, Day last = kNoDay) const;  // both kinds
+
+  // Those that have a rival, or were closed after a later day. Another statement may bill some of their
+  // bytes.
+  std::set<Day> closed_out_of_turn() const;
 
   size_t closed_count() const { return closed_count_; }
   std::optional<Day> last_closed() const;  // of the plausible days

@@ -20,7 +20,7 @@ ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
     had |= sighting->shards;
     reached = std::max(reached, sighting->stamp);
   }
-  return had & ~(claim.at_start < reached ? claim.regained : claim.held);
+  return claim.at_start < reached ? (had | claim.held) & ~claim.regained : had & ~claim.held;
 }
 
 void put_stamp(ByteWriter& out, const Stamp& stamp) {

@@ -22,18 +22,33 @@ class LateReader {
 
   Result<> read_undated() {
     if (const auto last = days_.last_closed(); last && asked_.filter.day_last <= *last) return {};
-    return judge_undated();
-  }
-
-  Result<> judge_undated() {
     return find(Day{}, kFirstPlausibleDay - kOneDay)
         .and_then([&] { return find(kLastPlausibleDay + kOneDay, kNoDay); })
         .and_then([&] { return judge_all(); });
   }
 
+  // Compares each adjustment that is billed for one of those days, or for undated bytes, with all else that
+  // is.
+  Result<> audit(const std::set<Day>& suspects) {
+    auditing_ = true;
+    Question question = about(std::max(asked_.filter.day_first, *suspects.begin()), asked_.filter.day_last);
+    question.filter.section = Section::kDetails;
+    question.filter.closed = days_.statements(question.filter.day_first, question.filter.day_last);
+    if (question.filter.closed.empty()) return {};
+    const auto take = [&](const std::vector<Row>& packed) {
+      for (const Row& entry : unpack_entries(packed)) {
+        if (!is_plausible(entry.key.day()) || suspects.contains(entry.key.day()))
+          found_[branch(entry.key, Level::kCar).first].push_back(entry);
+      }
+      return Result<>{};
+    };
+    return read_rows(layout_, question, ask_, take).and_then([&] { return judge_all(); });
+  }
+
   Unsettled unsettled;
 
  private:
+  bool rivalled() const { return auditing_ || !rivals_.empty(); }
   bool wanted(Day day) const { return asked_.filter.day_first <= day && day <= asked_.filter.day_last; }
 
   Question about(Day first, Day last, std::optional<CarId> car = {}) const {
@@ -128,7 +143,7 @@ class LateReader {
       const auto batch = next;
       std::set<RowKey> keys;
       for (; next != found_.end() && keys.size() < kCarDaysAtOnce; ++next) {
-        for (const RowKey& key : packed_keys_for(next->first, days_, !rivals_.empty()))
+        for (const RowKey& key : packed_keys_for(next->first, days_, rivalled()))
           keys.insert(branch(key, Level::kCar).first);
       }
       std::map<CarId, std::vector<Row>> packed;
@@ -149,11 +164,11 @@ class LateReader {
   }
 
   Result<> judge(CarId car, std::span<const Row> entries, std::span<const Row> packed) {
-    Judgement judged = judge_late_entries(entries, packed, !rivals_.empty());
+    Judgement judged = judge_late_entries(entries, packed, rivalled());
     for (const Day day : judged.overbilled) {
       if (wanted(day)) unsettled.overbilled[day].insert(car);
     }
-    if (judged.due.entries.empty() && judged.archives.empty()) return {};
+    if (auditing_ || (judged.due.entries.empty() && judged.archives.empty())) return {};
     const Result<Day> found = day_due(car, entries.front().key.day());
     if (!found) return fail(found.error());
     const Day due = *found;
@@ -183,6 +198,7 @@ class LateReader {
   const std::vector<Proposal> rivals_;
   const AskSite& ask_;
   LateEntriesByCar& late_;
+  bool auditing_ = false;
   std::map<RowKey, std::vector<Row>> found_;  // by car and day
   std::vector<Row> unheld_;                   // of those, the ones that too few homes hold
   std::set<RowKey> counting_;                 // and the ones that add something
@@ -243,15 +259,15 @@ Result<Unsettled> read_unsettled(const Layout& layout, const Question& question,
     const auto old = std::ranges::find_if(standing.rbegin(), standing.rend(), [](const Proposal& each) {
       return each.statement < kFirstKeepingBallot;
     });
-    const bool rivalled = !days.rivals(first, last).empty();
-    if (first > question.filter.day_last || (!rivalled && old == standing.rend())) continue;
+    if (first > question.filter.day_last || old == standing.rend()) continue;
     LateReader reader(layout, question, days, without_writing, unused);
-    if (Result<> read = reader.read_days(first, rivalled ? last : old->day); !read) return fail(read.error());
+    if (Result<> read = reader.read_days(first, old->day); !read) return fail(read.error());
     all.add(std::move(reader.unsettled));
   }
-  if (days.rivals().empty()) return all;
+  const std::set<Day> suspects = days.closed_out_of_turn();
+  if (suspects.empty()) return all;
   LateReader reader(layout, question, days, without_writing, unused);
-  return reader.judge_undated().map([&] {
+  return reader.audit(suspects).map([&] {
     all.add(std::move(reader.unsettled));
     return std::move(all);
   });

@@ -6,11 +6,10 @@ namespace sidelink::ledger {
 namespace {
 
 // A row's mark has the site and the time, and one of these tags.
-constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and `down` the count of the life that was lost
-constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
-constexpr uint32_t kDatedSince = 2;  // `down` is the serial of a row that has no date
-constexpr uint32_t kCopied =
-    1 << 16;  // plus the home. On the site's own, `down` counts the life that it is back in
+constexpr uint32_t kAccepted = 0;      // `up` is the disks wanted, and the payload the life that was lost
+constexpr uint32_t kEmptied = 1;       // earlier releases used kAccepted for it, with no time
+constexpr uint32_t kDatedSince = 2;    // `down` is the serial of a row that has no date
+constexpr uint32_t kCopied = 1 << 16;  // plus the home. The site's own has the life that it is back in
 
 WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
 
@@ -19,9 +18,17 @@ Row row_of(Shard shard, SiteId site, WallTime when, uint32_t tag, uint64_t up, u
   return {marked_key(shard, Section::kLosses, mark), up, down};
 }
 
-Row copied_row(const Row& accepted, SiteId home, uint64_t life) {
+// Of two copies of a row, the one with the later life wins.
+Row with_life(Row row, Incarnation life) {
+  ByteWriter(row.payload).put(life);
+  return row;
+}
+
+Incarnation life_in(const Row& row) { return ByteReader(row.payload).get<Incarnation>(); }
+
+Row copied_row(const Row& accepted, SiteId home) {
   const Mark mark = mark_of(accepted.key);
-  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kCopied + raw(home), 1, life);
+  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kCopied + raw(home), 1, 0);
 }
 
 bool is_accepted(const Mark& mark) { return mark.tag == kAccepted && mark.serial != 0; }
@@ -37,7 +44,7 @@ bool closed_before(const Loss& loss, const ClosedDays& days, Day day) {
 Row emptied_row(Shard shard, SiteId site, WallTime when) { return row_of(shard, site, when, kEmptied, 1, 0); }
 
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted) {
-  return row_of(shard, site, when, kAccepted, disks_wanted, count_of(life));
+  return with_life(row_of(shard, site, when, kAccepted, disks_wanted, 0), life);
 }
 
 const Row* Losses::find(Mark mark, uint32_t tag) const {
@@ -108,12 +115,12 @@ std::vector<Row> Losses::returns(const SiteIncarnation& home, Incarnation file_b
   std::vector<Row> rows;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
-    if (!is_accepted(mark) || mark.number != raw(home.site) || row.down == 0 ||
-        count_of(file_began) > row.down)
+    const Incarnation lost = life_in(row);
+    if (!is_accepted(mark) || mark.number != raw(home.site) || lost == Incarnation{} || file_began > lost)
       continue;
     const Row* said = find(mark, kCopied + raw(home.site));
-    if (said == nullptr || said->down < count_of(home.incarnation))
-      rows.push_back(copied_row(row, home.site, count_of(home.incarnation)));
+    if (said == nullptr || life_in(*said) < home.incarnation)
+      rows.push_back(with_life(copied_row(row, home.site), home.incarnation));
   }
   return rows;
 }
@@ -125,8 +132,7 @@ std::vector<Row> Losses::copies(SiteId home, const SiteIncarnation& source) cons
     if (!is_accepted(mark) || mark.number != raw(source.site) || find(mark, kCopied + raw(home)) != nullptr)
       continue;
     const Row* back = find(mark, kCopied + raw(source.site));
-    if (back != nullptr && back->down == count_of(source.incarnation))
-      rows.push_back(copied_row(row, home, 0));
+    if (back != nullptr && life_in(*back) == source.incarnation) rows.push_back(copied_row(row, home));
   }
   return rows;
 }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/disk_record.h"
+#include "ledger/losses.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -57,8 +58,17 @@ TEST(LostDisks, ADiskIsLostIfAnEarlierLifeWasSeenWithMore) {
   EXPECT_EQ(seen.lost_by(life(4), {}), both);
   EXPECT_EQ(seen.lost_by(life(4), {both, {life(3), 19}}), both);
   EXPECT_EQ(seen.lost_by(life(4), {both, {life(2), 99}, one}), both & ~one);
+  EXPECT_EQ(seen.lost_by(life(4), {ShardSet(7), {life(3), 19}}), ShardSet(7));
   EXPECT_EQ(seen.lost_by(life(3), {both, {life(2), 9}}), ShardSet());
   EXPECT_EQ(seen.lost_by(life(2), {}), ShardSet());
+}
+
+TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
+  const Incarnation lost = incarnation_after({}, 500);
+  const Losses losses({accepted_row(0, SiteId{1}, kClockUnsetBefore, lost, 1)});
+  const SiteIncarnation back{SiteId{1}, incarnation_after(lost, 0)};
+  EXPECT_EQ(losses.returns(back, lost).size(), 1);
+  EXPECT_EQ(losses.returns(back, incarnation_after({}, 501)).size(), 0);
 }
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {

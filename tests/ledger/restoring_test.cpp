@@ -119,6 +119,33 @@ TEST_F(TwoHistories, AnAdjustmentThatRepeatsBytesPutsItsOwnDayInDoubt) {
   EXPECT_EQ(doubts(2, 99).warning(), "");
 }
 
+TEST_F(Restoring, AnAdjustmentThatRepeatsBytesIsFoundThoughTheFirstStatementLacksTheCarOrIsLost) {
+  close_now(0);
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(1);
+  const Rows archives = rows();
+  Rows second_archive = archives;
+  absl::erase_if(second_archive, [](const auto& row) {
+    return row.first.section() == Section::kBallots && day_of_ballot(row.second) == day(0);
+  });
+  lose_every_disk_and_restore({});
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(0);
+  for (const Rows& restored : {second_archive, archives}) {
+    restore_everywhere(restored);
+    EXPECT_THAT(doubts(0, 9).warning(), HasSubstr("the bill of car 7 is too high"));
+  }
+}
+
+TEST_F(Restoring, DaysThatAreClosedOutOfOrderAreInNoDoubt) {
+  save({count(0, Side::kCar, 100, 0), count(-21'000, Side::kCar, 5, 0)});
+  for (const int on : {1, 0, 3, 2}) {
+    close_now(on);
+    save({count(0, Side::kCar, 200 + city_.wall.time_since_epoch().count() % 100, 0)});
+    EXPECT_EQ(doubts(0, 9).warning(), "");
+  }
+}
+
 TEST_F(Restoring, AShardThatHasABallotWithoutItsStatementIsUnsureAndClosesNothingTwice) {
   save({count(0, Side::kCar, 50, 0)});
   city_.run_for(1s);

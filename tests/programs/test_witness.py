@@ -28,8 +28,8 @@ class WitnessTest(FleetTest):
             relay.stop(signal.SIGKILL)
             shutil.rmtree(self.folder / f"data/relay-{site}")
         self.start_again()
-        for only in ([], ["--car=1"], ["--site=0"]):
-            answer = self.sidelink("ledger", "--format=json", *only, expect=1)
+        for only in ("--by=car", "--car=1", "--site=0"):
+            answer = self.sidelink("ledger", "--format=json", only, expect=1)
             self.assertIn("that an earlier bill had", answer)
 
         for site, relay in enumerate(self.relays):

@@ -1,0 +1,72 @@
+// Bugs of the ledger that are still open. The README's known issues name each.
+#include "ledger/billing/sliced_bill.h"
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "support/known_bug.h"
+
+namespace sidelink::ledger {
+namespace {
+
+class KnownBug : public Closing {};
+
+TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost) {
+  save({count(0, Side::kCar, 50, 0)});
+  city_.run_for(1s);
+  const auto backup = city_.nodes[site(0)].disk.totals;
+  save({count(0, Side::kCar, 100, 0)});
+  for (const SiteId id : first_sites(5)) city_.stop(id);
+  city_.run_for(1s);
+  for (auto& [id, node] : city_.nodes) node.disk = {.totals = backup};
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+  ASSERT_TRUE(comes_up(city_, 5s));
+  const std::string warning = read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning();
+  known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
+}
+
+// The tally was for a leg whose entry never comes.
+TEST_F(KnownBug, WhatAnEarlierReleaseBilledByATallyHidesNewBytesOfThatDay) {
+  const BillLine by_tally{.stream = make_stream_id(day(0), 0), .site = kNoSite, .billed = {300, 0}};
+  const std::vector<Row> packed = pack(kCar, statement_id(day(1), 1), {}, {{by_tally}});
+  const Row other_leg = to_row(count(0, Side::kCar, 500, 0));
+  const Judgement judged = judge_late_entries({&other_leg, 1}, packed);
+  known_bug([&] { EXPECT_TRUE(sum_of(judged.due.lines).billed.up == 500 || !judged.archives.empty()); });
+}
+
+TEST_F(KnownBug, BytesThatAreDatedYearsAheadAreInNoBillUntilThen) {
+  save({count(9000, Side::kCar, 100, 0)});
+  close(0, 1);
+  known_bug([&] { EXPECT_EQ(total(0, 30).billed.up, 100); });
+}
+
+TEST_F(KnownBug, OneCarsBillIsReadInOnePieceHoweverLong) {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(100);
+  for (int on = 0; on < 100; ++on) entries.push_back(count(on, Side::kCar, 1, 0));
+  save(entries);
+  size_t largest = 0;
+  const auto take = [&](const std::vector<BillLine>& lines) {
+    largest = std::max(largest, lines.size());
+    return Result<>{};
+  };
+  ASSERT_TRUE(read_bill_in_slices(layout_, {.car = kCar}, {}, city_.ask(), take, 1, 10));
+  known_bug([&] { EXPECT_LE(largest, 20); });
+}
+
+TEST_F(KnownBug, RelaysThatAllRestartWithoutOneSiteWaitForAPerson) {
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+  city_.stop(site(4));
+  known_bug([&] { EXPECT_TRUE(comes_up(city_, 60s)); });
+}
+
+TEST_F(KnownBug, AnEmptyLedgersBillTakesThousandsOfQuestions) {
+  size_t questions = 0;
+  const AskSite counting = [&](SiteId home, const Question& question) {
+    ++questions;
+    return city_.ask()(home, question);
+  };
+  ASSERT_TRUE(read_bill(layout_, {}, kBySite, counting));
+  known_bug([&] { EXPECT_LT(questions, 1000); });
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
