@@ -11,6 +11,7 @@
 #include "media/road_users.h"
 #include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -70,6 +71,36 @@ TEST(TileEncoder, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
           << to_ms(interval) << acknowledged;
     }
   }
+}
+
+TEST(TileEncoder, NoSecondHasATenthTooMuchWhenTheCameraSpeedsUp) {
+  for (const Duration slow : {100ms, 67ms, 42ms}) {
+    const auto pictures = road(kSmall);
+    TiledStream stream(kSmall);
+    stream.horizon = Horizon{};
+    std::vector<std::pair<Duration, size_t>> sent;
+    for (Duration time{}; time < 7s; time += stream.interval) {
+      stream.interval = time > 1s && time < 5s ? slow : 33'334us;
+      sent.emplace_back(time + stream.interval, send(stream, *pictures->read().value()).bytes.size());
+    }
+    for (auto first = sent.begin(); first != sent.end(); ++first) {
+      double bytes = 0;
+      for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
+        bytes += static_cast<double>(each->second);
+      ASSERT_LE(bytes * 8e-6, 1.1 * kSmall.bitrate_mbps) << to_ms(slow) << " from " << to_ms(first->first);
+    }
+  }
+}
+
+TEST(KnownBug, AStreamFarTooThinForItsPicturesOvershootsItsRate) {
+  SeededEntropy entropy(1);
+  const EncoderSettings thin{.format = {.size = {640, 360}}, .bitrate_mbps = 0.1};
+  const auto pictures = road(thin);
+  TiledStream stream(thin);
+  size_t bytes = 0;
+  for (int n = 0; n < 30; ++n)
+    bytes += send(stream, spoilt(*pictures->read().value(), 1, 24, entropy)).bytes.size();
+  known_bug([&] { EXPECT_LE(static_cast<double>(bytes) * 8e-6, 1.1 * thin.bitrate_mbps); });
 }
 
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {
@@ -295,6 +326,15 @@ TEST(TileEncoder, ADarkNightWithALittleNoiseIsNotEmpty) {
   SeededEntropy entropy(1);
   const Picture night = spoilt(*road({})->read().value(), 30, 2, entropy);
   EXPECT_FALSE(TiledStream({}).encode(night).encoded.empty);
+}
+
+TEST(TileEncoder, ADarkRoadIsNoEmptierWhenItsCameraSlowsDown) {
+  SeededEntropy entropy(1);
+  const EncoderSettings settings{.format = {.size = {224, 128}}};
+  const Picture night = spoilt(*road(settings)->read().value(), 4, 1, entropy);
+  TiledStream stream(settings);
+  stream.interval = 150ms;
+  for (int n = 0; n < 60; ++n) ASSERT_FALSE(send(stream, night).encoded.empty) << n;
 }
 
 TEST(TileEncoder, FollowsAChangeOfSizeAndRefusesNonsense) {

@@ -41,6 +41,12 @@ constexpr double kDebtMax = 2.5;
 constexpr double kBorrowingMax = 1.5;
 // No second may have a tenth too much, and a frame may be larger than was expected.
 constexpr double kSecondShareMax = 1.07;
+constexpr double kSqueezedShare = 0.5;  // of its size, which a frame may have even so
+
+// A gap under this share of the usual one is no jitter. So many in a row are the camera's new rate.
+constexpr double kQuickShare = 0.7;
+constexpr int kQuickGapsMin = 3;
+constexpr int kQuickeningMax = 4;
 
 // The sharpest key frame of the darkest real road has a third more bytes than this at 1280 by 720. A smaller
 // picture has more detail in each pixel, so those bytes fall more slowly than its area.
@@ -56,15 +62,30 @@ double floor_bytes_per_s(const EncoderSettings& settings, PictureSize size) {
 }
 
 Budgeter::Budgeter(const EncoderSettings& settings)
-    : settings_(settings), interval_(from_seconds(1 / settings.format.fps)) {}
+    : settings_(settings), interval_(from_seconds(1 / settings.format.fps)), span_(interval_) {}
 
-double Budgeter::usual_bytes() const { return settings_.bitrate_mbps * 1e6 / 8 * to_seconds(interval_); }
+double Budgeter::usual_bytes() const { return settings_.bitrate_mbps * 1e6 / 8 * to_seconds(span_); }
+
+// A camera that speeds up is followed at once, or its frames would keep the size of a slower one's.
+void Budgeter::follow(Duration gap) {
+  const bool usable = gap > 0us && gap <= kCaptureGapMax;
+  const bool quick = usable && to_ms(gap) < kQuickShare * to_ms(interval_);
+  quick_gaps_ = quick ? quick_gaps_ + 1 : 0;
+  const Duration least = std::max(gap, interval_ / kQuickeningMax);
+  if (usable) interval_ = quick_gaps_ >= kQuickGapsMin ? least : interval_ + (gap - interval_) / 16;
+  span_ = quick ? least : interval_;
+}
+
+double Budgeter::bytes_left() const {
+  double left = kSecondShareMax * settings_.bitrate_mbps * 1e6 / 8;
+  for (const Sent& each : sent_) left -= each.bytes;
+  return left;
+}
 
 FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceState& receivers) {
   const Duration gap = capture - std::exchange(capture_last_, capture);
-  if (gap > 0us && gap <= kCaptureGapMax) interval_ += (gap - interval_) / 16;
-
-  while (!sent_.empty() && capture - sent_.front().capture > 1s - interval_ / 2) sent_.pop_front();
+  follow(gap);
+  while (!sent_.empty() && capture - sent_.front().capture > 1s - span_ / 2) sent_.pop_front();
 
   usual_ = receivers.bytes_wanted == 0;
   const double wanted = usual_ ? usual_bytes() : static_cast<double>(receivers.bytes_wanted);
@@ -73,12 +94,13 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
   const Leeway leeway = usual_ ? kUsual : strict ? kStrict : kSmall;
   const double aim = leeway.aim * wanted * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
-  const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(interval_);
+  const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(span_);
   const Grade softest = receivers.full_frames_only ? kFull : kSoftest;
+  const double most = std::max({bytes_left(), floor, kSqueezedShare * wanted});
   return {.wanted = wanted,
-          .aim = aim,
-          .room = usual_ && debt_ > kBorrowingMax ? aim : leeway.room * wanted,
-          .limit = leeway.limit * wanted,
+          .aim = std::min(aim, most),
+          .room = std::min(usual_ && debt_ > kBorrowingMax ? aim : leeway.room * wanted, std::max(most, aim)),
+          .limit = std::min(leeway.limit * wanted, std::max(most, aim)),
           .floor = std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0),
           .strict = strict,
           .finest = std::min(softest, share >= kFullShareMin ? kFull
@@ -91,9 +113,7 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
 
 bool Budgeter::skips(double least_bytes) {
   if (least_bytes <= usual_bytes()) return false;
-  double bytes = least_bytes;
-  for (const Sent& each : sent_) bytes += each.bytes;
-  const bool too_much = (usual_ && debt_ > 0) || bytes > kSecondShareMax * settings_.bitrate_mbps * 1e6 / 8;
+  const bool too_much = (usual_ && debt_ > 0) || least_bytes > bytes_left();
   // A longer gap would end the stream.
   if (!too_much || sent_.empty() || capture_last_ - sent_.back().capture + 3 * interval_ / 2 > kCaptureGapMax)
     return false;

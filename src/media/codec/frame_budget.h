@@ -47,10 +47,14 @@ class Budgeter {
     double bytes;
   };
 
+  void follow(Duration gap);
   double usual_bytes() const;
+  double bytes_left() const;  // of what any second may have
 
   EncoderSettings settings_;
   Duration interval_;  // between captures, smoothed, so that it follows the camera's rate but not its jitter
+  Duration span_;      // the time that the present frame stands for
+  int quick_gaps_ = 0;
   Instant capture_last_ = kLongAgo;
   std::deque<Sent> sent_;  // in the last second
   bool usual_ = false;     // the last budget was for a frame of the usual size

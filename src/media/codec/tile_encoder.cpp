@@ -33,9 +33,10 @@ struct TileEncoder::State {
   EncodingTools tools;
 
   Result<bool> is_empty(FrameEncoding& encoding, Readout& readout) {
-    // A picture that is smaller than the settings said is not withheld for that, even if it misses the floor.
+    // A picture is not withheld for being smaller or rarer than the settings said, even if it misses the
+    // floor.
     const double floor =
-        to_seconds(budgeter.interval()) *
+        std::min(to_seconds(budgeter.interval()), 1 / settings.format.fps) *
         std::min(floor_bytes_per_s(settings, size), floor_bytes_per_s(settings, settings.format.size));
     const auto expected = [&] { return difficulty.of(whole_of(size)).typical_bytes(0, true); };
     if (within(expected(), kLikenessMin * vouched_for, vouched_for / kLikenessMin)) return false;

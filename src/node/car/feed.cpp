@@ -61,6 +61,13 @@ StreamHandle::~StreamHandle() {
   });
 }
 
+void StreamHandle::declare(const SourceInfo& source) {
+  ask(loop_, [&] {
+    car_.change().stop_streaming(car_.now());
+    car_.change().start_streaming(source);
+  });
+}
+
 void StreamHandle::begin_frame() {
   encoding_since_ = system_now();
   objection_seen_ = std::exchange(objection_, {});

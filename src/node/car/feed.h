@@ -53,6 +53,7 @@ class StreamHandle {
   StreamHandle(const StreamHandle&) = delete;
   StreamHandle& operator=(const StreamHandle&) = delete;
 
+  void declare(const SourceInfo& source);  // anew, which ends any stream that has begun
   ReferenceState references(Instant capture);
   // The same, unless nobody watches. Then the picture counts as skipped, and need not be encoded.
   std::optional<ReferenceState> references_if_watched(Instant capture);

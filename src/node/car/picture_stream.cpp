@@ -1,5 +1,7 @@
 #include "node/car/picture_stream.h"
 
+#include "media/codec/frame_budget.h"
+#include "media/picture/raw_picture.h"
 #include "node/io/busy.h"
 
 namespace sidelink::node {
@@ -8,12 +10,6 @@ Result<std::unique_ptr<PictureStream>> PictureStream::open(EventLoop& loop, CarP
                                                            const media::EncoderSettings& settings) {
   Result<std::unique_ptr<media::TileEncoder>> encoder = media::TileEncoder::create(settings);
   if (!encoder) return fail(encoder.error());
-  if (const double floor = (*encoder)->info().floor_bytes_per_s; floor < settings.floor_bytes_per_s())
-    feed.warn_of_floor(fmt::format(
-        "a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is {:.2g} Mbps in "
-        "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
-        settings.format.size.width, settings.format.size.height, floor * 8e-6,
-        settings.floor_bytes_per_s() * 8e-6));
   std::unique_ptr<PictureStream> stream(new PictureStream(loop, car, feed, std::move(*encoder), settings));
   return stream;
 }
@@ -23,14 +19,32 @@ PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
                              const media::EncoderSettings& settings)
     : feed_(feed),
       encoder_(std::move(encoder)),
+      settings_(settings),
+      floor_bytes_per_s_(settings.floor_bytes_per_s()),
       frame_gap_(from_seconds(1 / settings.format.fps)),
       horizon_memory_(settings.horizon_file, encoder_->finder()),
-      stream_(loop, car, feed, encoder_->info()) {}
+      stream_(loop, car, feed, encoder_->info()) {
+  limit_floor(settings.format.size);
+}
+
+// The camera's pictures may be smaller than the config allows.
+void PictureStream::limit_floor(media::PictureSize size) {
+  SourceInfo source = encoder_->info();
+  const double floor = media::floor_bytes_per_s(settings_, size);
+  if (floor >= floor_bytes_per_s_) return;
+  floor_bytes_per_s_ = floor;
+  feed_.warn_of_floor(fmt::format(
+      "a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is {:.2g} Mbps in "
+      "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
+      size.width, size.height, floor * 8e-6, settings_.floor_bytes_per_s() * 8e-6));
+  if (std::exchange(source.floor_bytes_per_s, floor) > floor) stream_.declare(source);
+}
 
 Result<> PictureStream::send(const media::Picture& picture, Instant capture,
                              const media::RowWaiter& await_rows) {
   const Busy busy("encoding a picture");
   horizon_memory_.keep(system_now());
+  limit_floor(picture.size());
   // A picture that has waited for the encoder would be late, and would keep the next one waiting too.
   if (system_now() - std::exchange(free_at_, kLongAgo) < frame_gap_ / 8 && slow_frames_ >= 3) {
     feed_.note_problem(
@@ -110,9 +124,21 @@ std::string_view PictureStream::why_frozen(const media::Picture& picture, Instan
              : "";
 }
 
+Result<> PictureFeed::send(const media::Picture& picture, Instant capture,
+                           const media::RowWaiter& await_rows) {
+  const media::PictureSize size = media::fit_size(picture.width(), picture.height(), 1, most_);
+  if (size == picture.size()) return stream_->send_live(picture, capture, false, await_rows);
+  if (await_rows && await_rows(picture.height()) < picture.height())
+    return fail("the picture's last rows did not come");
+  if (shrunk_.size() != size) shrunk_ = media::Picture(size);
+  media::scale(picture, shrunk_);
+  return stream_->send_live(shrunk_, capture, false);
+}
+
 Result<std::unique_ptr<Feed>> PictureFeed::open(EventLoop& loop, CarProcess& car,
                                                 const media::EncoderSettings& settings) {
   auto feed = std::make_unique<PictureFeed>(loop);
+  feed->most_ = settings.format.size;
   auto stream = PictureStream::open(loop, car, *feed, settings);
   if (!stream) return fail(stream.error());
   feed->stream_ = std::move(*stream);

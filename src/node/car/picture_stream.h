@@ -24,10 +24,13 @@ class PictureStream {
   PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::TileEncoder> encoder,
                 const media::EncoderSettings& settings);
 
+  void limit_floor(media::PictureSize size);
   std::string_view why_frozen(const media::Picture& picture, Instant capture, bool was_compressed);
 
   Feed& feed_;
   std::unique_ptr<media::TileEncoder> encoder_;
+  const media::EncoderSettings settings_;
+  double floor_bytes_per_s_;  // that the stream counts on
   const Duration frame_gap_;
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
@@ -48,11 +51,11 @@ class PictureFeed final : public Feed {
   static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car,
                                             const media::EncoderSettings& settings);
 
-  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows) {
-    return stream_->send_live(picture, capture, false, await_rows);
-  }
+  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows);
 
  private:
+  media::PictureSize most_;
+  media::Picture shrunk_;
   std::unique_ptr<PictureStream> stream_;
 };
 
