@@ -47,6 +47,10 @@ class LinkModel {
   Duration spacing() const { return Duration{static_cast<int64_t>(spacing_)}; }
 
   // The share that a collision burst is taking, or 0.
+  // For taking back a frame that proves never to have been captured.
+  const LossPattern& losses() const { return losses_; }
+  void restore(const LossPattern& losses) { losses_ = losses; }
+
   double loss_now() const { return losses_.burst_level(); }
   double usual_loss() const { return losses_.usual_loss(); }  // outside bursts
 

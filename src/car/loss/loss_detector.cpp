@@ -59,6 +59,7 @@ Instant LossDetector::end_due(const Track& frame) const {
 }
 
 void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived) {
+  take_back(header.frame);
   Track& frame = track(header.frame, arrived);
   const int index = header.index;
   // A frame that was overdue is only late, so what has not been asked for is judged afresh.
@@ -93,6 +94,17 @@ void LossDetector::observe_pace(Track& frame, const wire::PacketHeader& header, 
   }
 }
 
+// If the first frame to come after a silence is the first that was missed, the camera paused and nothing was
+// lost.
+void LossDetector::take_back(FrameNumber number) {
+  if (!before_guess_) return;
+  if (before_guess_->first == number) {
+    model_.restore(before_guess_->second);
+    frame_clock_.set_burst_loss(model_.loss_now());
+  }
+  before_guess_.reset();
+}
+
 // A frame teaches the model once it is whole, or once no original can be expected any more.
 void LossDetector::retire(Instant now) {
   std::erase_if(tracks_, [&](Track& frame) {
@@ -108,6 +120,8 @@ void LossDetector::retire(Instant now) {
     if (!frame.counted && !whole && now < over_at) wakeup_ = std::min(wakeup_, over_at);
     if (!frame.counted && !imagined && (whole || now >= over_at)) {
       frame.counted = true;
+      if (frame.highest < 0 && frame.overdue && !before_guess_)
+        before_guess_ = {frame.number, model_.losses()};
       model_.observe_frame(frame.arrived.empty() ? std::vector<bool>(frame_clock_.count()) : frame.arrived);
       frame_clock_.set_burst_loss(model_.loss_now());
     }

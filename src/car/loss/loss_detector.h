@@ -87,6 +87,7 @@ class LossDetector {
   void observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived);
   static wire::Request request_for(const Track& frame, const OpenFrame& open);
   void retire(Instant now);
+  void take_back(FrameNumber number);
   bool waits_for_end(const Track& frame, const Race& race, Instant now) const;
   double judge_frame(Track& frame, const OpenFrame& open, const Journey& journey, Instant now);
   double judge_run(Track& frame, int begin, int end, const Race& race, Instant now);
@@ -97,6 +98,8 @@ class LossDetector {
   Assembler& assembler_;
   FrameClock& frame_clock_;
   LinkModel model_;
+  // The model's losses before it counted that frame, which was only guessed at, and those guessed since.
+  std::optional<std::pair<FrameNumber, LossPattern>> before_guess_;
   std::vector<Track> tracks_;
   int companions_ = 0;
   Instant wakeup_ = kNever;

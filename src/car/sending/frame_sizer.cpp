@@ -47,6 +47,8 @@ size_t FrameSizer::choose(Instant capture, const Conditions& conditions) {
 
 void FrameSizer::note_sent(Instant capture, size_t bytes) {
   radio_bytes_ = queue_bytes_ + bytes;
+  if (const Duration interval = capture - std::exchange(sent_capture_, capture); interval <= kCaptureGapMax)
+    interval_usual_ = std::min(interval, interval_usual_ + interval_usual_ / 8);
   last_capture_ = std::max(last_capture_, capture);
   while (!asked_small_.empty() && asked_small_.front() <= capture) asked_small_.pop_front();
 }
@@ -69,21 +71,25 @@ void FrameSizer::gauge_radio(size_t queue_bytes, Instant capture, Duration inter
 size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Conditions& conditions) {
   const std::span<const double> losses = conditions.burst_losses;
   const auto troubled = std::ranges::count_if(losses, [](double loss) { return loss > 0; });
-  if (troubled == 0 || !conditions.worthwhile) return 0;
-  if (troubled < std::ssize(losses)) {
-    if (!may_soften(capture)) return 0;
-    softened_.push_back({capture, interval});
-    softened_total_ += interval;
-  }
+  // A picture that the camera dropped looks to receivers like a frame that was lost whole, until the next
+  // comes.
+  if (troubled == 0 || (interval > 3 * interval_usual_ / 2 && burst_at_ != capture - interval)) return 0;
+  burst_at_ = capture;
+  if (!conditions.worthwhile) return 0;
+  if (troubled < std::ssize(losses) && !take_softening(capture, interval)) return 0;
   return kPacketVideoBytes * std::max(kSmallestFramePackets,
                                       static_cast<size_t>(kPacketsLostPerFrame / std::ranges::max(losses)));
 }
 
-bool FrameSizer::may_soften(Instant capture) {
+bool FrameSizer::take_softening(Instant capture, Duration interval) {
+  if (!softened_.empty() && softened_.back().capture == capture) return true;
   for (; !softened_.empty() && capture - softened_.front().capture > kSofteningWindow; softened_.pop_front())
     softened_total_ -= softened_.front().interval;
   if (softened_.empty() || capture - softened_.back().capture > kStretchPause) stretch_began_ = capture;
-  return capture - stretch_began_ < kStretchMax && softened_total_ < kSoftenedMax;
+  if (capture - stretch_began_ >= kStretchMax || softened_total_ >= kSoftenedMax) return false;
+  softened_.push_back({capture, interval});
+  softened_total_ += interval;
+  return true;
 }
 
 }  // namespace sidelink::car

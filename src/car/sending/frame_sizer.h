@@ -9,6 +9,7 @@
 #include <deque>
 #include <span>
 
+#include "base/frame.h"
 #include "car/sending/budget.h"
 
 namespace sidelink::car {
@@ -32,6 +33,10 @@ class FrameSizer {
   bool asked_small(Instant capture) const { return std::ranges::count(asked_small_, capture) > 0; }
   void note_sent(Instant capture, size_t bytes);
 
+  // Charges that frame to the ration of those that one receiver's bad link may soften. False if it is used
+  // up.
+  bool take_softening(Instant capture, Duration interval);
+
   bool can_shrink() const { return nominal_ > 0; }
 
   // What the radio is thought to carry, if that is under the nominal rate.
@@ -45,11 +50,13 @@ class FrameSizer {
 
   void gauge_radio(size_t queue_bytes, Instant capture, Duration interval);
   size_t size_for_bursts(Instant capture, Duration interval, const Conditions& conditions);
-  bool may_soften(Instant capture);
 
   double nominal_;
   Instant last_capture_ = kLongAgo;
-  std::deque<Instant> asked_small_;  // captures that are still in the encoder
+  Instant sent_capture_ = kLongAgo;
+  Duration interval_usual_ = kCaptureGapMax;  // it falls at once, and rises slowly
+  Instant burst_at_ = kLongAgo;               // the last capture that met a burst
+  std::deque<Instant> asked_small_;           // captures that are still in the encoder
 
   std::optional<double> radio_rate_;
   Instant busy_at_;         // when the radio last had a queue
