@@ -181,6 +181,23 @@ TEST_F(CInterface, APictureThatHasFrozenIsWithheldUntilItChanges) {
   }
 }
 
+TEST_F(CInterface, APictureIsShrunkToTheConfigsSize) {
+  std::atomic<int> width = 0;
+  const SidelinkViewer viewer{.user = &width, .on_show = [](void* user, const SidelinkFrame* frame) {
+                                *static_cast<std::atomic<int>*>(user) = frame->image->width;
+                              }};
+  ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+  std::vector<uint8_t> pixels(2560 * 64 * 3 / 2);
+  for (size_t at = 0; at < pixels.size(); ++at) pixels[at] = static_cast<uint8_t>(at % 320 * (at / 2560) / 8);
+  const SidelinkImage image{2560, 64, pixels.data(), pixels.size()};
+  for (int sent = 0; sent < 900 && width == 0; ++sent, pixels[0] += 4) {
+    ASSERT_TRUE(sidelink_send_image(sender_, &image, sidelink_now_ns())) << sidelink_error();
+    std::this_thread::sleep_for(33ms);
+  }
+  ASSERT_TRUE(sidelink_stop_watching(receiver_, 1));
+  EXPECT_EQ(width, 1280);
+}
+
 TEST_F(CInterface, SaysWhichCarIsAheadAndHowFarFromFixesWithNoHeading) {
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
   const SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/random.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -128,6 +129,12 @@ TEST(CaptureClock, ASlipIsExcusedByTheNextReport) {
     EXPECT_NEAR(all[160], slip, 4) << "until then it may be a lag";
     EXPECT_LT(most_from(all, 161), 1) << slip;
   }
+}
+
+// Its packets are those of a camera that is 67 ms behind, which NoReportExcusesALag withholds.
+TEST(KnownBug, ACountingCameraWhoseReportsDoNotSlipWithItIsWithheldForGood) {
+  const auto all = ages(900, behind(67), nominal, {}, {{behind(67), behind(67)}});
+  known_bug([&] { EXPECT_LT(all.back(), 50); });
 }
 
 TEST(CaptureClock, NoReportExcusesALag) {

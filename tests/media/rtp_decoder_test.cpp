@@ -6,6 +6,7 @@
 #include "media/film.h"
 #include "media/rtp/recognition.h"
 #include "media/syntax/h265.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -209,6 +210,36 @@ TEST(RtpDecoder, OfAStreamWithBFramesTheOthersAreShown) {
   const Outcome outcome = decode({}, send(shoot(CameraCodec::kH264, "bframes=1:b-adapt=0:b-pyramid=none")));
   EXPECT_THAT(outcome.shown, testing::SizeIs(testing::Ge(18U)));
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("B-frames")));
+}
+
+TEST(KnownBug, BytesThatAreAlteredInsideTheCameraAndStillDecodeAreShown) {
+  const Film whole = shoot(CameraCodec::kH264, "ref=1:cabac=0");
+  int wrong = 0;
+  for (size_t back = 100; back < 120; ++back) {
+    Film film = whole;
+    film.frames[39].back().rbegin()[back] ^= 1;
+    const Outcome outcome = decode({}, send(film));
+    wrong +=
+        outcome.shown.back() == 39 && !std::ranges::equal(outcome.pictures.back().bytes(), film.pictures[39]);
+  }
+  known_bug([&] { EXPECT_EQ(wrong, 0); });
+}
+
+TEST(KnownBug, H265WithSlicesAndSaoHasSlightlyWrongColours) {
+  if (!decodes_h265()) GTEST_SKIP() << "built without libde265";
+  const Film film = shoot(CameraCodec::kH265, "slices=3");
+  const Outcome outcome = decode({CameraCodec::kH265}, send(film));
+  ASSERT_EQ(outcome.shown, all_but());
+  known_bug([&] { shown(outcome, film); });
+}
+
+TEST(KnownBug, H265WithIntraRefreshIsNeverJoined) {
+  if (!decodes_h265()) GTEST_SKIP() << "built without libde265";
+  Film film = shoot(CameraCodec::kH265, "intra-refresh=1:ref=1");
+  ASSERT_THAT(decode({CameraCodec::kH265}, send(film)).shown, Contains(39));
+  for (size_t i = 0; i < 5; ++i) film.frames[i].clear();
+  const Outcome outcome = decode({CameraCodec::kH265}, send(film));
+  known_bug([&] { EXPECT_THAT(outcome.shown, Contains(39)); });
 }
 
 TEST(Rtp, RecognisesEachCodec) {

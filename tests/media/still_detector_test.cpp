@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "media/display/drawing.h"
 #include "media/scratch.h"
 #include "media/sources/picture_source.h"
@@ -43,6 +44,9 @@ TEST(StillDetector, AFrozenSensorIsSeenThroughItsEncodersRefinements) {
     const std::vector<Picture> pictures = film(coded, 90);
     EXPECT_NE(pixel_hash(pictures[30]), pixel_hash(pictures[29]));
     EXPECT_EQ(judge(pictures).substr(10), std::string(80, 's')) << preset;
+    StillDetector detector;
+    for (size_t n = 0; n < pictures.size(); ++n) detector.see(pictures[n], at(n));
+    EXPECT_FALSE(detector.noisy()) << preset;
   }
 }
 
@@ -59,6 +63,18 @@ TEST(StillDetector, ALoopIsStillAndATickingClockDoesNotHideIt) {
     EXPECT_EQ(verdicts.substr(45, 55), std::string(55, 's')) << loop;
     EXPECT_EQ(verdicts.substr(103), std::string(17, '.')) << loop;
   }
+}
+
+TEST(StillDetector, ALivingSensorsStillSceneIsNoisy) {
+  const Picture scene = film("road", 1)[0];
+  SeededEntropy entropy(1);
+  StillDetector detector;
+  for (size_t n = 0; n < 30; ++n) {
+    Picture picture = scene;
+    for (uint8_t& sample : picture.bytes()) sample ^= entropy.next() % 2;
+    detector.see(picture, at(n));
+  }
+  EXPECT_TRUE(detector.still() && detector.noisy());
 }
 
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {

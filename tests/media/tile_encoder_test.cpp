@@ -386,6 +386,21 @@ TEST(Driver, SeesEveryRoadUserByDayByNightAndInRainAndThroughAPlayerToo) {
   }
 }
 
+TEST(KnownBug, FaintRoadUsersFadeFromSmallFrames) {
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({});
+  stream.horizon = Horizon{0.5, 0.52};
+  RoadUsers users(20, 1);
+  Sightings sightings;
+  for (int n = 0; n < 36; ++n) {
+    Picture picture = spoilt(*pictures->read().value(), 1, 14, entropy);
+    users.paint(picture, stream.horizon->y);
+    users.look(picture, *stream.decode(stream.encode(picture, kSmallestFrameBytes)).picture, sightings);
+  }
+  known_bug([&] { EXPECT_TRUE(sightings.keep_the_promise()); });
+}
+
 TEST(Driver, SeesALightThatChangesOnlyItsColourAtOnceAndThroughAPlayerToo) {
   constexpr int kRedder = 40;
   const Picture still = *road({})->read().value();

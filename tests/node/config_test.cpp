@@ -4,6 +4,7 @@
 #include "node/car/car_config.h"
 #include "node/car/site_choice.h"
 #include "node/relay/relay_config.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -42,6 +43,17 @@ TEST(CarConfig, ALocalCameraIsNeverTakenToHaveNoDelay) {
   for (const std::string camera : {"source = '/dev/video0'", "rtp = '127.0.0.1:5004'", "rtp = '[::1]:5004'"})
     EXPECT_EQ(car_with("[direct]\ninterface = 'ocb0'\n[video]\n" + camera).value().video.timing.delay_min,
               20ms);
+}
+
+TEST(KnownBug, ALocalCameraWhoseDelayWasNeverMeasuredIsTakenToBePrompt) {
+  const Result<CarConfig> config = car_with("[direct]\ninterface = 'ocb0'\n[video]\nsource = '/dev/video0'");
+  known_bug([&] { EXPECT_FALSE(config); });
+}
+
+TEST(CarConfig, ANetworkCameraNeedsItsDelayHoweverItsAddressIsSpelt) {
+  const Result<CarConfig> config =
+      car_with("[direct]\ninterface = 'ocb0'\n[video]\nsource = 'RTSP://camera/a'");
+  EXPECT_THAT(config.error().message, HasSubstr("needs capture_delay_ms"));
 }
 
 TEST(CarConfig, NamesTheLineAndTheCause) {

@@ -60,6 +60,21 @@ TEST(View, ShowsNothingLateAndNothingBuiltOnAFrameThatFailed) {
   EXPECT_TRUE(screen.blanked);
 }
 
+TEST(View, TheBlankThatEndsAWatchAlreadySaysWhatFollows) {
+  struct BlankingScreen : NotingScreen {
+    void annotate(const Notes& next) override { notes = next; }
+    void blank() override { seen.push_back("blank " + notes.lost_reason); }
+    Notes notes;
+  } screen;
+  ViewCounters counters;
+  {
+    View view(screen, counters, [] {});
+    view.offer(frame(1, {}, 1h));
+    view.end_watch({.lost_reason = "NO CAMERA AHEAD"});
+  }
+  EXPECT_THAT(screen.seen, ElementsAre("show 1", "blank NO CAMERA AHEAD"));
+}
+
 TEST(View, CountsTheTimeThatAScreenTakesToHandAPictureOver) {
   struct SlowScreen : NotingScreen {
     Duration handover_time() const override { return 2h; }

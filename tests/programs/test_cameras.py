@@ -260,7 +260,7 @@ class Rtp(CameraTest):
         until("it has sent more", lambda: len(camera.last_packets) > 60)
         self.assertEqual(self.sender.metric("frames_sent_total"), 0)
         camera.report_to = report_to
-        self.receiver.await_more("frames_shown_total", 10)
+        self.open_screen().await_more(10)
 
     def test_an_rtp_output_at_its_defaults_plays_a_sender_at_its_defaults(self) -> None:
         self.start_rtp(Camera(shoot()), output=f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"')

@@ -93,6 +93,11 @@ class DeadCamera(FleetTest):
         self.expect_both_to_say("repeats one picture")
         self.receiver.await_more("frames_shown_total", 10)
 
+    def test_a_camera_that_is_smaller_than_the_config_allows_gets_the_floor_of_its_size(self) -> None:
+        self.start("NV12 64 36 64 0", "testsrc2=s=64x36", "-pix_fmt nv12 -f rawvideo")
+        warning = until("it falls", lambda: self.sender.api("GET", "status")["streaming"]["floor_warning"])
+        self.assertIn("64x36", warning)
+
     def test_an_empty_picture_is_withheld(self) -> None:
         self.start("NV12 320 180 320 0", "color=black:s=320x180", "-pix_fmt nv12 -f rawvideo")
         self.expect_both_to_say("empty")

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 from fleet import until
+from known_bug import known_bug
 from scripted_camera import Camera, RtspCamera, shoot
 from test_cameras import CameraTest, Screen
 
@@ -73,6 +74,17 @@ class Rtsp(CameraTest):
         time.sleep(1.5)
         self.assertEqual(len(camera.methods), asked)
 
+    def test_a_refused_password_is_not_tried_again_at_each_request_to_stream(self) -> None:
+        camera = RtspCamera(shoot(), password="new")
+        self.addCleanup(camera.close)
+        source = f'source = "rtsp://car:old@127.0.0.1:{camera.port}/main"'
+        sender = self.loopback_car(1, f"[video]\ncapture_delay_ms = 0\n{source}").start()
+        until("it is refused", lambda: "password" in sender.call("PUT", "/v1/streaming")[1])
+        asked = len(camera.methods)
+        for _ in range(3):
+            self.assertIn("is not asked again", sender.call("PUT", "/v1/streaming")[1])
+        self.assertEqual(len(camera.methods), asked)
+
     def test_a_refused_password_does_not_end_the_car(self) -> None:
         camera = RtspCamera(shoot(), password="new")
         self.addCleanup(camera.close)
@@ -121,6 +133,35 @@ class Rtp(CameraTest):
         second.output = lambda packet: first.output(packet[:11] + b"\2" + packet[12:])
         screen.await_more(60)
         self.assertNotIn("H.265", self.sender.log.read_text())
+
+    def test_a_second_camera_with_the_same_ssrc_is_ignored_too(self) -> None:
+        self.start_rtp(Camera(shoot()))
+        screen = self.open_screen()
+        screen.await_more(20)
+        second = Camera(shoot(frozen=True))
+        self.addCleanup(second.close)
+        second.report_to = len
+        second.send_to(self.port)
+        until("it has begun", lambda: len(second.last_packets) > 5)
+        self.assertLess(statistics.median(screen.ages_ms(60)), 50)
+        self.assertNotIn("missing", self.sender.log.read_text())
+
+    def test_known_bug_whoever_sends_to_a_silent_port_is_the_camera(self) -> None:
+        first = self.start_rtp(Camera(shoot()))
+        self.open_screen().await_more(10)
+        first.close()
+        until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+        shown, stranger = self.receiver.metric("frames_shown_total"), Camera(shoot())
+        self.addCleanup(stranger.close)
+        stranger.udp.bind(("127.0.0.2", 0))
+        stranger.send_to(self.port)
+        until("it has sent for a while", lambda: len(stranger.last_packets) > 150)
+        with known_bug():
+            self.assertEqual(self.receiver.metric("frames_shown_total"), shown)
+
+    def test_a_camera_that_is_too_much_to_decode_is_not_blamed(self) -> None:
+        self.start_rtp(Camera(shoot("2560x1440", "-c:v libx264 -preset ultrafast -f h264"), fps=1000))
+        self.expect_trouble("cannot decode the camera's video as fast as it comes")
 
     def test_sound_that_looks_like_h264_does_not_hide_an_h265_camera(self) -> None:
         camera = self.start_rtp(Camera(shoot(options="-c:v libx265 -f hevc")))

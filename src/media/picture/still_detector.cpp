@@ -20,6 +20,9 @@ constexpr int kTolerance = 6;
 // A coarse key frame and its first refinements may all look new.
 constexpr int kMovingRun = 4;
 
+constexpr size_t kSamples = 1000;
+constexpr size_t kNoisySamplesMin = 100;
+
 Bytes cells_of(const Picture& picture) {
   const int across = std::clamp(picture.width() / kCellSideMin, 1, kCellsMax.width);
   const int down = std::clamp(picture.height() / kCellSideMin, 1, kCellsMax.height);
@@ -38,7 +41,19 @@ bool alike(const Bytes& a, const Bytes& b) {
 
 }  // namespace
 
+void StillDetector::see_noise(const Picture& picture) {
+  const size_t area = static_cast<size_t>(picture.width()) * picture.height();
+  samples_.resize(kSamples);
+  size_t changed = 0;
+  for (size_t i = 0; i < kSamples; ++i) {
+    const uint8_t sample = picture.bytes()[i * (area - 1) / (kSamples - 1)];
+    changed += std::exchange(samples_[i], sample) != sample ? 1 : 0;
+  }
+  noisy_ = (noisy_ || !still_) && changed >= kNoisySamplesMin;
+}
+
 void StillDetector::see(const Picture& picture, Instant capture) {
+  see_noise(picture);
   // A loop is an unbroken run of pictures.
   if (capture - std::exchange(seen_at_, capture) > kRepeatsMax && !still_ && !known_.empty())
     known_.resize(1);

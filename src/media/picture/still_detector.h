@@ -15,8 +15,15 @@ class StillDetector {
   // Give it every picture. It is still once none has been new for kRepeatsMax, and until several have been.
   void see(const Picture& picture, Instant capture);
   bool still() const { return still_; }
+  // While it has been still, every picture has had fresh noise, as a living sensor's has and decoded video
+  // has not.
+  bool noisy() const { return noisy_; }
 
  private:
+  void see_noise(const Picture& picture);
+
+  Bytes samples_;  // of the last picture's pixels
+  bool noisy_ = true;
   std::deque<Bytes> known_;  // the cells of the last new pictures, the newest first
   Instant seen_at_ = kLongAgo;
   Instant new_at_ = kLongAgo;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kReadReportsEvery = 20ms;
 constexpr Duration kReportEvery = 1s;
+constexpr Duration kMeasureFor = 1s;
+constexpr double kBusyShareMax = 0.8;  // of the time, spent decoding
 
 }  // namespace
 
@@ -44,6 +46,15 @@ RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::Video
   if (memory_->clock) decoder_.resume(*memory_->clock);
 }
 
+bool RtpCamera::is_overworked() {
+  const Instant now = system_now();
+  if (const Duration span = now - measured_from_; span >= kMeasureFor) {
+    overworked_ = to_ms(std::exchange(decoding_, {})) > kBusyShareMax * to_ms(span);
+    measured_from_ = now;
+  }
+  return overworked_;
+}
+
 Result<Reading> RtpCamera::read() {
   const Busy busy("reading the camera");
   for (const Instant until = system_now() + kWaitMax;;) {
@@ -54,6 +65,7 @@ Result<Reading> RtpCamera::read() {
       decoder_.on_datagram(arrival.bytes, arrival.at);
       if (!media::is_rtcp(arrival.bytes)) heard_ = now;
     }
+    decoding_ += system_now() - now;
     if (!batch->drained && now < until) continue;
     if (batch->drained) decoder_.tick(now);
     for (const Arrival& arrival : transport_->receive_rtcp().arrivals)
@@ -64,6 +76,11 @@ Result<Reading> RtpCamera::read() {
     }
     if (const std::optional<Bytes> request = decoder_.take_key_request(now)) transport_->send_rtcp(*request);
     Reading reading{decoder_.take_picture(), decoder_.take_problem()};
+    // Frames that wait for the decoder look like those of a camera that is behind.
+    if (is_overworked() && !reading.problem.empty())
+      reading.problem =
+          "this computer cannot decode the camera's video as fast as it comes: lower the camera's "
+          "picture size or frame rate";
     if (now - heard_ > kSilenceMax) {
       heard_ = now;
       return fail("no RTP has come for {} s", to_seconds(kSilenceMax));

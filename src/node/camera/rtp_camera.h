@@ -3,6 +3,7 @@
 
 #include "media/decoding/rtp_decoder.h"
 #include "node/camera/live_camera.h"
+#include "node/io/clock.h"
 #include "node/io/udp_socket.h"
 
 namespace sidelink::node {
@@ -46,11 +47,16 @@ class RtpCamera final : public LiveCamera {
   bool compresses() const override { return true; }
 
  private:
+  bool is_overworked();
+
   std::shared_ptr<RtpTransport> transport_;
   std::shared_ptr<CameraMemory> memory_;
   media::RtpDecoder decoder_;
   Instant heard_;
   Instant report_at_;
+  Instant measured_from_ = system_now();
+  Duration decoding_{};  // since then
+  bool overworked_ = false;
 };
 
 }  // namespace sidelink::node

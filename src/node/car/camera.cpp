@@ -42,9 +42,11 @@ Result<> start_clip(ThreadFeed& feed, const std::string& source, const std::shar
 // The camera is read even while nobody watches, so that a joiner's first picture is at most a frame away.
 class LiveStep {
  public:
-  LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream, std::stop_token stop)
+  LiveStep(ThreadFeed& feed, std::string source, std::shared_ptr<PictureStream> stream,
+           const Opening& opening)
       : feed_(feed), source_(std::move(source)), settings_(feed.settings()), stream_(std::move(stream)) {
-    settings_.stop = std::move(stop);
+    settings_.stop = opening.stop;
+    settings_.memory = opening.memory;
   }
 
   Result<> open() {
@@ -80,7 +82,7 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
   const std::shared_ptr<PictureStream> stream = std::move(*opened);
   if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream, opening.stop);
   if (Result<> sound = check_live_camera(config.source); !sound) return sound;
-  LiveStep step(feed, config.source, stream, opening.stop);
+  LiveStep step(feed, config.source, stream, opening);
   if (Result<> reached = opening.must_reach ? step.open() : Result<>(); !reached) return reached;
   feed.start(std::move(step));
   return {};

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "node/camera/live_camera.h"
 #include "node/car/car_config.h"
 #include "node/car/feed.h"
 
@@ -11,6 +12,8 @@ namespace sidelink::node {
 struct Opening {
   std::stop_token stop;     // ends each wait for the source. It must be set before the feed is destroyed
   bool must_reach = false;  // a live camera that is not there yet is an error
+  std::shared_ptr<CameraMemory>
+      memory;  // from earlier openings, so that a refused password is not tried again
 };
 
 // On a thread of its own. A source that fails later is opened again until it works.

@@ -7,6 +7,7 @@
 #include <future>
 #include <list>
 
+#include "node/camera/live_camera.h"
 #include "node/car/car_config.h"
 #include "node/car/disk_writer.h"
 #include "node/car/encoded_feed.h"
@@ -148,7 +149,8 @@ class CarService {
   std::optional<media::Horizon> horizon_ = config_.video.horizon;
 
   bool running_ = false;
-  std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;  // fixed once it is open
+  std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;            // fixed once it is open
+  std::shared_ptr<CameraMemory> camera_memory_ = std::make_shared<CameraMemory>();  // for one feed at a time
   std::optional<FeedKeeper> feeds_;
   std::unique_ptr<HttpServer> http_;
   std::optional<Gpsd> gpsd_;

@@ -61,7 +61,7 @@ FollowerStatus Follower::choose() {
 Instant Follower::look() {
   FollowerStatus next = choose();
   if (next.car != status_.car) {
-    if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead);
+    if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead, next.notes);
     if (const Result<> added = next.car ? watches_.add(*next.car, Watches::As::kAhead, outlet_) : Result<>();
         !added)
       next = {screen_, {}, added.error().message};

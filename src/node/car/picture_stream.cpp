@@ -104,8 +104,8 @@ Result<> PictureStream::send_live(const media::Picture& picture, Instant capture
     withhold({SenderTrouble::kFrozenCamera, fmt::format("the camera has frozen, and is withheld: {}", why)});
     return {};
   }
-  // Compression removes a sensor's noise, which is all that tells a still scene from a frozen one.
-  doubtful_ = was_compressed && stillness_.still();
+  // Only a sensor's noise tells a still scene from a frozen one. Compression removes it, and adds its own.
+  doubtful_ = stillness_.still() && (was_compressed || !stillness_.noisy());
   Result<> sent = send(picture, capture, await_rows);
   if (doubtful_ && !empty_) feed_.note_repeats();
   if (!suspect && sent) judge();

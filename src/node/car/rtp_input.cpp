@@ -46,8 +46,10 @@ class RtpPort final : public RtpTransport {
     const Instant now = system_now();
     const Batch batch = socket_->receive();
     feed_.set_counters(socket_->counters());
+    accepted_.clear();
     for (size_t i = 0; i < batch.arrivals.size(); ++i) {
       const Arrival& arrival = batch.arrivals[i];
+      accepted_.push_back(arrival);
       if (media::is_rtcp(arrival.bytes)) continue;
       heard_ = now;
       const std::optional<CameraCodec> seen = media::recognise_codec(arrival.bytes);
@@ -55,12 +57,15 @@ class RtpPort final : public RtpTransport {
       const std::optional<media::RtpPacket> packet = media::parse_rtp(arrival.bytes);
       const bool key = seen && media::begins_key_frame(*seen, packet->payload);
       // A second camera counts only once the first has been silent.
-      const bool vacant = now - video_heard_ > kCaptureGapMax;
-      if (!packet || (packet->ssrc != video_ssrc_ && !vacant)) continue;
+      const bool vacant = arrival.at - video_heard_ > kCaptureGapMax;
+      // One with the same SSRC differs only in its address, which the depacketiser never sees.
+      const bool twin = packet && packet->ssrc == video_ssrc_ && arrival.from != encoder_ && !vacant;
+      if (twin) accepted_.pop_back();
+      if (!packet || twin || (packet->ssrc != video_ssrc_ && !vacant)) continue;
       if (key) video_ssrc_ = packet->ssrc;
       encoder_ = arrival.from;
       if (packet->ssrc != video_ssrc_) continue;
-      video_heard_ = now;
+      video_heard_ = arrival.at;
       if (seen == codec_) codec_seen_ = now;
       // MPEG-4 is known only from an SDP, and its packets may look like anything.
       if (!key || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
@@ -71,7 +76,7 @@ class RtpPort final : public RtpTransport {
     }
     if (now - heard_ > kSilence)
       feed_.note_problem(fmt::format("no RTP is arriving at {}", to_string(socket_->local_address())));
-    return batch;
+    return Batch{accepted_, batch.drained};
   }
 
   Batch receive_rtcp() override { return reports_ ? reports_->receive() : Batch{}; }
@@ -102,6 +107,7 @@ class RtpPort final : public RtpTransport {
   Address encoder_;
   Instant heard_ = system_now();
   bool changed_ = false;
+  std::vector<Arrival> accepted_;
   std::deque<Bytes> kept_;
   std::vector<Arrival> kept_arrivals_;
 };

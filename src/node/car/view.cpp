@@ -49,10 +49,10 @@ void View::begin_watch() {
   });
 }
 
-void View::end_watch() {
+void View::end_watch(Notes then) {
   dropping_ = false;
-  thread_.loop().post([this] {
-    screen_.annotate(notes_ = {});
+  thread_.loop().post([this, then = std::move(then)] {
+    screen_.annotate(notes_ = then);
     display_ = {};
     renderer_ = {};
     broken_ = false;

@@ -59,7 +59,7 @@ class View {
   void refuse(std::string reason);  // an empty one ends the refusal
   // A view outlasts its watches. Between two it is blank, and the driver's record may be told why.
   void begin_watch();
-  void end_watch();
+  void end_watch(Notes then = {});
   void explain_absence(std::string reason);
 
   // Whether that is still so. A key frame that was offered since has answered it.

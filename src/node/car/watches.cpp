@@ -53,11 +53,11 @@ Result<> Watches::add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet
   return {};
 }
 
-std::shared_ptr<Outlet> Watches::remove(CarId sender, As as) {
+std::shared_ptr<Outlet> Watches::remove(CarId sender, As as, Notes then) {
   if (!has(sender, as)) return nullptr;
   std::map<As, Viewing>& viewings = watches_.at(sender).viewings;
   std::shared_ptr<Outlet> outlet = viewings.extract(as).mapped().outlet;
-  outlet->view.end_watch();
+  outlet->view.end_watch(std::move(then));
   if (!viewings.empty()) return outlet;
   watches_.erase(sender);
   car_.change().unwatch(sender, car_.now());
@@ -85,6 +85,7 @@ void Watches::deliver(ReceivedFrame frame) {
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   watch.codec = frame.codec;
+  if (frame.codec == Codec::kVp8Tiles && media::is_partial(frame.bytes)) watch.partial_at = system_now();
   if (!frame.reference) watch.key_at = frame.deadline;
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =
@@ -170,6 +171,10 @@ ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) 
   if (trouble != ViewTrouble::kNone && watch.unfit(viewing)) trouble = ViewTrouble::kOutput;
   viewing.reason =
       status.refusal.empty() ? explain_view(sender, status.state, trouble, link.senders(now)) : "";
+  if (now - watch.partial_at < kExplainAfter)
+    viewing.reason =
+        fmt::format("car {} runs 0.3.0, whose small frames leave part of the view out, so they are withheld",
+                    raw(sender));
   if (const std::string down = car_.radio_down(); !down.empty()) viewing.reason = down;
   if (!viewing.reason.empty() && viewing.logged.is_news(viewing.reason, now))
     spdlog::warn("watching: {}", viewing.reason);

@@ -40,7 +40,8 @@ class Watches {
   enum class As : uint8_t { kNumber, kAhead };
   bool has(CarId sender, As as) const;
   Result<> add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet);
-  std::shared_ptr<Outlet> remove(CarId sender, As as);  // null if it was not being watched so
+  // Null if it was not being watched so. `then` is what its screen says from now on.
+  std::shared_ptr<Outlet> remove(CarId sender, As as, Notes then = {});
   std::optional<CarId> shown_on(const Outlet& outlet) const;
   void deliver(const ReceivedPiece& piece);
   void deliver(ReceivedFrame frame);
@@ -64,6 +65,7 @@ class Watches {
     bool unfit(const Viewing& viewing) const { return codec && !viewing.screen->shows(*codec); }
 
     std::map<As, Viewing> viewings;
+    Instant partial_at = kLongAgo;  // when a frame last left part of the view out
     std::optional<Codec> codec;
     bool joined = true;  // The core watches. It does not while no screen could show the video.
     Instant key_at = kLongAgo;
