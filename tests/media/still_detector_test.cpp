@@ -77,6 +77,13 @@ TEST(StillDetector, ALivingSensorsStillSceneIsNoisy) {
   EXPECT_TRUE(detector.still() && detector.noisy());
 }
 
+TEST(StillDetector, ADimRoadThatGoesByIsNotStill) {
+  std::vector<Picture> pictures = film("road", 90);
+  for (Picture& picture : pictures)
+    for (uint8_t& sample : picture.bytes()) sample /= 12;
+  EXPECT_EQ(judge(pictures), std::string(90, '.'));
+}
+
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);

@@ -13,9 +13,12 @@ constexpr int kCellSideMin = 8;  // pixels
 // Cameras print their clock along the top or the bottom, and it ticks on over a frozen picture.
 constexpr int kMarginDivisor = 9;
 
-// A picture is new if so many cells have changed by over so many grey levels.
+// A picture is new if so many cells have changed by over a sixteenth of its contrast, within these grey
+// levels. A dark road changes little as it goes by, and its encoder's errors are small too.
 constexpr int kChangedCellsMin = 4;
-constexpr int kTolerance = 6;
+constexpr int kContrastDivisor = 16;
+constexpr int kToleranceMin = 2;
+constexpr int kToleranceMax = 6;
 
 // A coarse key frame and its first refinements may all look new.
 constexpr int kMovingRun = 4;
@@ -33,8 +36,8 @@ Bytes cells_of(const Picture& picture) {
   return {cells.begin() + margin, cells.end() - margin};
 }
 
-bool alike(const Bytes& a, const Bytes& b) {
-  const auto changed = [](uint8_t x, uint8_t y) { return std::abs(x - y) > kTolerance ? 1 : 0; };
+bool alike(const Bytes& a, const Bytes& b, int tolerance) {
+  const auto changed = [=](uint8_t x, uint8_t y) { return std::abs(x - y) > tolerance ? 1 : 0; };
   return a.size() == b.size() &&
          std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::plus{}, changed) < kChangedCellsMin;
 }
@@ -58,13 +61,16 @@ void StillDetector::see(const Picture& picture, Instant capture) {
   if (capture - std::exchange(seen_at_, capture) > kRepeatsMax && !still_ && !known_.empty())
     known_.resize(1);
   Bytes cells = cells_of(picture);
+  const auto [darkest, lightest] = std::ranges::minmax(cells);
+  const int tolerance = std::clamp((lightest - darkest + kContrastDivisor / 2) / kContrastDivisor,
+                                   kToleranceMin, kToleranceMax);
   // One flat grey cannot pass for a road, and would show no movement if it were one.
-  if (const auto [darkest, lightest] = std::ranges::minmax(cells); lightest - darkest <= kTolerance) {
+  if (lightest - darkest <= kToleranceMax) {
     new_at_ = capture;
     still_ = false;
     return;
   }
-  if (std::ranges::any_of(known_, [&](const Bytes& known) { return alike(known, cells); })) {
+  if (std::ranges::any_of(known_, [&](const Bytes& known) { return alike(known, cells, tolerance); })) {
     if (capture - new_at_ < kRepeatsMax) return;
     still_ = true;
     run_ = 0;
