@@ -2,7 +2,7 @@
 
 **Decision.** A camera's frames are timed from its quickest one, and only slip that its reports prove is forgiven.
 
-**Status.** It stands.
+**Status.** It stands in part: see the last section.
 
 ## The problem
 
@@ -92,3 +92,8 @@ These stay as they were:
 
 So the `lags` scene still fails. Behind lags of 60 to 300 ms, a camera with reports has one stale frame shown, the one before its first report, where it had two.
 Without reports all its frames are. A creep of 0.15% without reports showed 892 stale frames in a minute, and one of 0.5% showed 14, by at most 2 ms.
+
+## Since then
+
+[Frames now wait for a report](bug-K3-lags-without-evidence.md), and `counted_timestamps` and the rule for a short step
+[are gone](bug-connectors-3-jitter-wears-lag.md).
