@@ -209,6 +209,18 @@ TEST_F(Recovery, AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers) {
   EXPECT_GT(repairs[1], repairs[0] / 2);
 }
 
+// Legs take 8 to 20 ms, and a repair has under 30, so many journeys are too slow.
+TEST_F(Recovery, OrdinaryJitterMovesNoStream) {
+  begin_with(5);
+  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
+  trip->extra_delay = [&](const Datagram& datagram) {
+    return is_cellular(datagram) ? Duration(trip->entropy.next() % 12'000) : 0us;
+  };
+  trip->run(60s);
+  EXPECT_LE(moves(), 4);
+}
+
 TEST_F(Recovery, AReceiversOwnSlowCellMovesNoStreamAndCostsTheOtherNothing) {
   begin_with(3);
   trip->extra_delay = [](const Datagram& datagram) { return is_on_leg(datagram, kFar) ? 40ms : 0ms; };

@@ -15,6 +15,9 @@
 
 namespace sidelink::car {
 
+// Journeys that have been late for longer than any spike are the way's fault.
+inline constexpr Duration kLateFor = 400ms;
+
 // Whether repairs reach one receiver in time.
 struct Lateness {
   Duration allowed = kFrameDeadline;  // the most time that its recent requests have left for a repair
@@ -22,7 +25,8 @@ struct Lateness {
   // The first and the last of a run of journeys that took longer, if it is still asking.
   Instant from = kNever;
   Instant until = kLongAgo;
-  bool of_size = false;  // small messages are in time, and only those of a packet's size are not
+  bool in_doubt = false;  // the run has only two, so a sounding should make a third
+  bool of_size = false;   // small messages are in time, and only those of a packet's size are not
 };
 
 class Auditions {

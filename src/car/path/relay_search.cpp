@@ -47,7 +47,7 @@ std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble,
   const Instant from = tried_at_ + kTryGap;
   std::pair first{kNoSite, kNever};
   for (const SiteId site : sites) {
-    const Duration gap_min = trouble < kDoubted || rival(site).answered ? kRoundGap : kRepeatGap;
+    const Duration gap_min = trouble < kDoubted ? kRoundGap : rival(site).answered ? kMoveWait : kRepeatGap;
     const int padded =
         trouble == kAstray ? std::min<int>(rival(site).padded_soundings, kPaddedGaps.size() - 1) : 0;
     const Duration gap_padded = kPaddedGaps.at(padded);

@@ -40,6 +40,7 @@ class RelaySearch {
 
   Suspicion suspicion(SiteId site) const { return rival(site).suspicion; }
   Instant tried_at() const { return tried_at_; }
+  Instant tried_at(SiteId site) const { return rival(site).tried; }
   int64_t reach(SiteId site) const;  // how many receivers can reach it, or -1 if we cannot
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;

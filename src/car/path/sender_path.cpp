@@ -12,9 +12,6 @@ constexpr Duration kClearlySooner = kFrameDeadline / 2;
 constexpr Duration kShunTime = 2400ms;
 constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only using the relay can show
 
-// Journeys that have been late for longer than any spike are the way's fault.
-constexpr Duration kLateFor = 400ms;
-
 // After a lost repair, auditions have this long to find a relay.
 constexpr Duration kAuditionsEnd = kFailoverMax - kMoveWait;
 
@@ -423,7 +420,7 @@ bool SenderPath::is_astray(const Peer& peer, Instant now) {
 
 bool SenderPath::is_late(const Peer& peer) const {
   const Lateness& lateness = peer.news.lateness;
-  return !peer.missed() && !peer.news.offline &&
+  return !peer.missed() && !peer.news.offline && !lateness.in_doubt &&
          lateness.until - kLateFor >= std::max(lateness.from, contact_.began);
 }
 
@@ -436,23 +433,27 @@ bool SenderPath::is_ill_served(const Peer& peer, Instant now) {
   return is_astray(peer, now) || is_late(peer) || has_lost_repair(peer, kRoundGap, now);
 }
 
+// In the two mildest troubles the relay works for some receivers, and the search may last as long as the
+// stream. So it leaves them their rescues, and once it has tried each relay, most of the income.
+bool SenderPath::is_worth_trying(SiteId site, Instant now) {
+  const int64_t served =
+      std::ranges::count_if(values(peers_), [&](const Peer& peer) { return !is_ill_served(peer, now); });
+  const bool nearer = search_.reach(site) > search_.reach(relay_);
+  const bool only_home = trouble_ == kMisplaced && !nearer;
+  if ((only_home || now > trouble_since_ + kFailoverMax / 2) &&
+      budget_.spare(now) < (nearer ? 0 : served * kTwoRepairsBytes))
+    return false;
+  const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
+                            (kLongSearchShare * context_.policy().budget_share * nominal_);
+  return trouble_ == kMisplaced || served == 0 || search_.tried_at(site) < trouble_since_ ||
+         now >= search_.tried_at() + from_seconds(audition_s);
+}
+
 void SenderPath::search(Instant now) {
   const auto [site, due] = search_.next_try(relay_, trouble_, trouble_since_, now);
   if (!is_due(due, now) || leader_.wins < now + kTryGap) return;
   is_due(now + kTryGap, now);
-  // A receiver may stay astray for good, so a long search for it leaves what the rest of the window needs. It
-  // also leaves most of the stream's income to the receivers that are served.
-  if (trouble_ <= kAstray && now > trouble_since_ + kFailoverMax / 2 && budget_.spare(now) < 0) return;
-  // A move that only brings the stream home can wait until it costs no receiver a rescue.
-  if (trouble_ == kMisplaced && search_.reach(site) == search_.reach(relay_) &&
-      budget_.spare(now) < std::ssize(peers_) * kTwoRepairsBytes)
-    return;
-  const auto served = [&](const Peer& peer) { return !is_ill_served(peer, now); };
-  const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
-                            (kLongSearchShare * context_.policy().budget_share * nominal_);
-  if (trouble_ == kAstray && now > trouble_since_ + kFailoverMax &&
-      std::ranges::any_of(values(peers_), served) && now < search_.tried_at() + from_seconds(audition_s))
-    return;
+  if (trouble_ <= kAstray && !is_worth_trying(site, now)) return;
   // The relay in use is called at the same moment, as a race. What is less likely to help must leave enough
   // for the receivers' seats.
   const int64_t kept =

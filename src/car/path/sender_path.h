@@ -144,6 +144,7 @@ class SenderPath {
   void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
   void move_to(SiteId site, Duration took, Instant now);
   Trouble find_trouble(Instant now);
+  bool is_worth_trying(SiteId site, Instant now);
   void search(Instant now);
   void run_round(Instant now);
   void run_auditions(Instant now);

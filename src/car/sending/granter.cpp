@@ -144,20 +144,23 @@ void Granter::note_answer(const Watcher& watcher, uint32_t counter, Instant now)
   fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kAnswer, counter, watcher.its_time(now), now);
 }
 
-bool Granter::take_sounding_due(const Watcher& watcher, Instant now) {
+std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watcher, Instant now) {
   Fortune& fortune = fortune_of(watcher);
-  if (!fortune.journeys.wants_sounding(now) || !path_.usable() || !path_.reaches(watcher.car, now) ||
-      budget_.below_floor() || budget_.spare(now) < static_cast<int64_t>(2 * wire::kDatagramBytesMax) ||
-      (fortune.sounded_through == path_.site() && now - fortune.sounded_at < kSoundingGap))
-    return false;
+  if (!path_.usable() || !path_.reaches(watcher.car, now) || budget_.below_floor()) return {};
+  const Lateness late = fortune.journeys.lateness(now);
+  const bool due =
+      late.of_size ? fortune.sounded_through != path_.site() || now - fortune.sounded_at >= kSoundingGap
+                   : late.in_doubt && late.until - kLateFor >= late.from && fortune.sounded_at < late.until;
+  if (!due || (late.of_size && budget_.spare(now) < static_cast<int64_t>(2 * wire::kDatagramBytesMax)))
+    return {};
   fortune.sounded_at = now;
-  fortune.sounded_through = *path_.site();
-  return true;
+  fortune.sounded_through = late.of_size ? *path_.site() : kNoSite;
+  return SenderPath::Sounding{watcher.car, *path_.site(), late.of_size};
 }
 
-void Granter::note_sounding(const Watcher& watcher, uint16_t number, Instant now) {
-  fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kSounding, number, watcher.its_time(now),
-                                         now);
+void Granter::note_sounding(const Watcher& watcher, bool padded, uint16_t number, Instant now) {
+  using enum JourneyHistory::Cargo;
+  fortune_of(watcher).journeys.note_sent(padded ? kSounding : kAnswer, number, watcher.its_time(now), now);
 }
 
 Lateness Granter::lateness(const Watcher& watcher, Instant now) const {

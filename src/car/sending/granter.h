@@ -46,9 +46,10 @@ class Granter {
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
   void note_answer(const Watcher& watcher, uint32_t counter, Instant now);
 
-  // While its repairs are stopped for being late, a padded sounding must show when they can resume.
-  bool take_sounding_due(const Watcher& watcher, Instant now);
-  void note_sounding(const Watcher& watcher, uint16_t number, Instant now);
+  // One that is due through the stream's own relay: to confirm that journeys are late, or, while repairs are
+  // stopped, a padded one to show when they can resume.
+  std::optional<SenderPath::Sounding> take_sounding(const Watcher& watcher, Instant now);
+  void note_sounding(const Watcher& watcher, bool padded, uint16_t number, Instant now);
   Lateness lateness(const Watcher& watcher, Instant now) const;
 
   // Acts on the requests that came since the last call. Those that came together are judged together.

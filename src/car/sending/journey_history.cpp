@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kSamplesMax = 64;
 constexpr size_t kAnswersKept = 8;
+constexpr size_t kAnswerTimesKept = 16;
 
 // Journeys that are this close in time may have met the same delay, so together they count as one.
 constexpr Duration kAlike = 4 * kFrameDeadline;
@@ -38,6 +39,7 @@ static_assert(kLateRunMax <= 5 && kUnprovedMax <= 5 && kSpikeMax + kAlike < 1s,
 
 constexpr size_t kAskedKept = 8;
 constexpr Duration kAskingFor = 3s;
+constexpr Duration kLateForLong = 4s;
 constexpr Duration kAllowedMin = 5ms;  // with less time, no relay is quick enough
 
 // Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
@@ -95,7 +97,14 @@ void JourneyHistory::conclude(const Sent& sent, Duration took) {
   add(sent.at, took - (sent.cargo == Cargo::kAnswer ? 0us : spacing_));
   const bool small = sent.cargo == Cargo::kAnswer;
   if (small) answer_quick_ = took < allowed_;
-  if (took >= allowed_) {
+  if (small && took < kFrameDeadline) {
+    if (answer_times_.size() == kAnswerTimesKept) answer_times_.pop_front();
+    answer_times_.push_back(took);
+  }
+  // What is no slower than small messages have lately been was not made late by its size.
+  const bool ordinary =
+      !small && std::ranges::any_of(answer_times_, [&](Duration each) { return took <= each; });
+  if (took >= allowed_ && !ordinary) {
     if (small && unproved_.frames > 0) unproved_.slow_answer = true;
     if (sent.cargo == Cargo::kRepair) ++unproved_.late;
     if (sent.cargo == Cargo::kSounding) unproved_.sounded_late = sent.at;
@@ -146,22 +155,30 @@ bool JourneyHistory::is_asking(Instant now) const {
   return now - asked_at_ < kAskingFor && allowed_ >= kAllowedMin;
 }
 
-bool JourneyHistory::wants_sounding(Instant now) const {
-  return stopped(now) && is_asking(now) && answer_quick_;
-}
-
 Lateness JourneyHistory::lateness(Instant now) const {
   Lateness lateness{allowed_, samples_.empty() ? 0us : samples_.back().took};
   if (!is_asking(now)) return lateness;
-  if (wants_sounding(now)) {
+  if (stopped(now) && answer_quick_) {
     lateness.of_size = true;
     lateness.from = unproved_.since;
     lateness.until = unproved_.sounded_late;
     return lateness;
   }
-  for (auto sample = samples_.rbegin(); sample != samples_.rend() && !is_quick(*sample); ++sample) {
+  const auto quick =
+      std::find_if(samples_.rbegin(), samples_.rend(), [&](const Sample& each) { return is_quick(each); });
+  if (quick == samples_.rbegin()) return lateness;
+  // Where jitter makes many journeys late, a short run of them counts only if they are slow even for that.
+  std::vector<Duration> earlier;
+  if (quick != samples_.rend() && samples_.back().at - std::prev(quick)->at < kLateForLong) {
+    for (const Sample& each : std::ranges::subrange(quick, samples_.rend()))
+      if (each.took < kFrameDeadline) earlier.push_back(each.took);
+    std::ranges::sort(earlier);
+  }
+  const Duration unusual = earlier.empty() ? allowed_ : earlier[earlier.size() * 19 / 20];
+  for (auto sample = samples_.rbegin(); sample != quick && sample->took >= unusual; ++sample) {
     lateness.from = sample->at;
     lateness.until = samples_.back().at;
+    lateness.in_doubt = sample - samples_.rbegin() == 1;
   }
   return lateness;
 }

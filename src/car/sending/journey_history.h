@@ -33,8 +33,6 @@ class JourneyHistory {
   // That the last of so many packets arrives within `left`. `guess` stands in for what is not yet known.
   double chance(Duration left, size_t packets, const Journey& guess, Instant now) const;
 
-  // Repairs are stopped, though small messages are in time.
-  bool wants_sounding(Instant now) const;
   Lateness lateness(Instant now) const;
 
  private:
@@ -69,6 +67,7 @@ class JourneyHistory {
   std::deque<Sent> under_way_;
   std::deque<uint32_t> answered_;  // the counters of the last few probes
   std::deque<Sample> samples_;
+  std::deque<Duration> answer_times_;                   // of the last few that came before any deadline
   std::deque<std::pair<FrameNumber, Duration>> asked_;  // the last few frames, and the time that each left
   Instant asked_at_ = kLongAgo;
   Duration allowed_ = kFrameDeadline;  // the most of those times

@@ -173,9 +173,9 @@ void Sender::finish_frame(size_t bytes, Instant now) {
     if (path_.take_reminder(watcher.car, now) && audience_.advance_credit(watcher, now))
       path_.tell({.car = watcher.car, .elsewhere = path_.named(), .notice = seal(watcher, {}, false, now)},
                  now);
-    if (!granter_.take_sounding_due(watcher, now)) continue;
-    if (const std::optional<uint16_t> number = sound(watcher, {watcher.car, *path_.site(), true}, now))
-      granter_.note_sounding(watcher, *number, now);
+    const std::optional<SenderPath::Sounding> sounding = granter_.take_sounding(watcher, now);
+    if (const std::optional<uint16_t> number = sounding ? sound(watcher, *sounding, now) : std::nullopt)
+      granter_.note_sounding(watcher, sounding->padded, *number, now);
   }
   // A receiver that is in trouble may have no credit left, or may not have heard where the stream's relay is.
   // A shared channel's ration passes only the first notices, so each receiver is first by turns.
