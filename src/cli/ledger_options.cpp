@@ -121,7 +121,9 @@ int unsure(const Error& error) {
 }
 
 Witnesses witnesses_of(const LedgerOptions& options) {
-  return {folder_of(options.city) / "archive", folder_of(options.city) / "bills-seen.txt"};
+  std::filesystem::path folder = folder_of(options.city);
+  if (folder == "/etc/sidelink") folder = "/var/lib/sidelink";  // where the package's timer writes
+  return {folder / "archive", folder / "bills-seen.txt"};
 }
 
 Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,

@@ -9,15 +9,17 @@ constexpr uint64_t kClaim = 3;
 
 CloseStage stage_of(const Row& row) { return static_cast<CloseStage>(row.up >> 16); }
 
-// Each ballot that names a statement may carry its manifest.
+// Each ballot that names a statement may carry its manifest. A restore knows only a time by which the
+// statement was made, so the earliest counts. It is stored inverted, since the larger of two payloads is
+// kept.
 std::optional<Manifest> manifest_of(Ballot statement, std::span<const Row> ballots) {
   std::optional<Manifest> manifest;
   for (const Row& row : ballots) {
     if (row.down != statement || row.payload.empty()) continue;
     ByteReader in(row.payload);
-    const Manifest found{in.get<uint64_t>(), WallTime{std::chrono::seconds(in.get<uint64_t>())}};
+    const Manifest found{in.get<uint64_t>(), WallTime{std::chrono::seconds(~in.get<uint64_t>())}};
     const Manifest known = manifest.value_or(found);
-    manifest = {std::max(known.weight, found.weight), std::max(known.made, found.made)};
+    manifest = {std::max(known.weight, found.weight), std::min(known.made, found.made)};
   }
   return manifest;
 }
@@ -63,7 +65,7 @@ Row ballot_row(Shard shard, Ballot ballot, CloseStage stage, const Proposal& pro
   if (proposal.manifest) {
     ByteWriter out(row.payload);
     out.put(proposal.manifest->weight);
-    out.put(static_cast<uint64_t>(proposal.manifest->made.time_since_epoch().count()));
+    out.put(~static_cast<uint64_t>(proposal.manifest->made.time_since_epoch().count()));
   }
   return row;
 }

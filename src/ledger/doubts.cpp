@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ledger/read.h"
+#include "ledger/sections.h"
 
 namespace sidelink::ledger {
 
@@ -41,9 +42,9 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
   const auto read_after = [&](Shard shard) -> Result<> {
     const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
     if (!days) return fail(days.error());
-    Result<Unsettled> unsettled =
-        filter.due_is_stated ? Unsettled{}
-                             : read_unsettled(layout, {layout.fingerprint(), shard, filter}, *days, ask);
+    const Question question{layout.fingerprint(), shard, filter};
+    Result<Unsettled> unsettled = filter.due_is_stated ? read_stated_unsettled(question, ask)
+                                                       : read_unsettled(layout, question, *days, ask);
     if (!unsettled) return fail(unsettled.error());
     return read_losses(layout, shard, ask).map([&](const Losses& losses) {
       const std::scoped_lock lock(mutex);
@@ -51,13 +52,15 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {
-        const auto touched = [&](const Loss& loss) { return touches(loss, *days, each.day, each.day); };
+        const auto touched = [&](const Loss& loss) {
+          return losses.touches(loss, *days, each.day, each.day);
+        };
         if (!days->state(each.day).rivals.empty() || std::ranges::any_of(before[shard].made_up, touched))
           doubts.moved_on.emplace(each.day, shard);
       }
       for (const Loss& loss : losses.all()) {
         if (!before[shard].made_up.contains(loss) &&
-            touches(loss, before[shard].days, filter.day_first, filter.day_last))
+            losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
           doubts.losses.insert(loss);
       }
     });

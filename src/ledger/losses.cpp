@@ -6,9 +6,10 @@ namespace sidelink::ledger {
 namespace {
 
 // A row's mark has the site and the time, and one of these tags.
-constexpr uint32_t kAccepted = 0;      // `up` is the disks wanted, and the payload the life that was lost
-constexpr uint32_t kEmptied = 1;       // earlier releases used kAccepted for it, with no time
-constexpr uint32_t kDatedSince = 2;    // `down` is the serial of a row that has no date
+constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and the payload the life that was lost
+constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
+constexpr uint32_t kDated =
+    2 << 16;  // plus the home. `up` is its time, and `down` says that it is the only home
 constexpr uint32_t kCopied = 1 << 16;  // plus the home. The site's own has the life that it is back in
 
 WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
@@ -33,15 +34,21 @@ Row copied_row(const Row& accepted, SiteId home) {
 
 bool is_accepted(const Mark& mark) { return mark.tag == kAccepted && mark.serial != 0; }
 
-bool closed_before(const Loss& loss, const ClosedDays& days, Day day) {
+Mark mark_for(const Loss& loss) {
+  return {raw(loss.site), static_cast<uint64_t>(loss.when.time_since_epoch().count())};
+}
+
+bool closed_before(WallTime date, const ClosedDays& days, Day day) {
   return std::ranges::any_of(days.decided(day, day), [&](const Proposal& each) {
-    return each.manifest && each.manifest->made < loss.when;
+    return each.manifest && each.manifest->made < date;
   });
 }
 
 }  // namespace
 
-Row emptied_row(Shard shard, SiteId site, WallTime when) { return row_of(shard, site, when, kEmptied, 1, 0); }
+Row emptied_row(Shard shard, SiteId site, uint64_t random) {
+  return row_of(shard, site, WallTime{std::chrono::seconds(1 + random % UINT32_MAX)}, kEmptied, 1, 0);
+}
 
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted) {
   return with_life(row_of(shard, site, when, kAccepted, disks_wanted, 0), life);
@@ -54,19 +61,24 @@ const Row* Losses::find(Mark mark, uint32_t tag) const {
   return found == rows_.end() ? nullptr : &*found;
 }
 
-bool Losses::is_dated_since(const Mark& mark) const {
-  return std::ranges::any_of(rows_, [&](const Row& row) {
-    const Mark other = mark_of(row.key);
-    return other.tag == kDatedSince && other.number == mark.number && row.down == mark.serial;
-  });
+std::optional<WallTime> Losses::date_of(const Loss& loss) const {
+  // Release 0.4.0 took the operator's word for it.
+  if (loss.accepted && find(mark_for(loss), kAccepted)->payload.empty()) return loss.when;
+  std::vector<WallTime> times;
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (mark.tag >= kDated && mark.number == raw(loss.site) && time_of(mark) == loss.when)
+      times.insert(times.end(), row.down != 0 ? 2 : 1, WallTime{std::chrono::seconds(row.up)});
+  }
+  std::ranges::sort(times);
+  return times.size() < 2 ? std::nullopt : std::optional(times[1]);
 }
 
 std::set<Loss> Losses::all() const {
   std::set<Loss> losses;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
-    if (mark.tag < kCopied && !is_dated_since(mark))
-      losses.insert({time_of(mark), SiteId{mark.number}, is_accepted(mark)});
+    if (mark.tag <= kEmptied) losses.insert({time_of(mark), SiteId{mark.number}, is_accepted(mark)});
   }
   return losses;
 }
@@ -94,19 +106,19 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
   return losses;
 }
 
+// A date only ever falls.
 WallTime Losses::end() const {
   WallTime end{};
-  for (const Loss& loss : all())
-    end = std::max(end, is_set(loss.when) ? loss.when + 1s : WallTime{kLastPlausibleDay});
+  for (const Loss& loss : all()) end = std::max(end, date_of(loss).value_or(kLastPlausibleDay) + 1s);
   return end;
 }
 
-std::vector<Row> Losses::dates(WallTime now) const {
+std::vector<Row> Losses::dates(SiteId home, WallTime now, bool only_home) const {
   std::vector<Row> rows;
   for (const Loss& loss : all()) {
-    if (is_set(loss.when) || !is_plausible(day_of(now))) continue;
-    rows.push_back(row_of(rows_.front().key.shard(), loss.site, now, kDatedSince, 1,
-                          loss.when.time_since_epoch().count()));
+    if (!is_plausible(day_of(now)) || find(mark_for(loss), kDated + raw(home)) != nullptr) continue;
+    rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kDated + raw(home),
+                          now.time_since_epoch().count(), only_home ? 1 : 0));
   }
   return rows;
 }
@@ -147,13 +159,14 @@ std::vector<SiteId> Losses::to_copy(SiteId home) const {
 }
 
 // Late entries that were lost had been due in the first day that was still open.
-bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) {
-  if (!is_set(loss.when)) return true;
+bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
+  const std::optional<WallTime> date = date_of(loss);
+  if (!date) return true;
   const auto open_from = [&](Day day) {
-    while (closed_before(loss, days, day)) day += kOneDay;
+    while (closed_before(*date, days, day)) day += kOneDay;
     return day;
   };
-  return open_from(first) <= std::min(last, open_from(day_of(loss.when)));
+  return open_from(first) <= std::min(last, open_from(day_of(*date)));
 }
 
 std::string describe(const std::set<Loss>& losses) {

@@ -7,7 +7,10 @@
 //   a later day                        nothing had been acknowledged for it
 //   a day that was closed before it    its statement has a manifest, so a part that is missing shows
 //
-// And a loss that an operator accepted is made up once enough of the missing disks are back, and a majority
+// Each home notes when it learnt of a loss, and the second earliest of those times is its date. So one wrong
+// clock neither hides a loss nor stretches it. Until it has a date, a loss touches every day.
+//
+// A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
 // of the homes have each copied all that those hold.
 #pragma once
 
@@ -18,14 +21,15 @@
 namespace sidelink::ledger {
 
 struct Loss {
-  WallTime when{};        // not set if the home had no date, as none had before release 0.5.0
-  SiteId site{};          // whose disk was done without
+  WallTime
+      when{};     // by the operator's clock if it was accepted; otherwise a number that tells it from others
+  SiteId site{};  // whose disk was done without
   bool accepted = false;  // by an operator. Otherwise the site came back without what it had held
 
   friend auto operator<=>(const Loss&, const Loss&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
-Row emptied_row(Shard shard, SiteId site, WallTime when);
+Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the site's last known one. The loss is within the cover again once `disks_wanted` are back.
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
 
@@ -36,11 +40,12 @@ class Losses {
 
   std::set<Loss> all() const;
   std::set<Loss> made_up(const Layout& layout) const;
+  bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
   // No statement that is made with these losses known may be dated earlier.
   WallTime end() const;
 
-  // What a home has to add. The first dates the losses that have no date.
-  std::vector<Row> dates(WallTime now) const;
+  // What a home has to add. The first gives its own time for each loss that lacks it.
+  std::vector<Row> dates(SiteId home, WallTime now, bool only_home) const;
   // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
   // lost.
   std::vector<Row> returns(const SiteIncarnation& home, Incarnation file_began) const;
@@ -51,12 +56,11 @@ class Losses {
 
  private:
   const Row* find(Mark mark, uint32_t tag) const;
-  bool is_dated_since(const Mark& mark) const;
+  std::optional<WallTime> date_of(const Loss& loss) const;
 
   std::vector<Row> rows_;
 };
 
-bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last);
 std::string describe(const std::set<Loss>& losses);
 
 Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask);

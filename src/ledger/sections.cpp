@@ -9,8 +9,19 @@ namespace {
 
 constexpr int kTriesMax = 5;
 
-std::vector<Row> rows_of(const LateEntriesByCar& late) {
+// Among the losses, with the day and the car as their mark.
+constexpr uint32_t kArchiveWanted = 2;
+constexpr uint32_t kOverbilled = 3;
+
+std::vector<Row> rows_of(Shard shard, const LateEntriesByCar& late, const Unsettled& unsettled) {
   std::vector<Row> rows;
+  for (const uint32_t tag : {kArchiveWanted, kOverbilled}) {
+    for (const auto& [day, cars] : tag == kOverbilled ? unsettled.overbilled : unsettled.archives) {
+      const auto number = static_cast<uint16_t>(day.time_since_epoch().count());
+      for (const CarId car : cars)
+        rows.push_back({marked_key(shard, Section::kLosses, {number, raw(car), tag}), 1});
+    }
+  }
   for (const auto& [car, due] : late) {
     std::map<Day, Adjustments> by_day;
     for (const BillLine& line : due.lines) by_day[line.day].lines.push_back(line);
@@ -67,9 +78,11 @@ class ShardCopier {
       const ClosedDays days(ballots_);
       const Result<LateEntriesByCar> late = read_adjustments_due(layout_, question_, days, ask_);
       if (!late) return fail(late.error());
+      const Result<Unsettled> unsettled = read_unsettled(layout_, question_, days, ask_);
+      if (!unsettled) return fail(unsettled.error());
       if (Result<> read = read_ballots(); !read) return read;
       if (ClosedDays(ballots_).statements({}, kNoDay) == days.statements({}, kNoDay))
-        return take_(rows_of(*late));
+        return take_(rows_of(shard(), *late, *unsettled));
     }
     return fail("the ledger cannot be sure: days were closed while it was read");
   }
@@ -82,6 +95,34 @@ class ShardCopier {
 };
 
 }  // namespace
+
+bool states_what_is_due(const Row& row) {
+  return row.key.section() == Section::kStatements &&
+         to_entry_key(row.key).stream == statement_id(row.key.day(), 0);
+}
+
+bool states_what_is_unsettled(const Row& row) {
+  const uint32_t tag = mark_of(row.key).tag;
+  return row.key.section() == Section::kLosses && (tag == kArchiveWanted || tag == kOverbilled);
+}
+
+Result<Unsettled> read_stated_unsettled(const Question& question, const AskSite& ask) {
+  const Filter& filter = question.filter;
+  return read_marked_rows(lone_layout(), question.shard, Section::kLosses, ask)
+      .map([&](const std::vector<Row>& rows) {
+        Unsettled unsettled;
+        for (const Row& row : rows) {
+          const Mark mark = mark_of(row.key);
+          const Day day{std::chrono::days(mark.number)};
+          const auto car = static_cast<CarId>(mark.serial);
+          if (filter.car.value_or(car) != car) continue;
+          if (mark.tag == kArchiveWanted) unsettled.archives[day].insert(car);
+          if (mark.tag == kOverbilled && filter.day_first <= day && day <= filter.day_last)
+            unsettled.overbilled[day].insert(car);
+        }
+        return unsettled;
+      });
+}
 
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
                        size_t threads) {

@@ -5,7 +5,7 @@
 // statement of no ballot.
 #pragma once
 
-#include "ledger/query.h"
+#include "ledger/late_entries.h"
 
 namespace sidelink::ledger {
 
@@ -20,9 +20,9 @@ inline bool is_part_of_the_ledger(const Filter& filter) {
          (filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last);
 }
 
-inline bool states_what_is_due(const Row& row) {
-  return row.key.section() == Section::kStatements &&
-         to_entry_key(row.key).stream == statement_id(row.key.day(), 0);
-}
+// These rows are only for reading that file, and are not restored.
+bool states_what_is_due(const Row& row);
+bool states_what_is_unsettled(const Row& row);
+Result<Unsettled> read_stated_unsettled(const Question& question, const AskSite& ask);
 
 }  // namespace sidelink::ledger

@@ -252,8 +252,11 @@ TEST_P(EmptiedDisks, AreNamedWhileASiteIsAdded) {
   for (const SiteId id : three) restart_empty(city, id);
   give_file(city, first_sites(6));
   ASSERT_TRUE(comes_up(city, 5s));
-  for (size_t shard = 0; shard < kShards; ++shard)
-    EXPECT_EQ(read_losses(Layout(first_sites(6)), shard, city.ask()).value().all().size(), 3) << shard;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    EXPECT_THAT(describe(read_losses(Layout(first_sites(6)), shard, city.ask()).value().all()),
+                testing::HasSubstr("(site 0, site 1, site 2)"))
+        << shard;
+  }
 }
 
 TEST_P(EmptiedDisks, OneIsNoLossThoughTwoOthersRestartInTheMiddleOfAChange) {

@@ -117,6 +117,11 @@ TEST_F(TwoHistories, AnAdjustmentThatRepeatsBytesPutsItsOwnDayInDoubt) {
   EXPECT_THAT(doubts(1, 1).warning(), HasSubstr("the bill of car 7 is too high"));
   EXPECT_EQ(doubts(0, 0).warning(), "");
   EXPECT_EQ(doubts(2, 99).warning(), "");
+
+  back_up("period.db", {day(1), day(5)});
+  const Filter filter = narrow_to_backup(folder_ / "period.db", {}).value();
+  EXPECT_EQ(read_doubts(lone_layout(), filter, open_backup(folder_ / "period.db").value()).value().warning(),
+            doubts(1, 5).warning());
 }
 
 TEST_F(Restoring, AnAdjustmentThatRepeatsBytesIsFoundThoughTheFirstStatementLacksTheCarOrIsLost) {
@@ -193,11 +198,36 @@ TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {
   city_.wall += 1s;
   for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
   ASSERT_TRUE(comes_up(city_, 5s));
+  city_.run_for(45s);
   city_.wall += 1s;
   close_now(-1);
   for (const int on : {-2, -1, 1}) EXPECT_THAT(doubts(on, on).losses, Not(IsEmpty())) << on;
   for (const int on : {-3, 0, 2}) EXPECT_THAT(doubts(on, on).losses, IsEmpty()) << on;
   EXPECT_THAT(doubts(-3, 9).warning(), HasSubstr("(site 0, site 1, site 2)"));
+}
+
+TEST_F(Restoring, OneWrongClockNeitherHidesALossNorStretchesIt) {
+  for (const int wrong_by : {-3, 200}) {
+    lose_every_disk_and_restore({});
+    city_.run_for(1s);
+    for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
+    city_.nodes[site(0)].replica->set_clock([&](Instant) { return WallTime{day(wrong_by)}; });
+    ASSERT_TRUE(comes_up(city_, 5s));
+    EXPECT_THAT(doubts(0, 0).losses, Not(IsEmpty()));
+    city_.run_for(45s);
+    EXPECT_THAT(doubts(0, 0).losses, Not(IsEmpty()));
+    EXPECT_THAT(doubts(1, 999).losses, IsEmpty());
+  }
+}
+
+TEST(Manifests, TheEarliestTimeByWhichAStatementWasMadeCounts) {
+  const auto made = [](WallTime time) {
+    return ballot_row(kShard, 1, CloseStage::kDecided, {day(0), 1, Manifest{5, time}});
+  };
+  Row row = made(day(9));
+  merge(row, made(day(1)));
+  merge(row, made(day(5)));
+  EXPECT_EQ(ClosedDays({&row, 1}).state(day(0)).manifest, (Manifest{5, day(1)}));
 }
 
 TEST_F(Restoring, AnArchiveFromBeforeALossEndsTheDoubtAboutItsDay) {
@@ -216,7 +246,7 @@ TEST_F(Restoring, AnArchiveFromBeforeALossEndsTheDoubtAboutItsDay) {
   EXPECT_EQ(total(0, 0).billed.up, 50);
 }
 
-TEST_F(Restoring, ALossWithoutADateTouchesEveryDayUntilARelayHasDatedIt) {
+TEST_F(Restoring, ALossWithoutADateTouchesEveryDayUntilRelaysHaveDatedIt) {
   const Row of_an_earlier_release{marked_key(kShard, Section::kLosses, {.number = 2}), 1};
   ASSERT_TRUE(write_rows(layout_, kShard, std::array{of_an_earlier_release}, city_.ask()));
   EXPECT_THAT(doubts(9, 9).losses, Not(IsEmpty()));

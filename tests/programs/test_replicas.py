@@ -2,81 +2,16 @@
 
 import json
 import re
-import shutil
 import signal
 import socket
 import subprocess
 import time
-from collections.abc import Collection, Sequence
-from pathlib import Path
 
-from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
+from fleet import SIDELINK, free_port, until
+from replica_city import ReplicaCity
 
 
-class ReplicaTest(FleetTest):
-    """Each relay has its own city file. One that gives a peer a deaf address cuts the backhaul."""
-
-    def found(self, sites: int) -> None:
-        self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(sites)]
-        self.found_city(cars=2, addresses=self.addresses)
-        self.city = (self.folder / "city.toml").read_text()
-        self.version = 1
-        self.frozen: Member | None = None
-        self.relays = [self.relay(site, f"relay-{site}") for site in range(sites)]
-        self.rewire()
-        for relay in self.relays:
-            relay.start()
-        self.await_ready(self.relays)
-
-    def relay(self, site: int, name: str, settings: str = "") -> Member:
-        relay = self.member("relay", site)
-        relay.config, relay.log = self.folder / f"{name}.config.toml", self.folder / f"{name}.log"
-        relay.config.write_text(
-            f'city = "city-{site}.toml"\nidentity = "relay-{site}.key"\ndata = "data/{name}"\n'
-            f'http = "{relay.http}"\n{settings}\n'
-        )
-        return relay
-
-    def write_city(self, name: str, deaf: Collection[int], moved: str) -> Path:
-        text = re.sub(r"^version = \d+", f"version = {self.version}", self.city, flags=re.M)
-        for site in deaf:
-            unread = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-            unread.bind(("127.0.0.1", free_port()))
-            text = text.replace(self.addresses[site], f"127.0.0.1:{unread.getsockname()[1]}")
-        (self.folder / name).write_text(text.replace(self.addresses[0], moved or self.addresses[0]))
-        return self.folder / name
-
-    def rewire(self, cut: Collection[int] = (), moved: str = "") -> None:
-        """Cuts those sites off from all others. `moved` is where site 0 is now."""
-        self.version += 1
-        self.write_city("city.toml", (), "")
-        for site, relay in enumerate(self.relays):
-            others = set(range(len(self.relays))) - {site}
-            self.write_city(f"city-{site}.toml", others if site in cut else cut, moved)
-            if relay.process and relay.process.poll() is None and relay is not self.frozen:
-                relay.send(signal.SIGHUP)
-                until("it has reloaded", lambda: relay.metric("city_version") == self.version)
-
-    def await_ready(self, relays: list[Member]) -> None:
-        until("the relays are ready", lambda: all(relay.ready() for relay in relays))
-
-    def total(self, without: Collection[int] = (), moved: str = "", only: Sequence[str] = ()) -> int | None:
-        """None if the ledger cannot be sure."""
-        city = self.write_city("city-operator.toml", without, moved)
-        command = [str(SIDELINK), "ledger", "--city", str(city), "--format", "csv", *only]
-        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=120)
-        self.assertIn(done.returncode, (0, 1), done.stderr)
-        rows = [line.split(",") for line in done.stdout.splitlines()]
-        return None if done.returncode else sum(int(row[rows[0].index("bytes")]) for row in rows[1:])
-
-    def start_cars(self) -> list[Member]:
-        """At site 1."""
-        tables = {1: GENERATED, 2: watching(1)}
-        return [self.loopback_car(car, table, "site = 1").start() for car, table in tables.items()]
-
-    def status(self) -> str:
-        return subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True).stdout
-
+class ReplicaTest(ReplicaCity):
     def test_a_replaced_process_that_wakes_is_not_believed_until_it_has_caught_up(self) -> None:
         self.found(5)
         old, moved = self.relays[0], f"127.0.0.1:{free_port()}"
@@ -153,55 +88,6 @@ class ReplicaTest(FleetTest):
         self.assertGreaterEqual(self.total() or 0, total)
         self.await_ready([self.relays[4].start()])
         self.sidelink("status")
-
-    def test_three_emptied_disks_put_every_bill_in_doubt_but_that_of_a_day_closed_before(self) -> None:
-        self.found(5)
-        yesterday = time.strftime("%F", time.gmtime(time.time() - 86400))
-        self.sidelink("ledger", "close", yesterday)
-        self.sidelink("ledger", "backup", "backup.db")
-        closed_at = int(time.time())
-        until("a second has passed", lambda: int(time.time()) > closed_at + 1)
-        for site in range(3):
-            self.relays[site].stop(signal.SIGKILL)
-            shutil.rmtree(self.folder / f"data/relay-{site}")
-            self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data=data/relay-{site}")
-        self.await_ready([relay.start() for relay in self.relays[:3]])
-        bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
-        self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
-        self.assertNotIn("warning", self.sidelink("ledger", "--day", yesterday, "--format", "json"))
-
-    def test_recovery_past_the_cover_must_be_accepted_and_returning_disks_make_it_up(self) -> None:
-        self.found(5)
-        for relay in self.relays[3:]:
-            relay.stop(signal.SIGKILL)
-        cars = self.start_cars()
-        until("the cars are billed", self.total)
-        for car in cars:
-            car.stop()
-        total = self.total()
-        for relay in self.relays[:3]:
-            relay.stop(signal.SIGKILL)
-        shutil.rmtree(self.folder / "data/relay-0")
-        for site in (0, 3, 4):
-            self.relays[site].start()
-        until("status warns", lambda: "Keep those disks" in self.status())
-        self.assertNotIn("recover", self.status())
-        self.sidelink("recover", "--without", "1,2", expect=1)
-        self.assertIsNone(self.total())
-
-        self.sidelink("recover", "--without", "1,2", "--accept-loss")
-        today = time.strftime("%F", time.gmtime())
-        statement = json.loads(self.sidelink("ledger", "close", today, "--early", "--format=json", expect=1))
-        self.assertEqual(statement["total"]["bytes"], 0)
-        self.assertIn("loss was accepted (site 1", statement["warning"])
-        self.await_ready([relay.start() for relay in self.relays[1:3]])
-        until("the doubt has ended", self.total)
-        bill = json.loads(self.sidelink("ledger", "--format", "json"))
-        self.assertGreaterEqual(bill["total"]["bytes"], total or 1)
-        self.assertEqual(bill["total"]["adjustment_bytes"], bill["total"]["bytes"])
-        self.assertNotIn("warning", bill)
-        archived = self.sidelink("ledger", "--backup", f"archive/{today}.db", "--format", "json", expect=1)
-        self.assertIn("loss was accepted", archived)
 
     def test_the_lab_runs_a_replacement_and_a_twin_as_real_processes(self) -> None:
         self.folder.mkdir()

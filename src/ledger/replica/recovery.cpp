@@ -236,11 +236,8 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
                                   roster_.incarnation_of(site).value_or(Incarnation{}), disks_wanted));
   }
   if (!rows.empty() || !lost.majority) return rows;
-  // Without a date, the count of lives still tells this loss from an earlier one.
-  const WallTime wall = context_.wall(context_.now);
-  const WallTime when =
-      is_plausible(day_of(wall)) ? wall : WallTime{std::chrono::seconds(count_of(context_.incarnation))};
-  for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, when));
+  const uint64_t random = context_.entropy.next();
+  for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, random));
   return rows;
 }
 
@@ -349,7 +346,8 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
                                                                         life](StoreOutcome& outcome) {
     if (outcome.page.rows.empty()) return;
     const Losses losses(std::move(outcome.page.rows));
-    std::vector<Row> rows = losses.dates(context_.wall(context_.now));
+    std::vector<Row> rows =
+        losses.dates(context_.self, context_.wall(context_.now), context_.layout.sites().size() == 1);
     std::ranges::move(losses.returns(life, context_.record.held_since), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
     if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);

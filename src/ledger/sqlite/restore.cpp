@@ -53,7 +53,7 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
     return written;
   };
   const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
-    if (!states_what_is_due(row)) rows.push_back(row);
+    if (!states_what_is_due(row) && !states_what_is_unsettled(row)) rows.push_back(row);
     if (rows.size() == kRowsAtOnce) flush();
   });
   return scanned.and_then(flush).map([&] {
