@@ -1,5 +1,7 @@
 // Repairs resume within 2 s whatever stopped them: a relay that is of no use to one receiver, or a trouble
 // that has passed and must be forgotten.
+#include "car/sending/budget.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -352,6 +354,67 @@ TEST_F(Recovery, ANewStreamMakesDoWithAStoppingRelayIfThereIsNoOther) {
   trip->stop_relay(SiteId{1});
   trip->run(1s);
   EXPECT_EQ(trip->car(kNear).relay(), SiteId{0});
+}
+
+using KnownBugOfRepairs = Recovery;
+
+// A repair takes 16 ms and has 29, but the sender goes by its own round trip, and its bound on the relay's
+// clock.
+TEST_F(KnownBugOfRepairs, ASlowDownlinkAtTheSenderStopsNoRepair) {
+  trip.emplace();
+  trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kSender) ? 25ms : 0ms; };
+  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+  trip->run(4s);
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
+  known_bug([&] { EXPECT_EQ(trip->run_counting_missed(2s), 0); });
+}
+
+TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
+  begin_with(1);
+  trip->extra_delay = [&](const Datagram& datagram) {
+    return goes_down(datagram, kFar) && trip->entropy.next() % 3 != 0 ? 40ms : 0ms;
+  };
+  trip->run(20s);
+  const auto bought = [&] { return std::ranges::count(trip->repairs, kFar, &Trip::Repair::car); };
+  const auto before = bought();
+  trip->run(20s);
+  known_bug([&] { EXPECT_EQ(bought(), before); });
+}
+
+TEST_F(KnownBugOfRepairs, ABlindReceiverFindsAnotherRelayAfterAllHaveBeenOutForLong) {
+  begin_with(9);
+  black_out();
+  for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
+  trip->run(4s);
+  trip->start_relay(SiteId{0});
+  known_bug([&] { EXPECT_LE(time_to_round_trip(kNear), 2s); });
+}
+
+TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepairs) {
+  std::array<size_t, 2> repairs{};
+  for (const bool deaf : {false, true}) {
+    Plan plan = thin_plan(0.6, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    lose_a_packet_of_every(5);
+    trip->run(12s);
+    trip->drops = [=](const Datagram& datagram) { return deaf && goes_down(datagram, kFar); };
+    trip->run(1s);
+    trip->repairs.clear();
+    trip->run(5s);
+    repairs.at(deaf ? 1 : 0) = std::ranges::count(trip->repairs, kNear, &Trip::Repair::car);
+  }
+  known_bug([&] { EXPECT_GE(repairs[1], repairs[0]); });
+}
+
+TEST(KnownBugOfBudget, OrdinaryRepairsLeaveOneForAReceiverThatIsOverdue) {
+  car::Budget budget(0.08, 56'000);
+  budget.set_upkeep(1600, 1700);
+  Instant now{1h};
+  for (int frame = 0; frame < 600; ++frame, now += 33ms) budget.on_frame(now, 2'060, now);
+  budget.spend(budget.available_for_repairs(now));
+  known_bug([&] { EXPECT_GE(budget.spare(now), 2500); });
 }
 
 struct RadioRange : Recovery {

@@ -161,6 +161,49 @@ TEST_F(KnownBugOfSharing, AForgedMarkDelaysNoFrame) {
   known_bug([&] { EXPECT_EQ(longest, 0us); });
 }
 
+TEST_F(KnownBugOfSharing, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
+  run(1s, [] {});
+  for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
+    hear_offers(1, kPlaces - 1, Standing::kSending);
+    channel.note_picture(now, now);
+    std::vector<Bytes> out;
+    for (uint16_t index = 0; index < 6; ++index) {
+      ByteWriter packet(out.emplace_back(wire::begin_direct(wire::Kind::kVideo, kOwn)));
+      wire::put_packet_header(packet, {.index = index, .count = 6});
+      packet.put_bytes(Bytes(wire::kPayloadBytesMax + wire::kTagBytes));
+    }
+    channel.pass(out, 0, now);
+  }
+  ASSERT_LT(fair_mbps(), 1.2);
+  known_bug([&] { EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least); });
+}
+
+TEST_F(KnownBugOfSharing, AStreamThatCannotNarrowDoesNotOverfillTheChannel) {
+  channel.set_source(kFullRate, false);
+  run(1s, [&] { hear_offers(1, 2, Standing::kSending, 5s, {0.32, 0.32, kPeriod}); });
+  known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
+}
+
+TEST_F(KnownBugOfSharing, TheChannelIsNotCalledFullOnceAStreamHasFallenSilent) {
+  for (int frame = 0; frame < 60; ++frame, now += kPeriod) {
+    hear_offers(1, frame < 40 ? kPlaces : kPlaces - 1, Standing::kSending, 5s);
+    if (frame < 40) hear_video(StreamId{kPlaces}, {});
+  }
+  run(kPeriod, [] {});
+  ASSERT_LT(channel.status(now).streams, kPlaces);
+  known_bug([&] { EXPECT_NE(channel.trouble(), SenderTrouble::kChannelFull); });
+}
+
+TEST_F(KnownBugOfSharing, ATriggeredCameraBetweenTwoThatAreInStepWithItIsMoved) {
+  std::array<Neighbour, 2> others;
+  const Turn own{now, now, now + 3ms, 3ms};
+  for (size_t i = 0; i < others.size(); ++i) {
+    others[i].need = kUsualNeed;
+    others[i].turn = own.after(i == 0 ? 100us : -100us);
+  }
+  known_bug([&] { EXPECT_NE(shift_to_clear(others, own, kPeriod, now), 0us); });
+}
+
 TEST_F(Sharing, ForgedVideoDoesNotKeepAStreamCountedOnceItsOffersStop) {
   hear_offers(1, 1, Standing::kSending);
   run(25s, [&] { hear_video(StreamId{1}, {}); });

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::relay {
 namespace {
 
@@ -49,6 +51,14 @@ TEST(Backlog, ItStopsOnceTheLoadHasGone) {
   wait_steadily(backlog, 100us, kStart + 101ms, 300ms);
   backlog.observe(10ms, kStart + 402ms);
   EXPECT_EQ(frames_shed_of_thousand(backlog), 0);
+}
+
+// It cannot tell whose datagrams made the queue.
+TEST(KnownBugOfBacklog, ACrowdThatArrivesCostsOtherStreamsNoRepairThatStillHasTime) {
+  Backlog backlog;
+  Instant now{1h};
+  for (int datagram = 0; datagram < 16'000; ++datagram, now += 10us) backlog.observe(6ms, now);
+  known_bug([&] { EXPECT_FALSE(backlog.sheds(StreamId{1}, 1)); });
 }
 
 }  // namespace

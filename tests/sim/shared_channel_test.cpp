@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/judged_run.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -91,6 +92,19 @@ TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) 
   EXPECT_NEAR(channel["waiting_share"], 1.0 / 3, 0.03);
   EXPECT_LT(channel["served_missed_share"], 0.01);
   EXPECT_GE(channel["yields"], 1);
+}
+
+TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannel) {
+  const auto missed = [](bool resend) {
+    const std::string scenario = fmt::format(
+        "duration_s = 8\ndirect_resend = {}\nvideo.adaptive = true\ndirect.crowding = 0.5\ncity.sites = "
+        "1\nconvoys = [{{count = 10}}]",
+        resend);
+    return judged_run(scenario_from(scenario)).summary["frames"]["missed_share"].get<double>();
+  };
+  const double with = missed(true);
+  const double without = missed(false);
+  known_bug([&] { EXPECT_LE(with, without); });
 }
 
 }  // namespace
