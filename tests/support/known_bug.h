@@ -1,4 +1,5 @@
-// Marks checks that fail today because of a bug that is still open. The README's known issues name each such test.
+// Marks checks that fail today because of a bug that is still open. The README's known issues name each such
+// test.
 #pragma once
 
 #include <gtest/gtest-spi.h>
@@ -23,7 +24,8 @@ inline void known_bug(const std::function<void()>& checks) {
       return;
     }
   }
-  ADD_FAILURE() << "This known bug no longer shows. Remove its mark, and its line in the README's known issues.";
+  ADD_FAILURE()
+      << "This known bug no longer shows. Remove its mark, and its line in the README's known issues.";
 }
 
 }  // namespace sidelink
