@@ -24,7 +24,8 @@ int64_t sidelink_now_ns(void);
 
 // Takes the same file as `sidelink car`.
 SidelinkVehicle* sidelink_open(const char* config_path);
-// Makes the closing reports first, which takes up to 1.5 s. NULL is allowed.
+// Makes the closing reports first, which takes up to 1.5 s. A disk or a camera that has hung is left behind
+// after 3 s, and keeps the `data` folder locked until it returns. No callback follows. NULL is allowed.
 void sidelink_close(SidelinkVehicle* vehicle);
 // Reads the city file and the identity again. If that fails, the old ones stay in use.
 bool sidelink_reload(SidelinkVehicle* vehicle);
@@ -100,7 +101,7 @@ bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horiz
 // What the last frame sent covers. It fails while nobody watches.
 bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage);
 
-// Streams the config file's source.
+// Streams the config file's source. One that has neither opened nor failed in 10 s goes on being tried.
 bool sidelink_start_streaming(SidelinkVehicle* vehicle);
 // Or encodes your picture, on this thread, and streams it. The first call starts the stream.
 bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns);

@@ -99,5 +99,25 @@ TEST(KnownBug, ALyingClockOnAQuickRadioThatHoldsAllNoticesAlikeStaysWithinItsLea
   known_bug([&] { EXPECT_LE(late, kLeastDelay); });
 }
 
+// As a virtual machine is, with every clock that it could read.
+TEST(KnownBug, AReceiverThatIsPausedWithItsClocksShowsNothingStale) {
+  Trip trip;
+  trip.run(3s);
+  trip.run_to_next_frame();
+  const Instant woken = trip.now() + 200ms;
+  // One frame is on its way. Later ones would give the pause away, by seeming to come from the future.
+  trip.drops = [&](const Datagram&) { return trip.now() > woken - 180ms && trip.now() < woken + 20ms; };
+  trip.extra_delay = [&](const Datagram&) { return std::max(woken - trip.now(), 0us); };
+  while (trip.now() < woken) {
+    trip.machine(kNear).clock_offset -= Trip::plan().step;
+    trip.run(Trip::plan().step);
+  }
+  trip.run(500ms);
+  known_bug([&] {
+    for (const Showing& showing : trip.showings)
+      EXPECT_LE(showing.deadline - showing.capture, kFrameDeadline);
+  });
+}
+
 }  // namespace
 }  // namespace sidelink::test

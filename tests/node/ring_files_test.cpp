@@ -40,6 +40,18 @@ TEST(RingFiles, ARunGoesOnInTheLastFileOfLinesUnlessThatIsFullOrTorn) {
   EXPECT_THAT(kept_of("abc", limits), ElementsAre("a", "b", "c"));
 }
 
+TEST(RingFiles, AFileEndsByItsAgeHoweverFewWritesItHad) {
+  const ScratchFolder folder;
+  {
+    RingFiles files(folder.path(), ".txt", {.time_per_file = 1us, .bytes = 1000, .bytes_waiting = 1000});
+    files.start();
+    files.append("a");
+    while (RingFiles::list(folder.path(), ".txt").empty()) std::this_thread::sleep_for(10ms);
+    files.append("b");
+  }
+  EXPECT_EQ(RingFiles::list(folder.path(), ".txt").size(), 2U);
+}
+
 TEST(RingFiles, WhatWaitsForAFailingDiskIsBounded) {
   RingFiles files("/dev/null/none", ".txt", {.bytes = 1000, .bytes_waiting = 25});
   files.start();

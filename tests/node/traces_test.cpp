@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/random.h"
+#include "node/car/drive_recorder.h"
 
 namespace sidelink::node {
 namespace {
@@ -29,6 +30,13 @@ double lost_share(const std::string& csv, double length_ms) {
   }
   EXPECT_DOUBLE_EQ(time_last, length_ms);
   return lost_ms / length_ms;
+}
+
+TEST(Traces, LeaveATenthOfASmallDiskAndSome200MBOfALargeOne) {
+  EXPECT_TRUE(has_room_for_traces({.capacity = 1000, .available = 100}));
+  EXPECT_FALSE(has_room_for_traces({.capacity = 1000, .available = 99}));
+  EXPECT_TRUE(has_room_for_traces({.capacity = 64'000'000'000, .available = 200'000'000}));
+  EXPECT_FALSE(has_room_for_traces({.capacity = 64'000'000'000, .available = 199'000'000}));
 }
 
 TEST(DirectTrace, GoesOnAfterALongBlackoutButNotAfterOneStrayHeader) {

@@ -6,7 +6,7 @@ import subprocess
 import time
 from datetime import datetime, timedelta
 
-from fleet import FleetTest, Member, free_port, until
+from fleet import SIDELINK, FleetTest, Member, free_port, until
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -136,6 +136,28 @@ class Seen(FleetTest):
         ended = [line for line in self.lines() if line[4] == "the watch has ended"][0][0]
         after = datetime.fromisoformat(ended) + timedelta(seconds=0.02)
         self.assertTrue(all(map(is_lost, self.film("--from", after.isoformat()))))
+
+    def test_h264_with_long_term_references_is_kept(self) -> None:
+        self.found_city(2)
+        viewer = self.loopback_car(2, ALONE, "keep_video_minutes = 1")
+        sender = self.loopback_car(1, ALONE)
+        for name, words in ("sender", [sender.config, "60"]), ("receiver", [viewer.config, "1"]):
+            program = subprocess.Popen([str(SIDELINK.with_name(f"example_h264_{name}")), *map(str, words)])
+            self.addCleanup(self.enterContext(program).kill)
+        files = self.folder / "data/car-2/seen"
+        until("it has a JPEG", lambda: any(b"JFIF" in each.read_bytes() for each in files.glob("*.pictures")))
+
+    def test_a_picture_from_when_the_clock_was_ahead_adds_nothing_to_the_film(self) -> None:
+        self.found_city(2)
+        (seen := self.folder / "data/car-2/seen").mkdir(parents=True)
+        (seen / "1.txt").touch()
+        start = datetime.fromisoformat("2027-01-01T12:00:00+00:00")
+        seconds = [-3.0, 3600.0, *(step / 10 for step in range(-5, 20))]
+        dates = (round((start.timestamp() + each) * 1e6).to_bytes(8, "big") for each in seconds)
+        (seen / "1.pictures").write_bytes(b"".join(date + b"\4dash\0" for date in dates))
+        film = self.film("--from", start.isoformat(), "--to", (start + timedelta(seconds=1)).isoformat())
+        self.assertAlmostEqual(len(film), 60, delta=1)
+        self.assertFalse(any(map(is_lost, film)))
 
     def test_a_record_that_cannot_be_written_is_reported_and_stops_no_video(self) -> None:
         self.found_city(2)

@@ -1,10 +1,14 @@
 """Several outputs and several viewers of one car, and the end of a program that watches."""
 
+import select
+import signal
+import socket
 import subprocess
 import threading
 import time
 
 from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
+from known_bug import known_bug
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -72,3 +76,16 @@ class Ends(FleetTest):
             until("it is up", car.ready)
             until("it has spent bytes", lambda: car.metric("cellular_bytes_total") > 0)
         self.assertEqual(program.returncode, 0)
+
+    def test_known_bug_a_killed_car_leaves_an_ordinary_player_with_a_lost_view(self) -> None:
+        self.found_city(2)
+        self.loopback_car(1, ALONE + ROAD).start()
+        player = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        player.bind(("127.0.0.1", 0))
+        car = self.loopback_car(2, f'{ALONE}{watching(1)}rtp = "127.0.0.1:{player.getsockname()[1]}"').start()
+        car.await_more("frames_shown_total", 10)
+        car.stop(signal.SIGKILL)
+        while select.select([player], [], [], 0)[0]:
+            player.recv(2000)
+        with known_bug():
+            self.assertTrue(select.select([player], [], [], 1)[0], "nothing replaces the last road")

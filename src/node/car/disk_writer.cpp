@@ -52,6 +52,17 @@ void DiskWriter::take_in(const CarState& recovered) {
   files_recovered_ = recovered.files_recovered;
 }
 
+// Once stopped they stay so, since a trace with a hole would mislead.
+Result<> DiskWriter::write_traces(const FileAdditions& traces) {
+  if (traces.empty() || traces_stopped_) return {};
+  const std::filesystem::path folder = traces.begin()->first.parent_path();
+  std::error_code unknown;
+  traces_stopped_ = !has_room_for_traces(std::filesystem::space(folder, unknown));
+  if (!traces_stopped_) return append_to_files(traces);
+  spdlog::warn("{}: its disk is nearly full, so no more of this drive is recorded", folder.string());
+  return {};
+}
+
 void DiskWriter::write() {
   CarState state{.entries = car_.entries_to_store(), .files_recovered = files_recovered_};
   for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
@@ -69,7 +80,7 @@ void DiskWriter::write() {
 
   disk_.loop().post([this, state = std::move(state), traces = std::move(traces),
                      job = overdue_.begin("writing to the disk")] {
-    const Result<> outcome = file_.save(state).and_then([&] { return append_to_files(traces); });
+    const Result<> outcome = file_.save(state).and_then([&] { return write_traces(traces); });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;

@@ -32,12 +32,14 @@ class DiskWriter {
  private:
   Instant cycle();
   void write();
+  Result<> write_traces(const FileAdditions& traces);
   void take_in(const CarState& recovered);
 
   EventLoop& loop_;
   CarProcess& car_;
   const Watches& watches_;
-  StateFile file_;  // the disk thread's
+  StateFile file_;               // the disk thread's
+  bool traces_stopped_ = false;  // likewise
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
   size_t files_recovered_ = file_.state().files_recovered;

@@ -32,6 +32,11 @@ Result<> append_to_files(const FileAdditions& additions) {
   return {};
 }
 
+bool has_room_for_traces(const std::filesystem::space_info& disk) {
+  constexpr uintmax_t kReserveMax = 200'000'000;
+  return disk.available >= std::min(disk.capacity / 10, kReserveMax);
+}
+
 DriveRecorder::DriveRecorder(const std::filesystem::path& folder, WallTime wall, double radio_mbps,
                              Port& direct, Port& cellular)
     : stem_(folder / fmt::format("{:%Y%m%d-%H%M%S}", fmt::gmtime(wall.time_since_epoch().count()))),

@@ -43,6 +43,9 @@ class TappedPort final : public Port {
 using FileAdditions = std::map<std::filesystem::path, std::string>;
 Result<> append_to_files(const FileAdditions& additions);
 
+// Traces must leave a disk some room for the car's state and the driver's record.
+bool has_room_for_traces(const std::filesystem::space_info& disk);
+
 class DriveRecorder {
  public:
   DriveRecorder(const std::filesystem::path& folder, WallTime wall, double radio_mbps, Port& direct,

@@ -1,0 +1,16 @@
+# A global vehicle crashed the program at exit
+
+**Found by** a model that tested from outside. It is cabin-8.
+
+**How it showed.** It ended in SIGSEGV when no relay answered.
+
+**Cause.** spdlog's registry and OpenSSL were first set up after the global, and so were torn down before it.
+
+**Fix.** The library sets both up as it loads, and its own statics with destructors are never destroyed.
+
+**What lost, and wrong guesses.** The first fix passed the tester's script, but our test still crashed now and then: `OPENSSL_init_crypto` with no
+option does nothing. The test now lets the car run on for a second after the statics have gone.
+
+**Cost.** None.
+
+**Test.** `Ends.test_a_global_vehicle_closes_at_exit_while_no_relay_answers`.

@@ -1,0 +1,19 @@
+# A picture stayed in the pipe after its deadline
+
+**Found by** a model that tested from outside. It is clients-5.
+
+**How it showed.** 6 of 231 pictures were begun up to 54 ms after capture. At 1920 by 1080 a waiting reader finished 66 of 347 late.
+
+**Cause.** The pipe was looked at only every 5 ms. The margin was counted before scaling and copying, and the last check had none.
+
+**Fix.** The last reading of the clock comes just before the first byte is written, and the output wakes when a picture could no longer be finished in
+time. It allows 0.5 ms for the reader to wake, and 0.5 ms plus 1 ms for each 1.2 MB to read. A reader that was lately slower gets up to 4 ms more,
+which wears off in 8 s.
+
+**What lost, and wrong guesses.** The fixed allowance alone was not enough on a machine with a load of 43 on 32 cores: no picture was begun late, but
+2 of 73 were finished up to 0.49 ms late. With the learnt part, on the same busy machine, that script got only 42 pictures from its camera of 35 to 45
+ms, which is too few for a verdict.
+
+**Cost.** At 1280 by 720 a frame must be ready 2.2 ms before its deadline, where it was 0.75. The frames that this costs have not been measured.
+
+**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`.
