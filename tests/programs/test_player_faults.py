@@ -115,6 +115,12 @@ class PlayerFaults(CameraTest):
         # The stall may have caught a picture inside the sink.
         self.assertLessEqual(sum(age > 400 for age in ages), 2, ages)
 
+    def test_video_resumes_after_a_quick_restart(self) -> None:
+        self.start_by_proxy("vp8")
+        self.receiver.stop()
+        self.receiver.start()
+        self.await_roads(30)
+
     @unittest.skipUnless(has_ipv6(), "it needs IPv6 on loopback")
     def test_ipv6(self) -> None:
         self.start_rtp(Camera(shoot()), "reencode = true", f'rtp = "[::1]:{free_port()}"\nsdp = "ahead.sdp"')

@@ -63,7 +63,8 @@ class RtpScreen final : public Screen {
 
   ~RtpScreen() override {
     thread_.finish();
-    tick(system_now() + media::kViewLostAfter);  // no later picture will come
+    output_.blank();  // no later picture will come
+    tick(system_now());
   }
 
   bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
