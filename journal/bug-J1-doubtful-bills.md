@@ -20,5 +20,5 @@ days.
 **Cost.** Bills are unsure more often. Restoring a backup into most of a shard's homes now counts as a loss. One more question for each shard, or two.
 On a loaded machine an empty fleet's bill cost three relays 2.1 s of CPU before and after.
 
-**Test.** `Restoring.ALossTouches...`, `Restoring.AnArchiveFromBeforeALoss...`, `MissingSite.AnEmptiedDiskCounts...`, `test_lost_disks` and
+**Test.** `Restoring.ALossTouches...`, `Restoring.AnArchiveFromBeforeALoss...`, `MissingSite.AnEmptiedDiskCounts...`, `test_lost_disks`, `test_accepted_loss` and
 `test_witness`.

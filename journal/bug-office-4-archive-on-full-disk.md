@@ -8,4 +8,4 @@
 
 **Fix.** It is caught there, and partial files of dead runs are removed before writing.
 
-**Test.** None in the project.
+**Test.** Only the tester's script.

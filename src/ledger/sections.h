@@ -2,7 +2,7 @@
 //
 // A period's bill has adjustments whose entries are of earlier days. Its backup holds those entries, for a
 // restore. It lacks the statements that they are judged against, so it also states what was due, as a
-// statement of no ballot.
+// statement of no ballot, and what was unsettled.
 #pragma once
 
 #include "ledger/late_entries.h"

@@ -4,6 +4,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -73,3 +74,10 @@ class ReplicaCity(FleetTest):
 
     def status(self) -> str:
         return subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True).stdout
+
+    def await_sure(self, *only: str) -> None:
+        """Homes date a loss, and copy a returned disk, in rounds of 10 s."""
+        deadline = time.monotonic() + 150
+        while subprocess.run([SIDELINK, "ledger", *only], cwd=self.folder, capture_output=True).returncode:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(2)
