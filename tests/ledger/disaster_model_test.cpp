@@ -135,6 +135,7 @@ class Restores {
       for (size_t home = 0; home < disks_.size(); ++home) restore(home, copy);
     }
     std::vector<Row> all;
+    all.reserve(writers_.entries.size());
     for (const auto& [key, entry] : writers_.entries) all.push_back(to_row(entry));
     normalize(all);
     for (const int last : {kDays, kDays + 1}) {
@@ -179,7 +180,8 @@ class Restores {
 
   bool close_up_to(int last, int down) {
     for (int on = 0; on <= last; ++on) {
-      if (!close_days(layout_, kShard, std::array{day(on)}, entropy_, ask(down), now_ += 1s).value_or(false))
+      now_ += 1s;
+      if (!close_days(layout_, kShard, std::array{day(on)}, entropy_, ask(down), now_).value_or(false))
         return false;
     }
     return true;
