@@ -92,7 +92,7 @@ TEST(BudgetRule, AStreamBeginsWithItsFirstFrameSent) {
   drive.spend(capture_of(50), 5000);
   EXPECT_THAT(drive.broken(), nothing());
   drive.keep_back(0, 49);
-  EXPECT_THAT(drive.broken(), only(kOverFromStart));
+  EXPECT_THAT(drive.broken(), testing::ElementsAre("budget.from_start", "failover.stream_did_not_start"));
   const auto summary = drive.judge().summary;
   EXPECT_EQ(summary["cellular"]["stream_bytes"], 510'000);
   EXPECT_EQ(summary["video"]["mbps_mean"], 2);
@@ -142,12 +142,12 @@ TEST(BudgetRule, AReceiverThatWaitsForItsFirstFrameKeepsTheStreamGoing) {
   EXPECT_THAT(drive.broken(), only(kOverFromStart));
 }
 
-TEST(BudgetRule, AReceiverThatHasWaitedLongInVainKeepsNoStreamGoing) {
+TEST(BudgetRule, AReceiverThatHasWaitedLongInVainStillKeepsItsStreamGoing) {
   for (const FrameNumber last : {349, 350}) {
     Drive drive(16s);
     for (FrameNumber frame = 0; frame <= last; ++frame) drive.withhold(frame);
     drive.keep_back(last + 1, 370);
-    EXPECT_EQ(drive.judge().summary["cellular"]["streams"], capture_of(last) < at(14s) ? 1 : 2);
+    EXPECT_EQ(drive.judge().summary["cellular"]["streams"], 1);
   }
 }
 
@@ -156,16 +156,9 @@ TEST(BudgetRule, ASenderCannotEndAStreamThatIsWatched) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
-TEST(BudgetRule, AReceiverThatIsLongOutOfTouchHasLeft) {
+TEST(BudgetRule, AReceiverThatIsLongOutOfTouchHasNotLeft) {
   Drive drive = drive_with_a_break();
-  for (FrameNumber frame = 152; frame <= 500; ++frame) drive.lose(frame, 10);
-  EXPECT_THAT(drive.broken(), only(kOverWindow));
-  drive.lose(151, 10);
-  EXPECT_THAT(drive.broken(), nothing());
-  Drive asking = drive;
-  asking.ask(175);
-  EXPECT_THAT(asking.broken(), only(kOverWindow));
-  drive.send(at(7s), kSender, Direction::kDown, CellularKind::kFeedback).receivers = {kReceiver};
+  for (FrameNumber frame = 50; frame <= 500; ++frame) drive.lose(frame, 10);
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
@@ -233,6 +226,12 @@ TEST(BudgetRule, AStreamBelowItsFloorGetsNoRepairs) {
   drive.rescue(400);
   EXPECT_THAT(drive.broken(), nothing());
   drive.rescue(900);
+  EXPECT_THAT(drive.broken(), only(kRepairBelowFloor));
+}
+
+TEST(BudgetRule, TwoSecondsBelowTheFloorEndRepairsThoughTheWindowIsStillAboveIt) {
+  Drive drive = drive_that_slows(7000);
+  drive.rescue(560);
   EXPECT_THAT(drive.broken(), only(kRepairBelowFloor));
 }
 

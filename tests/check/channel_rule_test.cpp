@@ -1,5 +1,6 @@
 // Records of streams that wait for a place on a shared channel, or yield one, rightly and wrongly.
 #include "check/drive.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -45,6 +46,34 @@ TEST(ChannelRule, OnlyAFullChannelExcusesAStreamThatDoesNotStart) {
   }
 }
 
+// The stream says until then that it waits, on a channel that was last full at 2 s.
+Drive waiting_until(FrameNumber placed) {
+  Drive drive(8s);
+  add_crowd(drive, 8s, true);
+  for (Crowd& crowd : drive.all<Crowd>()) crowd.full = crowd.at <= at(2s);
+  drive.keep_back(0, placed - 1);
+  drive.add(Claimed{at(0s), kSender, Standing::kWaiting});
+  drive.add(Claimed{capture_of(placed), kSender, Standing::kSending});
+  return drive;
+}
+
+TEST(ChannelRule, AChannelIsNotFullTwoSecondsAfterItLastWas) {
+  EXPECT_THAT(waiting_until(110).broken(), only(kWaitedWithRoom));
+}
+
+TEST(KnownBug, TheCheckerAcceptsAFalseFullForTwoSeconds) {
+  const auto broken = waiting_until(95).broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kWaitedWithRoom)); });
+}
+
+TEST(KnownBug, WithNoFaultTheCheckerLetsAStreamOnAFullChannelWaitWithoutSayingSo) {
+  Drive drive;
+  add_crowd(drive, 4s, true);
+  drive.keep_back(0, 49);
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kNeverStarted)); });
+}
+
 void add_places(Drive& drive, Duration from, Duration until, Places places) {
   places.car = kSender;
   for (places.at = at(from + kCrowdSlot); places.at <= at(until); places.at += kCrowdSlot) drive.add(places);
@@ -73,6 +102,7 @@ TEST(ChannelRule, NoStreamStartsWhereEveryPlaceIsTaken) {
     add_crowd(drive, 4s, true);
     add_places(drive, 0s, 4s, {.places = 3, .streams_heard = heard});
     drive.keep_back(0, 49);
+    drive.add(Claimed{at(0s), kSender, Standing::kWaiting});
     drive.add(Claimed{capture_of(50), kSender, Standing::kSending});
     return drive.broken();
   };
@@ -89,10 +119,10 @@ TEST(ChannelRule, NoStreamStaysOnAnOverfullChannelBeyondItsTenureAndItsWarning) 
     drive.add(Claimed{at(0s), kSender, Standing::kSending});
     return drive.broken();
   };
-  EXPECT_THAT(staying(2s, 37s), nothing());
-  EXPECT_THAT(staying(2s, 39s), only(kStayedWhenOverfull));
-  EXPECT_THAT(staying(40s, 47s), nothing());
-  EXPECT_THAT(staying(40s, 49s), only(kStayedWhenOverfull));
+  EXPECT_THAT(staying(2s, 35s), nothing());
+  EXPECT_THAT(staying(2s, 36s), only(kStayedWhenOverfull));
+  EXPECT_THAT(staying(40s, 45s), nothing());
+  EXPECT_THAT(staying(40s, 46s), only(kStayedWhenOverfull));
 }
 
 constexpr FrameNumber kWithheld = 200;  // captured at 8 s

@@ -1,6 +1,7 @@
 // Records that break each clause of promise 5, and their nearest neighbours that do not.
 #include "check/drive.h"
 #include "lab/check/repair_path.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -216,6 +217,46 @@ TEST(FailoverRule, NewStreamsStart) {
   EXPECT_THAT(drive.broken(), nothing());
 }
 
+TEST(FailoverRule, StreamsStartAndDirectVideoGoesOnWithNoFaultToo) {
+  Drive withheld;
+  withheld.withhold(50);
+  EXPECT_THAT(withheld.broken(), only(kDirectInterrupted));
+  Drive silent;
+  silent.keep_back(0, 100);
+  EXPECT_THAT(silent.broken(), only(kNeverStarted));
+}
+
+TEST(KnownBug, OnRealProcessesTheCheckerJudgesDirectVideoOnlyWhileARelayHasFailed) {
+  Drive drive;
+  drive.run.mode = "run";
+  drive.withhold(50);
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kDirectInterrupted)); });
+}
+
+TEST(FailoverRule, TheSimulatorsDecoderGetsOnlyTheTimeThatItIsCharged) {
+  Drive drive;
+  drive.of<Captured>(50).reference = 49;
+  drive.lose(50);
+  drive.of<DirectFrame>(50).receptions[0].stragglers[0].arrival = capture_of(50) + 46ms;
+  EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
+}
+
+TEST(KnownBug, TheCheckerLetsAFrameBeWithheldWithTwoMillisecondsToSpare) {
+  Drive drive;
+  drive.lose(50);
+  drive.of<DirectFrame>(50).receptions[0].stragglers[0].arrival = capture_of(50) + 46600us;
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kDirectInterrupted)); });
+}
+
+TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {
+  Drive drive = drive_with(kKill);
+  drive.add(Moved{at(3s), kReceiver, kNeighbour, 50ms});
+  drive.round_trip(at(3981ms));
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+}
+
 TEST(FailoverRule, AChainedStreamStartsAtAKeyFrame) {
   Drive drive = drive_with({at(0s), kHome, SiteTrouble::kKilled, at(15s)});
   drive.all<SourceStarted>()[0].chained = true;
@@ -258,10 +299,12 @@ TEST(FailoverRule, ReceiversWithFewChancesAreJudgedTogether) {
   EXPECT_EQ(findings.violations["failover"]["no_rescues"].count, 1);
 }
 
-// From 4 s on, every fifth frame lacks a packet. Those of the first 2 s are not held against anyone.
+// One frame is rescued. From 4 s on, every fifth lacks a packet. Those of the first 2 s are not held against
+// anyone.
 Drive drive_with_easy_losses(FrameNumber count) {
   Drive drive(20s);
   drive.round_trip(at(1s));
+  drive.rescue(90);
   for (FrameNumber loss = 0; loss < 10 + count; ++loss) drive.lose(100 + 5 * loss);
   return drive;
 }
@@ -272,6 +315,36 @@ TEST(FailoverRule, RescuesMayNotStopThoughNoRelayIsKnownToHaveFailed) {
   EXPECT_THAT(drive.broken(), only(kRescuesStopped));
   drive.rescue(201);
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(FailoverRule, AReceiverWithTwentyEasyChancesIsOwedARescueAndSoAreAllWithFifty) {
+  Drive drive(20s);
+  drive.round_trip(at(1s));
+  for (FrameNumber loss = 0; loss < 19; ++loss) drive.lose(100 + 2 * loss);
+  const Judgement judgement = drive.judge();
+  EXPECT_TRUE(judgement.passed);
+  EXPECT_EQ(judgement.summary["failovers"]["rescues"]["the start"]["repairable"], 19);
+  drive.lose(140);
+  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+}
+
+TEST(FailoverRule, ABreakInThePathForgivesNoChanceThatWasWastedBeforeIt) {
+  Drive drive = drive_with_easy_losses(35);
+  drive.add(CarFault{at(8010ms), kSender, CarTrouble::kUplinkStalled, at(8020ms)});
+  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+}
+
+TEST(FailoverRule, RescuesAreOwedWithFourFifthsOfTheCapSpent) {
+  Drive drive = drive_with_easy_losses(60);
+  for (Duration when = 200ms; when < 20s; when += 200ms) drive.spend(at(when), 3'200);
+  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+}
+
+TEST(KnownBug, TheCheckerDemandsNoRescueWithATenthOfTheCapLeft) {
+  Drive drive = drive_with_easy_losses(60);
+  for (Duration when = 200ms; when < 20s; when += 200ms) drive.spend(at(when), 3'560);
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kRescuesStopped)); });
 }
 
 TEST(FailoverRule, AChanceIsEasyOnlyIfTheEncoderLeavesTimeForARepair) {
@@ -319,7 +392,7 @@ TEST(FailoverRule, AChanceIsNotEasyIfASharedChannelHeldBackTheFramesOtherPackets
 
 TEST(FailoverRule, NoRescueIsOwedWithoutRoomUnderTheCapOrAWorkingRelay) {
   Drive spent = drive_with_easy_losses(20);
-  spent.spend(at(7s), 120'000);
+  spent.spend(at(7s), 130'000);
   EXPECT_THAT(spent.broken(), nothing());
   Drive unserved = drive_with_easy_losses(20);
   unserved.fault({at(3s), kHome, SiteTrouble::kRepairsDropped, kNever});
@@ -407,13 +480,24 @@ TEST(FailoverRule, TheCapWinsUntilTheNextDirectDatagramAndIsListed) {
   EXPECT_THAT(judgement.verdict, testing::HasSubstr("before its stream could pay"));
 }
 
-TEST(FailoverRule, AReceiverThatHasJoinedIsOwedAPathThoughItHasShownNothing) {
+// The relay dies at once. The receiver hears one packet of each frame, and has no round trip for 4 s.
+Drive drive_that_hears_little() {
   Drive drive = drive_with({at(50ms), kHome, SiteTrouble::kKilled, at(15s)});
   for (FrameNumber frame = 0; frame < 100; ++frame) drive.lose(frame, 9);
   drive.round_trip(at(4100ms));
-  EXPECT_THAT(drive.broken(), nothing());
+  return drive;
+}
+
+TEST(FailoverRule, AReceiverThatHasJoinedIsOwedAPathThoughItHasShownNothing) {
+  Drive drive = drive_that_hears_little();
   drive.ask(5);
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+}
+
+TEST(KnownBug, TheCheckerOwesNoPathToAReceiverThatHearsItsSenderAndHasNotJoined) {
+  const auto broken = drive_that_hears_little().broken();
+  EXPECT_LE(broken.size(), 1);
+  known_bug([&] { EXPECT_THAT(broken, only(kNoRepairPath)); });
 }
 
 TEST(FailoverRule, TheCapDoesNotWinOnceTheVideoHeardCouldPay) {

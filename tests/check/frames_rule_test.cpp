@@ -45,6 +45,7 @@ TEST(FramesRule, AlteredContent) {
 TEST(FramesRule, AFrameThatNoCameraHadCaptured) {
   Drive drive;
   drive.of<Shown>(7).number = 9;
+  drive.show(7);
   EXPECT_THAT(drive.broken(), only(kNeverCaptured));
 }
 
@@ -112,7 +113,7 @@ TEST(FramesRule, AFrozenPictureMustBlankOnTime) {
   EXPECT_THAT(drive.broken(), only(kNotBlanked));
   Blanked& blanked = drive.add(Blanked{capture_of(10) + 12ms + 200ms, kReceiver, kSender});
   EXPECT_THAT(drive.broken(), nothing());
-  blanked.at += 3ms;
+  blanked.at += 1us;
   EXPECT_THAT(drive.broken(), only(kNotBlanked));
 }
 

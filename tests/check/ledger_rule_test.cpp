@@ -69,6 +69,23 @@ TEST(LedgerRule, ARestartedCarsEntriesAddUpButNoneIsAddedToItself) {
   EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
 }
 
+TEST(LedgerRule, AnAcknowledgementOnAnEarlierRunsStreamIsOfThatRunsReport) {
+  const StreamId next{78};
+  Drive drive = drive_with_report();
+  drive.add(CarFault{at(3200ms), kSender, CarTrouble::kKilled, at(3300ms)});
+  for (FrameNumber frame = 83; frame <= 100; ++frame) drive.of<DirectFrame>(frame).stream = next;
+  MeteredDatagram& report = drive.send(at(3400ms), kSender, Direction::kUp, CellularKind::kHeartbeat);
+  report.stream = next;
+  report.exchange = 4;
+  report.entries = {{{}, {next, kHome, 100, 0}}};
+  acknowledge(drive, at(3500ms), 4);
+  LedgerAnswer& first = answer(drive, at(3600ms), 50'000);
+  EXPECT_THAT(drive.broken(), nothing());
+  first.rows[0].up = 49'999;
+  first.rows.push_back({next, kHome, 100, 0});
+  EXPECT_THAT(drive.broken(), only(kAcknowledgedLost));
+}
+
 // It overlaps the settled query, which is truthful and would otherwise be seen to fall.
 LedgerAnswer& high_answer(Drive& drive, uint64_t up) {
   LedgerAnswer& high = answer(drive, at(3200ms), up);

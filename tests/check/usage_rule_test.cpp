@@ -2,6 +2,7 @@
 // cars' figures for their video.
 #include "base/calendar.h"
 #include "check/drive.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -111,6 +112,8 @@ TEST_F(LostDownlink, IsNotIfItArrivedOnlyAfterItsCarHadRestarted) {
   drive.add(record::CarFault{at(900ms), kSender, record::CarTrouble::kKilled, at(950ms)});
   EXPECT_TRUE(incomplete());
   drive.add(record::CountsLost{at(950ms), kSender, at(4s)});
+  EXPECT_TRUE(incomplete()) << "a delivered datagram is left aside only in a killed party's last second";
+  drive.add(record::CarFault{at(2s), kSender, record::CarTrouble::kKilled, at(2050ms)});
   EXPECT_FALSE(incomplete());
 }
 
@@ -165,14 +168,20 @@ TEST_F(LostDownlink, IsNotIfItsRelayRanForASecondBetweenPauses) {
   EXPECT_TRUE(incomplete());
 }
 
-TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskWasSlowButHadTimeForTwoSyncs) {
+TEST_F(LostDownlink, IsNotIfTheRelaysOwnDiskWasSlowButSyncedWithinASecond) {
   cut_until(at(4s));
   kill(kNever);
   Drive slower = drive;
-  drive.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 950ms});
+  drive.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 999ms});
   EXPECT_TRUE(incomplete());
-  slower.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 951ms});
+  slower.fault({.site = kHome, .trouble = SiteTrouble::kSlowDisk, .until = at(4s), .sync_extra = 1s});
   EXPECT_THAT(slower.broken(), testing::Not(testing::Contains("ledger.incomplete")));
+}
+
+TEST_F(LostDownlink, IsNotHiddenByAnAcknowledgementThatTheCarWasNeverSent) {
+  drive.all<MeteredDatagram>().back().bytes = 100;
+  drive.add(HeldEntry{at(9s), kSender, {kStream, kHome, 0, 100}});
+  EXPECT_TRUE(incomplete());
 }
 
 TEST_F(LostDownlink, IsIfASlowSyncThatBeganDuringItsFaultLastedUntilTheKill) {
@@ -228,6 +237,37 @@ TEST(MissingUplink, ThatItsCarLostIsSetAsideOnlyIfItsRelayCouldNotCountIt) {
     drive.add(record::CountsLost{at(900ms), kSender, at(4s)});
     EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.incomplete"), arrived ? 1 : 0);
   }
+}
+
+// The car ran for 2.5 s more with a relay in reach, and then went back to an older disk.
+TEST(KnownBug, TheCheckerLeavesAsideALostUplinkThatItsCarHadTimeToReport) {
+  Drive drive;
+  drive.send(at(1s), kSender, Direction::kUp, CellularKind::kOther, 1000).fate = CellularFate::kLost;
+  drive.add(CarFault{at(3500ms), kSender, CarTrouble::kKilled, at(3600ms)});
+  drive.add(record::CountsLost{at(900ms), kSender, at(3500ms)});
+  drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {}});
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kIncomplete)); });
+}
+
+TEST(KnownBug, TheCheckerJudgesNoDaysOnRealProcessesOrInARunOfWeeks) {
+  const Day day{std::chrono::year{2030} / 1 / 1};
+  Drive drive;
+  drive.run.wall_at_start = day + 1min;
+  drive.run.weeks = true;
+  drive.spend(at(3s), 1000);
+  const StreamId filed = on_day(kStream, day - std::chrono::days{1});
+  drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{filed, kHome, 1000, 0}}});
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, only(kWrongDay)); });
+}
+
+TEST(KnownBug, TheCheckerAllowsAnyShortfallOfVideoFiguresInARunWithAFault) {
+  Drive drive(20s);
+  drive.fault({at(1s), kNeighbour, SiteTrouble::kPaused, at(2s)});
+  drive.add(LedgerVideo{at(30s), kSender});
+  const auto broken = drive.broken();
+  known_bug([&] { EXPECT_THAT(broken, testing::Contains("ledger.video_figures")); });
 }
 
 TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong) {

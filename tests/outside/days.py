@@ -4,9 +4,8 @@ from collections import Counter
 from math import inf
 
 from . import wire
-from .ledger import COUNTED_AHEAD
 from .queries import IN_FULL, day_of
-from .record import Drive, Record, Row
+from .record import Record, Row
 from .verdict import Verdict
 
 _UNDATED = ""
@@ -33,10 +32,8 @@ def _named_days(record: Record, verdict: Verdict) -> Counter[Leg]:
     return named
 
 
-def _allowed(row: Row, named: Counter[Leg], drives: list[Drive]) -> int:
-    size = named[row[:4]] + named[row.car, row.stream, row.site, _UNDATED]
-    runs = 1 + sum(drive.restarts(row.car, inf) for drive in drives)
-    return size and size + COUNTED_AHEAD["down"] * runs
+def _allowed(row: Row, named: Counter[Leg]) -> int:
+    return named[row[:4]] + named[row.car, row.stream, row.site, _UNDATED]
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -48,7 +45,7 @@ def check(record: Record, verdict: Verdict) -> None:
         misdated = [(row, row.up + row.down - row.adjustment) for row in answer.rows if row.day not in days]
         verdict.keep_worst("ledger.misdated_bytes", sum(size for _, size in misdated))
         for row, size in misdated:
-            if size > _allowed(row, named, record.drives):
+            if size > _allowed(row, named):
                 wrong.setdefault(row[:4], (answer.asked, row))
     for at, row in sorted(wrong.values()):
         verdict.fail("ledger.wrong_day", at, str(row))

@@ -74,9 +74,10 @@ def _check_blanking(drive: Drive, car: int, closed: float, verdict: Verdict) -> 
                if o.number == VIEW_LOST or o.number in fresh]
     for (at, is_frame), (following, next_is_frame) in zip(changes, changes[1:] + [(closed, True)]):
         # We stopped the car ourselves: a paused one blanks as it resumes, and a killed one has no display.
-        stopped = drive.absent(car, at, at + _BLANK_AFTER + TIMER_TOLERANCE)
-        due = max([at + _BLANK_AFTER] + [inf if one.killed else one.until for one in stopped])
-        if is_frame and following > due + TIMER_TOLERANCE:
+        stopped = drive.absent(car, at, at + _BLANK_AFTER)
+        resumed = [inf if one.killed else one.until + TIMER_TOLERANCE for one in stopped]
+        due = max([at + _BLANK_AFTER, *resumed])
+        if is_frame and following > due:
             verdict.fail("frames.not_blanked", at, f"car {car} kept a frame for {following - at:.4f} s"
                          + stall_note(drive.stalls, at + _BLANK_AFTER, following))
         if is_frame and not next_is_frame and not stopped:

@@ -2,15 +2,12 @@
 
 from collections import Counter, defaultdict
 from dataclasses import replace
-from math import inf
 
 from . import wire
 from .record import Answer, Datagram, Drive, LedgerKey, Record
 from .verdict import Verdict
 
 _GAP_WITH_FAULTS = 0.005
-# docs/development/checker.md: a report counts its own acknowledgement before that is sent, once for each run.
-COUNTED_AHEAD = {"up": 0, "down": 100}
 
 Line = tuple[LedgerKey, str]
 
@@ -84,7 +81,7 @@ def _check_answers(drive: Drive, verdict: Verdict) -> None:
                 verdict.fail("ledger.acknowledged_entry_lost", answer.asked,
                              f"{_name(line)}: {billed[line]} billed, {size} acknowledged")
         for line, size in billed.items():
-            if size > metered[line] + COUNTED_AHEAD[line[1]] * (1 + drive.restarts(line[0][0], inf)):
+            if size > metered[line]:
                 verdict.fail("ledger.double_counted", answer.asked,
                              f"{_name(line)}: {size} billed, {metered[line]} sent")
 

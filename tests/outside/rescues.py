@@ -29,7 +29,7 @@ def _chances(viewer: Viewer, frames: list[Frame]) -> list[tuple[Frame, bool]]:
 
 def _check_never_stop(viewer: Viewer, frames: list[Frame], chances: list[tuple[Frame, bool]],
                       verdict: Verdict) -> None:
-    """Chances do not count within 2 s of a rescue or a fault, or with over three quarters of the cap used."""
+    """Chances do not count within 2 s of a rescue or a fault, or with over 85% of the cap used."""
     drive = viewer.drive
     onsets = [stop for fault in drive.faults for _, stop in viewer.onsets(fault)]
     video = Tally([(frame.captured, frame.size) for frame in frames if frame.count])
@@ -40,7 +40,7 @@ def _check_never_stop(viewer: Viewer, frames: list[Frame], chances: list[tuple[F
         if rescued:
             last, wasted = at, 0
         elif (not any(0 <= at - event < LIMIT for event in (last, *onsets))
-              and bill.between(since, at) < 0.75 * CAP * video.between(since, at)):
+              and bill.between(since, at) < 0.85 * CAP * video.between(since, at)):
             wasted += 1
             verdict.keep_worst("failover.chances_wasted_in_a_row_max", wasted)
             if wasted == _CHANCES_OF_ONE:

@@ -28,6 +28,11 @@ class Ledger(Doctored):
         self.drive.answers = [replace(self.last, rows=self.last.rows + self.last.rows[:1])]
         self.assert_broken("ledger.double_counted")
 
+    def test_one_byte_down_that_was_never_sent(self) -> None:
+        rows = [row._replace(down=row.down + 1) for row in self.last.rows]
+        self.drive.answers = [replace(self.last, rows=rows)]
+        self.assert_broken("ledger.double_counted")
+
     def test_a_line_under_two_days(self) -> None:
         again = self.last.rows[0]._replace(day="2001-01-01")
         self.drive.answers = [replace(self.last, rows=[*self.last.rows, again])]
@@ -75,7 +80,7 @@ class Days(Doctored):
     def test_two_may_misdate_only_the_bytes_that_name_that_day(self) -> None:
         self.two_wrong_dates(self.sent.site, 0)
         self.assertEqual(self.broken("1970-01-02", 1000), [])
-        self.assertEqual(self.broken("1970-01-02", 1101), ["ledger.wrong_day"])
+        self.assertEqual(self.broken("1970-01-02", 1001), ["ledger.wrong_day"])
         self.assertEqual(self.broken("1970-01-03", 1), ["ledger.wrong_day"])
 
     def test_two_excuse_nothing_earlier_or_in_a_convoy_that_was_elsewhere(self) -> None:

@@ -89,7 +89,7 @@ class Frames(Doctored):
         self.take(CHAINED)
         self.drive.convoy = replace(self.drive.convoy, kind=ENCODED)
         self.assertNotIn("frames.reference_missing", self.judged().violations)
-        output = next(one for one in self.outputs if one.number and all(
+        output = next(one for one in self.outputs if one.number and one.number != VIEW_LOST and all(
             self.drive.frames[one.number - back].reference is not None for back in (0, 1)))
         self.outputs[:] = [output]
         self.drive.frames = [replace(one, count=one.count + 1) if one.number + 2 == output.number else one
@@ -102,11 +102,11 @@ class Frames(Doctored):
         self.change(output, replace(output, number=VIEW_LOST), output)
         self.assert_broken("frames.reference_missing")
 
-    def test_blanked_three_milliseconds_late(self) -> None:
+    def test_blanked_a_millisecond_late(self) -> None:
         self.take(SHORT_SESSIONS)
         frame, blank = next((before, after) for before, after in zip(self.outputs, self.outputs[1:])
                             if before.number != VIEW_LOST and after.number == VIEW_LOST)
-        self.change(blank, replace(blank, at=frame.at + 0.203))
+        self.change(blank, replace(blank, at=frame.at + 0.201))
         self.assert_broken("frames.not_blanked")
 
 

@@ -153,11 +153,11 @@ class StreamBudget {
     return static_cast<double>(window.spend) - convoy_.run().budget_share * static_cast<double>(window.video);
   }
 
-  // Below the floor by any reading: just now, lately, and over a whole window.
+  // Below the floor for long enough to notice, and still so.
   bool starved(Instant at) const {
     const Duration age = at - stream_.first_capture();
     return age >= kFloorNoticeWithin && below_floor(stream_, at, kFloorNoticeWithin / 2) &&
-           below_floor(stream_, at, kFloorNoticeWithin) && below_floor(stream_, at, kBudgetWindow);
+           below_floor(stream_, at, kFloorNoticeWithin);
   }
 
   void note(Worst& worst, const Worst& now) {

@@ -15,8 +15,6 @@ using namespace record;
 constexpr Duration kTenure = 30s;
 constexpr Duration kWarning = 5s;
 constexpr Duration kRound = 60s;  // for each round of places that the waiting streams need
-// For word to go round of which stream will yield.
-constexpr Duration kAgreedWithin = 3s;
 // Counts are of the second before, so a stream that has just ended is gone from them only after this long.
 constexpr Duration kCountLag = 2 * kCrowdSlot;
 constexpr Duration kComparedFor = 2s;  // a stream that was on the air for less has no rate to compare
@@ -93,7 +91,7 @@ void check_overfilling(const Convoy& convoy, const Stream& stream, Findings& fin
   for (const Places& each : places_in(convoy, stream.sender, first, stream.last_capture())) {
     if (!each.are_taken() || convoy.halt_of(stream.sender, each.at - kCrowdSlot, each.at) != nullptr)
       due = std::max(due, each.at);
-    if (each.at - due > kAgreedWithin + kWarning)
+    if (each.at - due > kCountLag + kWarning)
       return findings.violate(
           kStayedWhenOverfull, each.at,
           fmt::format("{} stayed for {:.0f} s beside {} streams, on {} places", convoy.name_of(stream.sender),

@@ -8,7 +8,7 @@ namespace {
 using namespace record;
 
 // A stream that waits leaves a free place to those that have waited longer.
-constexpr Duration kFullLasts = 5s;
+constexpr Duration kFullLasts = 2s;
 // A stream has its place a little before its first frame is on the air.
 constexpr Duration kBeginsWithin = 1s;
 

@@ -9,8 +9,6 @@ namespace {
 
 using namespace record;
 
-constexpr Duration kDroveAwayAfter = 14s;
-
 void lower(Instant& instant, Instant to) { instant = std::min(instant, to); }
 
 FrameAtReceiver& delivery_for(Frame& frame, CarId receiver) {
@@ -109,27 +107,6 @@ void Convoy::find_streams(const Beginnings& beginnings) {
   find_viewings();
 }
 
-// Nothing was shown to it for so long, and nothing of its own came on either link, that it has left in all
-// but name.
-bool Convoy::drove_away(const Viewing& viewing, Instant at) const {
-  const Instant from = at - kDroveAwayAfter;
-  const auto shown = [&](const Frame& frame) { return frame.delivery(viewing.receiver).shown != kNever; };
-  const auto heard = [&](const MeteredDatagram& datagram) {
-    return datagram.kind == CellularKind::kFeedback && datagram.car == viewing.stream->sender &&
-           datagram.arrival > from && datagram.arrival <= at &&
-           std::ranges::count(datagram.receivers, viewing.receiver) > 0;
-  };
-  const auto heard_directly = [&](const DirectMessage& message) {
-    return message.kind == DirectKind::kRequest && message.car == viewing.receiver &&
-           std::ranges::any_of(message.fates, [&](const DirectFate& fate) {
-             return fate.listener == viewing.stream->sender && fate.arrival > from && fate.arrival <= at;
-           });
-  };
-  return std::ranges::none_of(viewing.stream->frames_in(from, at), shown) &&
-         std::ranges::none_of(all<DirectMessage>(), heard_directly) &&
-         std::ranges::none_of(all<MeteredDatagram>(), heard);
-}
-
 // Where the sender broke off or took a new name, and no receiver that it already had went on watching. Gives
 // the capture after the last frame of each such stream.
 Convoy::Beginnings Convoy::find_unwatched_ends() const {
@@ -140,11 +117,10 @@ Convoy::Beginnings Convoy::find_unwatched_ends() const {
       if (frame.sent == nullptr) continue;
       const auto watched_across = [&](const Viewing& viewing) {
         if (viewing.closed <= frame.capture()) return false;
-        if (viewing.first_shown <= last->deadline()) return !drove_away(viewing, last->capture());
+        if (viewing.first_shown <= last->deadline()) return true;
         // This receiver still waits for its first frame. A sender that gave its stream a new name may never
         // have heard of it.
-        return last->sent->stream == frame.sent->stream && viewing.from <= last->capture() &&
-               last->capture() - viewing.from < kDroveAwayAfter;
+        return last->sent->stream == frame.sent->stream && viewing.from <= last->capture();
       };
       // A frame or two may be left out as stale, which is no breaking off.
       if (last != nullptr &&

@@ -160,7 +160,6 @@ class Convoy {
   void find_streams(const Beginnings& beginnings);
   Beginnings find_unwatched_ends() const;
   Beginnings find_yields() const;
-  bool drove_away(const Viewing& viewing, Instant at) const;
   void cut_streams(CarId car, const Beginnings& beginnings);
   void index_frames();
   void place_video();

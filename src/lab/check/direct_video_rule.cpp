@@ -1,4 +1,4 @@
-// Promise 5, first half: while a relay is down, streams still start, and direct video goes on.
+// Promise 5, first half: streams start, and direct video goes on, whether or not a relay is down.
 #include <fmt/core.h>
 
 #include "lab/check/rules.h"
@@ -10,12 +10,15 @@ namespace {
 using namespace record;
 
 constexpr Duration kWakeWithin = 2ms;
-constexpr Duration kDecodeWithin = 5ms;
+constexpr Duration kDecodeWithin = 5ms;  // on real processes
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
 // In this time a receiver must send this many feedbacks, and a sender that hears as many must send a notice.
 constexpr Duration kExchangeWithin = 2s;
 constexpr int kFeedbacksLeast = 4;
+
+// Nothing records how long a real codec took, and a slow one must not fail every run.
+bool is_real(const Convoy& convoy) { return convoy.run().mode != "sim"; }
 
 bool showable(const Frame& frame, CarId receiver, Duration margin) {
   return frame.delivery(receiver).whole_first_sent + margin <= frame.deadline() &&
@@ -24,12 +27,19 @@ bool showable(const Frame& frame, CarId receiver, Duration margin) {
 }
 
 void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
+  // No frame of such a source can be in time, unless the car makes it smaller.
+  const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
   Duration waited{};
   Instant previous = viewing.from;
   for (const Frame& frame : viewing.frames) {
     if (frame.deadline() >= viewing.first_shown) return;
     const Duration interval = frame.capture() - std::exchange(previous, frame.capture());
-    if (!faults.any_relay_failed(frame.capture()) || !link_good(convoy, frame, viewing.receiver) ||
+    // On a full channel a car may not yet say that it waits. That is a known issue, and no part of the
+    // promise.
+    const bool excused =
+        too_slow || is_real(convoy) || convoy.channel().was_full(viewing.stream->sender, frame.capture());
+    if ((excused && !faults.any_relay_failed(frame.capture())) ||
+        !link_good(convoy, frame, viewing.receiver) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
     // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
@@ -97,7 +107,7 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
   const Duration margin = time_to_show(convoy, viewing);
   for (const Frame& frame : viewing.frames) {
     if (frame.delivery(viewing.receiver).shown != kNever || frame.capture() < viewing.first_shown ||
-        frame.deadline() > viewing.closed || !faults.any_relay_failed(frame.capture()) ||
+        frame.deadline() > viewing.closed || (is_real(convoy) && !faults.any_relay_failed(frame.capture())) ||
         !showable(frame, viewing.receiver, margin) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
@@ -127,7 +137,7 @@ Duration least_delay(const Convoy& convoy) {
 // doubt against showing.
 Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
   const bool encoded =
-      !viewing.stream->chained &&
+      is_real(convoy) && !viewing.stream->chained &&
       std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
   return least_delay(convoy) + kWakeWithin +
          std::max(convoy.group().decode_time, encoded ? kDecodeWithin : 0us);

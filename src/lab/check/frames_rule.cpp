@@ -10,7 +10,7 @@ namespace {
 
 using namespace record;
 
-constexpr Duration kTimerSlack = 2ms;  // a timer that is set for 200 ms cannot fire before then
+constexpr Duration kWakeWithin = 2ms;  // of a process that was not running
 
 // The times of one kind of event at one display, in order.
 class Moments {
@@ -75,12 +75,12 @@ void check_each_frame(const Convoy& convoy, const Display& display, Findings& fi
 Instant blank_due(const Convoy& convoy, const Shown& shown) {
   Instant due = shown.at + kBlankAfter;
   for (const CarFault& fault : convoy.all<CarFault>()) {
-    if (fault.at > due + kTimerSlack) break;
+    if (fault.at > due) break;
     if (fault.car != shown.car || !halts(fault)) continue;
     if (fault.trouble == CarTrouble::kKilled && fault.at >= shown.at) return kNever;
-    due = std::max(due, fault.until);
+    due = fault.until == kNever ? kNever : std::max(due, fault.until + kWakeWithin);
   }
-  return due + kTimerSlack;
+  return due;
 }
 
 void check_blanking(const Convoy& convoy, const Display& display, Findings& findings) {

@@ -15,8 +15,6 @@ using namespace record;
 
 constexpr double kGapShareMax = 0.001;
 constexpr double kGapShareMaxWithFaults = 0.005;
-// The acknowledgement of a car's last report is in no report of that run.
-constexpr uint64_t kAcknowledgementBytesMax = 100;
 
 // One direction of one car's bytes for one stream at one site, on whichever days.
 struct Line {
@@ -147,15 +145,19 @@ class CarLedger {
 
   // The promise binds from the moment that the relay sends its reply, whether or not the car hears it.
   void note_acknowledgement(const MeteredDatagram& datagram) {
+    const bool up = datagram.direction == Direction::kUp;
+    if (up && datagram.fate != CellularFate::kDelivered) return;
+    // Each run numbers its reports afresh, and a relay may still be answering an earlier run's stream.
+    size_t& run = run_heard_[{datagram.stream.value_or(StreamId{}), datagram.relay}];
+    if (up) run = restarts_by(datagram.at);
     if (!datagram.report_number()) return;
-    const std::pair name{datagram.relay, *datagram.report_number()};
-    if (datagram.direction == Direction::kUp) {
-      if (datagram.fate == CellularFate::kDelivered) reports_[name] = &datagram;
+    const std::tuple name{datagram.relay, run, *datagram.report_number()};
+    if (up) {
+      reports_[name] = &datagram;
       return;
     }
     const auto report = reports_.find(name);
     if (report == reports_.end()) return;
-    const size_t run = restarts_by(report->second->at);
     for (const ReportedEntry& entry : report->second->entries) {
       ++findings_.ledger.acknowledgements;
       for_each_line(entry.totals, [&](const Line& line, uint64_t bytes) {
@@ -218,8 +220,7 @@ class CarLedger {
   // No entry of a car's can make up for a downlink that never reached it.
   uint64_t unentered_that_car_saw(const Line& line) const {
     uint64_t acknowledged = 0;
-    uint64_t unreported =
-        line.direction == Direction::kDown ? (restarts_by(kNever) + 1) * kAcknowledgementBytesMax : 0;
+    uint64_t unreported = 0;
     for (const MeteredDatagram* datagram : datagrams_) {
       if (line_of(*datagram) == line &&
           (line.direction == Direction::kUp || datagram->fate == CellularFate::kDelivered))
@@ -250,13 +251,15 @@ class CarLedger {
            missing > 0 ? std::span(datagrams_) : std::span<const MeteredDatagram*>()) {
         if (!billed(*datagram) || line_of(*datagram) != line || reported_.contains(datagram) ||
             in_last_second(convoy_, faults, *datagram) != last_second ||
+            (!last_second && datagram->fate == CellularFate::kDelivered) ||
             !never_reached_a_disk(convoy_, faults, *datagram))
           continue;
         bytes += datagram->bytes;
         first = std::min(first, datagram->at);
       }
-      last_second ? set_aside(kLastSecond, first, bytes, "were sent in a killed party's last second")
-                  : set_aside(kReachedNoDisk, first, bytes, "were counted on no disk that survived");
+      last_second
+          ? set_aside(kLastSecond, first, bytes, "were sent in a killed party's last second")
+          : set_aside(kReachedNoDisk, first, bytes, "were undelivered, and counted on no disk that survived");
     }
     return missing;
   }
@@ -278,7 +281,8 @@ class CarLedger {
   std::vector<const MeteredDatagram*> datagrams_;
   size_t acknowledged_next_ = 0;
   size_t carried_next_ = 0;
-  std::map<std::pair<SiteId, uint16_t>, const MeteredDatagram*> reports_;
+  std::map<Leg, size_t> run_heard_;  // the run that each relay last heard from, on each stream
+  std::map<std::tuple<SiteId, size_t, uint16_t>, const MeteredDatagram*> reports_;
   std::map<Line, std::map<Leg, Acknowledged>> acknowledged_;
   std::set<const MeteredDatagram*> reported_;
   Amounts carried_;

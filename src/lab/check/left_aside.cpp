@@ -8,9 +8,6 @@ using namespace record;
 constexpr Duration kSecond = 1s;
 constexpr Duration kSessionLasts = 15s;  // at least, in silence
 
-// A write waits for the sync that is under way, and then for its own. On a slower disk those fill the second.
-constexpr Duration kSyncExtraMax = 500ms;
-
 using Spans = std::vector<std::pair<Instant, Instant>>;
 
 // What is left of the time from `from` to `until` when those spans are taken out.
@@ -86,7 +83,7 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, const Life& life, Sit
     if (is_cut || (is_paused && relay != disk)) spans.emplace_back(fault.at, fault.until);
     if (fault.site != disk) continue;
     if (fault.trouble == kKilled || fault.trouble == kFullDisk) spans.emplace_back(fault.at, fault.until);
-    if (fault.trouble == kSlowDisk && fault.sync_extra >= kSyncExtraMax) {
+    if (fault.trouble == kSlowDisk && fault.sync_extra >= kSecond) {
       const Instant synced = relay == disk ? std::max(fault.at, life.from) + 2 * fault.sync_extra : kNever;
       // A sync that begins just before the fault ends is still slow.
       const Instant over = fault.until == kNever ? kNever : fault.until + fault.sync_extra;
@@ -147,9 +144,14 @@ bool car_kept_its_count(const Convoy& convoy, const MeteredDatagram& datagram) {
 }  // namespace
 
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
-  return datagram.direction == Direction::kUp
-             ? life_of(convoy, datagram.car, datagram.at).ends_within_a_second()
-             : life_of(faults, datagram.relay, datagram.at).ends_within_a_second();
+  const auto at_car = [&](Instant at) { return life_of(convoy, datagram.car, at).ends_within_a_second(); };
+  const auto at_relay = [&](Instant at) {
+    return life_of(faults, datagram.relay, at).ends_within_a_second();
+  };
+  const bool up = datagram.direction == Direction::kUp;
+  if (up ? at_car(datagram.at) : at_relay(datagram.at)) return true;
+  return datagram.fate == CellularFate::kDelivered &&
+         (up ? at_relay(datagram.arrival) : at_car(datagram.arrival));
 }
 
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {

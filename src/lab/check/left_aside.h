@@ -5,7 +5,7 @@
 
 namespace sidelink::lab::check {
 
-// Whether its sender was killed within a second more of running.
+// Whether its sender, or the party that it reached, was killed within a second more of running.
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const record::MeteredDatagram& datagram);
 
 // Whether neither end's count of it survived. Its car never had it, or lost it with its process or its disk.

@@ -64,7 +64,7 @@ RepairPath::RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteF
   for (const CarFault& fault : convoy.all<CarFault>())
     if (breaks_path(fault)) changes_.insert({fault.at, fault.until});
   for (const Moved& moved : convoy.all<Moved>())
-    if (is_end(moved.car)) changes_.insert({moved.at, moved.at + moved.outage});
+    if (is_end(moved.car)) changes_.insert(moved.at);
   changes_.insert(kNever);
 }
 
@@ -156,12 +156,6 @@ bool RepairPath::has_break(Interval span) const {
                       [this](Instant at) { return exists(at); });
 }
 
-bool RepairPath::in_handoff(Instant at) const {
-  return std::ranges::any_of(convoy_.all<Moved>(), [&](const Moved& moved) {
-    return is_end(moved.car) && moved.at <= at && at < moved.at + moved.outage;
-  });
-}
-
 Duration RepairPath::longest_existence(Interval span, std::span<const Interval> breaks) const {
   std::set<Instant> changes = changes_;
   for (const Interval& each : breaks) changes.insert({each.from, each.until});
@@ -171,7 +165,7 @@ Duration RepairPath::longest_existence(Interval span, std::span<const Interval> 
     const Instant next = std::min(span.until, *changes.upper_bound(at));
     if (!exists(at) || std::ranges::any_of(breaks, [&](const Interval& each) { return each.covers(at); })) {
       existed = {};
-    } else if (!in_handoff(at)) {
+    } else {
       existed += next - at;
     }
     longest = std::max(longest, existed);

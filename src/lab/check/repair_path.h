@@ -47,8 +47,8 @@ class RepairPath {
   // that reaches this receiver through another.
   Instant first_way_past(const SiteFault& fault, Instant from) const;
 
-  // The longest that the path existed without a break. A handoff's outage does not count, and is no break.
-  // Each of `breaks` is one.
+  // The longest that the path existed without a break. A handoff's outage is none, and each of
+  // `breaks` is one.
   Duration longest_existence(Interval span, std::span<const Interval> breaks = {}) const;
 
   // When the cap wins over promise 5: the receiver heard nothing on the direct link, and the video up to the
@@ -70,7 +70,6 @@ class RepairPath {
 
   bool is_end(CarId car) const { return car == viewing_.receiver || car == viewing_.stream->sender; }
   bool breaks_path(const record::CarFault& fault) const;
-  bool in_handoff(Instant at) const;
   bool has_moved_to(SiteId relay, Interval span) const;
   void find_round_trips();
 

@@ -18,7 +18,7 @@ constexpr Duration kRescuesWatchedFor = 3s;
 // With fewer easy chances than these, bad luck could explain that no frame was rescued.
 constexpr uint64_t kChancesOfOne = 20;
 constexpr uint64_t kChancesOfAll = 50;
-constexpr double kCapUsedMax = 0.75;  // with more of it spent, a sender may be right to save the rest
+constexpr double kCapUsedMax = 0.85;  // with more of it spent, a sender may be right to save the rest
 
 // Whether the car is served by that site, or last sent to its relay, or last heard from it.
 bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId relay, Instant at) {
@@ -158,30 +158,42 @@ bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
 
 // Whatever stopped them, known to the checker or not: a relay that answers and serves nothing, a session gone
 // astray, or a sender that has not noticed a slow path recover. Each is allowed the time of a failover.
+// Rescues that never began are allowed that time only from the first frame, and from each break in the path.
 void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings& findings) {
   const Viewing& viewing = path.viewing();
   Instant first_chance = kNever;
   Instant last_chance = kNever;
   uint64_t chances = 0;
+  RescueCount ever;
   for (const Frame& frame : viewing.frames) {
     const Instant at = frame.capture();
-    if (path.rescued(frame)) first_chance = kNever;
+    if (path.rescued(frame)) {
+      ++ever.rescued;
+      first_chance = kNever;
+      chances = 0;
+    }
     if (at < viewing.first_shown || path.rescued(frame) || !path.easy_chance(frame) ||
         convoy.halt_of(viewing.receiver, at, frame.deadline()) != nullptr)
       continue;
-    if (first_chance == kNever || path.has_break({last_chance, at})) {
-      first_chance = at;
-      chances = 0;
-    }
+    if (first_chance == kNever || path.has_break({last_chance, at})) first_chance = at;
     last_chance = at;
-    if (at < first_chance + kFailoverWithin || !has_room(convoy, *viewing.stream, at) ||
-        ++chances != kChancesOfOne)
-      continue;
+    if (!has_room(convoy, *viewing.stream, at)) continue;
+    const Instant lately = at - kFailoverWithin;
+    if (lately >= viewing.first_shown && !path.has_break({lately, at})) ++ever.repairable;
+    if (lately < first_chance || ++chances != kChancesOfOne) continue;
     findings.violate(kRescuesStopped, first_chance,
                      fmt::format("{} had no frame rescued until {:.3f} s or later, though {} were easy to "
                                  "repair and the cap had room",
                                  convoy.name_of(viewing.receiver), seconds_at(at), chances));
   }
+  RescueCount& all = findings.failover.rescues["the start"];
+  all.rescued += ever.rescued;
+  all.repairable += ever.repairable;
+  if (ever.rescued == 0 && ever.repairable >= kChancesOfOne && chances < kChancesOfOne)
+    findings.violate(
+        kRescuesStopped, viewing.first_shown,
+        fmt::format("{} never had a frame rescued, though {} were easy to repair and the cap had room",
+                    convoy.name_of(viewing.receiver), ever.repairable));
 }
 
 }  // namespace

@@ -11,9 +11,6 @@ inline constexpr Rule kThinSpent{"failover", "thin_stream_spent"};
 inline constexpr Rule kThinUnsaid{"failover", "thin_stream_not_said"};
 inline constexpr Rule kTooThin{"failover", "too_thin"};  // set aside
 
-// From this nominal rate on, every stream of the convoy is owed a repair path.
-double least_bytes_per_s_max(const Convoy& convoy);
-
 bool says_thin(const Convoy& convoy, const Stream& stream);                       // its sender does
 void check_thin(const Convoy& convoy, const Stream& stream, Findings& findings);  // of one that does
 

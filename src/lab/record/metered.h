@@ -114,11 +114,11 @@ struct Crowd {
                   range_bytes, streams_in_range)
 };
 
-// At the same times, for a stream that can shrink.
+// At the same times. A stream that cannot shrink may start on a full channel, so it counts none as heard.
 struct Places {
   Instant at;
   CarId car{};
-  uint32_t places = 0;           // for streams of the smallest frames
+  uint32_t places = 0;           // for streams of its smallest frames
   uint32_t streams_heard = 0;    // others, on the air throughout, of whose video it heard at least half
   uint32_t streams_waiting = 0;  // in its range, with its own
   bool are_taken() const { return streams_heard >= places; }

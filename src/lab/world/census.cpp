@@ -5,6 +5,7 @@
 
 #include "base/frame.h"
 #include "lab/link/contention.h"
+#include "lab/record/least_rate.h"
 
 namespace sidelink::lab {
 namespace {
@@ -30,22 +31,18 @@ void shift(std::span<uint32_t> slots) {
 
 }  // namespace
 
-Census::Census(const Group& group, const Propagation& propagation)
+Census::Census(const Group& group, const Propagation& propagation, double budget_share)
     : group_(group),
       propagation_(propagation),
+      smallest_frame_bytes_max_(std::max<double>(
+          kSmallestFrameBytes,
+          record::least_bytes_per_s_max(group.cellular.overhead_bytes, budget_share) / group.video.fps)),
       cars_(propagation.cars(), {.load = load_of(kSmallestFrameBytes)}),
       heard_(cars_.size() * cars_.size()) {}
 
 double Census::load_of(double frame_bytes) const {
   const double packets_per_s = std::ceil(frame_bytes / kPacketVideoBytes) * group_.video.fps;
   return packets_per_s * to_seconds(Contention::mean_time(group_.direct, kPacketBytes)) + kUpkeepLoad;
-}
-
-// No stream shrinks below the least rate that pays for a repair path, which promise 5 bounds.
-double Census::smallest_frame_bytes_max() const {
-  const size_t headers = group_.cellular.overhead_bytes;
-  const double least_mbps = headers <= 28 ? 0.5 : headers <= 48 ? 0.7 : 1;
-  return std::max<double>(kSmallestFrameBytes, least_mbps * 1e6 / 8 / group_.video.fps);
 }
 
 void Census::note_video(uint32_t car, size_t bytes) {
@@ -55,7 +52,7 @@ void Census::note_video(uint32_t car, size_t bytes) {
 
 // A claim is believed only within what the promises allow, or a large one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
-  const double most = load_of(smallest_frame_bytes_max());
+  const double most = load_of(smallest_frame_bytes_max_);
   cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
 }
@@ -83,20 +80,19 @@ record::Crowd Census::around(uint32_t car) const {
   return crowd;
 }
 
-std::optional<record::Places> Census::places_around(uint32_t car) const {
-  const double nominal_frame_bytes = group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps;
-  if (!group_.video.adapts() || load_of(nominal_frame_bytes) <= load_of(smallest_frame_bytes_max()) ||
-      load_of(nominal_frame_bytes) <= cars_[car].load)
-    return {};
+record::Places Census::places_around(uint32_t car) const {
+  const double nominal_load = load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps);
+  const bool shrinks = group_.video.adapts() && nominal_load > load_of(smallest_frame_bytes_max_) &&
+                       nominal_load > cars_[car].load;
   record::Places places{.streams_waiting = 1};
-  double load = cars_[car].load;
+  double load = shrinks ? cars_[car].load : nominal_load;
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
     if (other == car) continue;
     if (sum(each.waiting_offers) > 0 && propagation_.distance_m(car, other) <= kRangeM)
       ++places.streams_waiting;
     const Slots& heard = heard_[other * cars_.size() + car];
-    if (!is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
+    if (!shrinks || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     load = std::min(load, each.load);
   }

@@ -13,7 +13,7 @@ namespace sidelink::lab {
 class Census {
  public:
   // The references must outlive it.
-  Census(const Group& group, const Propagation& propagation);
+  Census(const Group& group, const Propagation& propagation, double budget_share);
 
   void note_video(uint32_t car, size_t bytes);
   void note_video_heard(uint32_t from, uint32_t by) { ++heard_[from * cars_.size() + by].front(); }
@@ -21,8 +21,8 @@ class Census {
 
   // What that car has had around it in the last second. The caller fills in the time and the car's id.
   record::Crowd around(uint32_t car) const;
-  std::optional<record::Places> places_around(uint32_t car) const;  // none for a stream that cannot shrink
-  void next_slot();                                                 // every record::kCrowdSlot
+  record::Places places_around(uint32_t car) const;
+  void next_slot();  // every record::kCrowdSlot
 
  private:
   using Slots = std::array<uint32_t, 1s / record::kCrowdSlot>;  // the newest first
@@ -34,10 +34,11 @@ class Census {
   };
 
   double load_of(double frame_bytes) const;
-  double smallest_frame_bytes_max() const;
 
   const Group& group_;
   const Propagation& propagation_;
+  // No stream shrinks below the least rate that pays for a repair path, which promise 5 bounds.
+  const double smallest_frame_bytes_max_;
   std::vector<Car> cars_;
   std::vector<Slots> heard_;  // video datagrams, for each pair of cars
 };

@@ -70,7 +70,7 @@ void SharedRadio::take_census() {
       recorder_.add(count);
     };
     add(census_.around(car));
-    if (const std::optional<record::Places> places = census_.places_around(car)) add(*places);
+    add(census_.places_around(car));
   }
   census_.next_slot();
   census_at_ =

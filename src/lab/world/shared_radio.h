@@ -49,7 +49,7 @@ class SharedRadio {
   record::Recorder& recorder_;
   Dice dice_;
   Contention channel_;
-  Census census_{group_, channel_.propagation()};
+  Census census_{group_, channel_.propagation(), scenario_.policy.budget_percent / 100};
   RunTime census_at_ = record::kCrowdSlot;
   Duration lookahead_;
   std::vector<EmulatedConvoy*> convoys_;

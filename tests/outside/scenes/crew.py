@@ -15,7 +15,7 @@ from typing import NamedTuple
 from .. import machine, video
 from ..plan import CAPTURE_DELAY, ENCODED, FPS, PARKED, Convoy
 from ..record import LIFE, Span, read_log
-from ..verdict import TIMER_TOLERANCE, Verdict
+from ..verdict import Verdict
 from .links import HOST, UNHEARD_PORT
 from .town import Town
 
@@ -124,7 +124,7 @@ def check_screen(captured: list[float], car: int, screen: list[Screened], paused
     for (at, number), (following, _) in zip(screen, screen[1:]):
         if number == video.VIEW_LOST:
             continue
-        due = at + BLANK_AFTER + TIMER_TOLERANCE
+        due = at + BLANK_AFTER
         killed = any(at - _KILLING < kill < due for kill in kills)
         if not killed and following > max([due] + [stop for start, stop in paused if start < due]):
             verdict.fail("frames.not_blanked", at, f"car {car} kept a frame for {following - at:.4f} s")

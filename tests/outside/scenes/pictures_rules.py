@@ -2,7 +2,7 @@
 
 from ..plan import FPS
 from ..record import LIFE
-from ..verdict import TIMER_TOLERANCE, Verdict
+from ..verdict import Verdict
 from . import spending
 from .film import COVERED, FROZEN, HORIZON_Y, REEL, ROAD, WIDTH, Box
 from .pictures import CONVOY, RAW_VIEWER, SENDER, Pictures, Shown
@@ -20,7 +20,7 @@ def _check_times(scene: Pictures, car: int, verdict: Verdict) -> None:
     """All pictures of a frozen camera bear one label, so their order cannot be seen."""
     newest, screen = -1, scene.screens[car]
     for shown, following in zip(screen, screen[1:]):
-        if shown.look and following.since - shown.at > _BLANK_AFTER + TIMER_TOLERANCE:
+        if shown.look and following.since - shown.at > _BLANK_AFTER:
             verdict.fail("frames.not_blanked", shown.at, f"car {car}, for {following.since - shown.at:.3f} s")
         if shown.number is None:
             continue

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from functools import partial
 
 from .. import wire
-from ..ledger import COUNTED_AHEAD
 from ..queries import day_of
 from ..record import Datagram
 from ..verdict import Verdict
@@ -85,7 +84,7 @@ def _check_no_leg_too_large(weeks: Weeks, bill: Bill, verdict: Verdict) -> None:
     for sent in weeks.traffic.up + weeks.traffic.down:
         excess[_leg_of(sent)] -= sent.size * (sent.at <= bill.answered)
     for leg, size in excess.items():
-        if size > COUNTED_AHEAD[leg[3]] * sum(run.car == leg[0] for run in weeks.runs):
+        if size > 0:
             verdict.fail("ledger.double_counted", bill.asked, f"{leg} has {size} bytes more than were sent")
 
 
@@ -109,8 +108,7 @@ def check_totals(weeks: Weeks, sure: list[Bill], verdict: Verdict) -> None:
         _check_no_leg_too_large(weeks, bill, verdict)
         for total in billed | highest:
             case = f"on {day_of(bill.day * DAY)}, car {total[0]} is billed {billed[total]} {total[1]}"
-            runs = sum(run.car == total[0] and run.began < bill.answered for run in weeks.runs)
-            if billed[total] > metered[total] + COUNTED_AHEAD[total[1]] * runs:
+            if billed[total] > metered[total]:
                 verdict.fail("ledger.double_counted", bill.asked, f"{case}, and {metered[total]} were sent")
             if billed[total] < highest[total]:
                 verdict.fail("ledger.total_fell", bill.asked, f"{case}, after {highest[total]}")

@@ -1,0 +1,33 @@
+// The emulator's count of a channel's places, by which the checker judges waits.
+#include "lab/world/census.h"
+
+#include <gtest/gtest.h>
+
+namespace sidelink::lab {
+namespace {
+
+// The places that a car has, if it claims that its smallest frames would fill the channel.
+uint32_t places_of(const Group& group, double budget_share) {
+  const Propagation propagation(group, 2, Dice(1));
+  Census census(group, propagation, budget_share);
+  wire::Claim claim;
+  claim.need.load_least = 1;
+  census.note_claim(0, claim);
+  return census.places_around(0).places;
+}
+
+TEST(Census, AStreamOfFixedSizeHasPlacesTooSoThatItCannotStarveUnseen) {
+  Group group;
+  group.video.adaptive = false;
+  EXPECT_EQ(places_of(group, 0.08), 2);
+}
+
+TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {
+  Group group;
+  group.video.adaptive = true;
+  EXPECT_EQ(places_of(group, 0.08), 7);
+  EXPECT_LT(places_of(group, 0.02), 5);
+}
+
+}  // namespace
+}  // namespace sidelink::lab
