@@ -9,6 +9,7 @@ import time
 
 from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
 from known_bug import known_bug
+from test_seen import CAMERA
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -50,6 +51,27 @@ class Watches(FleetTest):
         until("the other goes on", lambda: shown_on(ours) == {"side": 1})
         ours.api("PUT", "watching/ahead")
         until("both have the leader again", lambda: shown_on(ours) == {"ahead": 1, "side": 1})
+
+    def test_a_second_output_that_waits_for_a_key_frame_does_not_stop_the_first(self) -> None:
+        self.found_city(2)
+        port = free_port()
+        video = f'[video]\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 1\nautostart = true\n'
+        leader = self.loopback_car(1, f"{ALONE}{video}reencode = false\nrequire_reports = false").start()
+        ours = self.loopback_car(2, f'{ALONE}{watching(1)}[[outputs]]\nname = "second"').start()
+        self.drive({leader: 30, ours: 0})
+        # It makes a key frame every 3 s, whoever asks.
+        command = CAMERA.format(port=port).replace("-g 10", "-g 90").split()
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stdout=subprocess.DEVNULL)).kill)
+
+        def only_the_first_has_video() -> bool:
+            ours.call("DELETE", "/v1/watching/ahead")
+            until("the first has video", lambda: "ahead" in shown_on(ours))
+            ours.api("PUT", "watching/ahead", output="second")
+            until("the second has that car", lambda: ours.api("GET", "status")["ahead"]["car"] == 1)
+            time.sleep(0.5)
+            return shown_on(ours) == {"ahead": 1}
+
+        until("the first goes on while the second waits", only_the_first_has_video)
 
     def test_cars_that_cannot_show_the_video_leave_its_places_free_until_they_can(self) -> None:
         self.found_city(5)

@@ -25,11 +25,16 @@ Watches::Watches(EventLoop& loop, CarProcess& car)
 
 std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
   const auto ask_for_keys = [this] {
-    // Asking makes the car forget all that it has handed over, and a key frame may be among that by now.
-    for (const auto& [sender, watch] : watches_)
-      if (std::ranges::any_of(watch.viewings,
-                              [](const auto& each) { return each.second.view->key_wanted(); }))
-        car_.change().note_decode_failed(sender);
+    // A failure makes the car forget all that it has handed over. A key frame may be among that by now, and
+    // another view may still be building on it.
+    for (const auto& [sender, watch] : watches_) {
+      bool wanted = false;
+      bool flowing = false;
+      for (const auto& [as, viewing] : watch.viewings)
+        if (!watch.unfit(viewing)) (viewing.view->key_wanted() ? wanted : flowing) = true;
+      if (wanted)
+        flowing ? car_.change().ask_for_key_frame(sender) : car_.change().note_decode_failed(sender);
+    }
   };
   return std::make_shared<Outlet>(std::move(screen), counters_,
                                   [this, ask_for_keys] { loop_.post(ask_for_keys); });
