@@ -84,20 +84,22 @@ Result<> FleetFolder::load_credentials() {
 
 // The list keeps a revoked credential only until its member has new keys.
 Result<> FleetFolder::load_revoked_keys() {
-  if (std::error_code error; std::filesystem::exists(path_ / kRevokedKeysName, error) || error) {
-    const Result<std::vector<wire::Listed>> lines = wire::read_credentials(path_ / kRevokedKeysName);
+  if (std::error_code error; std::filesystem::exists(revoked_keys_path(), error) || error) {
+    const Result<std::vector<wire::Listed>> lines = wire::read_credentials(revoked_keys_path());
     if (!lines) return fail(lines.error());
-    for (const wire::Listed& line : *lines)
-      revoked_keys_.emplace(std::pair(line.credential.role, line.credential.id), line);
+    for (const wire::Listed& line : *lines) note_revoked(line);
   }
   for (const auto& [member, listed] : credentials_.members()) {
-    const wire::Credential& held = listed.credential;
-    const auto same = [&](const wire::Credential& other) { return wire::same_keys(held, other); };
-    if (fleet_.trust().revoked(held.role, held.id, held.serial) &&
-        std::ranges::none_of(revoked_keys(held.role, held.id), same))
-      revoked_keys_.emplace(member, listed);
+    if (fleet_.trust().revoked(member.first, member.second, listed.credential.serial)) note_revoked(listed);
   }
   return {};
+}
+
+void FleetFolder::note_revoked(const wire::Listed& listed) {
+  const wire::Credential& held = listed.credential;
+  const auto same = [&](const wire::Credential& other) { return wire::same_keys(held, other); };
+  if (std::ranges::none_of(revoked_keys(held.role, held.id), same))
+    revoked_keys_.emplace(std::pair(held.role, held.id), listed);
 }
 
 // A member that the list lacks would never be renewed. The list may have been lost, or an earlier release may
@@ -146,6 +148,8 @@ Result<> FleetFolder::save_credentials() {
 std::filesystem::path FleetFolder::credentials_path() const {
   return city_path().replace_filename(wire::kCredentialListName);
 }
+
+std::filesystem::path FleetFolder::revoked_keys_path() const { return path_ / kRevokedKeysName; }
 
 std::filesystem::path FleetFolder::city_path() const { return (path_ / kCityName).lexically_normal(); }
 
@@ -210,8 +214,7 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
 
 void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   for (const uint32_t id : ids) {
-    if (const wire::Listed* listed = credentials_.find(role, id))
-      revoked_keys_.emplace(std::pair(role, id), *listed);
+    if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
   }
   fleet_.revoke(role, ids);
 }

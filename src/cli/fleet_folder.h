@@ -33,6 +33,7 @@ class FleetFolder {
   wire::City& city() { return city_; }
   std::filesystem::path city_path() const;
   std::filesystem::path credentials_path() const;
+  std::filesystem::path revoked_keys_path() const;
   std::filesystem::path key_path(wire::Role role, uint32_t id) const;
   std::filesystem::path config_path(wire::Role role, uint32_t id) const;
   std::filesystem::path draft_of(const std::filesystem::path& path) const { return change_.draft_of(path); }
@@ -49,7 +50,7 @@ class FleetFolder {
   Result<> check_ours(const wire::Credential& credential, const std::filesystem::path& source) const;
 
   void revoke(wire::Role role, const std::vector<uint32_t>& ids);
-  // The credentials that the member had when it was revoked, once for each time, as far as this folder knows.
+  // A credential for each of the member's sets of keys that was revoked, as far as this folder knows.
   std::vector<wire::Credential> revoked_keys(wire::Role role, uint32_t id) const;
 
   Result<wire::Site*> site(uint32_t id);
@@ -69,6 +70,7 @@ class FleetFolder {
   Result<> load_credentials();
   Result<> list_key_files();
   Result<> load_revoked_keys();
+  void note_revoked(const wire::Listed& listed);
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
                                         const std::optional<wire::ExchangeKeys>& previous) const;
 

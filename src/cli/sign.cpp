@@ -92,14 +92,26 @@ Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::ve
   return list;
 }
 
+// Only an earlier answer may be replaced.
+Result<> check_out(const std::filesystem::path& out, const FleetFolder& folder) {
+  std::error_code error;
+  if (!std::filesystem::exists(out, error)) return {};
+  for (const std::filesystem::path& own : {folder.credentials_path(), folder.revoked_keys_path()}) {
+    if (std::filesystem::equivalent(out, own, error))
+      return fail("--out {} is the fleet's own list; name another file", out.string());
+  }
+  if (std::filesystem::is_empty(out, error) || wire::read_credentials(out)) return {};
+  return fail("--out {} is not a list of credentials, and would be lost; name another file", out.string());
+}
+
+// The requests are read before the folder is locked, since `keygen` may be writing them from that folder.
 Result<int> run(const Options& options) {
+  const Result<std::vector<Request>> requests = read_requests(options.paths);
+  if (!requests) return fail("{}. Nothing was signed", requests.error().message);
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  if (std::error_code error; std::filesystem::equivalent(options.out, folder->credentials_path(), error))
-    return fail("--out {} is the fleet's own list; name another file", options.out.string());
-  const Result<wire::CredentialList> made = read_requests(options.paths).and_then([&](const auto& requests) {
-    return answer_all(*folder, requests, options);
-  });
+  if (const Result<> free = check_out(options.out, *folder); !free) return fail(free.error());
+  const Result<wire::CredentialList> made = answer_all(*folder, *requests, options);
   if (!made) return fail("{}. Nothing was signed", made.error().message);
   for (const auto& [member, listed] : made->members()) folder->credentials().add(listed);
   Result<> saved = folder->save_credentials();

@@ -1,5 +1,6 @@
 #include "cli/typed_values.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -14,6 +15,7 @@ namespace {
 // Each check gives what is wrong, or nothing.
 template <typename T>
 std::string make_decimal(std::string& text) {
+  absl::StripAsciiWhitespace(&text);
   const std::optional<T> value = parse_number<T>(std::string_view(text).substr(text.starts_with('+')));
   if (!value || !std::isfinite(*value)) {
     return fmt::format("'{}' is not a {}", text,

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "keys/key_commands.h"
+#include "support/known_bug.h"
 #include "wire/renewal.h"
 
 namespace sidelink::wire {
@@ -44,6 +45,54 @@ TEST_F(Procedures, AFolderThatDoesNotKnowWhichKeysWereRevokedAsks) {
   std::filesystem::remove(folder / "revoked.csv");
   EXPECT_THAT(error_of("sign first.csv"), HasSubstr("give --new-keys 17"));
   run({"sign third.csv --new-keys 17", "sign third.csv"});
+}
+
+TEST_F(Procedures, KeysThatAnOlderListLackedWhenTheyWereRevokedAreNotSignedUnasked) {
+  for (const char* home : {"first", "second"}) make_own_keys(home, 17);
+  run({"sign first.csv", "revoke car 17"});
+  const std::string older = read_file(folder / "credentials.csv").value();
+  run({"sign second.csv"});
+  ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", older));
+  run({"revoke car 17"});
+  EXPECT_THAT(error_of("sign second.csv"), HasSubstr("give --new-keys 17"));
+}
+
+using KnownBugOfProcedures = Procedures;
+TEST_F(KnownBugOfProcedures, KeysThatALostListHadAreNotSignedAfterTheirMemberIsRevoked) {
+  for (const char* home : {"first", "second"}) make_own_keys(home, 17);
+  run({"sign first.csv"});
+  std::filesystem::remove(folder / "credentials.csv");
+  run({"sign second.csv", "revoke car 17"});
+  known_bug([&] { EXPECT_NE(error_of("sign first.csv"), ""); });
+}
+
+TEST_F(Procedures, SignsAnswerReplacesOnlyAnEarlierAnswer) {
+  make_own_keys("van", 17);
+  run({"revoke car 1", "sign van.csv --out answer.csv", "sign van.csv --out answer.csv"});
+  for (const std::string file : {"relay-0.key", "revoked.csv", "city.toml", "fleet.key"})
+    EXPECT_THAT(error_of("sign van.csv --out " + file), HasSubstr("name another file")) << file;
+}
+
+TEST_F(Procedures, ARequestMayComeThroughAPipeFromTheFleetsFolder) {
+  EXPECT_EQ(error_of(fmt::format("--version >/dev/null && (sleep 0.3; '{0}' keygen car 7 own.key) | "
+                                 "timeout 60 '{0}' sign /dev/stdin",
+                                 SIDELINK_PROGRAM)),
+            "");
+}
+
+TEST_F(Procedures, TheRecordThatEndsARotationEndsTheOldKeyOfAnEarlierKeyFile) {
+  const auto has_old_key = [&] {
+    const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+    const node::MemberConfig config{folder / "city.toml", folder / "during", folder / "data"};
+    return node::load_member_files(config, Role::kRelay, now).value().identity.previous_exchange.has_value();
+  };
+  for (int rotation = 0; rotation < 2; ++rotation) {
+    run({"rotate relay 0"});
+    ASSERT_TRUE(save_identity(folder / "during", member("relay-0")));
+    EXPECT_TRUE(has_old_key());
+    run({"rotate relay 0 --finish"});
+    EXPECT_FALSE(has_old_key());
+  }
 }
 
 TEST_F(Procedures, ACarThatIsParkedThroughARotationNeedsOnlyTheList) {

@@ -15,7 +15,7 @@ TEST_F(TypedValues, ALeadingZeroChangesNothing) {
             std::chrono::system_clock::now() + std::chrono::days(9));
   ASSERT_EQ(error_of("site retire 010 --fleet large"), "");
   EXPECT_EQ(load_city(folder / "large/city.toml").value().sites.back().id, SiteId{9});
-  ASSERT_EQ(error_of("site add 020 --address 127.0.0.1:9 --position 0,0 --neighbours 08,09 --fleet large"),
+  ASSERT_EQ(error_of("site add 020 --address 127.0.0.1:9 --position '0, 0' --neighbours 08,09 --fleet large"),
             "");
   EXPECT_THAT(load_city(folder / "large/city.toml").value().find(SiteId{20})->neighbours,
               testing::ElementsAre(SiteId{8}, SiteId{9}));

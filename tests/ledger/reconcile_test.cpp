@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -100,10 +102,18 @@ TEST(Reconcile, ADateOfAnUnknownFormIsNeverAddedUnasked) {
   }
   for (const std::string date : {"202704", "46498", "1808000000"})
     EXPECT_THAT(used("sim,Usage date,bytes\na," + date + ",5\n"), HasSubstr("may be a date")) << date;
+  for (const std::string heading : {"UsageDay", "BillingPeriod", "billingmonth"})
+    EXPECT_THAT(used("sim," + heading + ",bytes\na,202704,5\n"), HasSubstr("may be a date")) << heading;
+  EXPECT_EQ(used("sim,asset tag,last_updated_by,validated,bytes\na,T-17,u4,1,5\n"), "5");
+  EXPECT_EQ(used("sim,bytes\na,300.000\na,0.5\n", {.unit_bytes = 1e9}), "300500000000");
   std::string late = "sim,date,bytes\n";
   for (int row = 0; row < 200; ++row) late += "a,,1\n";
   EXPECT_THAT(used(late + "a,2027-04-01,1"), HasSubstr("may be outside the period"));
   EXPECT_EQ(used("sim,data plan,data_up,invoice,bytes\na,5 GB,46498,20270421,5\n"), "5");
+}
+
+TEST(KnownBugOfReconcile, ADateInSecondsUnderAnyHeadingIsNeverAddedUnasked) {
+  known_bug([] { EXPECT_NE(used("sim,start,bytes\na,1808000000,5\n"), "5"); });
 }
 
 TEST(Reconcile, TheOrderThatIsGivenHoldsForDatesWithPoints) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/model_city.h"
+#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::ledger {
@@ -60,6 +61,19 @@ TEST(Standings, ACarThatMissedARotationOfTheFleetsKeyIsListedWhateverItsDate) {
   for (const ExpiringCar& car : expiring_cars(list, standings, fleet.trust(), day(14)))
     found.emplace_back(raw(car.car), car.renewal.has_value());
   EXPECT_EQ(found, (decltype(found){{2, true}, {3, false}}));
+}
+
+TEST(KnownBugOfStandings, ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsNotListed) {
+  SeededEntropy entropy(1);
+  wire::Fleet fleet(entropy);
+  wire::CredentialList list;
+  const wire::Credential first = fleet.issue(wire::Role::kCar, 1, entropy, day(200)).credential;
+  list.add(first);
+  fleet.rotate_key(entropy);
+  list.add(fleet.renew(first, day(200) + 1s));
+  fleet.retire_old_keys();
+  const Standings standings{{CarId{1}, {CarId{1}, 0, day(90)}}};
+  known_bug([&] { EXPECT_TRUE(expiring_cars(list, standings, fleet.trust(), day(14)).empty()); });
 }
 
 }  // namespace

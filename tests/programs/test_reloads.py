@@ -36,7 +36,11 @@ class Reloads(FleetTest):
             until("it is ready again", relay.start().ready)
         self.sidelink(*thief, expect=1)
         self.assertIn("a newer city file than yours", self.sidelink("status", expect=1))
+        self.city.write_text(self.first_city)
+        self.relays[0].stop()
+        self.relays[0].start().reload("not reloaded")
         shutil.copy(self.folder / "data/relay-0/city-in-use.toml", self.city)
+        self.relays[0].reload()
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
         self.sidelink("status")
 

@@ -21,14 +21,24 @@ bool says_total(const std::string& cell) {
   return std::ranges::find_first_of(words, kWords) != words.end();
 }
 
+// In small letters. A capital after a small letter begins a word too.
+std::vector<std::string> words_of(const std::string& heading) {
+  std::string spaced;
+  for (size_t at = 0; at < heading.size(); ++at) {
+    if (at > 0 && absl::ascii_isupper(heading[at]) && absl::ascii_islower(heading[at - 1])) spaced += ' ';
+    spaced += absl::ascii_tolower(heading[at]);
+  }
+  return absl::StrSplit(spaced, absl::ByAnyChar(" _-.()/"));
+}
+
 bool names_dates(const std::string& heading) {
-  static constexpr std::array kWords{"day",   "month", "period", "monat", "tag",
-                                     "fecha", "mes",   "jour",   "mois"};
-  const std::string lower = absl::AsciiStrToLower(heading);
-  const std::vector<std::string> words = absl::StrSplit(lower, absl::ByAnyChar(" _-.()/"));
-  const auto has = [&](const char* part) { return absl::StrContains(lower, part); };
-  return has("date") || has("datum") || has("timestamp") ||
-         std::ranges::find_first_of(words, kWords) != words.end();
+  static constexpr std::array kWords{"day", "mes", "jour", "mois", "fecha", "dates"};
+  static constexpr std::array kEndings{"date", "datum", "timestamp", "month", "monat", "period"};
+  return absl::EqualsIgnoreCase(heading, "tag") ||
+         std::ranges::any_of(words_of(heading), [](const auto& word) {
+           return std::ranges::count(kWords, word) > 0 ||
+                  std::ranges::any_of(kEndings, [&](const char* ending) { return word.ends_with(ending); });
+         });
 }
 
 // A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
@@ -127,7 +137,7 @@ class Reader {
         return fail(
             file_.error(row, column,
                         fmt::format("'{}' may be a date outside the period, and cannot be read; write "
-                                    "dates as 2027-01-05, or give --date-column",
+                                    "dates as 2027-01-05, or give --date-column with the right one, or none",
                                     text)));
       }
       for (const Period& days : read) {
@@ -167,9 +177,13 @@ class Reader {
         const Result<double> amount = amount_in(row, column, reading);
         if (!amount) return fail(amount.error());
         const double bytes = *amount * columns_.unit_bytes;
-        if (std::abs(static_cast<double>(sum.bytes) + bytes) > static_cast<double>(kTotalMax))
-          return fail(doubt_.value_or(file_.error(row, column, "usage must be under 280 TB a car")));
-        sum.bytes += std::llround(bytes);
+        if (std::abs(static_cast<double>(sum.bytes) + bytes) <= static_cast<double>(kTotalMax)) {
+          sum.bytes += std::llround(bytes);
+        } else if (doubt_) {
+          reading.possible = false;
+        } else {
+          return fail(file_.error(row, column, "usage must be under 280 TB a car"));
+        }
       }
     }
     return {};

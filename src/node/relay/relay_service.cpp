@@ -176,6 +176,9 @@ void RelayService::finish_reload(const Result<MemberFiles>& loaded,
     member_files_.city = if_refused;
     process_->set_trust(if_refused->trust);
     queries_->set_trust(if_refused->trust);
+    const auto keys = member_files_.identity.exchange_public_keys();
+    drop_void_key(member_files_.identity, if_refused->trust);
+    if (keys != member_files_.identity.exchange_public_keys()) process_->set_identity(member_files_.identity);
   }
   keep_city_in_use();
   log_reload(reloaded_);

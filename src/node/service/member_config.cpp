@@ -127,9 +127,23 @@ std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& confi
   return city;
 }
 
+void drop_void_key(wire::Identity& identity, const wire::Trust& trust) {
+  const wire::Credential& own = identity.credential;
+  if (own.serial > 0 && trust.revoked(own.role, own.id, own.serial - 1)) identity.previous_exchange.reset();
+}
+
+// The copy is what an operator starts again from, so an older file gives it nothing but records.
 void keep_city(const MemberConfig& config, const wire::City& city) {
   if (city.trust.revocation_version() == 0) return;
-  if (const Result<> saved = wire::save_city(kept_city_path(config), city); !saved)
+  Result<wire::City> kept = wire::load_city(kept_city_path(config));
+  const Result<wire::City> on_disk = wire::load_city(config.city);
+  if (kept && city.trust.extends(kept->trust) &&
+      (kept->version > city.version || !on_disk || !on_disk->trust.extends(kept->trust))) {
+    kept->trust = city.trust;
+  } else {
+    kept = city;
+  }
+  if (const Result<> saved = wire::save_city(kept_city_path(config), *kept); !saved)
     spdlog::error("{}; until a reload writes it, start this relay with no older city file",
                   saved.error().message);
 }
@@ -180,6 +194,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good)
     return fail(good.error());
+  drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) *list = {};
   return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity,

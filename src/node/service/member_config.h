@@ -42,6 +42,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                                       const MemberFiles* running = nullptr);
 // For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
+// The record that ends a rotation ends the relay's old key, whichever key file it has.
+void drop_void_key(wire::Identity& identity, const wire::Trust& trust);
 // A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.
 void keep_city(const MemberConfig& config, const wire::City& city);
 void log_reload(const Result<>& outcome);
