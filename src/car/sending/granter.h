@@ -30,6 +30,11 @@ class Granter {
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
   size_t size_wanted(Instant capture);
+  // Whether that frame may cost the others detail for the sake of a receiver in a burst. It then counts as
+  // such.
+  bool may_burden_others(Instant capture) {
+    return sizer_.take_softening(capture, std::min(capture - last_capture_, kCaptureGapMax));
+  }
   Narrowing narrowing() const {
     return sizer_.radio_bytes_per_s() ? Narrowing::kSlowRadio : Narrowing::kLoss;
   }

@@ -24,6 +24,13 @@ bool shows_that_we_are_heard(const wire::Feedback& feedback) {
   return feedback.burst_loss == 0 && !feedback.requests.back().whole;
 }
 
+// A receiver that has none of the last eight frames has none that an encoder still keeps.
+constexpr uint64_t kRecentFrames = 0xff;
+
+bool is_heard(const Watcher& watcher, Instant now) {
+  return now - watcher.last_heard <= kAcknowledgerSilenceMax;
+}
+
 }  // namespace
 
 Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
@@ -188,11 +195,12 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   }
 }
 
+bool Sender::waits_for_key(const Watcher& watcher, Instant capture) const {
+  return is_heard(watcher, capture) && watcher.key_wanted_at - last_key_capture_ > kKeyFrameFlight;
+}
+
 bool Sender::key_wanted(Instant capture) const {
-  const auto waits = [&](const Watcher& watcher) {
-    return capture - watcher.last_heard <= kAcknowledgerSilenceMax &&
-           watcher.key_wanted_at - last_key_capture_ > kKeyFrameFlight;
-  };
+  const auto waits = [&](const Watcher& watcher) { return waits_for_key(watcher, capture); };
   return !begun() || granter_.chain_broken() || std::ranges::any_of(audience_.watchers(), waits);
 }
 
@@ -200,25 +208,49 @@ ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
   narrow_to_fair_share(state, capture);
   if (!begun()) return state;
-  state.key_wanted = key_wanted(capture);
   state.full_frames_only = !std::ranges::all_of(audience_.welcomed(capture), &Watcher::shows_reduced);
-  state.newest = newest_;
-  state.decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX;
-  for (const Watcher& watcher : audience_.watchers()) {
-    if (capture - watcher.last_heard > kAcknowledgerSilenceMax) continue;
-    const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
-    state.decoded &= behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
-  }
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
-  if (source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) <= kSmallestFrameBytes)
-    return state;
-  if (const size_t bytes = granter_.size_wanted(capture);
+  const bool may_shrink =
+      source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) > kSmallestFrameBytes;
+  if (const size_t bytes = may_shrink ? granter_.size_wanted(capture) : 0;
       bytes > 0 && (!state.small || bytes < state.bytes_wanted)) {
     state.bytes_wanted = bytes;
     state.small = true;
     state.cause = granter_.narrowing();
   }
+  find_common_frames(state, capture);
   return state;
+}
+
+void Sender::find_common_frames(ReferenceState& state, Instant capture) {
+  const auto decoded_by = [this](const Watcher& watcher) {
+    const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
+    return behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
+  };
+  const auto heard = [&](const Watcher& watcher) { return is_heard(watcher, capture); };
+  const auto keeps_up = [&](const Watcher& watcher) {
+    return heard(watcher) && watcher.state.burst_loss == 0;
+  };
+  // Such a one makes every frame a key frame, which costs the others detail as a small frame does.
+  const auto holds_back = [&](const Watcher& watcher) {
+    return heard(watcher) && !keeps_up(watcher) &&
+           ((decoded_by(watcher) & kRecentFrames) == 0 || waits_for_key(watcher, capture));
+  };
+  const auto& watchers = audience_.watchers();
+  const bool spares_others =
+      is_acknowledged(source_.codec) && !source_.chained && std::ranges::any_of(watchers, keeps_up) &&
+      std::ranges::any_of(watchers, holds_back) && !granter_.may_burden_others(capture);
+  // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
+  const bool doubts_silent =
+      std::ranges::none_of(watchers, heard) || capture - last_key_capture_ > kAcknowledgerSilenceMax;
+  state.key_wanted = granter_.chain_broken();
+  state.newest = newest_;
+  state.decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX;
+  for (const Watcher& watcher : watchers) {
+    if (heard(watcher) ? spares_others && holds_back(watcher) : !doubts_silent) continue;
+    state.key_wanted |= waits_for_key(watcher, capture);
+    state.decoded &= heard(watcher) ? decoded_by(watcher) : 0;
+  }
 }
 
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {

@@ -48,6 +48,8 @@ class Sender {
  private:
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
+  bool waits_for_key(const Watcher& watcher, Instant capture) const;
+  void find_common_frames(ReferenceState& state, Instant capture);
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void open_frame(const SourceFrame& frame, Instant now);
   void transmit_held(Instant now);
