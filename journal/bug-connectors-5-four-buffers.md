@@ -11,4 +11,4 @@
 **Cost.** A test source that loops up to 32 pictures with no noise, or runs a clip back and forth, is withheld. Our own mock camera was one: its noise
 was a single bit that alternated.
 
-**Test.** `RepeatDetector.BuffersThatGoRoundAreFrozenAfter200Ms`, and `test_a_driver_that_goes_round_its_old_buffers_is_withheld`.
+**Test.** `RepeatDetector.AnOlderPictureIsFrozenAtOnceAndTheLastAfter200Ms`, and `test_a_driver_that_goes_round_its_old_buffers_is_withheld`.

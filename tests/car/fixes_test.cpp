@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "car/ahead/trail.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -95,6 +97,11 @@ TEST_F(OwnFixes, PositionsAloneShowAShuntThatEndsWhereItBegan) {
   EXPECT_EQ(go(0, 20s, std::nullopt, false), std::nullopt);
 }
 
+TEST_F(OwnFixes, PositionsThatDriftAtALightAreNoShunt) {
+  for (const double velocity : {10, 7, 4, 2, 0}) go(velocity, 3s, std::nullopt, false);
+  EXPECT_THAT(go(-0.2, 15s, std::nullopt, false), Optional(DoubleNear(90, 1)));
+}
+
 TEST_F(OwnFixes, AfterAGapNoHeadingIsBelievedUntilTheCarDrivesOn) {
   for (const double given : {270, 90, 0}) {
     go(10, 5s, 90);
@@ -150,6 +157,17 @@ TEST_F(OwnFixes, SoftwareThatGivesEachFixSeveralTimesLosesNothing) {
     const Pose pose = fixes.take({at.latitude, at.longitude, 90, 20}, now).value();
     EXPECT_NEAR(offset_between(at, pose.position_at(now)).east, 4 * (step % 5), 1);
   }
+}
+
+TEST(Trail, ATurnCountsThoughTheTrailBeginsAheadOfUs) {
+  Trail trail;
+  Position at{59.3, 18.1};
+  const Lookout us{moved(at, {0, -20}), 0, 2, 9};
+  for (const double heading : {0, 0, 270, 270, 270, 320, 320, 320, 320}) {
+    at = moved(at, direction_of(heading) * 8);
+    trail.extend({at.latitude, at.longitude, heading});
+  }
+  EXPECT_LT(trail.place(us, {}).value().turn, -80);
 }
 
 TEST_F(OwnFixes, ImpossibleValuesAreRefusedByName) {

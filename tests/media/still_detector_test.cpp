@@ -61,7 +61,7 @@ TEST(StillDetector, ALoopIsStillAndATickingClockDoesNotHideIt) {
     const std::string verdicts = judge(pictures);
     EXPECT_EQ(verdicts.substr(0, 40), std::string(40, '.'));
     EXPECT_EQ(verdicts.substr(45, 55), std::string(55, 's')) << loop;
-    EXPECT_EQ(verdicts.substr(103), std::string(17, '.')) << loop;
+    EXPECT_EQ(verdicts.substr(109), std::string(11, '.')) << loop;
   }
 }
 
@@ -91,12 +91,13 @@ TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   EXPECT_EQ(judge(pictures).substr(6), std::string(24, 's'));
 }
 
-TEST(RepeatDetector, BuffersThatGoRoundAreFrozenAfter200Ms) {
+TEST(RepeatDetector, AnOlderPictureIsFrozenAtOnceAndTheLastAfter200Ms) {
   const std::vector<Picture> road = film("road", 41);
   for (const size_t loop : {1, 4, 32}) {
     RepeatDetector detector;
     for (size_t n = 0; n < 100; ++n)
-      EXPECT_EQ(detector.frozen(road[n < 40 ? n : 40 - loop + (n - 40) % loop], at(n)), n >= 45)
+      EXPECT_EQ(detector.frozen(road[n < 40 ? n : 40 - loop + (n - 40) % loop], at(n)),
+                n >= 45 || (n >= 40 && (n - 39) % loop != 0))
           << loop << " " << n;
     EXPECT_FALSE(detector.frozen(road[40], at(100)));
   }

@@ -29,6 +29,7 @@ constexpr double kCreptMin = 4;     // metres
 constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
 
 constexpr double kBackedMin = 2.5;
+constexpr double kDriftSpeed = 0.25;  // at which the fixes of a car that stands may wander
 constexpr double kAtRestMax = 1;
 
 // After a jump of more than this many metres, as through a tunnel, the old course says nothing.
@@ -73,9 +74,14 @@ void Facing::linger(const Lingering& fix) {
 // A turn in three points may end where it began, so its fixes show it only by going back on their way.
 bool Facing::has_backed(const Lingering& fix) {
   if (!driven_ || fix.crept == 0) return false;
-  const double along = offset_between(position_, fix.position).along(direction_of(driven_->heading));
-  furthest_ = std::max(furthest_, along);
-  return furthest_ - along > std::max(kBackedMin, kCreptErrors * fix.scatter);
+  // The smoothed position overshoots at a stop, and the other is noisy, so both must agree.
+  const auto along = [&](const Position& position) {
+    return offset_between(position_, position).along(direction_of(driven_->heading));
+  };
+  const double smoothed = along(fix.position);
+  const double unsmoothed = along(fix.unsmoothed);
+  furthest_ = std::max(furthest_ - kDriftSpeed * fix.seconds, std::min(smoothed, unsmoothed));
+  return furthest_ - std::max(smoothed, unsmoothed) > std::max(kBackedMin, kCreptErrors * fix.scatter);
 }
 
 void Facing::note_given(const Lingering& fix) {

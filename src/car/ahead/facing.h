@@ -19,6 +19,8 @@ struct Course {
 // A fix of a car that stands, or moves too slowly for a course.
 struct Lingering {
   Position position;
+  Position unsmoothed;
+  double seconds = 0;             // since the fix before
   double error = 0;               // of that position, in metres
   double scatter = 0;             // the part of that error which its fixes show
   std::optional<double> heading;  // whatever the fix had

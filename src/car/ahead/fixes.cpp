@@ -114,7 +114,8 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   if (const std::optional<Course> course = course_of(fix, filter))
     facing_.drive(filter.position(), *course, fix.speed.value_or(filter.velocity().length()));
   else
-    facing_.linger({filter.position(), error, scatter_.metres(), fix.heading, crept});
+    facing_.linger(
+        {filter.position(), seen.position, gap_seconds_, error, scatter_.metres(), fix.heading, crept});
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
   return newest_.emplace(Pose{.latitude = filter.position().latitude,

@@ -101,12 +101,12 @@ std::optional<Placing> Trail::place_newest(const Lookout& us, Instant now) const
 std::optional<Placing> Trail::place(const Lookout& us, Instant now) const {
   const Mark present = mark_at(now, us.heading);
   if (const auto placing = place_on_marks(us, present)) return placing;
-  if (const auto placing = place_behind(present, us)) return placing;
+  std::optional<Placing> placing = place_behind(present, us);
   // It may have turned a corner before we came to where its trail begins.
-  if (marks_.empty()) return std::nullopt;
-  std::optional<Placing> placing = place_behind(marks_.front(), us);
-  if (!placing || placing->ahead < 0) return std::nullopt;
-  placing->ahead += present.odometer - marks_.front().odometer;
+  std::optional<Placing> start = marks_.empty() ? std::nullopt : place_behind(marks_.front(), us);
+  if (!start || start->ahead < 0) return placing;
+  start->ahead += present.odometer - marks_.front().odometer;
+  if (!placing) placing = start;
   placing->turn = widest_turn(0, us.heading);
   return placing;
 }

@@ -17,21 +17,23 @@ inline constexpr size_t kLoopPicturesMax = 32;
 
 class RepeatDetector {
  public:
-  // Give it every picture. True while none has been new for kRepeatsMax or longer.
+  // Give it every picture. True of one that is older than the last, and of the last once it has stood for
+  // kRepeatsMax.
   bool frozen(const Picture& picture, Instant capture) {
     const uint64_t hash = pixel_hash(picture);
-    repeating_ = std::ranges::count(hashes_, hash) > 0;
-    if (repeating_) return capture - new_at_ >= kRepeatsMax;
+    const bool repeat = std::ranges::count(hashes_, hash) > 0;
+    suspect_for_ = repeat ? kLoopPicturesMax : suspect_for_ - std::min<size_t>(suspect_for_, 1);
+    if (repeat) return hash != hashes_.front() || capture - new_at_ >= kRepeatsMax;
     new_at_ = capture;
     hashes_.push_front(hash);
     hashes_.resize(std::min(hashes_.size(), kLoopPicturesMax));
     return false;
   }
 
-  bool repeating() const { return repeating_; }  // the last picture was not new
+  bool repeating() const { return suspect_for_ > 0; }  // a recent picture was not new
 
  private:
-  bool repeating_ = false;
+  size_t suspect_for_ = 0;       // pictures
   std::deque<uint64_t> hashes_;  // of the last new pictures
   Instant new_at_;
 };

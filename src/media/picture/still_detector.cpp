@@ -21,7 +21,7 @@ constexpr int kToleranceMin = 2;
 constexpr int kToleranceMax = 6;
 
 // A coarse key frame and its first refinements may all look new.
-constexpr int kMovingRun = 4;
+constexpr int kMovingRun = 10;
 
 constexpr size_t kSamples = 1000;
 constexpr size_t kNoisySamplesMin = 100;

@@ -117,8 +117,7 @@ std::string_view PictureStream::why_frozen(const media::Picture& picture, Instan
                                            bool was_compressed) {
   stillness_.see(picture, capture);
   if (!stillness_.still()) freeze_judge_.note_movement();
-  if (!was_compressed && repeats_.frozen(picture, capture))
-    return "for 200 ms it has given only pictures that it gave before";
+  if (!was_compressed && repeats_.frozen(picture, capture)) return "it gives pictures that it gave before";
   return stillness_.still() && stream_.proves_frozen(freeze_judge_)
              ? "the car has moved, and its picture has not"
              : "";
