@@ -7,7 +7,7 @@
 **Cause.** Pictures had to be identical. An encoder with rate control goes on refining a still picture, and starts again at each key frame.
 
 **Fix.** `StillDetector` compares 80 by 35 cell means with those of the last 32 pictures that were new. A picture is new if four cells moved by over a
-sixteenth of its contrast, held between 2 and 6 grey levels. After 200 ms with none it is still, until four new ones come. The top and bottom ninth
+sixteenth of its contrast, held between 2 and 6 grey levels. After 200 ms with none it is still, until ten new ones come. The top and bottom ninth
 are left out, for a printed clock. A still picture is withheld while the car's fixes say that it moves, and otherwise carries a flag in each frame,
 unless it is uncompressed and has fresh noise. One flat grey is not judged.
 
@@ -30,3 +30,6 @@ frames of a fixed camera over a car park. We had no real clip from a car at a li
 unwarned for 200 ms, and up to 630 ms with a starved encoder. A counter that is printed in the middle of the picture hides a freeze.
 
 **Test.** `StillDetector.*`, `FreezeJudge.*` and `test_dead_camera.py`. We also looked at the frozen picture that came out, under its strip.
+
+These figures are from before the mends of [glass-1](bug-glass-1-dark-road-called-frozen.md) and
+[glass-7](bug-glass-7-refinements-pass-for-movement.md), and were not taken again.

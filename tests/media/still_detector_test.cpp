@@ -91,6 +91,13 @@ TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   EXPECT_EQ(judge(pictures).substr(6), std::string(24, 's'));
 }
 
+TEST(RepeatDetector, OneStuckBufferIsNeverForgotten) {
+  const std::vector<Picture> road = film("road", 100);
+  RepeatDetector detector;
+  for (size_t n = 0; n < 100; ++n)
+    EXPECT_EQ(detector.frozen(road[n % 4 == 0 ? 0 : n], at(n)), n > 0 && n % 4 == 0) << n;
+}
+
 TEST(RepeatDetector, AnOlderPictureIsFrozenAtOnceAndTheLastAfter200Ms) {
   const std::vector<Picture> road = film("road", 41);
   for (const size_t loop : {1, 4, 32}) {

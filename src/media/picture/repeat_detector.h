@@ -21,9 +21,14 @@ class RepeatDetector {
   // kRepeatsMax.
   bool frozen(const Picture& picture, Instant capture) {
     const uint64_t hash = pixel_hash(picture);
-    const bool repeat = std::ranges::count(hashes_, hash) > 0;
+    const auto found = std::ranges::find(hashes_, hash);
+    const bool repeat = found != hashes_.end();
     suspect_for_ = repeat ? kLoopPicturesMax : suspect_for_ - std::min<size_t>(suspect_for_, 1);
-    if (repeat) return hash != hashes_.front() || capture - new_at_ >= kRepeatsMax;
+    if (repeat && found == hashes_.begin()) return capture - new_at_ >= kRepeatsMax;
+    if (repeat) {
+      std::rotate(hashes_.begin() + 1, found, found + 1);  // a buffer that is stuck must not be forgotten
+      return true;
+    }
     new_at_ = capture;
     hashes_.push_front(hash);
     hashes_.resize(std::min(hashes_.size(), kLoopPicturesMax));

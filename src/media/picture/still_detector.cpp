@@ -70,7 +70,13 @@ void StillDetector::see(const Picture& picture, Instant capture) {
     still_ = false;
     return;
   }
-  if (std::ranges::any_of(known_, [&](const Bytes& known) { return alike(known, cells, tolerance); })) {
+  // Dashes that go by at night are nearly a loop, so only a close likeness to an older picture raises the
+  // doubt.
+  const auto repeats = [&](const Bytes& known) {
+    return alike(known, cells,
+                 still_ || &known == &known_.front() ? tolerance : std::max((tolerance - 1) / 2, 1));
+  };
+  if (std::ranges::any_of(known_, repeats)) {
     if (capture - new_at_ < kRepeatsMax) return;
     still_ = true;
     run_ = 0;
