@@ -22,14 +22,14 @@ clip was looked at again, dimmed, when the tolerance was tied to contrast.
 | --- | --- |
 | three at night, moving | 0 of 983 |
 | a highway by day, moving | 0 of 817 |
-| a fixed camera over a car park, with cars passing now and then | 538 of 905 |
+| a fixed camera over a car park, with cars passing now and then | 585 of 905 |
 | two frozen day stills, each at four x264 settings | all from the 6th to the 14th on |
 
-**Cost.** A healthy camera on a car that stands before a still scene is shown under the warning, or withheld if it is passed through: 538 of 905
+**Cost.** A healthy camera on a car that stands before a still scene is shown under the warning, or withheld if it is passed through: 585 of 905
 frames of a fixed camera over a car park. We had no real clip from a car at a light. 6900bc2 withheld none of these frames. A camera that freezes is
 unwarned for 200 ms, and up to 630 ms with a starved encoder. A counter that is printed in the middle of the picture hides a freeze.
 
 **Test.** `StillDetector.*`, `FreezeJudge.*` and `test_dead_camera.py`. We also looked at the frozen picture that came out, under its strip.
 
-These figures are from before the mends of [glass-1](bug-glass-1-dark-road-called-frozen.md) and
-[glass-7](bug-glass-7-refinements-pass-for-movement.md), and were not taken again.
+The counts of the real clips were taken again after the mends of [glass-1](bug-glass-1-dark-road-called-frozen.md) and
+[glass-7](bug-glass-7-refinements-pass-for-movement.md). The car park's had been 538.
