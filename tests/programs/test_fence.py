@@ -107,7 +107,7 @@ class Fence(NamespaceTest):
         car = self.car(3, camera + watching(1) + 'rtp = "10.55.0.3:5004"\n', 'gpsd = "10.55.0.4:2947"')
         self.car(1, ROAD)
         car.await_more("frames_received_total", 30)
-        time.sleep(1)
+        car.await_more("frames_untaken_total", 30)
         self.assertEqual(self.strays(), 0)
-        for address in ("10.55.0.2", "10.55.0.4"):
+        for address in ("10.55.0.2", "10.55.0.3", "10.55.0.4"):
             self.assertIn(f"the only route to {address} is over cellular", car.log.read_text())

@@ -510,7 +510,7 @@ Metrics CarService::metrics() {
   out.counter("narrow_frames_shown", "Frames shown with reduced detail", views.narrow);
   out.counter("frames_late", "Whole frames that were ready too late to show", views.late);
   out.counter("frames_undecoded", "Whole frames that could not be decoded", views.undecoded);
-  out.counter("frames_untaken", "Pictures that no reader of a raw output took in time", views.untaken);
+  out.counter("frames_untaken", "Pictures that no reader of an output took in time", views.untaken);
   out.counter("views_lost", "Times that a view was blanked", views.lost);
   out.counter("disk_failures", "Writes of state, traces or the driver's record that failed or hung",
               disk_writer_->failures() + driver_record_.failures());

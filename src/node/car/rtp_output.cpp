@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <atomic>
+
 #include "base/background.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -72,7 +74,7 @@ class RtpScreen final : public Screen {
   Duration handover_time() const override { return kSendTime; }
   bool wants_regular_keys() const override { return true; }
   Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
-    if (pass(frame)) return Delivery::kSent;
+    if (pass(frame)) return refused_ ? Delivery::kNoPlayer : Delivery::kSent;
     return system_now() + kSendTime > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
   }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
@@ -110,13 +112,19 @@ class RtpScreen final : public Screen {
 
   void transmit() {
     numbering_.keep({port_, output_.next_sequence()});
-    for (const Bytes& datagram : output_.take_datagrams()) socket_->send(player_, datagram);
+    const auto datagrams = output_.take_datagrams();
+    if (datagrams.empty()) return;
+    for (const Bytes& datagram : datagrams) socket_->send(player_, datagram);
     socket_->flush();
+    const bool refused = socket_->unsent().size() == datagrams.size();
+    if (refused_.exchange(refused) != refused && refused)
+      spdlog::warn("cannot send RTP to {}: {}", to_string(player_), socket_->send_error());
   }
 
   std::unique_ptr<UdpSocket> socket_;
   uint16_t port_ = socket_->local_address().port;
   Address player_;
+  std::atomic<bool> refused_ = false;  // all of the last datagrams were
   Codec codec_;
   Numbering numbering_;
   media::RtpOutput output_;
