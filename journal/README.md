@@ -137,3 +137,244 @@ still stands. Figures here are those of their day; the current ones are in the [
 - [The upgrade from 0.2.0](upgrade-0.3.0.md)
 - [0.4.0 against its targets, 0.3.0 and the baseline](results-0.4.0.md)
 - [The last fault search of 0.4.0](search-0.4.0.md)
+
+## Bugs
+
+Each tells who found the bug, how it showed, its cause, its fix and its test. The name of its file has its id.
+
+- [An empty machine passed for the disk that was written off](bug-books-1-empty-machine-returns.md)
+- [A repeated adjustment went unseen](bug-books-2-repeat-unseen.md)
+- [A restart hid a rolled-back disk](bug-books-3-restart-hides-rollback.md)
+- [One wrong clock dated a loss](bug-books-4-wrong-clock-dates-a-loss.md)
+- [A period's backup dropped its bill's doubt](bug-books-5-backup-drops-doubt.md)
+- [A later backup put an archived day back in doubt](bug-books-6-old-day-stays-unsure.md)
+- [With rough fixes, a car three lanes over stayed the car ahead](bug-cabin-1-rough-fixes-keep-a-car.md)
+- [Of a burst of held-up fixes, the oldest was believed](bug-cabin-2-burst-of-fixes.md)
+- [gpsd's late reports were taken for fresh](bug-cabin-2-late-gpsd-reports.md)
+- [With gpsd, the library aborted a program with over 1,024 files open](bug-cabin-3-gpsd-aborts-a-large-host.md)
+- [A program that changed its working folder lost its entries and its record](bug-cabin-4-working-folder-loses-entries.md)
+- [A slow overtake lost the view](bug-cabin-5-slow-overtake.md)
+- [The library's pictures were not shrunk](bug-cabin-6-library-pictures-not-shrunk.md)
+- [After the clock had been ahead, the film began with a false VIEW LOST](bug-cabin-7-film-after-a-clock-step.md)
+- [A global vehicle crashed the program at exit](bug-cabin-8-global-vehicle-crashes.md)
+- [A car with no positions was shown after we had passed it](bug-cabin-9-lost-car-behind.md)
+- [A slow disk kept more video than was asked for](bug-cabin-10-slow-disk-keeps-too-much.md)
+- [H.264 with long-term references was never kept, and a reason outlived its cause](bug-cabin-12-record-of-long-term-h264.md)
+- [Every picture was late if the SPS allowed reordering](bug-cabin-13-player-holds-h264-frames.md)
+- [sidelink-play's first H.264 pictures were old](bug-cabin-14-player-starts-stale.md)
+- [A late player never got H.264 from an encoder that follows our advice](bug-clients-1-late-player-gets-no-h264.md)
+- [sidelink-play showed damaged and old pictures](bug-clients-2-player-shows-damage.md)
+- [The record said that video was shown while no player got any](bug-clients-3-shown-with-no-player.md)
+- [An RTP output sent nothing until its first frame](bug-clients-4-rtp-silent-at-first.md)
+- [A picture stayed in the pipe after its deadline](bug-clients-5-picture-outstays-its-deadline.md)
+- [A refused switch stopped what the output showed](bug-clients-6-refused-switch-blanks.md)
+- [A viewer's VP8 decoder was given frames that built on another stream](bug-clients-7-vp8-builds-on-another-stream.md)
+- [Restarts erased the driver's record](bug-clients-8-restarts-erase-the-record.md)
+- [The advice called frames safe that had not been sent](bug-clients-9-advice-calls-unsent-safe.md)
+- [sidelink-play listened on every interface](bug-clients-10-player-listens-everywhere.md)
+- [A callback followed a stop that had returned](bug-clients-11-callback-after-stop.md)
+- [The film left out short gaps, and their words](bug-clients-12-film-leaves-out-gaps.md)
+- [Starting to stream reported success and started nothing](bug-clients-13-start-starts-nothing.md)
+- [A reader that was paced by its screen kept one road for seconds](bug-clients-14-paced-reader-keeps-a-road.md)
+- [A camera that did not answer stopped the API and SIGTERM](bug-clients-15-hung-camera-stops-the-api.md)
+- [The film said VIEW LOST for video that a full disk had not kept](bug-clients-16-film-says-lost-after-full-disk.md)
+- [Cars that could not show a stream kept its places, and bought repairs](bug-clients-17-refused-viewers-keep-places.md)
+- [A second program that was refused deleted the running car's video](bug-clients-18-refused-program-deletes-video.md)
+- [The view ahead was lost while that car was also watched by its number](bug-clients-19-ahead-blank-while-watched.md)
+- [New relays began an empty ledger among themselves](bug-closing-1-new-relays-begin-anew.md)
+- [Three empty disks of four began anew](bug-closing-2-city-of-four.md)
+- [A late site hid a loss, or made up one](bug-closing-3-late-site.md)
+- [One failed read threw a car's counts away](bug-closing-4-one-failed-read.md)
+- [A second of read errors stopped the ledger](bug-closing-5-passing-read-errors.md)
+- [Closing in order lowered a sure total](bug-closing-6-undated-bytes-move.md)
+- [A half-closed day gave sure bills](bug-closing-7-half-closed.md)
+- [One lost disk warned for good](bug-closing-8-false-warning.md)
+- [A flipped bit in the first page left a file unused](bug-closing-9-header-bit.md)
+- [A dead radio sent the whole stream over cellular](bug-connectors-1-video-over-cellular.md)
+- [A radio or modem that was reset never worked again](bug-connectors-2-reset-interface.md)
+- [Jitter in a camera's timestamps wore a lag away](bug-connectors-3-jitter-wears-lag.md)
+- [A lost PPS gave a second of wrong pictures](bug-connectors-4-lost-pps.md)
+- [A driver that went round four old buffers was shown as live](bug-connectors-5-four-buffers.md)
+- [After gpsd's computer lost power, the car never had a position again](bug-connectors-6-gpsd-lost-for-good.md)
+- [A silent gpsd or name server held up SIGTERM](bug-connectors-7-gpsd-holds-up-the-exit.md)
+- [A slip before the first report withheld video for good](bug-connectors-8-slip-before-report.md)
+- [Frames that ended in filler never reached the ffmpeg command](bug-connectors-9-filler.md)
+- [One garbled PPS stopped video for good](bug-connectors-10-garbled-pps.md)
+- [A second camera took the port, or ended the first one's video](bug-connectors-11-second-camera.md)
+- [A backlog without timestamps was shown as fresh](bug-connectors-12-unstamped-backlog.md)
+- [A named pipe was taken for a clip](bug-connectors-13-live-pipe.md)
+- [A hung RTSP camera blocked positions](bug-connectors-14-hung-camera-blocks-positions.md)
+- [A stalled ffmpeg, a retried password, a second SPS and a capital scheme](bug-connectors-15-small-camera-faults.md)
+- [Answers to uplinks that were held up broke the cap](bug-core-1-late-answers.md)
+- [A relay that made every repair late was kept for good](bug-core-2-late-relay-was-kept.md)
+- [A relay took a longer route for a crowded cell](bug-core-3-longer-route-taken-for-a-crowd.md)
+- [A receiver that had driven out of radio range never left](bug-core-4-distant-receivers-never-left.md)
+- [After a slow spell, a receiver asked for nothing for 15 s](bug-core-5-slow-spell-was-remembered.md)
+- [On a thin uplink, hopeless repairs never stopped](bug-core-6-hopeless-repairs-went-on.md)
+- [A blind receiver's failover took 2.5 s](bug-core-7-blind-receiver-failed-over-late.md)
+- [One peer's long headers made later streams thin](bug-core-8-remembered-headers.md)
+- [`cars_max` counted sessions, closed ones too](bug-core-9-cars-max-counted-sessions.md)
+- [A relay was deaf once its interface had been made anew](bug-crowd-1-deaf-relay.md)
+- [One IPv6 site overbilled every IPv4 car](bug-crowd-2-one-header-size.md)
+- [After a reload to IPv6, everyone still counted IPv4 headers](bug-crowd-3-reload-to-ipv6.md)
+- [One IPv6 site took all IPv4 relays from a translated car](bug-crowd-4-translator-and-ipv6.md)
+- [Datagrams that never left were billed](bug-crowd-5-silent-gateway.md)
+- [What a car's own queue dropped was billed](bug-crowd-6-queue-drops.md)
+- [A relay that nobody heard said that it was ready](bug-crowd-7-mute-relay.md)
+- [A renumbered relay went on sending from its old address](bug-crowd-8-renumbered-relay.md)
+- [IP fragments were not counted](bug-crowd-9-fragments.md)
+- [A stopping relay never finished handing over](bug-crowd-10-new-streams-on-a-stopping-relay.md)
+- [Failover took 4.3 s when a receiver could not reach some relays](bug-crowd-11-relays-that-a-receiver-misses.md)
+- [Answers to attaches that could not be sent were billed](bug-crowd-12-unsent-answers.md)
+- [A city with both families never got ready](bug-crowd-13-mixed-city.md)
+- [The demo's final bill vanished](bug-demo-1-final-bill-vanished.md)
+- [The page was wrong about whether the demo was finishing](bug-demo-2-page-wrong-about-finishing.md)
+- [The report reassured beside a broken promise](bug-demo-3-reassurance-beside-a-broken-promise.md)
+- [The report had two figures for what the direct link alone missed](bug-demo-4-two-figures-for-the-direct-link.md)
+- [The report understated how often the picture was reduced](bug-demo-5-reduced-pictures-understated.md)
+- [The report called a power cut a kill](bug-demo-6-power-cut-called-a-kill.md)
+- [A healthy camera on an unlit road was withheld as frozen](bug-glass-1-dark-road-called-frozen.md)
+- [A car that turned off was unwarned if its trail began ahead of us](bug-glass-2-dog-leg.md)
+- [Drift at a light was taken for a shunt](bug-glass-3-drift-at-a-light.md)
+- [A frozen uncompressed camera that printed a counter had no warning](bug-glass-4-raw-camera-with-a-counter.md)
+- [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
+- [After a quick restart of the car, sidelink-play showed no video for minutes](bug-glass-6-player-blind-after-a-restart.md)
+- [A starved encoder's refinements passed for movement](bug-glass-7-refinements-pass-for-movement.md)
+- [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
+- [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
+- [A bill that waited for an old archive exited 0](bug-J2-earlier-releases.md)
+- [A car that was switched off with a stuck modem overbilled](bug-J3-stuck-modem.md)
+- [A recorded attach can add to a car's bill](bug-J4-replayed-attach.md)
+- [A car that never reached a relay stopped counting frames](bug-J6-frames-uncounted.md)
+- [Narrow frames of 0.3.0 hid road users](bug-J8-narrow-windows.md)
+- [A frozen camera that compresses was shown for ever](bug-J9-frozen-passed-through.md)
+- [Two fields, one above the other, were shown as one picture](bug-J12-stacked-fields.md)
+- [Stale frames were shown until a camera's first report](bug-J13-stale-until-first-report.md)
+- [A reader that stalled inside a picture got a spliced one](bug-J16-spliced-picture.md)
+- [SQLite's log grew while queries overlapped](bug-J28-log-growth.md)
+- [Traces could fill the disk](bug-J34-traces-fill-the-disk.md)
+- [The cap breaks when a source goes dark](bug-J35-dark-source.md)
+- [A blind receiver that had spent its credit had no path](bug-J37-blind-receiver-without-credit.md)
+- [A stream that could not shrink started on a full channel](bug-J41-fixed-stream-started-when-full.md)
+- [A refused watch wrote "nothing has been shown yet"](bug-J43-refused-watch-writes-a-line.md)
+- [The checker left delivered bytes aside](bug-J47-delivered-bytes-left-aside.md)
+- [The checker allowed 100 downlink bytes too many](bug-J48-acknowledgement-in-advance.md)
+- [The checker allowed what the promises do not](bug-J49-checker-allowances.md)
+- [The checker hardly demanded rescues](bug-J50-rescues-hardly-demanded.md)
+- [The failover's clock stood still in a handoff](bug-J51-failover-clock-stopped.md)
+- [Both checkers allowed 202 ms before a blank](bug-J52-blank-after-202-ms.md)
+- [The checker ended a stream for a silent viewer](bug-J53-budget-allowances.md)
+- [The checker believed a false "full" for 5 s](bug-J54-channel-allowances.md)
+- [A test counted the frames that a stalled camera skips](bug-J59-roles-under-a-stall.md)
+- [Pictures reached a waiting reader after 50 ms](bug-K1-late-pictures-in-the-pipe.md)
+- [One stale frame under a lying clock, and six that were missed](bug-K2-stale-frame-under-a-lying-clock.md)
+- [Frames were called fresh with no evidence](bug-K3-lags-without-evidence.md)
+- [A car that reversed or shunted was taken to face the wrong way](bug-K4-reversing-and-shunting.md)
+- [A bill was short when one end forgot and the other had no keys](bug-K5-one-end-forgets.md)
+- [A restarted receiver was barred by its earlier run](bug-K6-restarted-receiver-was-barred.md)
+- [Thin streams spent their rescues on handoffs](bug-K7-thin-streams-followed-their-senders.md)
+- [Failover took up to 4.7 s in a slow cell](bug-K8-failover-in-a-slow-cell.md)
+- [The checker misread one seed, and missed two kinds of fault](bug-K10-checker-misread-and-missed.md)
+- [A source with no floor had a negative sum to lend](bug-K11-negative-lendable.md)
+- [After a suspend, a camera whose stamps ran ahead was withheld for good](bug-K14-stamps-ahead.md)
+- [A slow decoder was blamed on the camera's clock](bug-K15-slow-decoder.md)
+- [A sender that was revoked before its stream began was shown without end](bug-keys-1-revoked-before-it-began.md)
+- [A rotation of the fleet's key shut a parked car out for good](bug-keys-2-parked-car.md)
+- [A finished rotation did not end a relay's old key](bug-keys-3-finished-relay-key.md)
+- [An interrupted key command left the fleet's folder half changed](bug-keys-4-interrupted-commands.md)
+- [`sign` gave revoked keys a new credential](bug-keys-5-sign-revives.md)
+- [A relay whose credential had expired kept its cars, and hid revocations](bug-keys-6-expired-relay.md)
+- [Viewers of a stream at the least rate could not pay for a record](bug-keys-7-thin-viewers-learn-nothing.md)
+- [After a rotation, the key commands refused the fleet's own members](bug-keys-8-after-rotation.md)
+- [An older copy of the city file let a revoked operator back in](bug-keys-9-older-city-file.md)
+- [After `renew`, forged handshakes delayed listed cars](bug-keys-10-renewed-list-flood.md)
+- [Two `keygen` at once, and many reloads before a stop](bug-keys-11-keygen-and-reloads.md)
+- [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)
+- [One record of what each disk has held](bug-ledger-2-one-record.md)
+- [An old `damaged-1.db` stopped the ledger](bug-ledger-3-old-damaged-file.md)
+- [`--by stream` doubled undated bytes](bug-ledger-4-undated-by-stream.md)
+- [A disk was rolled back under its running relay](bug-ledger-5-rollback-while-running.md)
+- [A relay whose disk hung stayed ready](bug-ledger-6-hung-disk.md)
+- [One slow disk made a close last for minutes](bug-ledger-7-slow-disk.md)
+- [A fresh start on a full disk exited, or found damage](bug-ledger-8-full-disk.md)
+- [The fence cut off neighbours on the modem's Ethernet](bug-link-1-neighbours-of-a-router.md)
+- [A receiver that its sender could not hear was summoned without end](bug-link-2-mute-receiver-summoned-without-end.md)
+- [A narrow MTU made a stream thin](bug-link-3-narrow-mtu.md)
+- [Ordinary jitter made a stream change relay every second](bug-link-4-jitter-moved-streams.md)
+- [An unnamed modem's own route let the video through](bug-link-5-wide-route.md)
+- [The fence refused a radio that is routed by source address](bug-link-6-routed-by-source.md)
+- [Undoing an addition dropped a disk uncounted](bug-office-1-undone-addition.md)
+- [A change of domains hid three lost disks](bug-office-2-domain-change.md)
+- [Two damaged files blocked a new site](bug-office-3-damage-in-a-change.md)
+- [`close` aborted when its archive did not fit](bug-office-4-archive-on-full-disk.md)
+- [`recover` reported success without three of five](bug-office-5-recover-without-majority.md)
+- [`status` passed a city that was split in two](bug-office-6-split-city.md)
+- [A car never started again once the site in its config was retired](bug-office-7-retired-site-stops-car.md)
+- [One wrong relay clock froze a car's release and `last_seen`](bug-office-8-standing-clock.md)
+- [A half-closed day that had not begun could not be finished](bug-office-9-early-month.md)
+- [A key file that root renewed became root's](bug-office-10-replaced-file-owner.md)
+- [A command aborted when it could not write a message](bug-office-11-full-log-aborts.md)
+- [`status` miscounted cars after a replacement](bug-office-12-car-count.md)
+- [A restore billed an old adjustment again](bug-office-13-old-adjustment.md)
+- [A close during a restore billed a day twice](bug-office-14-close-in-a-restore.md)
+- [The closing timer spoilt a restore](bug-operator-1-timer-in-a-restore.md)
+- [`recover` forgot a retiring site's disk](bug-operator-2-retired-disk.md)
+- [A period's backup lacked its adjustments](bug-operator-3-period-backup.md)
+- [`reconcile` read 750.000 as 750](bug-operator-4-thousands.md)
+- [A number with a leading zero was octal](bug-operator-5-leading-zero.md)
+- [`status` passed relays that had another city file](bug-operator-6-status-other-city.md)
+- [A backup that overlapped a close could not be read](bug-operator-7-backup-during-close.md)
+- [`reconcile` added rows whose dates it could not read](bug-operator-8-unknown-dates.md)
+- [A relay in its first run counted as a lost disk](bug-operator-9-first-run.md)
+- [`restore` could not mend a damaged file](bug-operator-10-restore-damaged.md)
+- [A day that was closed twice lost one statement's bytes](bug-operator-11-closed-twice.md)
+- [`recover` never ended without half of the sites](bug-operator-12-large-domain.md)
+- [A ballot without its statement read as an empty day](bug-operator-13-missing-statement.md)
+- [The manual's `restore` failed on a freshly installed machine](bug-operator-14-fresh-machine.md)
+- [A flipped bit in a backup hid a car's day](bug-operator-15-backup-day-index.md)
+- [`init` and `site retire` wrote a city that relays refuse](bug-operator-16-refused-city.md)
+- [An option that was given empty was dropped](bug-operator-17-empty-option.md)
+- [A folder restored for another site was taken](bug-operator-18-wrong-site.md)
+- [A car that turned round with no fix was the car ahead](bug-pictures-1-turn-in-a-gap.md)
+- [A car in another street came back as the car ahead](bug-pictures-2-another-street.md)
+- [The encoder overshot when its camera sped up](bug-pictures-3-rate-overshoot.md)
+- [One bad link kept the others' pictures reduced](bug-pictures-4-bad-link.md)
+- [A stream that could not shrink jumped the queue](bug-pictures-5-fixed-stream-jumped-the-queue.md)
+- [A slow radio, a yield or a turn hid the frozen camera's warning](bug-pictures-6-warning-hidden.md)
+- [A night road was withheld once its camera slowed down](bug-pictures-7-night-road.md)
+- [Three lost datagrams sent a stream to the back of the queue](bug-pictures-8-lost-joins-lost-the-turn.md)
+- [A frozen H.264 camera was shown as live](bug-pictures-10-frozen-h264.md)
+- [In a jam, a car in the next lane stayed the car ahead](bug-pictures-11-jam.md)
+- [Streams of 1 Mbps or less never waited for the channel](bug-pictures-12-thin-streams-never-waited.md)
+- [A live view was cut off for a stream that nobody wanted](bug-pictures-13-view-cut-for-nobody.md)
+- [While a viewer was not heard, one lost frame spoilt all](bug-pictures-14-unheard-viewer.md)
+- [Far cars were blurred for 12 s after a change of pitch](bug-pictures-15-steep-hill.md)
+- [The frozen camera's warning lapsed in a fade](bug-pictures-16-warning-lapses.md)
+- [A camera's dropped pictures were blamed on the radio](bug-pictures-17-dropped-pictures.md)
+- [A small camera fell below the floor at night](bug-pictures-18-small-camera-floor.md)
+- [A red picture flashed when the car ahead left](bug-pictures-20-red-flash.md)
+- [A hung disk stopped a car's video and its API](bug-review-1-hung-disk-stops-video.md)
+- [A car whose disk had hung stayed ready](bug-review-2-hung-disk-stays-ready.md)
+- [The library aborted a program that was short of descriptors](bug-review-3-library-aborts-its-host.md)
+- [A removed pipe was not made again, and a file in its place aborted the car](bug-review-4-file-at-the-pipe.md)
+- [A drive's trace ended after a minute without the radio](bug-review-5-trace-ends-after-a-blackout.md)
+- [A relay aborted once its working folder was gone](bug-review-6-working-folder.md)
+- [Video that never left the car earned budget](bug-road-1-unsent-video.md)
+- [A receiver with a slow uplink never failed over](bug-road-2-slow-uplink-never-followed.md)
+- [A receiver that its sender could not hear never asked over cellular](bug-road-3-mute-receiver-never-asked.md)
+- [Blind receivers of a thin stream ran out of credit with no fault](bug-road-4-low-floor-starved-blind-receivers.md)
+- [One fast camera made a channel with room full](bug-road-5-fast-camera-filled-the-channel.md)
+- [Relays that dropped repairs were tried one by one](bug-road-6-dropping-relays-tried-one-by-one.md)
+- [A receiver's search for a lost sender stayed unbilled](bug-road-8-unreported-tries.md)
+- [A stream that needed the whole channel waited for ever](bug-road-9-large-stream-starved.md)
+- [What a relay's own queue dropped was billed](bug-road-10-relay-queue-drops.md)
+- [A receiver with a dead downlink starved the others](bug-road-11-deaf-receiver-drained-the-others.md)
+- [A fourth viewer was told that it was watching](bug-road-12-fourth-viewer-told-it-watches.md)
+- [A relay used a voided key while it had its earlier key file](bug-seal-1-void-key-of-earlier-file.md)
+- [`sign` took one revoked key, written twice, for two](bug-seal-2-revoked-twice.md)
+- [A start with an older city file overwrote the relay's kept copy](bug-seal-3-kept-city-overwritten.md)
+- [`reconcile` missed some headings of dates, and refused some good input](bug-seal-4-and-9-date-headings.md)
+- [Three finds in the mends of keys that are left open](bug-seal-5-7-10-left-open.md)
+- [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
+- [`sign --out fleet.key` destroyed the fleet's key](bug-seal-8-sign-out-overwrites.md)
+- [What recordings, forgers and altered members can still do](bugs-left-in-security.md)
