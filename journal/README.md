@@ -123,6 +123,7 @@ still stands. Figures here are those of their day; the current ones are in the [
 - [The design review of 0.4.0](design-review-0.4.0.md)
 - [The check from outside, for 0.4.0](outside-check-0.4.0.md)
 - [The review of 0.4.0's rules and tests](review-0.4.0.md)
+- [The review of the tests that changed since 0.4.0](review-of-replaced-tests.md)
 
 ## Results and studies
 

@@ -209,6 +209,7 @@ TEST_F(Recovery, AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers) {
     EXPECT_EQ(moves(), 0);
   }
   EXPECT_GT(repairs[1], repairs[0] / 2);
+  known_bug([&] { EXPECT_GT(repairs[1], repairs[0] * 2 / 3); });
 }
 
 // Legs take 8 to 20 ms, and a repair has under 30, so many journeys are too slow.

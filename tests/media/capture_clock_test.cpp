@@ -302,10 +302,13 @@ TEST(CaptureClock, AJumpOfTheCamerasClockHidesNoLagAndLeavesNoneAfterTheNextRepo
       const auto offset = [&](int n) { return n < 100 ? 0 : jump; };
       const auto stamp = [&](int n) { return nominal(n) + offset(n); };
       EXPECT_NEAR(least_from(ages(300, arrival, stamp), 30), lag, 3) << jump;
+      if (std::abs(jump) > 150) {
+        EXPECT_NEAR(most_from(ages(300, arrival, stamp), 100), lag, 3) << jump;
+      }
       const auto all =
           ages(300, arrival, stamp, {}, {{arrival, [&](int n) { return arrival(n) + offset(n); }}});
       EXPECT_NEAR(least_from(all, 30), lag, 3) << jump;
-      EXPECT_NEAR(most_from(all, std::abs(jump) > 150 ? 100 : 165), lag, 5) << jump;
+      EXPECT_NEAR(most_from(all, std::abs(jump) > 150 ? 100 : 165), lag, jump == -5 ? 5 : 3) << jump;
     }
 }
 

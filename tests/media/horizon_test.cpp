@@ -84,6 +84,20 @@ TEST(HorizonFinder, ASteepHillWidensItWithinASecondAndAHairpinLeavesNoMark) {
   EXPECT_TRUE(is_sure_of(after(4, finder, {{0.5, 0.6}}), 0.6));
 }
 
+TEST(HorizonFinder, ALongSlopeOnlyWidensIt) {
+  HorizonFinder finder;
+  after(40, finder, {{0.5, 0.6}});
+  const HorizonRows rows = after(13, finder, {{0.5, 0.32}});
+  EXPECT_TRUE(holds(rows, 0.6) && holds(rows, 0.32));
+}
+
+TEST(HorizonFinder, AHairpinLeavesNoMarkOnAShortHistory) {
+  HorizonFinder finder;
+  after(40, finder, {{0.5, 0.6}});
+  after(3, finder, {{0.5, 0.32}});
+  EXPECT_TRUE(is_sure_of(after(4, finder, {{0.5, 0.6}}), 0.6));
+}
+
 TEST(HorizonFinder, ACarThatStandsForMinutesDoesNotForgetTheRoad) {
   HorizonFinder finder;
   after(90, finder, {{0.5, 0.6}});

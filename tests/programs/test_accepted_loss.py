@@ -3,9 +3,10 @@
 import json
 import shutil
 import signal
+import subprocess
 import time
 
-from fleet import until
+from fleet import SIDELINK, until
 from replica_city import ReplicaCity
 
 
@@ -35,6 +36,11 @@ class AcceptedLossTest(ReplicaCity):
         self.assertEqual(statement["total"]["bytes"], 0)
         self.assertIn("loss was accepted (site 1", statement["warning"])
         self.await_ready([relay.start() for relay in self.relays[1:3]])
+        # The homes would copy it within a minute. A query that meets a returned disk writes it back at once.
+        city = self.write_city("city-operator.toml", {3}, "")
+        ask = [str(SIDELINK), "ledger", "--city", str(city), "--format=json"]
+        at_once = json.loads(subprocess.run(ask, cwd=self.folder, capture_output=True).stdout)
+        self.assertGreaterEqual(at_once["total"]["bytes"], total or 1)
         self.await_sure("--car=1")
         self.await_sure()
         bill = json.loads(self.sidelink("ledger", "--format", "json"))

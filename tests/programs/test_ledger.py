@@ -101,7 +101,11 @@ class LedgerTest(FleetTest):
             (self.folder / "usage.csv").write_text(f"sim,bytes\none,{used[1]}\ntwo,{used[2] + extra}\n")
             listed = self.sidelink("ledger", "reconcile", "usage.csv", "--sims", "sims.csv", expect=code)
             self.assertEqual(["two" in listed, "one" in listed], [code == 1, False])
-        (self.folder / "usage.csv").write_text(f"sim;bytes\none;{used[1]},000\ntwo;{used[2]},000\n")
+        # Only an amount under 1,000 can be read in two ways.
+        sims = {1: "one", 2: "two"}
+        parts = [(sims[car], min(999, left)) for car in sims for left in range(used[car], 0, -999)]
+        lines = "".join(f"{sim};{amount},000\n" for sim, amount in parts)
+        (self.folder / "usage.csv").write_text("sim;bytes\n" + lines)
         for mark, code in (("comma", 0), ("point", 1), ("dot", 2)):
             files = ("usage.csv", "--sims", "sims.csv")
             self.sidelink("ledger", "reconcile", *files, "--decimal-mark", mark, expect=code)

@@ -25,3 +25,13 @@ class LostDisksTest(ReplicaCity):
         bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
         self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
         self.await_sure("--day", yesterday, "--car=1")
+
+    def test_three_emptied_disks_that_were_not_restored_are_named_by_the_bill(self) -> None:
+        self.found(5)
+        for site in range(3):
+            self.relays[site].stop(signal.SIGKILL)
+        for site in range(3):
+            shutil.rmtree(self.folder / f"data/relay-{site}")
+        self.await_ready([relay.start() for relay in self.relays[:3]])
+        bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
+        self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])

@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 import tomllib
 from pathlib import Path
 
@@ -73,9 +74,11 @@ class Operator(FleetTest):
         receiver = self.loopback_car(2, watching(1), "site = 0")
         self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 50 == 0)
         sender = self.loopback_car(1, GENERATED + "[cellular]\nrepair = false\n", "site = 0").start()
+        began = time.monotonic()
         receiver.start().await_more("frames_due_total", 90)
         for car in (receiver, sender):
             car.stop()
+        questions = 1 + (time.monotonic() - began) // 2
 
         def causes() -> list[str]:
             bill = self.sidelink("ledger", "--video", "--car", "2", "--by", "stream", "--format", "json")
@@ -83,6 +86,7 @@ class Operator(FleetTest):
 
         # Only the receiver's questions about revocations have crossed, and they carry no report.
         self.assertEqual(self.billed("--car", "1"), 0)
+        self.assertLessEqual(self.billed("--car", "2"), 300 * questions)
         for name in ("attaches_total", "seats_total"):
             self.assertFalse(any(relay.metric(name) for relay in self.relays))
         self.assertFalse(any(causes()))

@@ -119,8 +119,9 @@ class Readers(CameraTest):
 
         while (begun := self.read(pipe, 1000))[6:] == begun[6:7] * 994:  # the lost view is plain at its top
             self.read(pipe, PICTURE_BYTES - 994)
-        until("the picture is given up", lambda: "stalled inside" in self.receiver.log.read_text())
+        time.sleep(0.5)
         self.assertEqual(pipe.read(PICTURE_BYTES), b"")
+        until("the log says why", lambda: "stalled inside" in self.receiver.log.read_text())
         pipe = self.open_pipe()
         self.assertTrue(self.read(pipe).startswith(b"FRAME\n"))
         time.sleep(0.1)

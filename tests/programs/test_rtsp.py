@@ -32,7 +32,7 @@ class Rtsp(FleetTest):
         camera = self.start_camera()
         sender = self.sender(PASSWORD).start()
         receiver = self.loopback_car(2, watching(1) + 'raw = "view.y4m"\nwidth = 320\nheight = 180').start()
-        receiver.await_more("frames_shown_total", 1)  # its first report takes some seconds
+        until("the camera's first report has come", lambda: receiver.metric("frames_received_total") > 0)
         with (self.folder / "view.y4m").open("rb") as pipe:
             pipe.readline()
             pictures = {pipe.read(len("FRAME\n") + 320 * 180 * 3 // 2) for _ in range(90)}

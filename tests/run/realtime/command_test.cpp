@@ -187,7 +187,7 @@ TEST_F(RunCommand, RolesStartedApartMakeOneRun) {
   expect_exit("check all", 0);
   const double due = figure("all/summary.json", "/frames/due");
   EXPECT_LE(due, 6 * 3 * 30);
-  EXPECT_GE(due + frames_in_stalls(folder / "all"), 6 * 3 * 30 - 30);
+  EXPECT_GE(due + std::min(0.2 * 6 * 3 * 30, frames_in_stalls(folder / "all")), 6 * 3 * 30 - 30);
   EXPECT_GT(figure("all/summary.json", "/relay/datagrams"), 0);
 }
 
