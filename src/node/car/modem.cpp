@@ -84,7 +84,8 @@ bool Modem::send_billed(const Address& to, ByteView bytes, Instant send_by, uint
   look_at_network();
   Family& family = families_[is_ipv4(to) ? 0 : 1];
   // The kernel may be waiting only for that relay's address, so each other still gets one try.
-  if (!up_ || !family.up || (stuck_ && family.socket->departures().holds_for(to)) ||
+  const auto waits = [&](const std::optional<Departures>& each) { return each && each->holds_for(to); };
+  if (!up_ || !family.up || (stuck_ && waits(family.socket->departures())) ||
       !reaches(family, to, family.socket->interface())) {
     refused_.push_back(queued_++);
     return true;
@@ -124,8 +125,10 @@ void Modem::look_at_queue(Instant now) {
   bool holds = false;
   for (const Family& family : families_) {
     if (!family.socket) continue;
-    left += family.socket->departures().left();
-    holds = holds || family.socket->departures().holds_any();
+    const std::optional<Departures>& departures = family.socket->departures();
+    if (!departures) continue;
+    left += departures->left();
+    holds = holds || departures->holds_any();
   }
   if (std::exchange(left_, left) != left || now - held_last_ > (stuck_ ? kStuckForgottenAfter : kStuckAfter))
     held_since_ = kNever;

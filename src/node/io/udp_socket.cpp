@@ -231,9 +231,11 @@ Result<> UdpSocket::take(Descriptor socket) {
   if (getsockname(socket.get(), &name.any, &length) != 0)
     return fail("descriptor {} is not a socket: {}", socket.get(), last_error());
   if (readable_ && !readable_->add(socket.get())) return fail("cannot watch a UDP socket: {}", last_error());
-  if (options_.billed && !Departures::begin_numbering(socket))
+  // A kernel that has no stamps at all must not cost a car its video. What it takes then counts as sent.
+  const bool stamped = options_.billed && Departures::begin_numbering(socket);
+  if (options_.billed && !stamped && errno != ENOPROTOOPT)
     return fail("the kernel will not say which datagrams it sends: {}", last_error());
-  if (options_.billed && !departures_) departures_.emplace(!interface().empty());
+  if (stamped && !departures_) departures_.emplace(!interface().empty());
   socket_ = std::move(socket);
   family_ = name.any.sa_family;
   local_ = from_socket_address(name);

@@ -63,8 +63,8 @@ class UdpSocket final : public Port {
   const std::string& bind_error() const {
     return bind_error_;
   }  // why it cannot use an interface that is there
-  const Departures& departures() const { return *departures_; }  // if it is billed
-  void join_again();                                             // its multicast group, if it has one
+  const std::optional<Departures>& departures() const { return departures_; }  // if billed and stamped
+  void join_again();  // its multicast group, if it has one
   void move_to(const std::string& interface);
 
  private:
