@@ -144,6 +144,19 @@ class NeverLeft(BillsTest):
         receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
+    def test_nor_is_it_after_that_relay_has_once_been_flooded(self) -> None:
+        self.build_city(ipv6=False)
+        relay = self.relays[1]
+        flood = "s.sendto(bytes(1200), ('10.53.101.2', 7400)) for s in [socket(type=2)] * 50000"
+        relay.send(signal.SIGSTOP)
+        self.shell(relay.prefix, f'/usr/bin/python3 -c "from socket import socket; [{flood}]"')
+        relay.send(signal.SIGCONT)
+        sender, receiver = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        self.drive(sender, receiver)
+        self.drop_repairs_in_queue(relay.prefix, "eth0")
+        receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
     def test_what_a_relay_cannot_send_is_not_billed(self) -> None:
         sender, receiver = self.pair()
         relay = self.relays[1]

@@ -33,6 +33,8 @@ class Departures {
   uint32_t stamps_wanted(const Address& to, Instant now) const;  // for SO_TIMESTAMPING, with that datagram
   void note_sent(uint64_t ticket, const Address& to, Instant now);
   void note_socket_closed();
+  // The socket's count of drops, as an arrival gives it. Those from before a send cost that one no stamp.
+  void note_drops(uint32_t total) { drops_ = open_.empty() ? std::max(drops_, total) : drops_; }
 
   void read_stamps(const Descriptor& socket);
   void review(const Descriptor& socket, const std::function<bool()>& has_carrier);

@@ -269,6 +269,7 @@ Batch UdpSocket::receive() {
     ByteView rest = ByteView((*space.slots)[i]).first(space.messages[i].msg_len);
     if (reply_addresses_ && extra.to) reply_addresses_->note(from, *extra.to);
     counters_.kernel_drops = std::max<uint64_t>(counters_.kernel_drops, extra.drops);
+    if (departures_) departures_->note_drops(extra.drops);
     counters_.bytes_in += rest.size();
     const size_t step = extra.segment_bytes > 0 ? extra.segment_bytes : rest.size();
     while (!rest.empty()) {
