@@ -143,7 +143,7 @@ still stands. Figures here are those of their day; the current ones are in the [
 
 Each tells who found the bug, how it showed, its cause, its fix and its test. The name of its file has its id.
 
-- [After one full receive buffer, the next datagram that a queue dropped was billed](bug-old-drops-bill-a-dropped-datagram.md)
+- [A relay still billed a few datagrams that its queue had dropped](bug-old-drops-bill-a-dropped-datagram.md)
 - [A car would not start on a kernel without transmit stamps](bug-kernel-without-stamps.md)
 - [An empty machine passed for the disk that was written off](bug-books-1-empty-machine-returns.md)
 - [A repeated adjustment went unseen](bug-books-2-repeat-unseen.md)

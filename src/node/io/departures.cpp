@@ -6,6 +6,8 @@
 #include <linux/net_tstamp.h>
 #include <linux/sock_diag.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "node/io/clock.h"
@@ -50,22 +52,21 @@ bool Departures::begin_numbering(const Descriptor& socket) {
                     int{SOF_TIMESTAMPING_OPT_TSONLY | SOF_TIMESTAMPING_OPT_ID});
 }
 
-bool Departures::driver_stamps(const Address& to, Instant now) const {
-  const auto found = stamped_at_.find(way_to(to));
-  return found != stamped_at_.end() && (one_driver_ || now - found->second < kDriverKnownFor);
+bool Departures::driver_stamps(Instant now) const {
+  return stamped_at_ != kLongAgo && (one_driver_ || now - stamped_at_ < kDriverKnownFor);
 }
 
-uint32_t Departures::stamps_wanted(const Address& to, Instant now) const {
-  return SOF_TIMESTAMPING_TX_SOFTWARE | (driver_stamps(to, now) ? 0 : SOF_TIMESTAMPING_TX_SCHED);
+uint32_t Departures::stamps_wanted(Instant now) const {
+  return SOF_TIMESTAMPING_TX_SOFTWARE | (driver_stamps(now) ? 0 : SOF_TIMESTAMPING_TX_SCHED);
 }
 
 void Departures::note_sent(uint64_t ticket, const Address& to, Instant now) {
-  open_.emplace(number_next_++, Open{ticket, to, now, false, driver_stamps(to, now)});
+  open_.emplace(number_next_++, Open{ticket, to, now, false, driver_stamps(now)});
 }
 
 void Departures::note_socket_closed() {
   while (!open_.empty()) close(open_.begin(), false);
-  stamped_at_.clear();
+  stamped_at_ = kLongAgo;
   number_next_ = queue_bytes_ = drops_ = 0;
 }
 
@@ -91,7 +92,7 @@ void Departures::read_stamps(const Descriptor& socket) {
       auto [open, end] = open_.equal_range(stamp->ee_data);
       if (open == end) continue;
       if (stamp->ee_info == SCM_TSTAMP_SND) {
-        stamped_at_[way_to(open->second.to)] = open->second.sent;
+        stamped_at_ = std::max(stamped_at_, open->second.sent);
         close(open, true);
       } else {
         open = std::find_if(open, end, [](const auto& each) { return !each.second.queued; });
@@ -105,10 +106,6 @@ void Departures::review(const Descriptor& socket, const std::function<bool()>& h
   if (open_.empty()) return;
   read_stamps(socket);
   const Instant now = system_now();
-  if (!one_driver_ && now - pruned_at_ > kDriverKnownFor) {
-    absl::erase_if(stamped_at_, [&](const auto& each) { return now - each.second > kDriverKnownFor; });
-    pruned_at_ = now;
-  }
   if (open_.empty() || (open_.size() > kStampBatch && now - reviewed_at_ < kReviewGap)) return;
 
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
@@ -125,7 +122,7 @@ void Departures::review(const Descriptor& socket, const std::function<bool()>& h
   for (auto each = open_.begin(); each != open_.end();) {
     Open& open = each->second;
     if (empty) open.missed = std::min(open.missed, now);
-    const bool unstamped = open.queued && !open.driver_stamps && !driver_stamps(open.to, now);
+    const bool unstamped = open.queued && !open.driver_stamps && !driver_stamps(now);
     if (deaf && open.missed >= now)
       each = close(each, true);
     else if (unstamped && (empty || (moved && open.sent < reviewed_before)))

@@ -2,15 +2,11 @@
 // may then drop it from a queue, or for want of a neighbour's address. So it is asked for a stamp as the
 // datagram enters the interface's queue, and for another as the driver takes it.
 //
-// | the kernel has stamped | where the driver is known to stamp | elsewhere | | the driver's taking it | it
-// left                            | it left                                      | | only the queueing      |
-// dropped, once the queue is empty   | it left, once the queue moves with a carrier | | nothing | dropped,
-// once the queue is empty   | the same                                     |
+// A datagram that the driver has stamped has left. If the driver is known to stamp, any other was dropped
+// once the queue is empty. If it is not, one that was queued has left once the queue moves with a carrier.
 //
 // A full receive buffer has no room for stamps, so what was under way then is taken to have left.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <map>
@@ -27,10 +23,12 @@ class Departures {
   static bool begin_numbering(const Descriptor& socket);
   void note_renumbered() { number_next_ = 0; }
 
-  // A socket that is bound to an interface has one driver. Any other may have one for each destination.
+  // A socket that is bound to an interface has one driver. Any other's route may move, but all of its
+  // destinations are taken to share a driver: a wrong "dropped" is made up by the other end's count, and a
+  // wrong "left" is billed for good.
   explicit Departures(bool one_driver) : one_driver_(one_driver) {}
 
-  uint32_t stamps_wanted(const Address& to, Instant now) const;  // for SO_TIMESTAMPING, with that datagram
+  uint32_t stamps_wanted(Instant now) const;  // for SO_TIMESTAMPING, with that datagram
   void note_sent(uint64_t ticket, const Address& to, Instant now);
   void note_socket_closed();
   // The socket's count of drops, as an arrival gives it. Those from before a send cost that one no stamp.
@@ -45,7 +43,6 @@ class Departures {
   uint64_t left() const { return left_; }
 
  private:
-  using Way = std::array<uint8_t, 16>;
   struct Open {
     uint64_t ticket = 0;
     Address to;
@@ -57,15 +54,13 @@ class Departures {
   // By their stamps' numbers. Those that share one are in the order of their sending.
   using OpenSet = std::multimap<uint32_t, Open>;
 
-  Way way_to(const Address& to) const { return one_driver_ ? Way{} : to.ip; }
-  bool driver_stamps(const Address& to, Instant now) const;
+  bool driver_stamps(Instant now) const;
   OpenSet::iterator close(OpenSet::iterator open, bool left);
 
   bool one_driver_;
   OpenSet open_;
   std::vector<Fate> fates_;
-  absl::flat_hash_map<Way, Instant> stamped_at_;
-  Instant pruned_at_ = kLongAgo;
+  Instant stamped_at_ = kLongAgo;
   Instant reviewed_at_ = kLongAgo;
   Instant newest_left_ = kLongAgo;  // when that was sent
   uint32_t number_next_ = 0;

@@ -383,8 +383,7 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
-  if (head.ticket)
-    add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, departures_->stamps_wanted(head.to, now));
+  if (head.ticket) add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, departures_->stamps_wanted(now));
   const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
     add_origin(header, control, source.value_or(local_), way, own_family);
