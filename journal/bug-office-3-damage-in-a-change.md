@@ -9,4 +9,9 @@ store.
 
 **Fix.** See [One record of lost disks](bug-ledger-2-one-record.md).
 
-**Test.** `Damage.TwoFilesAreRebuiltWhileASiteIsAdded`.
+**A second cause.** The test then hung in about one run of three on a loaded machine. We first suspected that virtual time outran the disk's thread, but
+that thread was idle. A damaged home answers no pull, a pull that fails starts again, and the newest pull went first. So the same 96 pulls took every
+place for that home, and the other shards never got to ask a sound one about the change. A new pull now goes last. That costs nothing, and 240 runs
+under the same load all passed.
+
+**Test.** `Damage.TwoFilesAreRebuiltWhileASiteIsAdded` and `Damage.EveryPullFromASilentSourceEndsThoughOthersKeepStartingAgain`.

@@ -87,6 +87,26 @@ TEST(Damage, TwoFilesAreRebuiltWhileASiteIsAdded) {
   EXPECT_TRUE(homes.set_aside(0) && homes.set_aside(1));
 }
 
+// A home with a damaged file is such a source.
+TEST(Damage, EveryPullFromASilentSourceEndsThoughOthersKeepStartingAgain) {
+  MemoryDisk disk;
+  MemoryStore store(disk);
+  SeededEntropy entropy(1);
+  Context context(site(0), Layout(first_sites(2)), store, entropy);
+  const Roster roster(context, {});
+  Puller puller(context, roster);
+  for (size_t shard = 0; shard < kShards; ++shard) puller.start(shard, site(1));
+  ShardSet ended;
+  for (context.now = {}; context.now < Instant{10s}; context.now += 1ms) {
+    for (const PullResult& result : puller.take_results()) {
+      ended.set(result.shard);
+      puller.start(result.shard, site(1));
+    }
+    puller.tick();
+  }
+  EXPECT_EQ(ended.count(), kShards);
+}
+
 TEST(Damage, NoFileGoesWhileTooFewOthersAreSound) {
   for (const auto& [count, damaged] : {std::pair<size_t, size_t>{1, 1}, {3, 2}, {5, 3}, {5, 5}}) {
     Homes homes(count, damaged);

@@ -32,8 +32,8 @@ bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
 
 void Puller::start(Shard shard, SiteId source) {
   const uint64_t id = id_next_++;
-  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}};
-  add_step({id, shard_range(shard), Level::kDay});
+  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1};
+  sources_[source].steps.push_front({id, shard_range(shard), Level::kDay});
 }
 
 void Puller::cancel_all() {

@@ -53,7 +53,9 @@ class Puller {
     int tries = 0;
   };
   struct Source {
-    std::vector<Step> steps;  // the newest goes first, which keeps this short and the store's writes close
+    // Taken from the back. A pull's newest step goes first, which keeps this short and the store's writes
+    // close. A new pull goes last, or pulls that fail and start again would keep others waiting for ever.
+    std::deque<Step> steps;
     size_t requests = 0;
   };
 
