@@ -309,6 +309,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Undoing an addition dropped a disk uncounted](bug-office-1-undone-addition.md)
 - [A change of domains hid three lost disks](bug-office-2-domain-change.md)
 - [Two damaged files blocked a new site](bug-office-3-damage-in-a-change.md)
+- [A relay stayed behind after one of two full disks got room](bug-catch-up-1-two-full-disks.md)
 - [`close` aborted when its archive did not fit](bug-office-4-archive-on-full-disk.md)
 - [`recover` reported success without three of five](bug-office-5-recover-without-majority.md)
 - [`status` passed a city that was split in two](bug-office-6-split-city.md)

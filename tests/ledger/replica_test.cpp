@@ -233,6 +233,18 @@ TEST(Replica, OneFullDiskDoesNotKeepARestartedHomeBehindButTwoDo) {
   EXPECT_TRUE(comes_up(city, 2s));
 }
 
+TEST(Replica, ARestartedHomeCatchesUpWhicheverOfTwoFullDisksGetsRoom) {
+  for (const size_t freed : {1, 2}) {
+    ModelCity city(3, 1);
+    ASSERT_TRUE(comes_up(city));
+    for (const size_t full : {1, 2}) city.nodes[site(full)].store->set_full(true);
+    ASSERT_TRUE(city.start(site(0)).has_value());
+    EXPECT_FALSE(comes_up(city));
+    city.nodes[site(freed)].store->set_full(false);
+    EXPECT_TRUE(comes_up(city, 2s)) << freed;
+  }
+}
+
 TEST(Replica, WhatOneHomeHeldIsStillGivenAfterThatHomeIsGone) {
   ModelCity city(3, 1);
   ASSERT_TRUE(comes_up(city));

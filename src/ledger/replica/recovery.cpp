@@ -94,17 +94,24 @@ void Recovery::on_result(const PullResult& result) {
   // Even a pull that fails tells these, so a home with a damaged file learns them too.
   if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
   if (context_.layout.has(result.former)) progress.formers.insert(result.former);
-  // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
-  // of the sources remembering it, one that does survives the other losses that are covered.
-  if (result.merged && result.forgetful && progress.forgetful == kNoSite) progress.forgetful = result.source;
-  if (!result.merged || (result.forgetful && progress.forgetful != result.source)) {
-    // The retry is left to the next plan, so that a full disk does not make the relay spin.
-    ++progress.turn;
-    return;
-  }
+  // A retry is left to the next plan, so that a full disk does not make the relay spin.
+  if (!result.merged) return void(++progress.turn);
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
   progress.moving |= result.moving;
+  // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
+  // of the sources remembering it, one that does survives the other losses that are covered. So only the last
+  // forgetful one counts, and the one before it is tried again, as it may have room by now.
+  if (result.forgetful) {
+    const SiteId before = std::exchange(progress.forgetful, result.source);
+    if (before != kNoSite && before != result.source) {
+      progress.merged.erase(before);
+      progress.vouched.erase(before);
+      return void(++progress.turn);
+    }
+  } else if (progress.forgetful == result.source) {
+    progress.forgetful = kNoSite;
+  }
   // A source whose last hello is out of date would be asked over and over.
   if (result.source_caught_up || !roster_.caught_up(result.source, result.shard)) advance(result.shard);
 }
