@@ -463,6 +463,34 @@ TEST_F(RadioRange, AStreamWhoseReceiversHaveAllLeftItStopsSpending) {
     EXPECT_EQ(trip->sent[kind], sent.at(kind));
 }
 
+TEST_F(RadioRange, AReceiverThatReturnsAsItsStreamWindsDownHasRepairsAgain) {
+  begin();
+  const std::optional<StreamId> stream = trip->car(kSender).own_stream();
+  drive_off({kNear, kFar});
+  trip->run(16s);
+  drive_off({});
+  lose_a_packet_of_every(5);
+  expect_repairs_to_resume_for(5s);
+  EXPECT_EQ(trip->car(kSender).own_stream(), stream);
+}
+
+TEST_F(RadioRange, AStreamPaysForItsLastRepairsIfAViewerThatIsOutOfRangeMayStillWantIt) {
+  begin();
+  drive_off({kFar});
+  lose_a_packet_of_every(5);
+  trip->run(20s);
+  ASSERT_TRUE(trip->repairs.back().at > trip->now() - 1s);
+  trip->car(kNear).unwatch(kSender, trip->now());
+  trip->run(1800ms);
+  const auto sent = trip->sent;
+  trip->run(1s);
+  EXPECT_GT(trip->sent[Kind::kVideo], sent.at(Kind::kVideo));
+  EXPECT_EQ(trip->sent[Kind::kHeartbeat], sent.at(Kind::kHeartbeat));
+  const size_t video = trip->sent[Kind::kVideo];
+  trip->run(1s);
+  EXPECT_EQ(trip->sent[Kind::kVideo], video);
+}
+
 TEST_F(RadioRange, NeitherALongBurstNorASenderThatIsDeafEndsAWatch) {
   begin();
   const size_t welcomes = trip->sent[Kind::kWelcome];

@@ -39,14 +39,6 @@ TEST(KnownBug, AnUplinkThatIsHeldAcrossMidnightHasItsAnswerBilledUnderTheDayBefo
                       "ledger.wrong_day", 4);
 }
 
-TEST(KnownBug, ASenderThatHasGivenUpOnAViewerOutOfRangeSpendsInWindowsWithNoVideo) {
-  expect_known_breach(R"(
-    duration_s = 50
-    convoys = [{count = 3, receivers = 1}]
-    events = [{at_s = 12, do = "blackout", site = [0, 1, 2], for_s = 25, level = 1}])",
-                      "budget.window", 4);
-}
-
 TEST(KnownBug, AStreamOnACrowdedChannelNeitherStartsNorSaysThatItWaits) {
   expect_known_breach(R"(
     duration_s = 8

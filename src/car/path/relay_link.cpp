@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kReportGap = 2 * kRoundGap - kRepeatGap;
 
 constexpr size_t kShortReportEntries = 3;
-constexpr int kLastReportTries = 3;
-constexpr Duration kLastReportGap = 600ms;
 constexpr int kPartingReports = 2;
 constexpr Duration kPartingTime = 1200ms;  // in which a search comes back to every relay
 constexpr Duration kSettleGap = 1ms;
@@ -205,7 +203,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
 
 void RelayLink::tick(Instant now) {
   std::erase_if(last_reports_, [&](const LastReport& report) {
-    return now - report.began >= kLastReportTries * kLastReportGap;
+    return now - report.began >= kLastReportsTake;
   });
   for (LastReport& report : last_reports_) {
     if (now < report.due) continue;

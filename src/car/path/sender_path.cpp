@@ -38,6 +38,12 @@ void SenderPath::begin(Instant now) {
 void SenderPath::end(Instant now) {
   if (repairs()) link_.leave({place(relay_), budget_}, now);
   rest_state_ = PathState::kIdle;
+  // The last report closes the session, so a path that begins again must attach.
+  relay_ = serving_ = kNoSite;
+  trouble_ = kSilent;
+  contact_ = {};
+  leader_ = {};
+  auditions_.clear();
 }
 
 void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant now) {

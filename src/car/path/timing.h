@@ -15,6 +15,11 @@ inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over
 inline constexpr Duration kMoveWait = 2 * kRepeatGap;    // for receivers to come to their sender's relay
 inline constexpr Duration kFailoverMax = 2s;             // as promised
 
+// A car that has left a stream repeats its last report until that is acknowledged.
+inline constexpr int kLastReportTries = 3;
+inline constexpr Duration kLastReportGap = 600ms;
+inline constexpr Duration kLastReportsTake = kLastReportTries * kLastReportGap;
+
 // When to repeat a message that was last sent at `sent`, in trouble that began at `since`. Each gap is half
 // as long as the trouble has lasted, within those bounds.
 constexpr Instant repeat_at(Instant sent, Instant since, Duration gap_min, Duration gap_max) {

@@ -206,7 +206,8 @@ Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant n
   if (Watcher* earlier = find(car)) earlier->state.leaving = true;
   remove(car, now);
   if (watchers_.size() == kReceiversMax)
-    remove(std::ranges::min_element(watchers_, {}, &Watcher::last_in_range)->car, now);
+    drop_silent(std::ranges::min_element(watchers_, {}, &Watcher::last_in_range)->car, now);
+  absent_.erase(car);
   proved->watcher.proved = true;
   watchers_.push_back(std::move(proved->watcher));
   pending_.erase(proved);
@@ -346,6 +347,11 @@ void Audience::remove(CarId car, Instant now) {
   watchers_.erase(watcher);
 }
 
+void Audience::drop_silent(CarId car, Instant now) {
+  absent_.insert(car);
+  remove(car, now);
+}
+
 void Audience::leave(CarId car, Instant now) {
   const Instant welcomed = find(car)->welcomed;
   remove(car, now);
@@ -388,7 +394,7 @@ void Audience::expire(Instant now) {
     drop_oldest_pending(now);
   const auto silent = std::ranges::find_if(
       watchers_, [&](const Watcher& watcher) { return now - watcher.last_in_range > kSilenceMax; });
-  if (silent != watchers_.end()) remove(silent->car, now);
+  if (silent != watchers_.end()) drop_silent(silent->car, now);
   std::erase_if(debts_, [&](const Debt& debt) {
     if (now >= debt.lapses) budget_.settle(debt.bytes);
     return now >= debt.lapses;

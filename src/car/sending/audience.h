@@ -5,6 +5,8 @@
 // all that are unproved share a little credit.
 #pragma once
 
+#include <set>
+
 #include "car/common/context.h"
 #include "car/path/sender_path.h"
 #include "car/sending/advertiser.h"
@@ -83,6 +85,7 @@ class Audience {
   bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
 
   bool empty() const { return watchers_.empty() && pending_.empty() && applicants_.empty(); }
+  bool has_absentee() const { return !absent_.empty(); }
   std::vector<CarId> recipients(Instant now);  // those that the next frame is for
   Watcher* find(CarId car);
   std::vector<Watcher>& watchers() { return watchers_; }
@@ -129,6 +132,7 @@ class Audience {
   void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;
   void remove(CarId car, Instant now);
+  void drop_silent(CarId car, Instant now);
   void remember(const Answered& answered);
   void drop_oldest_pending(Instant now);
   void write_off(const Watcher& watcher, Instant now);
@@ -142,6 +146,7 @@ class Audience {
   std::vector<Pending> pending_;
   std::vector<Applicant> applicants_;
   std::map<CarId, Instant> asked_;  // when each car last asked to join
+  std::set<CarId> absent_;          // they were dropped for their silence, and may still want the stream
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;

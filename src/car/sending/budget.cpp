@@ -119,6 +119,14 @@ int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool exc
   return static_cast<int64_t>(least) - spent_ - lent_;
 }
 
+bool Budget::is_paid_up(Instant quiet_from) const {
+  return std::ranges::all_of(marks_, [&](const Mark& mark) {
+    const int64_t owed = spent_ + lent_ + kInFlightBytes - mark.spent_and_gone;
+    return mark.capture >= quiet_from ||
+           share_ * static_cast<double>(streamed_ - mark.streamed) > static_cast<double>(owed);
+  });
+}
+
 int64_t Budget::lendable() const {
   const double sure = share_ * counted_ * to_seconds(kBudgetWindow - kCaptureGapMax);
   return std::max<int64_t>(static_cast<int64_t>(sure) - kInFlightBytes, 0);

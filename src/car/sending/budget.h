@@ -58,6 +58,10 @@ class Budget final : public Allowance {
   // A forecast, not a promise: what repairs could take between now and then, if the video keeps its rate.
   int64_t available_within(Duration horizon, Instant now) const;
 
+  // Whether every window keeps the cap with no more video, if all that is lent has been spent by then and
+  // nothing follows.
+  bool is_paid_up(Instant quiet_from) const;
+
   // Credit may be spent at any moment, so it counts against every window until it is settled: reported as
   // spent, or lapsed.
   int64_t lendable() const;  // in all. More would leave nothing for a window that has just begun

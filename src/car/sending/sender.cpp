@@ -51,13 +51,26 @@ bool Sender::follows(FrameNumber number) const {
 
 Instant Sender::ends_at() const {
   if (!begun()) return stopped_ ? kLongAgo : kNever;
-  if (!watched() && last_capture_ >= rejoins_until_) return kLongAgo;
+  if (!watched() && last_capture_ >= rejoins_until_ && !owes_video()) return kLongAgo;
   // A frame captured inside the gap may still be in the encoder, or have waited in the camera while we
   // stalled.
   if (!stopped_) return gap_seen_at_ == kNever ? kNever : gap_seen_at_ + kFrameDeadline;
   const bool repairable =
       receiver_count() > 0 && (context_.policy().repair || context_.policy().direct_resend);
   return repairable ? last_capture_ + kFrameDeadline : kLongAgo;
+}
+
+// For a viewer that comes back into range, the stream has only had a gap, and the cap holds across it. So the
+// stream stops spending first, and stops its video once that has paid for every window.
+void Sender::wind_down(Instant now) {
+  if (!audience_.has_absentee() || !path_.repairs()) return;
+  path_.end(now);
+  quiet_from_ = now + kLastReportsTake;
+}
+
+bool Sender::owes_video() const {
+  if (!audience_.has_absentee()) return false;
+  return path_.repairs() || (quiet_from_ != kNever && !budget_.is_paid_up(quiet_from_));
 }
 
 Instant Sender::next_wakeup() const {
@@ -95,7 +108,7 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
 
 void Sender::open_frame(const SourceFrame& frame, Instant now) {
   audience_.expire(now);
-  if (watched()) context_.channel.note_wanted(now);
+  watched() ? context_.channel.note_wanted(now) : wind_down(now);
   outlet_ = Outlet::kNone;
   if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
       follows(held_.back().number))
@@ -281,7 +294,7 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
 
 void Sender::answer_joins(Instant now) {
   const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
-  path_.begin(now);
+  if (watched()) path_.begin(now);
   audience_.answer_joins({.codec = source_.codec, .timing = timing}, packetizer_, now);
 }
 
@@ -291,7 +304,7 @@ void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Ins
 
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   budget_.note_answered(delivery.asked);
-  if (delivery.place.stream != stream_ || delivery.place.sender != context_.id()) return;
+  if (delivery.place.stream != stream_ || delivery.place.sender != context_.id() || !path_.repairs()) return;
   update_path(now);
   path_.on_delivery(delivery, now);
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);

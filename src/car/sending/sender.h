@@ -2,7 +2,7 @@
 // receivers. Who may watch is the audience's business, and what to repair is the granter's.
 //
 // Until the first join it only offers. The stream begins with the first frame that is sent, and ends when its
-// last receiver has left. It has one timer, for the gap in capture that also ends it. Offers and upkeep ride
+// last receiver has left and it owes no video. It has one timer, for the gap in capture that also ends it. Offers and upkeep ride
 // on the frames.
 #pragma once
 
@@ -51,6 +51,8 @@ class Sender {
   bool waits_for_key(const Watcher& watcher, Instant capture) const;
   void find_common_frames(ReferenceState& state, Instant capture);
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
+  void wind_down(Instant now);
+  bool owes_video() const;
   void open_frame(const SourceFrame& frame, Instant now);
   void transmit_held(Instant now);
   void number_frame(const SourceFrame& frame, Instant now);
@@ -102,6 +104,7 @@ class Sender {
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;
   Instant resumed_at_ = kLongAgo;     // after the last long break in sending
+  Instant quiet_from_ = kNever;       // once nobody watches: when the last reports will be over
   Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
 };
 
