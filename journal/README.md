@@ -165,6 +165,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [H.264 with long-term references was never kept, and a reason outlived its cause](bug-cabin-12-record-of-long-term-h264.md)
 - [Every picture was late if the SPS allowed reordering](bug-cabin-13-player-holds-h264-frames.md)
 - [sidelink-play's first H.264 pictures were old](bug-cabin-14-player-starts-stale.md)
+- [The cap broke across the gap of a viewer that was out of range](bug-checker-1-gap-out-of-range.md)
 - [A late player never got H.264 from an encoder that follows our advice](bug-clients-1-late-player-gets-no-h264.md)
 - [sidelink-play showed damaged and old pictures](bug-clients-2-player-shows-damage.md)
 - [The record said that video was shown while no player got any](bug-clients-3-shown-with-no-player.md)
@@ -369,6 +370,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Blind receivers of a thin stream ran out of credit with no fault](bug-road-4-low-floor-starved-blind-receivers.md)
 - [One fast camera made a channel with room full](bug-road-5-fast-camera-filled-the-channel.md)
 - [Relays that dropped repairs were tried one by one](bug-road-6-dropping-relays-tried-one-by-one.md)
+- [A slow downlink at the sender stopped every repair](bug-road-7-slow-downlink-at-the-sender.md)
 - [A receiver's search for a lost sender stayed unbilled](bug-road-8-unreported-tries.md)
 - [A stream that needed the whole channel waited for ever](bug-road-9-large-stream-starved.md)
 - [What a relay's own queue dropped was billed](bug-road-10-relay-queue-drops.md)

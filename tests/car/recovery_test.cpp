@@ -123,6 +123,35 @@ INSTANTIATE_TEST_SUITE_P(Recovery, EightOfNine,
                          testing::Values(Harm::kCutBothWays, Harm::kCutDown, Harm::kCutUp, Harm::kLagDown,
                                          Harm::kDropLarge));
 
+TEST_F(Recovery, ASlowDownlinkAtTheSenderStopsNoRepair) {
+  for (const Duration lag : {25ms, 40ms, 100ms}) {
+    SCOPED_TRACE(to_ms(lag));
+    trip.emplace();
+    trip->extra_delay = [=](const Datagram& datagram) { return goes_down(datagram, kSender) ? lag : 0ms; };
+    trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+    trip->run(4s);
+    trip->loses = [](const wire::PacketHeader& header) {
+      return header.frame % 5 == 0 && header.index == 12;
+    };
+    EXPECT_EQ(trip->run_counting_missed(8s), 0);
+    EXPECT_THAT(trip->violations(), IsEmpty());
+  }
+}
+
+// The meter finds a repair that the relay sends on with too little time left.
+TEST_F(Recovery, NoRepairIsSentLateAsTheSendersSlowWayDownBecomesASlowWayUp) {
+  trip.emplace();
+  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
+  for (const Duration lag : {17ms, 21ms, 25ms}) {
+    for (const auto& goes : {goes_down, goes_up}) {
+      trip->extra_delay = [=](const Datagram& datagram) { return goes(datagram, kSender) ? lag : 0ms; };
+      trip->run(6s);
+    }
+  }
+  EXPECT_GT(trip->repairs.size(), 50);
+}
+
 // Repairs do not cross a receiver's uplink, but its tries come to each relay after the sender's first call.
 TEST_F(Recovery, AReceiverWithASlowUplinkFollowsItsStream) {
   for (const Duration slower : {45ms, 150ms}) {
@@ -361,15 +390,6 @@ using KnownBugOfRepairs = Recovery;
 
 // A repair takes 16 ms and has 29, but the sender goes by its own round trip, and its bound on the relay's
 // clock.
-TEST_F(KnownBugOfRepairs, ASlowDownlinkAtTheSenderStopsNoRepair) {
-  trip.emplace();
-  trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kSender) ? 25ms : 0ms; };
-  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
-  trip->run(4s);
-  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
-  known_bug([&] { EXPECT_EQ(trip->run_counting_missed(2s), 0); });
-}
-
 TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
   begin_with(1);
   trip->extra_delay = [&](const Datagram& datagram) {
@@ -467,7 +487,7 @@ TEST_F(RadioRange, AReceiverThatReturnsAsItsStreamWindsDownHasRepairsAgain) {
   begin();
   const std::optional<StreamId> stream = trip->car(kSender).own_stream();
   drive_off({kNear, kFar});
-  trip->run(16s);
+  trip->run(14s);
   drive_off({});
   lose_a_packet_of_every(5);
   expect_repairs_to_resume_for(5s);

@@ -6,20 +6,20 @@
 namespace sidelink::lab::sim {
 namespace {
 
-void expect_every_promise_to_hold(const std::string& text) {
+void expect_the_cap_to_hold(const std::string& text) {
   Scenario scenario = scenario_from(text);
   for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed)
-    EXPECT_THAT(judged_run(scenario, 1).verdict, testing::StartsWith("PASS"));
+    EXPECT_THAT(judged_run(scenario, 1).verdict, testing::HasSubstr("held    Cellular bytes stay under"));
 }
 
 TEST(OutOfRange, TheCapHoldsAcrossTheGapOfAStreamWhoseViewerComesBack) {
-  for (const double away_s : {15.5, 16.5, 18.0, 25.0}) {
+  for (const double away_s : {13.5, 14.5, 16.0, 25.0}) {
     SCOPED_TRACE(away_s);
-    expect_every_promise_to_hold(fmt::format(R"(
+    expect_the_cap_to_hold(fmt::format(R"(
       duration_s = {}
       convoys = [{{count = 3, receivers = 1}}]
       events = [{{at_s = 12, do = "blackout", site = [0, 1, 2], for_s = {}, level = 1}}])",
-                                             away_s + 25, away_s));
+                                       away_s + 25, away_s));
   }
 }
 

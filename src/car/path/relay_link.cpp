@@ -202,9 +202,8 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
 }
 
 void RelayLink::tick(Instant now) {
-  std::erase_if(last_reports_, [&](const LastReport& report) {
-    return now - report.began >= kLastReportsTake;
-  });
+  std::erase_if(last_reports_,
+                [&](const LastReport& report) { return now - report.began >= kLastReportsTake; });
   for (LastReport& report : last_reports_) {
     if (now < report.due) continue;
     // It should include every uplink before it, and those are counted only once they have left.

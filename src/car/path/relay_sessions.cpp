@@ -207,8 +207,10 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   delivery.asked = echoed->at;
   session.tariff = echoed->tariff;
   sent_.erase(echoed);
-  if (reply.status && session.clock.is_refuted_by(wire::stamp(delivery.asked), reply.status->sent))
-    session.clock.reset({reply.status->sent, wire::stamp(delivery.arrived)});
+  if (reply.status) {
+    session.clock.observe_trip(delivery.asked, {reply.status->sent, wire::stamp(delivery.arrived)},
+                               reply.held < wire::kHeldMax ? std::optional(reply.held) : std::nullopt);
+  }
   // The relay's clock may run fast, and a round trip must never seem shorter than it was.
   const Duration took =
       delivery.arrived - delivery.asked - reply.held + reply.held / wire::ClockBound::kDriftDivisor;

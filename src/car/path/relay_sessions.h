@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "car/path/relay_clock.h"
 #include "car/path/round_trip.h"
 #include "car/usage/usage_log.h"
 #include "wire/attach.h"
@@ -28,7 +29,7 @@ struct RelaySession {
   wire::Channel channel;  // a seat only opens with it
   uint32_t attach_number = 0;
   Instant last_heard;
-  wire::ClockBound clock;
+  RelayClock clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
   Tariff tariff;             // of our downlinks, as the relay is known to have it

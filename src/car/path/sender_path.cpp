@@ -112,8 +112,14 @@ wire::Answers SenderPath::answers_owed(Instant now) const {
   return answers;
 }
 
+bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now) {
+  wire::UpMessage message;
+  message.answers = answers;
+  return link_.post({place(site), budget_, kept}, message, now);
+}
+
 bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
-  if (!link_.post({place(relay_), budget_}, {.answers = answers}, now)) return false;
+  if (!post_answers(relay_, answers, 0, now)) return false;
   for (const wire::Answer& answer : answers) {
     Peer& peer = peers_.at(answer.car);
     peer.owed.reset();
@@ -126,7 +132,7 @@ bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
 void SenderPath::tell(const wire::Answer& news, Instant now) {
   // The relay keeps a seat for longer than its receiver's credit lasts.
   if (!peers_.contains(news.car) || now - peers_.at(news.car).seats[serving_].heard >= kCreditLease) return;
-  link_.post({place(serving_), budget_}, {.answers = {news}}, now);
+  post_answers(serving_, {news}, 0, now);
 }
 
 bool SenderPath::take_reminder(CarId car, Instant now) {
@@ -164,7 +170,7 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
   const int64_t kept =
       sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
   if (subject) subject->tried = false;
-  if (!link_.post({place(sounding.site), budget_, kept}, {.answers = {answer}}, now)) return {};
+  if (!post_answers(sounding.site, {answer}, kept, now)) return {};
   if (subject == nullptr) return number;
   subject->number = number;
   subject->sounded = now;

@@ -66,9 +66,9 @@ class SenderPath {
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
   void note_granted(CarId car, FrameNumber frame, Instant now);
   void note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now);  // as its feedback says
-  wire::Stamp to_relay_clock(Instant ours) const {
-    return session(serving_)->clock.to_peer(wire::stamp(ours));
-  }
+  const RelayClock& relay_clock() const { return session(serving_)->clock; }
+  // Answers have gone the way that repairs go since then.
+  Instant same_way_since() const { return serving_ == relay_ ? contact_.began : kNever; }
   wire::CellRoom room() const { return usable() ? session(serving_)->room : wire::kRoomFull; }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
@@ -138,6 +138,7 @@ class SenderPath {
   const RelaySession* session(SiteId site) const { return link_.sessions().find(place(site)); }
   Duration reply_wait() const { return std::clamp(5 * contact_.took / 4, round_trip().wait(), kMoveWait); }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
+  bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now);
   void on_rival(const RelayLink::Delivery& delivery, Instant now);
   void audition(SiteId site, Duration took, Instant now);
   void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);

@@ -12,7 +12,7 @@ constexpr size_t kJoinsRemembered = 256;
 constexpr Duration kPendingLife = 6s;
 
 // A receiver that has been out of radio range for this long has left, whatever cellular brings from it.
-constexpr Duration kSilenceMax = 15s;
+constexpr Duration kSilenceMax = kCreditLease + 1s;
 
 // After this long it gives up its place to a car that wants it. A collision burst is shorter.
 constexpr Duration kSilenceYields = 6s;

@@ -20,6 +20,9 @@ constexpr Duration kAskingFor = 1s;
 
 constexpr Duration kSoundingGap = 2 * kRoundGap;
 
+// A shared clock that is wrong can make a journey seem this much shorter than it was.
+constexpr Duration kJourneyError = 2ms;
+
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
 }
@@ -169,6 +172,12 @@ Lateness Granter::lateness(const Watcher& watcher, Instant now) const {
   return known ? found->second.journeys.lateness(now) : Lateness{};
 }
 
+// Our own round trip has our way down in it, which no repair takes.
+Duration Granter::journey(const Ask& ask, Instant now) const {
+  const Instant since = std::max(path_.same_way_since(), now - kJourneysComparedFor);
+  return fortunes_.at(ask.car).journeys.usual_answer(since) + kJourneyError;
+}
+
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
   const RoundTrip& trip = path_.round_trip();
   return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(),
@@ -223,7 +232,8 @@ std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask,
   if (budget_.below_floor()) return Counter::kRefusedFloor;
   if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
-  if (frame.deadline - now <= path_.round_trip().least()) return Counter::kRefusedLate;
+  if (frame.deadline - now <= std::min(path_.round_trip().least(), journey(ask, now)))
+    return Counter::kRefusedLate;
   return {};
 }
 
@@ -238,12 +248,14 @@ bool Granter::large_refused(Instant now) const {
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
-  // Neither leg sends what could not arrive in time. Our limit for sending is the deadline less the quickest
-  // round trip. The relay's is the deadline on its own clock, which our bound on that clock makes early by
-  // the quickest way down.
-  const Instant send_by = frame.deadline - path_.round_trip().least();
+  // Neither leg sends what could not arrive in time.
+  Duration quickest = 2 * kFrameDeadline;
+  for (const Ask* ask : asks) quickest = std::min(quickest, journey(*ask, now));
+  const Instant send_by = frame.deadline - std::min(path_.round_trip().least(), quickest);
   const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
-  wire::Grant grant{path_.to_relay_clock(now), path_.to_relay_clock(frame.deadline - decode_time)};
+  const RelayClock& clock = path_.relay_clock();
+  wire::Grant grant{clock.to_relay(now),
+                    clock.send_by(frame.deadline - decode_time, quickest, path_.round_trip().deviation())};
   std::vector<wire::Release> releases;
   size_t bytes = 0;
   Bytes body;

@@ -96,7 +96,11 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
 void JourneyHistory::conclude(const Sent& sent, Duration took) {
   add(sent.at, took - (sent.cargo == Cargo::kAnswer ? 0us : spacing_));
   const bool small = sent.cargo == Cargo::kAnswer;
-  if (small) answer_quick_ = took < allowed_;
+  if (small) {
+    answer_quick_ = took < allowed_;
+    if (last_answers_.size() == 3) last_answers_.pop_front();
+    last_answers_.push_back({sent.at, took});
+  }
   if (small && took < kFrameDeadline) {
     if (answer_times_.size() == kAnswerTimesKept) answer_times_.pop_front();
     answer_times_.push_back(took);
@@ -153,6 +157,14 @@ bool JourneyHistory::stopped(Instant now) const {
 
 bool JourneyHistory::is_asking(Instant now) const {
   return now - asked_at_ < kAskingFor && allowed_ >= kAllowedMin;
+}
+
+Duration JourneyHistory::usual_answer(Instant since) const {
+  absl::InlinedVector<Duration, 3> times;
+  for (const Sample& each : last_answers_)
+    if (each.at >= since) times.push_back(each.took);
+  std::ranges::sort(times);
+  return times.empty() ? 2 * kFrameDeadline : times[times.size() / 2];
 }
 
 Lateness JourneyHistory::lateness(Instant now) const {

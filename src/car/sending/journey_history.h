@@ -33,6 +33,10 @@ class JourneyHistory {
   // That the last of so many packets arrives within `left`. `guess` stands in for what is not yet known.
   double chance(Duration left, size_t packets, const Journey& guess, Instant now) const;
 
+  // The middle one of the last three answers' journeys, of those that were sent since then. With fewer it is
+  // the slowest, and with none it is too long for any repair.
+  Duration usual_answer(Instant since) const;
+
   Lateness lateness(Instant now) const;
 
  private:
@@ -67,6 +71,7 @@ class JourneyHistory {
   std::deque<Sent> under_way_;
   std::deque<uint32_t> answered_;  // the counters of the last few probes
   std::deque<Sample> samples_;
+  std::deque<Sample> last_answers_;
   std::deque<Duration> answer_times_;                   // of the last few that came before any deadline
   std::deque<std::pair<FrameNumber, Duration>> asked_;  // the last few frames, and the time that each left
   Instant asked_at_ = kLongAgo;

@@ -2,8 +2,8 @@
 // receivers. Who may watch is the audience's business, and what to repair is the granter's.
 //
 // Until the first join it only offers. The stream begins with the first frame that is sent, and ends when its
-// last receiver has left and it owes no video. It has one timer, for the gap in capture that also ends it. Offers and upkeep ride
-// on the frames.
+// last receiver has left and it owes no video. It has one timer, for the gap in capture that also ends it.
+// Offers and upkeep ride on the frames.
 #pragma once
 
 #include "car/sending/granter.h"
