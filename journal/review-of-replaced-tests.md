@@ -12,14 +12,19 @@ The first table is as the model wrote it. Seven of its twelve were then restored
 step, whose ages are 4.7 ms too high), the roles' stalls, the viewer's bill, the emptied disks and the horizon. `test_rtsp` waits for a frame that was received.
 The limit of two thirds is back as an expected failure.
 
-With `listens_first` on, three `Outsider` tests and `SlowRelays.AreAllPassedOverAtOnce` fail. One cause is traced, as replaced-1: a sender that waits makes its receivers
-repeat their joins, and an altered copy of a repeat draws the welcome again. It has an expected failure. A forged join that drew a whole frame, 1,680 bytes more in the
-ledger after replays, and the slow relays are not traced. The rig keeps the setting, with which its streams start as they did in 0.4.0.
+The rig had told its senders not to listen first, because four tests failed when they did. They now listen. Two of the three `Outsider` tests had found
+[replaced-1](bug-replaced-1-altered-joins.md), and the third [replaced-2](bug-replaced-2-offer-of-an-unknown-run.md). All three pass unchanged.
+
+`SlowRelays.AreAllPassedOverAtOnce` was wrong. With listening, every datagram of its trace is the same and 72 ms later, because the sender's round of calls begins
+later. It allowed 750 ms from a fault that happened to come 186 ms before a call, so 564 ms from that call. It now allows 560 ms from the call, demands the call
+within a round, and tries four phases. Its author has had no second reader.
 
 The planted bug, the reports in the check from outside, and the three scripts are left as they are.
 
 One more test was replaced after this review. `test_reconcile_lists_the_sim_that_differs` wrote amounts such as `1128,000`, and expected them to be read as thousands
 under `--decimal-mark point`. Those are now refused, so it failed whenever a car's bill was over 999 bytes. It now splits each bill into amounts under 1,000.
+A second model, which wrote none of it, checked that change, and its verdict is (b). The three marks must still give the exit codes 0, 1 and 2, on the same totals,
+and the test now also needs a SIM's rows to be added. Only the refused spelling is gone, which was no valid number of thousands.
 
 ## Looser than need be
 

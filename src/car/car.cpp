@@ -122,8 +122,12 @@ struct Car::Parts {
 
   void on_offer(ByteView datagram, Instant arrived) {
     absl::InlinedVector<CarId, kWatchesMax> watched;
-    for (const Watch& watch : watches) watched.push_back(watch.sender());
-    const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched);
+    absl::InlinedVector<StreamId, kWatchesMax> live;
+    for (const Watch& watch : watches) {
+      watched.push_back(watch.sender());
+      if (watch.is_live(arrived)) live.push_back(watch.receiver()->stream());
+    }
+    const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched, live);
     if (Watch* watch = car ? find_watch(*car) : nullptr) watch->note_offer();
   }
 

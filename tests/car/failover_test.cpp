@@ -1,4 +1,5 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
+#include "car/path/timing.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -420,14 +421,26 @@ struct SlowRelays : Failover {
   }
 };
 
+// A sender with nothing to repair learns of the delay only from its next call, which may be a round away.
 TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
   for (const SiteId quick : kNeighbours) {
-    Plan plan = Trip::plan();
-    plan.relays = 5;
-    begin(plan);
-    slow_all_but(quick);
-    trip->run(750ms);
-    for (const CarId car : {kSender, kNear, kFar}) EXPECT_EQ(trip->car(car).relay(), quick);
+    for (Duration phase{}; phase < car::kRoundGap; phase += 170ms) {
+      Plan plan = Trip::plan();
+      plan.relays = 5;
+      begin(plan);
+      trip->run(phase);
+      slow_all_but(quick);
+      bool called = false;
+      trip->drops = [&](const Datagram& datagram) {
+        called = called || (wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == kSender);
+        return false;
+      };
+      for (const Instant round = trip->now() + car::kRoundGap; !called; trip->run(plan.step))
+        ASSERT_LT(trip->now(), round);
+      trip->run(560ms);
+      for (const CarId car : {kSender, kNear, kFar})
+        EXPECT_EQ(trip->car(car).relay(), quick) << "phase " << to_ms(phase);
+    }
   }
 }
 

@@ -35,22 +35,6 @@ TEST(KnownBugOfSecurity, RecordedOffersDoNotMakeAnEmptyChannelFull) {
   EXPECT_GT(street.frames_shown(kNear), 60);
 }
 
-// A sender that listens to the channel first keeps its receivers waiting, so they repeat their joins.
-TEST(KnownBugOfSecurity, APaddedCopyOfAJoinThatIsRepeatedGetsNoAnswer) {
-  Street street(Plan{.ticks_between_datagrams = true, .policy = {}});
-  size_t joins = 0, answers = 0;
-  street.before_delivery = [&](const Datagram& genuine) {
-    if (genuine.kind() != Kind::kJoin) return;
-    Datagram padded = genuine;
-    padded.bytes.resize(719);
-    ++joins;
-    answers += street.inject(padded).size();
-  };
-  street.run(1s);
-  ASSERT_GT(joins, 2);
-  known_bug([&] { EXPECT_EQ(answers, 0); });
-}
-
 TEST(KnownBugOfSecurity, ForgedTriesDoNotPushOutARealOne) {
   const Instant now{1h};
   relay::WaitingRoom room(1);

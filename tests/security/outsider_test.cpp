@@ -119,6 +119,31 @@ TEST_F(Outsider, DatagramsCutShortOrPaddedDoNothingAndGetNoAnswer) {
   expect_no_effect();
 }
 
+// A sender that listens to the channel first keeps its receivers waiting, so they repeat their joins. With
+// the welcomes lost, they go on after it has begun.
+TEST_F(Outsider, OnlyAJoinsOwnCarCanRepeatIt) {
+  street.hears = [](CarId, const Datagram& datagram) { return datagram.kind() != Kind::kWelcome; };
+  size_t joins = 0, welcomes = 0;
+  street.before_delivery = [&](const Datagram& genuine) {
+    welcomes += genuine.kind() == Kind::kWelcome ? 1 : 0;
+    if (genuine.kind() != Kind::kJoin) return;
+    ++joins;
+    for (size_t place = 0; place <= genuine.bytes.size(); ++place) {
+      Datagram altered = genuine;
+      altered.bytes.resize(std::max(place + 1, genuine.bytes.size()));
+      altered.bytes[place] ^= 0x80;
+      ASSERT_EQ(bytes_answering(altered), 0) << "byte " << place;
+    }
+  };
+  street.after_delivery = [&](const Datagram& genuine) {
+    if (genuine.kind() != Kind::kJoin) return;
+    EXPECT_EQ(bytes_answering(genuine), 0);
+  };
+  street.run(250ms);
+  EXPECT_GT(joins, 20);
+  EXPECT_GT(welcomes, 10);
+}
+
 TEST_F(Outsider, ReplaysDoNothingAndGetNoLargerAnswer) {
   std::vector<Datagram> heard;
   street.after_delivery = [&](const Datagram& genuine) {

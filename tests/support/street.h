@@ -56,7 +56,7 @@ struct Plan {
   bool ticks_between_datagrams = false;  // as inject() must, so that it alone changes no timing
   Instant start{1h};
   Camera camera;
-  car::Policy policy{.channel = {.listens_first = false}};
+  car::Policy policy;
   size_t cache_bytes_max = relay::Config{}.cache_bytes_max;
 };
 

@@ -22,8 +22,8 @@ bool only_refreshes(const wire::Offer& next, const wire::Offer& known) {
 
 }  // namespace
 
-std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived,
-                                          std::span<const CarId> watched) {
+std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched,
+                                          std::span<const StreamId> live) {
   const std::optional<wire::Offer> offer = wire::parse_offer(datagram);
   if (!offer) {
     context_.counters.add(Counter::kMalformed);
@@ -50,10 +50,13 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived,
     // An earlier run is believed again once the later one falls silent, in case that one was the replay. It
     // must have gone on since, so each recorded offer is believed only once.
     const auto run = std::ranges::find(entry.earlier_runs, offer->writer, &Run::writer);
-    replayed = offer->writer == entry.offer.writer
-                   ? offer->number <= entry.offer.number
-                   : run != entry.earlier_runs.end() &&
-                         (offer->number <= run->number || arrived - entry.first_heard <= kRepeatMax);
+    if (offer->writer == entry.offer.writer) {
+      replayed = offer->number <= entry.offer.number;
+    } else {
+      const bool goes_on = std::ranges::count(live, entry.offer.stream) != 0;
+      replayed = goes_on || (run != entry.earlier_runs.end() &&
+                             (offer->number <= run->number || arrived - entry.first_heard <= kRepeatMax));
+    }
   }
   if (!replayed) context_.counters.add(Counter::kOffersChecked);
   if (replayed || offer->credential.role != wire::Role::kCar ||

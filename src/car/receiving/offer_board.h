@@ -26,8 +26,10 @@ class OfferBoard {
   explicit OfferBoard(Context& context) : context_(context), exchange_(context.id()) {}
 
   // The car that made it, if the offer is genuine and current. Among many cars, not every offer that only
-  // brings a new position is checked and taken in, unless its car is one of those `watched`.
-  std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {});
+  // brings a new position is checked and taken in, unless its car is one of those `watched`. The car of
+  // a stream that is `live` has not restarted, so no other run of it is believed.
+  std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {},
+                                std::span<const StreamId> live = {});
   void on_records(ByteView datagram, Instant now) {
     send(exchange_.on_datagram(context_.trust, datagram), now);
   }

@@ -11,6 +11,7 @@ constexpr size_t kWithdrawalCopies = 3;
 constexpr size_t kEarlyPacketsMax = 128;
 
 constexpr Duration kOfferLife = 3s;
+constexpr Duration kLiveFor = 100ms;  // three frames, and less than a car needs to restart
 
 // A sender that is heard, but has not answered for this long, has forgotten us.
 constexpr Duration kForgottenAfter = 2s;
@@ -34,6 +35,8 @@ void Watch::note_offer() {
       watched && (!receiver_ || entry.first_heard == entry.last_heard))
     watched->sender = {entry.offer.trouble, entry.last_heard};
 }
+
+bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }
 
 WatchState Watch::state() const {
   if (channel_full_) return WatchState::kChannelFull;

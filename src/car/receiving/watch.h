@@ -27,6 +27,7 @@ class Watch {
   CarId sender() const { return sender_; }
   Receiver* receiver() const { return receiver_.get(); }
   WatchState state() const;
+  bool is_live(Instant now) const;  // its sender has just sent something new under the keys of this watch
 
  private:
   struct Join {

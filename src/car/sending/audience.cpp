@@ -85,45 +85,58 @@ std::vector<CarId> Audience::recipients(Instant now) {
   return cars;
 }
 
-void Audience::on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived,
+bool Audience::Copies::take(ByteView body) {
+  if (!std::ranges::equal(wire::handshake_in_join(body), message)) return false;
+  const std::optional<wire::Stamp> sent = wire::open_join_stamp(body, key);
+  if (!sent || *sent - newest <= 0us) return false;
+  newest = *sent;
+  return true;
+}
+
+bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived,
                        Instant now) {
   const uint64_t name = wire::handshake_name(join.body);
   const auto known =
       std::ranges::find(pending_, name, [](const Pending& each) { return each.watcher.join_name; });
   if (known != pending_.end()) {
-    if (join.receiver == known->watcher.car && join.body.size() >= wire::kFirstOverheadBytes) {
-      context_.send_in_gap(known->welcome, kUrgentWaitMax, now);
-      known->watcher.last_notice = now;
-    }
-    return;
+    if (join.receiver != known->watcher.car || !known->copies.take(join.body)) return false;
+    context_.send_in_gap(known->welcome, kUrgentWaitMax, now);
+    known->watcher.last_notice = now;
+    return true;
   }
+  const auto waiting = std::ranges::find(applicants_, name, &Applicant::join_name);
+  if (waiting != applicants_.end())
+    return join.receiver == CarId{waiting->handshake.peer().id} && waiting->copies.take(join.body);
   const auto answered = std::ranges::find(answered_, name, &Answered::join_name);
   const bool seen = answered != answered_.end();
-  if ((seen && !answered->refused) || applicants_.size() == kPendingMax ||
-      std::ranges::count(applicants_, name, &Applicant::join_name) != 0)
-    return;
+  if ((seen && !answered->refused) || applicants_.size() == kPendingMax) return false;
 
-  std::optional<wire::Responder> handshake =
-      wire::Responder::read_first(context_.config.identity, context_.trust, context_.wall, join.header,
-                                  wire::handshake_in_join(join.body));
+  const ByteView message = wire::handshake_in_join(join.body);
+  std::optional<wire::Responder> handshake = wire::Responder::read_first(
+      context_.config.identity, context_.trust, context_.wall, join.header, message);
   const std::optional<wire::Join> said = handshake ? wire::parse_join(handshake->payload()) : std::nullopt;
   const std::optional<wire::Stamp> sent =
       handshake ? wire::open_join_stamp(join.body, handshake->first_key()) : std::nullopt;
   if (!said || !sent || handshake->peer().role != wire::Role::kCar ||
       CarId{handshake->peer().id} != join.receiver || !advertiser.is_recent(said->offer_number, arrived)) {
-    return context_.counters.add(Counter::kUnauthentic);
+    context_.counters.add(Counter::kUnauthentic);
+    return false;
   }
   std::erase_if(asked_, [&](const auto& each) { return now - each.second > kWantedFor; });
   if (said->withdrawn) {
     asked_.erase(join.receiver);
     std::erase_if(applicants_,
                   [&](const Applicant& each) { return CarId{each.handshake.peer().id} == join.receiver; });
-    return remember({name});
+    remember({name});
+    return true;
   }
   asked_[join.receiver] = arrived;
   context_.calendar.note_witness(said->wall, arrived);
-  applicants_.push_back({std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said});
+  Copies copies{Bytes(message.begin(), message.end()), handshake->first_key(), *sent};
+  applicants_.push_back(
+      {std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said, std::move(copies)});
   review_headers();
+  return true;
 }
 
 void Audience::review_headers() {
@@ -190,7 +203,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   watcher.renewable = static_cast<double>(context_.prices(budget_).for_headers(kCreditForRequests));
   watcher.renewed_at = now;
   if (pending_.size() == kPendingMax) drop_oldest_pending(now);
-  pending_.push_back({std::move(watcher), std::move(datagram)});
+  pending_.push_back({std::move(watcher), std::move(datagram), applicant.copies});
 }
 
 Watcher* Audience::admit(CarId car, ByteView sealed, uint32_t counter, Instant now) {

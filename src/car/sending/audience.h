@@ -62,7 +62,8 @@ class Audience {
       : context_(context), stream_(stream), budget_(budget), path_(path) {}
 
   // A genuine join waits for answer_joins(), because a welcome tells of a frame and lends from its earnings.
-  void on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived, Instant now);
+  // False for a forgery, and for a copy that is no newer than one that was heard.
+  bool on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived, Instant now);
   // `welcome` has the stream's codec and its newest frame.
   void answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now);
 
@@ -96,6 +97,14 @@ class Audience {
   Vacancy vacancy(Instant now) const;
 
  private:
+  // What tells the next copy of a join from an altered or recorded one, at the cost of one tag.
+  struct Copies {
+    Bytes message;
+    wire::Key key{};
+    wire::Stamp newest{};
+
+    bool take(ByteView body);
+  };
   struct Applicant {
     wire::Responder handshake;
     uint64_t join_name = 0;
@@ -103,6 +112,7 @@ class Audience {
     Instant arrived;
     bool refused_before = false;
     wire::Join said;
+    Copies copies;
   };
   struct Answered {
     uint64_t join_name = 0;
@@ -111,6 +121,7 @@ class Audience {
   struct Pending {
     Watcher watcher;
     Bytes welcome;
+    Copies copies;
     bool lost_race = false;
   };
   // Credit whose holder is gone, but may still spend it.

@@ -278,7 +278,7 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
   const bool was_asked_for = audience_.is_asked_for(now);
-  audience_.on_join(join, advertiser_, arrived, now);
+  if (!audience_.on_join(join, advertiser_, arrived, now)) return;
   if (was_asked_for && !audience_.is_asked_for(now) &&
       context_.channel.standing() == wire::Standing::kWaiting)
     context_.channel.leave(now);
