@@ -20,7 +20,7 @@ EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 run_tests = ctest --preset $(1) -j $(JOBS) -LE realtime; status=$$?; \
   ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime && exit $$status
 
-.PHONY: all demo test test-arm64 test-upgrade sanitize races test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
+.PHONY: all demo test test-arm64 earlier test-upgrade sanitize races test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -74,11 +74,12 @@ test-arm64: all build/arm64/build.ninja  ## Run the cores' and the codec's tests
 	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
 	  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
-test-upgrade: all build/earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
-	@packages/install test
+earlier: build/earlier  ## Build the last release from the history, after which `make test` also upgrades a fleet of it
 	$(MAKE) -C build/earlier
-	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink SIDELINK_EARLIER=$(CURDIR)/build/earlier/build/release/sidelink \
-	  ../isolated.py --locks $(CURDIR)/build/earlier/cores /usr/bin/python3 -B -m unittest -v rolling_upgrade
+
+test-upgrade: all earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
+	@packages/install test
+	ctest --preset release -R rolling_upgrade
 
 benchmarks: all
 	@packages/install bench
@@ -108,6 +109,7 @@ build/%/build.ninja: CMakePresets.json
 	cmake --preset $* --log-level=WARNING
 
 build/earlier:
+	@git cat-file -e $(LAST_RELEASE) || { echo "This clone lacks the last release, $(LAST_RELEASE)." >&2; exit 1; }
 	git archive --prefix=$@/ $(LAST_RELEASE) | tar -x
 
 build/arm64/build.ninja: build/sysroot-arm64/shlibs

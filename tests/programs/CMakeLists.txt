@@ -28,6 +28,10 @@ foreach(script ${scripts})
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
 
+sidelink_python_test(programs.rolling_upgrade 4 ${CMAKE_CURRENT_SOURCE_DIR} rolling_upgrade)
+set_property(TEST programs.rolling_upgrade APPEND PROPERTY
+  ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)
+
 foreach(mock mock_camera mock_hangs mock_time_daemon)
   add_library(${mock} MODULE ${mock}.cpp)
   set_target_properties(${mock} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

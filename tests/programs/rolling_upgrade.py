@@ -1,4 +1,4 @@
-"""A fleet of the last release is upgraded one member at a time, under load. `make test-upgrade` runs it.
+"""A fleet of the last release is upgraded one member at a time, under load, in either order.
 
 The last release makes the fleet and its configs. The kernel loses some video, and counts the cellular bytes.
 """
@@ -8,8 +8,9 @@ import os
 import socket
 import subprocess
 import time
+import unittest
 
-from fleet import FleetTest, Member, free_port, until, watching
+from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
 
 EARLIER = os.environ["SIDELINK_EARLIER"]
 VIDEO = '[video]\nsource = "road"\nwidth = 640\nheight = 360\nbitrate_mbps = 1.5\nautostart = true\n'
@@ -20,10 +21,11 @@ WATCHES = {1: 3, 4: 1, 2: 1, 3: 2, 5: 1}
 SENDERS = set(WATCHES.values())
 
 
+@unittest.skipUnless(os.path.exists(EARLIER), "the last release is not built, which `make earlier` does")
+@unittest.skipUnless(os.geteuid() == 0 and len(socket.if_nameindex()) == 1, "it needs root and a namespace")
 class RollingUpgrade(FleetTest):
     def setUp(self) -> None:
         super().setUp()
-        self.assertEqual(socket.if_nameindex(), [(1, "lo")], "it needs a network namespace of its own")
         ports = [free_port() for _ in range(3)]
         addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
         subprocess.run([EARLIER, "init", self.folder, "--cars", "5", "--addresses", addresses], check=True)
@@ -47,9 +49,9 @@ class RollingUpgrade(FleetTest):
         listing = json.loads(subprocess.check_output("nft -j list counter ip street cellular".split()))
         return int(listing["nftables"][-1]["counter"]["bytes"])
 
-    def upgrade(self, member: Member, program: list[str]) -> None:
+    def upgrade(self, member: Member) -> None:
         self.assertEqual(member.stop(), 0)
-        member.program = program
+        member.program = [str(SIDELINK)]
         member.start()
 
     def await_video_and_repairs(self, cars: list[Member]) -> None:
@@ -57,26 +59,30 @@ class RollingUpgrade(FleetTest):
             for car, target in [(car, car.metric(name) + more) for car in cars]:
                 until(f"{car.name}'s {name} reaches {target}", lambda: car.metric(name) >= target)
 
-    def test_every_pair_shares_video_and_repairs_throughout_and_the_bill_is_exact(self) -> None:
-        relays = [self.member("relay", site) for site in range(3)]
+    def start_earlier_fleet(self) -> list[Member]:
+        self.relays = [self.member("relay", site) for site in range(3)]
         cars = [self.loopback_car(car, VIDEO * (car in SENDERS) + watching(sender))
                 for car, sender in WATCHES.items()]
-        program = relays[0].program
-        for member in relays + cars:
+        for member in self.relays + cars:
             member.program = [EARLIER]
             member.start()
         self.await_video_and_repairs(cars)
+        return cars
 
-        for relay in relays:
+    def upgrade_relays(self, cars: list[Member]) -> None:
+        for relay in self.relays:
             blanks = [car.metric("views_lost_total") for car in cars]
-            self.upgrade(relay, program)
+            self.upgrade(relay)
             self.await_video_and_repairs(cars)
             self.assertEqual([car.metric("views_lost_total") for car in cars], blanks)
-        until("the relays are ready", lambda: all(relay.ready() for relay in relays))
+        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+
+    def upgrade_cars(self, cars: list[Member]) -> None:
         for car in cars:
-            self.upgrade(car, program)
+            self.upgrade(car)
             self.await_video_and_repairs(cars)
 
+    def expect_exact_bill(self, cars: list[Member]) -> None:
         for car in cars:
             car.api("DELETE", "streaming")
         for car in cars:
@@ -86,3 +92,15 @@ class RollingUpgrade(FleetTest):
         time.sleep(3)
         print(f"billed {self.billed()} bytes of {self.metered()}")
         self.assertAlmostEqual(self.billed(), self.metered(), delta=self.metered() / 1000)
+
+    def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
+        cars = self.start_earlier_fleet()
+        self.upgrade_relays(cars)
+        self.upgrade_cars(cars)
+        self.expect_exact_bill(cars)
+
+    def test_cars_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
+        cars = self.start_earlier_fleet()
+        self.upgrade_cars(cars)
+        self.upgrade_relays(cars)
+        self.expect_exact_bill(cars)
