@@ -32,6 +32,7 @@ def _config(convoy: Convoy, car: int, fleet: Path, at: float) -> str:
     if car == convoy.cars[0]:
         return shared + (f'[video]\nrtp = "127.0.0.1:{CAMERA_PORT}"\nrtcp = "127.0.0.1:{_RTCP_PORT}"\n'
                          f'capture_delay_ms = {round(CAPTURE_DELAY * 1000)}\n'
+                         f'require_reports = {str(convoy.reports).lower()}\n'
                          f'bitrate_mbps = {convoy.bytes_per_s * 8 / 1e6}\n'
                          f'floor_percent = {convoy.floor_percent}\nautostart = true\n'
                          + ("reencode = true\nwidth = %d\nheight = %d\nhorizon = [%s, %s]\n"

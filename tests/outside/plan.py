@@ -97,7 +97,8 @@ class Trouble:
 class Convoy:
     """The first car streams and the others watch. Unless it is CHAINED, the camera makes only key frames.
 
-    In the `halved` spans of `filming` the camera gives half its rate, which is below its floor.
+    In the `halved` spans of `filming` the camera gives half its rate, which is below its floor. A camera that
+    `reports` sends an RTCP sender report each second. Any other's lags show only in its timestamps.
     """
 
     kind: int
@@ -110,6 +111,7 @@ class Convoy:
     cell: list[Trouble]
     camera: list[Trouble]
     bytes_per_s: int
+    reports: bool = False
 
     @property
     def floor_percent(self) -> int:
@@ -243,7 +245,8 @@ class Plan:
             at = self._rounds_stop + draw.uniform(2, 5)
             camera.append(Trouble("lag", first, at, at + _LASTING_LAG_LENGTH, _LASTING_LAG))
         return Convoy(kind, cars, filming, halved[1::4], moves, bursts, absences, cell, camera,
-                      _THIN_BYTES_PER_S if self.thin else VIDEO_BYTES_PER_S)
+                      _THIN_BYTES_PER_S if self.thin else VIDEO_BYTES_PER_S,
+                      kind in (PARKED, ENCODED, _MOVING))
 
     def _every(self, draw: random.Random, period: int) -> list[float]:
         return [at + draw.uniform(0, 5) for at in range(6, int(self._rounds_stop) - 10, period)]

@@ -6,6 +6,7 @@ the low eight bits of its number painted in the middle.
 """
 
 import hashlib
+import math
 import random
 import re
 import socket
@@ -128,6 +129,7 @@ class Camera:
         self._noise = draw.randbytes(200_000).translate(bytes(96 + n % 64 for n in range(256)))
         self._number = self._sequence = self._since_key = 0
         self._recent_sizes: deque[int] = deque(maxlen=20)
+        self._report_due = -math.inf
         self.key_wanted = True
 
     def times(self) -> list[tuple[float, float]]:
@@ -167,8 +169,9 @@ class Camera:
         self.key_wanted, self._since_key = False, 0 if key else self._since_key + 1
         units = self._units(key)
         payloads = [payload for unit in units for payload in rtp_payloads(unit)]
-        now = self._clock.now()
-        self._out.sendto(sender_report(now, now + 1), ("127.0.0.1", self._port))
+        if self._convoy.reports and (now := self._clock.now()) >= self._report_due:
+            self._out.sendto(sender_report(now, now + 1), ("127.0.0.1", self._port))
+            self._report_due = now + 1
         captured = self._clock.now() - lag - CAPTURE_DELAY + _SEND_ALLOWANCE
         handed = []
         for index, payload in enumerate(payloads):

@@ -53,7 +53,7 @@ def _port(first: int, car: int) -> int:
 def set_up(town: Town, stream: Stream, site: int, direct: str = "") -> None:
     sender, *viewers = stream.cars
     town.set_up_car(sender, site, f'[video]\nrtp = "{HOST}:{_port(video.CAMERA_PORT, sender)}"\n'
-                    f'rtcp = "{HOST}:{UNHEARD_PORT}"\n'
+                    f'rtcp = "{HOST}:{UNHEARD_PORT}"\nrequire_reports = false\n'
                     f"capture_delay_ms = {CAPTURE_DELAY * 1000:.0f}\nbitrate_mbps = {stream.mbps}\n"
                     f"autostart = true\nreencode = {str(stream.encoded).lower()}\n"
                     + ("width = %d\nheight = %d\nhorizon = [%s, %s]\n"

@@ -82,8 +82,9 @@ class _Showing:
             for number, truth in enumerate(self._truths):
                 payloads = [payload for unit in truth.units for payload in video.rtp_payloads(unit)]
                 self._clock.sleep_until(self._start + number / FPS)
-                now = self._clock.now() - self._start + 1e-4
-                out.sendto(video.sender_report(now, now), (HOST, video.CAMERA_PORT))
+                if number % FPS == 0:
+                    now = self._clock.now() - self._start + 1e-4
+                    out.sendto(video.sender_report(now, now), (HOST, video.CAMERA_PORT))
                 for index, payload in enumerate(payloads):
                     sequence = (sequence + 1) % 65536
                     header = struct.pack(">BBHII", 0x80, (index == len(payloads) - 1) << 7 | 96, sequence,
