@@ -385,4 +385,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
 - [A recorded offer displaced a sender that was being watched](bug-replaced-2-offer-of-an-unknown-run.md)
 - [`sign --out fleet.key` destroyed the fleet's key](bug-seal-8-sign-out-overwrites.md)
+- [A lost list made the fleet's folder forget the cars that had made their own keys](bug-seal-2-lost-list.md)
+- [`reconcile` added rows whose dates were bare numbers](bug-seal-4-dates-as-numbers.md)
+- [Viewers spent on a thin stream whose repairs were off](bug-seal-5-thin-stream-without-repairs.md)
+- [A key command replaced a link, and left the file behind it as it was](bug-seal-11-links-replaced.md)
+- [`expiring` forgot void cars during the next rotation](bug-seal-12-second-rotation.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

@@ -25,5 +25,10 @@ so we took that for another draw of the links, and did not trace it.
 **Left open.** Promise 5 says that a thin stream spends nothing, so its viewers still ask nobody. A sender with altered software can claim to be thin,
 or lend no credit. `KnownBugOfViewers.ARevokedSenderOfAThinStreamIsDropped` shows the first.
 
+No fix keeps the promises. A viewer can learn of a record only from a car in range that has it, which it already does, or over cellular. Every cellular datagram must name a
+stream that pays, and the only one that it has must spend nothing. It may not withhold the video either, since direct video must go on without any relay. So a thief needs
+only a low `bitrate_mbps`, and distrusting an altered sender's word about its rate or its credit would keep no thief out. Letting a thin stream spend 60 bytes a second for
+each viewer would end the bug, and needs promise 5 to change.
+
 **Test.** The `ViewersOf` tests in `tests/security/revoked_sender_test.cpp`, for five kinds of stream, each under the meter's check of the cap. They
 were seen to fail without the fix.

@@ -12,7 +12,7 @@ even for the same keys.
 
 **What lost, and wrong guesses.** **Left open:** if the list is lost and the car is then signed with other keys, the folder never knew of the first
 ones, and signs them after a revocation. Refusing every request of a member that was ever revoked would mend that, at the price that keys-5 gives.
-`KnownBugOfProcedures.KeysThatALostListHadAreNotSignedAfterTheirMemberIsRevoked` shows it.
+That was [mended later](bug-seal-2-lost-list.md).
 
 **Cost.** A member that is revoked twice with the same keys needs `--new-keys`.
 

@@ -13,7 +13,7 @@ ruled out. Spaces around a number are dropped.
 
 **What lost, and wrong guesses.** **Left open:** a date of an unknown form under a heading that does not name dates, such as seconds under `start`, is
 still added. No list of headings can be whole. The sure mend is to demand `--date-column` for any file with other columns, which would break every
-script. `KnownBugOfReconcile.ADateInSecondsUnderAnyHeadingIsNeverAddedUnasked` shows it. A heading such as `MB per month` is still refused, with the
+script. That was [mended later](bug-seal-4-dates-as-numbers.md), by the cells. A heading such as `MB per month` is still refused, with the
 way out in the message.
 
 **Cost.** None.

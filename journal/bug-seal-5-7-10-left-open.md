@@ -1,11 +1,13 @@
 # Three finds in the mends of keys that are left open
 
 **Found by** a model that tested from outside, as seal-5, seal-7 and seal-10. The mends of [keys-1](bug-keys-1-revoked-before-it-began.md) and
-[keys-2](bug-keys-2-parked-car.md) brought them, and stay, because the old bugs were worse. No fix has been tried.
+[keys-2](bug-keys-2-parked-car.md) brought them, and stay, because the old bugs were worse. seal-5 has since been [mended](bug-seal-5-thin-stream-without-repairs.md).
 
 - **seal-5.** Viewers of a sender whose repairs are off pay for their inquiries by their own cap. With a sender's cap of 1% at 0.1 Mbps, the stream cost 1.36%. No
   breach of 8% was seen. The welcome could carry the sender's cap. `KnownBugOfInquiries.ViewersKeepToTheLowerCapOfASenderWithoutRepairs` shows it.
 - **seal-7.** `expiring` tells a void credential by its date, so it lists a working car whose key file was renewed for less time under the new key. A car's standing
   could carry its issuer. `KnownBugOfStandings.ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsNotListed` shows it.
+  We tried making every credential of a new key outlast the old key's, as the list's do. Then `renew . --days 30` no longer gives 30 days, which 0.4.0 promises and
+  a test demands, so that was undone. The relays' entry has no room for the issuer.
 - **seal-10.** Each inquiry leaves the car one more entry to report, and `close` names that car as unreported. The bill still equalled the bytes on the wire, so no
   promise is broken. An inquiry could keep its session.

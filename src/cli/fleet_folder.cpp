@@ -16,7 +16,7 @@ namespace {
 
 constexpr const char* kCityName = "city.toml";
 constexpr const char* kFleetKeyName = "fleet.key";
-constexpr const char* kRevokedKeysName = "revoked.csv";
+constexpr const char* kKnownKeysName = "known-keys.csv";
 // Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
 
@@ -69,30 +69,32 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   if (!fleet) return fail(fleet.error());
   remove_key_drafts(path);
   FleetFolder folder(path, std::move(*change), std::move(*city), std::move(*fleet));
-  return folder.load_credentials()
-      .and_then([&] { return folder.load_revoked_keys(); })
+  return folder.load_known_keys()
+      .and_then([&] { return folder.load_credentials(); })
       .and_then([&] { return folder.list_key_files(); })
       .map([&] { return std::move(folder); });
 }
 
-Result<> FleetFolder::load_credentials() {
-  if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
-  return wire::load_credential_list(credentials_path()).map([&](wire::CredentialList list) {
-    credentials_ = std::move(list);
+// The list cannot be the folder's only memory. It keeps a revoked credential only until its member has new
+// keys, and it is copied about, so it may be lost or give way to an older one.
+Result<> FleetFolder::load_known_keys() {
+  if (std::error_code error; !std::filesystem::exists(known_keys_path(), error) && !error) return {};
+  return wire::read_credentials(known_keys_path()).map([&](const std::vector<wire::Listed>& lines) {
+    for (const wire::Listed& line : lines) remember(line);
   });
 }
 
-// The list keeps a revoked credential only until its member has new keys.
-Result<> FleetFolder::load_revoked_keys() {
-  if (std::error_code error; std::filesystem::exists(revoked_keys_path(), error) || error) {
-    const Result<std::vector<wire::Listed>> lines = wire::read_credentials(revoked_keys_path());
-    if (!lines) return fail(lines.error());
-    for (const wire::Listed& line : *lines) note_revoked(line);
-  }
-  for (const auto& [member, listed] : credentials_.members()) {
-    if (fleet_.trust().revoked(member.first, member.second, listed.credential.serial)) note_revoked(listed);
-  }
-  return {};
+Result<> FleetFolder::load_credentials() {
+  if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
+  return wire::load_credential_list(credentials_path()).map([&](const wire::CredentialList& list) {
+    for (const auto& [member, line] : list.members()) remember(line);
+  });
+}
+
+void FleetFolder::remember(const wire::Listed& line) {
+  const wire::Credential& held = line.credential;
+  if (fleet_.trust().revoked(held.role, held.id, held.serial)) note_revoked(line);
+  credentials_.add(line);
 }
 
 void FleetFolder::note_revoked(const wire::Listed& listed) {
@@ -136,20 +138,22 @@ Result<> FleetFolder::list_key_files() {
 
 Result<> FleetFolder::save_credentials() {
   credentials_.set_records(fleet_.trust().records_to_newest_key());
-  Result<> written = write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_));
-  std::vector<wire::Listed> lines;
-  lines.reserve(revoked_keys_.size());
-  for (const auto& [member, line] : revoked_keys_) lines.push_back(line);
-  if (written && !lines.empty())
-    written = write_file_atomically(draft_of(kRevokedKeysName), wire::to_csv(lines));
-  return written.and_then([&] { return change_.commit(); });
+  std::vector<wire::Listed> known;
+  known.reserve(revoked_keys_.size() + credentials_.members().size());
+  for (const auto& [member, line] : revoked_keys_) known.push_back(line);
+  for (const auto& [member, line] : credentials_.members()) known.push_back(line);
+  return write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_))
+      .and_then([&] {
+        return write_file_atomically(draft_of(kKnownKeysName), wire::to_csv(known, credentials_.records()));
+      })
+      .and_then([&] { return change_.commit(); });
 }
 
 std::filesystem::path FleetFolder::credentials_path() const {
   return city_path().replace_filename(wire::kCredentialListName);
 }
 
-std::filesystem::path FleetFolder::revoked_keys_path() const { return path_ / kRevokedKeysName; }
+std::filesystem::path FleetFolder::known_keys_path() const { return path_ / kKnownKeysName; }
 
 std::filesystem::path FleetFolder::city_path() const { return (path_ / kCityName).lexically_normal(); }
 

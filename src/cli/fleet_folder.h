@@ -33,7 +33,7 @@ class FleetFolder {
   wire::City& city() { return city_; }
   std::filesystem::path city_path() const;
   std::filesystem::path credentials_path() const;
-  std::filesystem::path revoked_keys_path() const;
+  std::filesystem::path known_keys_path() const;
   std::filesystem::path key_path(wire::Role role, uint32_t id) const;
   std::filesystem::path config_path(wire::Role role, uint32_t id) const;
   std::filesystem::path draft_of(const std::filesystem::path& path) const { return change_.draft_of(path); }
@@ -67,9 +67,10 @@ class FleetFolder {
         saved_city_(city_),
         fleet_(std::move(fleet)) {}
 
+  Result<> load_known_keys();
   Result<> load_credentials();
   Result<> list_key_files();
-  Result<> load_revoked_keys();
+  void remember(const wire::Listed& line);
   void note_revoked(const wire::Listed& listed);
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
                                         const std::optional<wire::ExchangeKeys>& previous) const;

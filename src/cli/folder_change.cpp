@@ -15,7 +15,32 @@ namespace {
 constexpr const char* kDraftName = ".change-draft";
 constexpr const char* kDecidedName = ".change";
 
+// A link may lead to another file system, so the file behind it is written anew.
+Result<> move_file(const std::filesystem::path& from, const std::filesystem::path& to) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const std::filesystem::path target = behind_link(to);
+  if (target == to) {
+    inherit_access(to, from);
+    return rename(from.c_str(), to.c_str()) == 0 ? Result<>() : fail("{}: {}", to.string(), last_error());
+  }
+  const bool open = (std::filesystem::status(from, error).permissions() & perms::others_read) != perms::none;
+  return read_file(from)
+      .and_then([&](const std::string& content) {
+        return write_file_atomically(target, content,
+                                     open && !error ? FileAccess::kEveryone : FileAccess::kOwnerOnly);
+      })
+      .map([&] { unlink(from.c_str()); });
+}
+
 }  // namespace
+
+std::filesystem::path behind_link(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!std::filesystem::is_symlink(path, error)) return path;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  return error ? path : target;
+}
 
 Result<Descriptor> lock_folder(const std::filesystem::path& path) {
   Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -66,8 +91,8 @@ Result<> FolderChange::move_into_place() const {
       std::filesystem::directory_iterator(folder_ / kDecidedName, error), {});
   if (error) return unfinished(error.message());
   for (const std::filesystem::path& file : files) {
-    inherit_access(folder_ / file.filename(), file);
-    if (rename(file.c_str(), (folder_ / file.filename()).c_str()) != 0) return unfinished(last_error());
+    if (const Result<> moved = move_file(file, folder_ / file.filename()); !moved)
+      return unfinished(moved.error().message);
   }
   if (fsync(lock_.get()) != 0 || unlinkat(lock_.get(), kDecidedName, AT_REMOVEDIR) != 0)
     return unfinished(last_error());

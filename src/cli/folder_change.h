@@ -14,6 +14,9 @@ namespace sidelink::cli {
 // Waits until no other process has it.
 Result<Descriptor> lock_folder(const std::filesystem::path& path);
 
+// Where a file really lies. Replacing a link would leave whoever reads that place with the old file.
+std::filesystem::path behind_link(const std::filesystem::path& path);
+
 // It holds the folder's lock for as long as it lives.
 class FolderChange {
  public:

@@ -17,7 +17,7 @@ Result<wire::Credential> renew(FleetFolder& folder, const std::filesystem::path&
   if (!identity) return fail(identity.error());
   if (const Result<> ours = folder.check_ours(identity->credential, path); !ours) return fail(ours.error());
   identity->credential = folder.fleet().renew(identity->credential, expiry_after(days));
-  return wire::save_identity(path, *identity).map([&] { return identity->credential; });
+  return wire::save_identity(behind_link(path), *identity).map([&] { return identity->credential; });
 }
 
 Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {

@@ -39,6 +39,7 @@ Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
     if (folder.fleet().trust().keys().size() == 1) return fail("no rotation of the fleet key is under way");
     if (const Result<> safe = check_all_renewed(folder); !safe) return fail(safe.error());
     folder.fleet().retire_old_keys();
+    folder.credentials().note_old_keys_retired();
     return folder.save().map([] {
       return NextStep(
           "Give the city file to every relay. A car that has not taken its renewal then needs "

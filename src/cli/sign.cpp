@@ -96,7 +96,7 @@ Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::ve
 Result<> check_out(const std::filesystem::path& out, const FleetFolder& folder) {
   std::error_code error;
   if (!std::filesystem::exists(out, error)) return {};
-  for (const std::filesystem::path& own : {folder.credentials_path(), folder.revoked_keys_path()}) {
+  for (const std::filesystem::path& own : {folder.credentials_path(), folder.known_keys_path()}) {
     if (std::filesystem::equivalent(out, own, error))
       return fail("--out {} is the fleet's own list; name another file", out.string());
   }
@@ -115,7 +115,8 @@ Result<int> run(const Options& options) {
   if (!made) return fail("{}. Nothing was signed", made.error().message);
   for (const auto& [member, listed] : made->members()) folder->credentials().add(listed);
   Result<> saved = folder->save_credentials();
-  if (saved && !options.out.empty()) saved = write_file_atomically(options.out, wire::to_csv(*made));
+  if (saved && !options.out.empty())
+    saved = write_file_atomically(behind_link(options.out), wire::to_csv(*made));
   if (!saved) return fail(saved.error());
   fmt::print(
       "Signed {}. Give each of these members {}, as {} beside its city file.\n", made->members().size(),

@@ -33,7 +33,8 @@ std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const S
     ExpiringCar& car = cars.try_emplace(id, ExpiringCar{id, listed.first_expiry}).first->second;
     const bool listed_is_void = !trust.still_valid(listed.credential, listed.credential.expiry);
     if (listed.credential.expiry > car.expiry && !listed_is_void) car.renewal = listed.credential.expiry;
-    car.is_void = listed_is_void || (trust.keys().size() == 1 && car.expiry <= listed.old_key_expiry);
+    const bool rotating = trust.keys().size() > 1;
+    car.is_void = listed_is_void || car.expiry <= (rotating ? listed.void_expiry : listed.old_key_expiry);
   }
   std::vector<ExpiringCar> expiring;
   for (const auto& [id, car] : cars) {

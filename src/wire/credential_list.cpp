@@ -17,6 +17,7 @@ namespace {
 constexpr const char* kColumn = "credential";
 // These are there only after a rotation of the fleet's key. The records are spread over the first lines.
 constexpr const char* kOldKeyColumn = "old_key_expiry_s";
+constexpr const char* kVoidColumn = "void_expiry_s";
 constexpr const char* kRecordsColumn = "fleet_records";
 constexpr size_t kRecordsPerLine = 100;
 
@@ -55,13 +56,15 @@ Result<Lines> read_lines(const std::filesystem::path& path) {
   const Result<size_t> found = file->column(kColumn);
   if (!found) return fail(found.error());
   const size_t column = *found;
-  const Result<size_t> old_key = file->column(kOldKeyColumn), records = file->column(kRecordsColumn);
+  const Result<size_t> old_key = file->column(kOldKeyColumn), voided = file->column(kVoidColumn),
+                       records = file->column(kRecordsColumn);
   Lines lines;
   const auto read = [&](const CsvRow& row) -> Result<> {
     if (row.fields[column] == file->header()[column]) return {};
     std::optional<Listed> listed = decode(row.fields[column]);
     if (!listed) return fail(file->error(row, column, "it is damaged or cut short"));
     if (old_key) listed->old_key_expiry += 1s * parse_number<uint32_t>(row.fields[*old_key]).value_or(0);
+    if (voided) listed->void_expiry += 1s * parse_number<uint32_t>(row.fields[*voided]).value_or(0);
     if (records) take_records(row.fields[*records], lines);
     lines.listed.push_back(*listed);
     return {};
@@ -80,6 +83,10 @@ void CredentialList::add(const Listed& listed) {
     if (next.issuer != known.credential.issuer) known.old_key_expiry = known.credential.expiry;
     known.credential = next;
   }
+}
+
+void CredentialList::note_old_keys_retired() {
+  for (auto& [member, listed] : members_) listed.void_expiry = listed.old_key_expiry;
 }
 
 const Listed* CredentialList::find(Role role, uint32_t id) const {
@@ -106,14 +113,18 @@ Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
 // If the records need more lines than there are, the last is repeated.
 std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records) {
   const bool rotated = !records.empty();
-  std::string text = fmt::format("role,id,good_until,{}{}\n", kColumn,
-                                 rotated ? fmt::format(",{},{}", kOldKeyColumn, kRecordsColumn) : "");
+  std::string text =
+      fmt::format("role,id,good_until,{}{}\n", kColumn,
+                  rotated ? fmt::format(",{},{},{}", kOldKeyColumn, kVoidColumn, kRecordsColumn) : "");
   for (size_t i = 0; i < lines.size() || (!lines.empty() && !records.empty()); ++i) {
     const Listed& listed = lines[std::min(i, lines.size() - 1)];
     const Credential& credential = listed.credential;
     text += fmt::format("{},{},{},{}", name_of(credential.role), credential.id,
                         credential.expiry == WallTime{} ? "" : date_of(credential.expiry), encode(listed));
-    if (rotated) text += fmt::format(",{},", listed.old_key_expiry.time_since_epoch().count());
+    if (rotated) {
+      text += fmt::format(",{},{},", listed.old_key_expiry.time_since_epoch().count(),
+                          listed.void_expiry.time_since_epoch().count());
+    }
     for (size_t count = 0; count < kRecordsPerLine && !records.empty(); ++count, records = records.subspan(1))
       text += (count == 0 ? "" : " ") + absl::Base64Escape(std::string(records[0].begin(), records[0].end()));
     text += '\n';

@@ -21,6 +21,7 @@ struct Listed {
   Credential credential;
   WallTime first_expiry{};    // of the first credential for these keys, which the member is taken to hold
   WallTime old_key_expiry{};  // of the last that an earlier fleet key signed. Any later one has the newer key
+  WallTime void_expiry{};     // the same, as it was when a rotation was last finished
 };
 
 class CredentialList {
@@ -30,6 +31,8 @@ class CredentialList {
   // It replaces a credential for older keys, or an earlier one for the same keys.
   void add(const Listed& listed);
   void add(const Credential& credential) { add({credential, credential.expiry}); }
+
+  void note_old_keys_retired();
 
   const Listed* find(Role role, uint32_t id) const;
   const Members& members() const { return members_; }

@@ -129,7 +129,7 @@ std::optional<Stamp> open_join_stamp(ByteView body, const Key& key) {
 Bytes encode(const Welcome& welcome) {
   Bytes payload;
   ByteWriter out(payload);
-  put_flags(out, welcome.full, welcome.repairs, welcome.thin);
+  put_flags(out, welcome.full, welcome.repairs, welcome.thin, welcome.thin_and_off);
   out.put(welcome.codec);
   out.put_bytes(welcome.stream_key);
   out.put_bytes(welcome.tag_key);
@@ -144,7 +144,7 @@ Bytes encode(const Welcome& welcome) {
 std::optional<Welcome> parse_welcome(ByteView payload) {
   ByteReader in(payload);
   Welcome welcome;
-  get_flags(in, welcome.full, welcome.repairs, welcome.thin);
+  get_flags(in, welcome.full, welcome.repairs, welcome.thin, welcome.thin_and_off);
   welcome.codec = in.get<Codec>();
   welcome.stream_key = in.get_array<sizeof(Key)>();
   welcome.tag_key = in.get_array<sizeof(Key)>();

@@ -53,9 +53,10 @@ std::optional<Stamp> open_join_stamp(ByteView body, const Key& key);
 inline constexpr size_t kWelcomeTagsMax = 2;
 
 struct Welcome {
-  bool full = false;    // a refusal: nothing else means anything
-  bool repairs = true;  // the sender has them switched on
-  bool thin = false;    // it would, but the stream is too thin to pay for a repair path
+  bool full = false;          // a refusal: nothing else means anything
+  bool repairs = true;        // the sender has them switched on
+  bool thin = false;          // it would, but the stream is too thin to pay for a repair path
+  bool thin_and_off = false;  // it would be too thin, but repairs are off anyway. Release 0.4.0 never says so
   Codec codec = Codec::kGenerated;
   Key stream_key{};
   Key tag_key{};

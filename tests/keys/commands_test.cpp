@@ -140,7 +140,7 @@ TEST_F(KeyCommands, RequestsMayBeJoinedAndSavedByASpreadsheet) {
 }
 
 TEST_F(KeyCommands, AFolderWithoutAListGetsOneFromItsKeyFiles) {
-  std::filesystem::remove(folder / "credentials.csv");
+  for (const char* name : {"credentials.csv", "known-keys.csv"}) std::filesystem::remove(folder / name);
   ASSERT_EQ(error_of("renew --days 200"), "");
   const CredentialList list = load_credential_list(folder / "credentials.csv").value();
   EXPECT_EQ(list.members().size(), 3 + 4 + 1);

@@ -2,13 +2,14 @@
 #include <sys/stat.h>
 
 #include "keys/key_commands.h"
-#include "support/known_bug.h"
+#include "ledger/standings.h"
 #include "wire/renewal.h"
 
 namespace sidelink::wire {
 namespace {
 
 using testing::AllOf;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 struct Procedures : KeyCommands {
@@ -18,6 +19,15 @@ struct Procedures : KeyCommands {
 
   CredentialList list() const { return load_credential_list(folder / "credentials.csv").value(); }
   Fleet fleet() const { return load_fleet(folder / "fleet.key", city().trust).value(); }
+
+  // By `expiring`, if relays have seen only the car that holds this.
+  std::set<uint32_t> void_cars(const Credential& seen) const {
+    const ledger::Standings standings{{CarId{seen.id}, {CarId{seen.id}, seen.serial, seen.expiry}}};
+    std::set<uint32_t> cars;
+    for (const ledger::ExpiringCar& car : ledger::expiring_cars(list(), standings, city().trust, {}))
+      cars.insert(raw(car.car));
+    return cars;
+  }
 
   // As an earlier release did, whoever had not been renewed.
   void retire_old_keys() const {
@@ -42,7 +52,7 @@ TEST_F(Procedures, KeysThatWereRevokedLongAgoAreNeverSignedAgain) {
 TEST_F(Procedures, AFolderThatDoesNotKnowWhichKeysWereRevokedAsks) {
   for (const char* home : {"first", "second", "third"}) make_own_keys(home, 17);
   run({"sign first.csv", "revoke car 17", "sign second.csv", "revoke car 17"});
-  std::filesystem::remove(folder / "revoked.csv");
+  std::filesystem::remove(folder / "known-keys.csv");
   EXPECT_THAT(error_of("sign first.csv"), HasSubstr("give --new-keys 17"));
   run({"sign third.csv --new-keys 17", "sign third.csv"});
 }
@@ -53,23 +63,55 @@ TEST_F(Procedures, KeysThatAnOlderListLackedWhenTheyWereRevokedAreNotSignedUnask
   const std::string older = read_file(folder / "credentials.csv").value();
   run({"sign second.csv"});
   ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", older));
+  std::filesystem::remove(folder / "known-keys.csv");
   run({"revoke car 17"});
   EXPECT_THAT(error_of("sign second.csv"), HasSubstr("give --new-keys 17"));
 }
 
-using KnownBugOfProcedures = Procedures;
-TEST_F(KnownBugOfProcedures, KeysThatALostListHadAreNotSignedAfterTheirMemberIsRevoked) {
+TEST_F(Procedures, KeysThatALostListHadAreNotSignedAfterTheirMemberIsRevoked) {
   for (const char* home : {"first", "second"}) make_own_keys(home, 17);
   run({"sign first.csv"});
   std::filesystem::remove(folder / "credentials.csv");
-  run({"sign second.csv", "revoke car 17"});
-  known_bug([&] { EXPECT_NE(error_of("sign first.csv"), ""); });
+  EXPECT_THAT(error_of("sign second.csv"), HasSubstr("already enrolled with other keys"));
+  run({"revoke car 17"});
+  EXPECT_THAT(error_of("sign first.csv"), HasSubstr("these keys were revoked"));
+}
+
+TEST_F(Procedures, ACarWithItsOwnKeysIsRenewedAfterTheListGaveWayToAnotherFile) {
+  for (const auto& [home, car] : {std::pair{"van", 17}, {"bus", 18}}) make_own_keys(home, car);
+  run({"sign van.csv", "sign bus.csv --out answer.csv"});
+  std::filesystem::rename(folder / "answer.csv", folder / "credentials.csv");
+  run({"renew --days 200"});
+  hand("van", "credentials.csv");
+  const Result<Identity> van = car_in("van", 150);
+  EXPECT_TRUE(van && admits(*van, city(), 150));
+}
+
+TEST_F(Procedures, AFileThatIsALinkIsChangedWhereItLies) {
+  std::filesystem::create_directory(folder / "served");
+  for (const std::string name : {"city.toml", "credentials.csv", "fleet.key", "car-1.key"}) {
+    std::filesystem::rename(folder / name, folder / "served" / name);
+    std::filesystem::create_symlink("served/" + name, folder / name);
+  }
+  run({"revoke car 2", "rotate fleet", "renew car-1.key --days 200"});
+  const Trust trust = load_city(folder / "served/city.toml").value().trust;
+  EXPECT_TRUE(trust.revoked(Role::kCar, 2, member("car-2").credential.serial));
+  EXPECT_TRUE(load_fleet(folder / "served/fleet.key", trust));
+  const Credential renewed = load_identity(folder / "served/car-1.key").value().credential;
+  EXPECT_EQ(renewed.issuer, trust.keys().back().number);
+  EXPECT_EQ(load_credential_list(folder / "served/credentials.csv")->find(Role::kCar, 1)->credential,
+            renewed);
+}
+
+TEST_F(Procedures, ACarThatMissedOneRotationIsStillCalledVoidDuringTheNext) {
+  run({"rotate fleet", "renew", "renew car-1.key", "rotate fleet --finish", "rotate fleet", "renew"});
+  EXPECT_THAT(void_cars(member("car-1").credential), ElementsAre(2, 3, 4));
 }
 
 TEST_F(Procedures, SignsAnswerReplacesOnlyAnEarlierAnswer) {
   make_own_keys("van", 17);
   run({"revoke car 1", "sign van.csv --out answer.csv", "sign van.csv --out answer.csv"});
-  for (const std::string file : {"relay-0.key", "revoked.csv", "city.toml", "fleet.key"})
+  for (const std::string file : {"relay-0.key", "known-keys.csv", "city.toml", "fleet.key"})
     EXPECT_THAT(error_of("sign van.csv --out " + file), HasSubstr("name another file")) << file;
 }
 
@@ -129,7 +171,7 @@ TEST_F(Procedures, ARotationDoesNotFinishWhileItWouldShutMembersOut) {
 
 TEST_F(Procedures, KeyFilesAreRenewedAndListedAfterARotation) {
   run({"rotate fleet", "renew", "rotate fleet --finish"});
-  std::filesystem::remove(folder / "credentials.csv");
+  for (const char* name : {"credentials.csv", "known-keys.csv"}) std::filesystem::remove(folder / name);
   run({"renew"});
   EXPECT_EQ(list().members().size(), 3 + 4 + 1);
   run({"renew ."});
@@ -162,6 +204,7 @@ TEST_F(Procedures, KeyFilesThatTheListLacksAreListedByTheNextCommand) {
   const std::string before = read_file(folder / "credentials.csv").value();
   run({"enrol car 5-9"});
   ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", before));
+  std::filesystem::remove(folder / "known-keys.csv");
   run({"renew --days 200"});
   EXPECT_EQ(list().members().size(), 3 + 9 + 1);
 }

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "support/known_bug.h"
-
 namespace sidelink::ledger {
 namespace {
 
@@ -112,8 +110,29 @@ TEST(Reconcile, ADateOfAnUnknownFormIsNeverAddedUnasked) {
   EXPECT_EQ(used("sim,data plan,data_up,invoice,bytes\na,5 GB,46498,20270421,5\n"), "5");
 }
 
-TEST(KnownBugOfReconcile, ADateInSecondsUnderAnyHeadingIsNeverAddedUnasked) {
-  known_bug([] { EXPECT_NE(used("sim,start,bytes\na,1808000000,5\n"), "5"); });
+TEST(Reconcile, ADateThatIsABareNumberIsNeverAddedUnaskedUnderAnyHeading) {
+  const std::vector<std::pair<std::string, std::string>> inside_and_outside{
+      {"1805000000", "1808000000"}, {"1805000000123", "1803000000123"}, {"1805000000.5", "1.808e9"},
+      {"46460", "46498"},           {"46460.25", "46446.99"},           {"202703", "202704"},
+      {"20270331", "20270401"}};
+  for (const auto& [inside, outside] : inside_and_outside) {
+    const std::string file = "sim,start,bytes\na," + inside + ",5\na,,1\n";
+    const std::string both = fmt::format("{}a,{},100\n", file, outside);
+    EXPECT_EQ(used(file), "6") << inside;
+    EXPECT_THAT(used(both), HasSubstr("f.csv:4: start: '" + outside + "' may be a date outside"));
+    EXPECT_EQ(used(both, {.date = "none"}), "106") << outside;
+    EXPECT_EQ(used(both + "a,812,1000\n"), "1106") << "a column of amounts";
+  }
+  EXPECT_THAT(used("sim,start,bytes\na,1808000000,5\n"), HasSubstr("may be a date"));
+  EXPECT_EQ(used("sim,invoice,bytes\na,20270421,5\na,20270421,6\n"), "11");
+}
+
+TEST(Reconcile, NoColumnCountsTwice) {
+  const std::string file = "sim,day,bytes\n7,20270301,5\n";
+  for (const CarrierColumns& columns : {CarrierColumns{.usage = {"bytes", "Bytes"}},
+                                        {.usage = {"bytes", "sim"}},
+                                        {.usage = {"bytes", "day"}, .date = "day"}})
+    EXPECT_THAT(used(file, columns), HasSubstr("is named twice"));
 }
 
 TEST(Reconcile, TheOrderThatIsGivenHoldsForDatesWithPoints) {

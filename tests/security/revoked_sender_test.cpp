@@ -106,8 +106,7 @@ TEST_F(KnownBugOfViewers, ARevokedSenderOfAThinStreamIsDropped) {
   known_bug([&] { EXPECT_EQ(viewers_with_video(), 0); });
 }
 
-// They pay by their own cap, since a sender whose repairs are off does not tell them its own.
-TEST(KnownBugOfInquiries, ViewersKeepToTheLowerCapOfASenderWithoutRepairs) {
+TEST(Inquiries, ViewersKeepToTheLowerCapOfASenderWithoutRepairs) {
   Plan plan = Trip::plan();
   plan.camera.bytes = [](FrameNumber) { return 400; };
   plan.camera.floor_bytes_per_s = 0.9 * 400 / 0.033;
@@ -118,7 +117,7 @@ TEST(KnownBugOfInquiries, ViewersKeepToTheLowerCapOfASenderWithoutRepairs) {
   for (const CarId car : kViewers) trip.start_car(trip.car_identities.at(car), car::Policy{});
   trip.run(20s);
   ASSERT_GT(trip.frames_shown(kNear), 500);
-  known_bug([&] { EXPECT_THAT(trip.violations(), IsEmpty()); });
+  EXPECT_THAT(trip.violations(), IsEmpty());
 }
 
 }  // namespace

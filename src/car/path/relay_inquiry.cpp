@@ -10,7 +10,7 @@ constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that no
 }  // namespace
 
 void RelayInquiry::begin(const wire::Welcome& welcome, Instant now) {
-  if (!context_.policy().repair || welcome.thin) return;
+  if (!context_.policy().repair || welcome.thin || welcome.thin_and_off) return;
   funds_ = welcome.repairs ? Funds::kLent : Funds::kEarned;
   if (funds_ == Funds::kEarned) link_.enter(stream_);
   due_ = now + kSilenceMax;

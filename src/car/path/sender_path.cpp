@@ -26,11 +26,13 @@ bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit;
 
 }  // namespace
 
+bool SenderPath::affordable() const {
+  return nominal_ + 1 > path_paying_bytes_per_s(context_.prices(budget_), context_.policy());
+}
+
 void SenderPath::begin(Instant now) {
   if (!context_.policy().repair || rest_state_ != PathState::kIdle) return;
-  rest_state_ = nominal_ + 1 > least_bytes_per_s(context_.prices(budget_), context_.policy())
-                    ? PathState::kWorking
-                    : PathState::kThin;
+  rest_state_ = affordable() ? PathState::kWorking : PathState::kThin;
   if (repairs()) link_.enter(stream_);
   trouble_since_ = wakeup_ = now;
 }

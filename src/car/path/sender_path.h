@@ -73,6 +73,7 @@ class SenderPath {
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
   bool thin() const { return rest_state_ == PathState::kThin; }
+  bool affordable() const;  // the nominal rate pays for a path
   PathStatus status(Instant now) const;
   bool usable() const {
     return trouble_ != Trouble::kSilent && link_.online() && session(serving_) != nullptr;

@@ -29,8 +29,13 @@ inline double path_bytes_per_s(const Prices& prices, size_t receivers) {
 
 // The thinnest video that has a repair path: 0.5 Mbps over IPv4, under a cap of 8%. It earns a search at full
 // pace, which is an attach and its answer every kTryGap.
+inline double path_paying_bytes_per_s(const Prices& prices, const Policy& policy) {
+  return 5000 * message_bytes(prices) / 74 / policy.budget_share;
+}
+
+// With repairs off there is no path to pay for.
 inline double least_bytes_per_s(const Prices& prices, const Policy& policy) {
-  return policy.repair ? 5000 * message_bytes(prices) / 74 / policy.budget_share : 0;
+  return policy.repair ? path_paying_bytes_per_s(prices, policy) : 0;
 }
 
 }  // namespace sidelink::car

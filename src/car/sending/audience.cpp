@@ -177,6 +177,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
     packetizer.add_keys(car, welcome);
     welcome.repairs = path_.repairs();
     welcome.thin = path_.thin();
+    welcome.thin_and_off = !context_.policy().repair && !path_.affordable();
     // Others may be about to join.
     const int64_t share =
         std::min({search_credit(kReceiversMax), budget_.available(now), left_for_unproved()});

@@ -49,10 +49,22 @@ struct Reading {
   CarrierUsage usage;
 };
 
+// A column of bare numbers, under a heading that does not tell. It has dates if all of them read as dates
+// near the period in one form. An invoice's number may do so too, but it is the same in every row.
+struct NumberColumn {
+  bool other = false;  // some cell is no date, or one in another form
+  std::optional<NumberForm> form;
+  std::string first;
+  bool varies = false;
+  std::optional<Error> outside;  // of its first cell that would be outside the period
+
+  bool dates_rows_outside() const { return !other && outside && (varies || form == NumberForm::kUnixTime); }
+};
+
 class Reader {
  public:
   Reader(const CsvFile& file, const CarrierColumns& columns, const SimMap& sims, const Period& period)
-      : file_(file), columns_(columns), sims_(sims), period_(period) {
+      : file_(file), columns_(columns), sims_(sims), period_(period), numbers_(file.header().size()) {
     for (const std::string& heading : file.header()) has_dates_.push_back(names_dates(heading));
     for (const DecimalMark mark : {DecimalMark::kPoint, DecimalMark::kComma}) {
       if (columns.decimal_mark == mark || columns.decimal_mark == DecimalMark::kUnknown)
@@ -67,8 +79,14 @@ class Reader {
     Result<> found = find(columns_.sim, sim_column_);
     for (const std::string& name : columns_.usage)
       found = found.and_then([&] { return find(name, usage_columns_.emplace_back()); });
-    if (columns_.date.empty() || columns_.date == "none") return found;
-    return found.and_then([&] { return find(columns_.date, date_column_.emplace()); });
+    if (!columns_.date.empty() && columns_.date != "none")
+      found = found.and_then([&] { return find(columns_.date, date_column_.emplace()); });
+    if (!found) return found;
+    for (const size_t column : usage_columns_) {
+      if (std::ranges::count(usage_columns_, column) > 1 || column == sim_column_ || column == date_column_)
+        return fail("the carrier's column '{}' is named twice in the options", file_.header()[column]);
+    }
+    return {};
   }
 
   Result<> take(const CsvRow& row) {
@@ -90,6 +108,9 @@ class Reader {
   }
 
   Result<CarrierUsage> finish() {
+    for (const NumberColumn& column : numbers_) {
+      if (column.dates_rows_outside()) return fail(*column.outside);
+    }
     if (doubt_ && std::ranges::count(readings_, true, &Reading::possible) != 1) return fail(*doubt_);
     CarrierUsage usage = std::move((readings_.front().possible ? readings_.front() : readings_.back()).usage);
     usage.rows_of_totals = rows_of_totals_;
@@ -125,21 +146,17 @@ class Reader {
   Result<> check_other_dates(const CsvRow& row) {
     const bool searching = ++rows_checked_ <= kRowsSearchedForDates;
     for (size_t column = 0; column < row.fields.size(); ++column) {
+      if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
+      note_number(row, column);
       if (!searching && !has_dates_[column]) continue;
       const std::string& text = row.fields[column];
       const std::string& name = file_.header()[column];
-      if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
       const bool any_number = std::ranges::all_of(text, absl::ascii_isdigit) && !has_dates_[column] &&
                               !absl::StrContains(absl::AsciiStrToLower(name), "dat");
       const std::vector<Period>& read = dates_in(any_number ? "" : text);
       if (read.empty() && std::ranges::any_of(text, absl::ascii_isdigit) &&
-          (has_dates_[column] || resembles_date(text))) {
-        return fail(
-            file_.error(row, column,
-                        fmt::format("'{}' may be a date outside the period, and cannot be read; write "
-                                    "dates as 2027-01-05, or give --date-column with the right one, or none",
-                                    text)));
-      }
+          (has_dates_[column] || resembles_date(text)))
+        return fail(unreadable_date(row, column));
       for (const Period& days : read) {
         has_dates_[column] = true;
         if (covers(period_, days)) continue;
@@ -151,6 +168,25 @@ class Reader {
       }
     }
     return {};
+  }
+
+  void note_number(const CsvRow& row, size_t column) {
+    NumberColumn& numbers = numbers_[column];
+    const std::string& text = row.fields[column];
+    if (numbers.other || text.empty()) return;
+    const auto date = number_as_date(text, period_.first);
+    numbers.other = !date || numbers.form.value_or(date->first) != date->first;
+    if (numbers.other) return;
+    if (!std::exchange(numbers.form, date->first)) numbers.first = text;
+    numbers.varies = numbers.varies || text != numbers.first;
+    if (!numbers.outside && !covers(period_, date->second)) numbers.outside = unreadable_date(row, column);
+  }
+
+  Error unreadable_date(const CsvRow& row, size_t column) const {
+    return file_.error(row, column,
+                       fmt::format("'{}' may be a date outside the period, and cannot be read; write dates "
+                                   "as 2027-01-05, or give --date-column with the right one, or none",
+                                   row.fields[column]));
   }
 
   Result<std::optional<CarId>> car_of(const CsvRow& row, const std::string& sim, const Period& days) const {
@@ -204,6 +240,7 @@ class Reader {
   const CarrierColumns& columns_;
   const SimMap& sims_;
   Period period_;
+  std::vector<NumberColumn> numbers_;  // by column
   size_t sim_column_ = 0;
   std::vector<size_t> usage_columns_;
   std::optional<size_t> date_column_;

@@ -1,7 +1,10 @@
 #include "ledger/billing/dates.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
+
+#include <cmath>
 
 namespace sidelink::ledger {
 namespace {
@@ -91,6 +94,33 @@ bool resembles_date(std::string_view text) {
   constexpr size_t kStampDigits = 14;
   return begins_date(text.size()) || read(text, "%b-%y") || read(text, "%b %y") ||
          (text.size() == kStampDigits && text.starts_with("20") && read(text.substr(0, 8), "%E4Y%m%d"));
+}
+
+std::optional<std::pair<NumberForm, Period>> number_as_date(std::string_view text, sys_days near) {
+  constexpr days kNear{731};
+  constexpr double kSpreadsheetEpoch = 25'569;  // their number for 1970-01-01
+  const auto is_near = [&](double day) {
+    return std::abs(day - static_cast<double>(near.time_since_epoch().count())) <= kNear.count();
+  };
+  const auto whole = [](double day) {
+    const sys_days first{days{static_cast<int64_t>(day)}};
+    return Period{first, first};
+  };
+  double number = 0;
+  if (!absl::SimpleAtod({text.data(), text.size()}, &number)) return {};
+  for (const double per_second : {1.0, 1e3, 1e6, 1e9}) {
+    if (const double day = number / per_second / 86'400; is_near(day))
+      return {{NumberForm::kUnixTime, whole(day)}};
+  }
+  if (const double day = number - kSpreadsheetEpoch; is_near(day))
+    return {{NumberForm::kSpreadsheetDay, whole(day)}};
+  for (const auto& [number_form, form] :
+       {std::pair{NumberForm::kYearMonth, Form{.pattern = "%E4Y%m", .month = true}},
+        {NumberForm::kYearMonthDay, Form{"%E4Y%m%d"}}}) {
+    const std::optional<Period> period = read(text, form);
+    if (period && abs(period->first - near) <= kNear) return {{number_form, *period}};
+  }
+  return {};
 }
 
 }  // namespace sidelink::ledger
