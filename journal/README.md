@@ -390,4 +390,5 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Viewers spent on a thin stream whose repairs were off](bug-seal-5-thin-stream-without-repairs.md)
 - [A key command replaced a link, and left the file behind it as it was](bug-seal-11-links-replaced.md)
 - [`expiring` forgot void cars during the next rotation](bug-seal-12-second-rotation.md)
+- [A revoked car that had made its own keys was told to have them signed](bug-own-keys-wrong-cause.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

@@ -104,7 +104,8 @@ TEST_F(Procedures, AFileThatIsALinkIsChangedWhereItLies) {
 }
 
 TEST_F(Procedures, ACarThatMissedOneRotationIsStillCalledVoidDuringTheNext) {
-  run({"rotate fleet", "renew", "renew car-1.key", "rotate fleet --finish", "rotate fleet", "renew"});
+  run({"rotate fleet", "renew --days 100", "renew car-1.key --days 110", "rotate fleet --finish",
+       "rotate fleet", "renew"});
   EXPECT_THAT(void_cars(member("car-1").credential), ElementsAre(2, 3, 4));
 }
 

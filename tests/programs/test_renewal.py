@@ -1,43 +1,15 @@
 """Cars that made their own keys live through two renewals, on faked clocks and with relays being killed."""
 
-import csv
 import json
 import shutil
 import signal
-from pathlib import Path
 
 from dates import DAY_S, shifted
-from fleet import GENERATED, SIDELINK, FleetTest, Member, until, watching
+from fleet import SIDELINK, Member, until
+from homes import LIST, HomesTest
 
-LIST = "credentials.csv"
 
-
-class Renewal(FleetTest):
-    """Every member has a folder of its own, so that it sees only the files that the test hands to it."""
-
-    def setUp(self) -> None:
-        super().setUp()
-        self.found_city(cars=3)
-        self.sidelink("revoke", "car", "1-3")
-        self.relays = [self.member("relay", site) for site in range(3)]
-        tables = {1: GENERATED, 2: watching(1), 3: watching(1)}
-        self.cars = [self.loopback_car(car, table, "site = 0") for car, table in tables.items()]
-        for member in self.members:
-            home = self.folder / member.name
-            home.mkdir()
-            member.config = member.config.rename(home / "config.toml")
-            shutil.copy(self.folder / "city.toml", home)
-        for relay in self.relays:
-            (self.folder / f"{relay.name}.key").rename(self.home(relay) / f"{relay.name}.key")
-        for number, car in enumerate(self.cars, start=1):
-            (self.folder / f"{car.name}.key").unlink()
-            request = self.sidelink("keygen", "car", str(number), str(self.home(car) / f"{car.name}.key"))
-            (self.folder / "request.csv").write_text(request)
-            self.sidelink("sign", "request.csv", "--out", str(self.home(car) / LIST))
-
-    def home(self, member: Member) -> Path:
-        return member.config.parent
-
+class Renewal(HomesTest):
     def go_to_day(self, day: int) -> None:
         """The power goes off everywhere, and the relays come back on that day."""
         self.operator_prefix = shifted(day * DAY_S)
@@ -48,10 +20,6 @@ class Renewal(FleetTest):
         for relay in self.relays:
             relay.start()
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
-
-    def expiring(self, days: int) -> dict[str, str]:
-        rows = csv.DictReader(self.sidelink("expiring", "--days", str(days), "--format", "csv").splitlines())
-        return {row["car"]: row["needs"] for row in rows}
 
     def drive(self) -> list[Member]:
         cars = [car.start() for car in self.cars[:2]]

@@ -54,6 +54,9 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
     return fail(
         "{} has a credential for {}, from a fleet key that {} does not know; copy the newest city file too",
         list_path(config).string(), name, config.city.string());
+  // A member that made its own keys has its credential only in the list, so that one shows what is wrong.
+  if (credential.expiry == WallTime{} && listed != nullptr && wire::same_keys(credential, listed->credential))
+    return check_credential(listed->credential, nullptr, trust, config, wall);
   if (credential.expiry == WallTime{})
     return fail(
         "{}: these keys have no credential yet. Have them signed with `sidelink sign`, and put the result at "
