@@ -391,4 +391,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A key command replaced a link, and left the file behind it as it was](bug-seal-11-links-replaced.md)
 - [`expiring` forgot void cars during the next rotation](bug-seal-12-second-rotation.md)
 - [A revoked car that had made its own keys was told to have them signed](bug-own-keys-wrong-cause.md)
+- [Video still crossed cellular by a VPN, the modem's subnet, or its other name](bug-wheel-1-gaps-in-the-fence.md)
+- [A backlog behind a slow uplink broke the cap](bug-wheel-8-backlog-broke-the-cap.md)
+- [A stamp was credited to a dropped datagram with the same number](bug-wheel-9-stamps-of-dropped-datagrams.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

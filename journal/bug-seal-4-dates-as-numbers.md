@@ -1,6 +1,6 @@
 # `reconcile` added rows whose dates were bare numbers
 
-**Found by** a model that tested from outside, as seal-4. This is the part that [the first mend](bug-seal-4-and-9-date-headings.md) left. That a
+**Found by** a model that tested from outside, as seal-4, and by another as desk-12. This is the part that [the first mend](bug-seal-4-and-9-date-headings.md) left. That a
 column could count twice was one of its leads.
 
 **How it showed.** With Unix times under the heading `start`, rows of other months were added without a word. `--usage-columns bytes,bytes` doubled

@@ -189,10 +189,38 @@ void expect_fates_by_stamps() {
   EXPECT_TRUE(leaves(1200)) << "as far as is known, this driver gives no stamps";
   EXPECT_TRUE(leaves(100));
   EXPECT_FALSE(leaves(1200));
-  socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(70'000), kNever, ++ticket);
-  socket->flush();
+  const auto send = [&](size_t bytes) {
+    socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(bytes), kNever, ++ticket);
+    socket->flush();
+    return ticket;
+  };
+  constexpr size_t kRefused = 70'000;
+  send(kRefused);
   EXPECT_EQ(socket->unsent().size(), 1);
   EXPECT_TRUE(leaves(100)) << "a send that fails must not put the stamps out of step";
+
+  // Each dropped one shares its number with the one after the next failure.
+  std::map<uint64_t, bool> left;
+  const auto await_fate = [&](uint64_t awaited) {
+    for (int tries = 0; tries < 2000 && !left.contains(awaited); ++tries) {
+      std::vector<Fate> fates;
+      socket->take_fates(fates);
+      for (const Fate& fate : fates) left[fate.ticket] = fate.left;
+      std::this_thread::sleep_for(5ms);
+    }
+    return left.at(awaited);
+  };
+  for (const bool overtaken : {true, false}) {
+    send(kRefused);
+    if (overtaken) send(100);
+    const uint64_t dropped = send(1200);
+    send(kRefused);
+    std::this_thread::sleep_for(1ms);
+    if (overtaken) send(100);
+    const uint64_t gone = send(100);
+    EXPECT_FALSE(await_fate(dropped));
+    EXPECT_EQ(await_fate(gone), overtaken) << "in doubt, only the other end's count bills it";
+  }
 }
 
 TEST(UdpSocket, TellsWhichBilledDatagramsLeft) {

@@ -72,9 +72,9 @@ class NamespaceTest(FleetTest):
             nft 'add rule inet carrier tally oifname "cell*" meta l4proto udp counter name billed'""",
         )
 
-    def build_city(self, ipv6: bool) -> None:
+    def build_city(self, ipv6: bool, sites: int = 3) -> None:
         self.build_hub(ipv6)
-        hosts = [self.host(f"relay{site}") for site in range(3)]
+        hosts = [self.host(f"relay{site}") for site in range(sites)]
         self.found_city(
             4, [self.routed(host, "eth0", f"site{site}", 100 + site) for site, host in enumerate(hosts)]
         )

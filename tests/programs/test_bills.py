@@ -118,8 +118,8 @@ class Families(BillsTest):
 
 
 class NeverLeft(BillsTest):
-    def pair(self) -> tuple[Member, Member]:
-        self.build_city(ipv6=False)
+    def pair(self, sites: int = 3) -> tuple[Member, Member]:
+        self.build_city(ipv6=False, sites=sites)
         cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
         self.drive(*cars)
         return cars
@@ -179,6 +179,21 @@ class NeverLeft(BillsTest):
         sender.start()
         receiver.await_more("frames_repaired_total", 3)
         until("it has reported all", lambda: sender.api("GET", "status")["entries_held"] <= 2)
+        self.check_bills(sender, receiver)
+
+    def test_no_backlog_grows_behind_a_slow_uplink(self) -> None:
+        """It would leave at once when the uplink recovers, and break the cap."""
+
+        def waiting() -> int:
+            return int(json.loads(self.shell(sender.prefix, "tc -s -j qdisc show dev modem0"))[0]["qlen"])
+
+        sender, receiver = self.pair(sites=9)
+        self.shell(sender.prefix, "tc qdisc add dev modem0 root tbf rate 8kbit burst 1600 limit 1000000")
+        until("some wait", lambda: waiting() > 0)
+        sender.await_more("frames_sent_total", 450)
+        self.assertLess(waiting(), 40)
+        self.shell(sender.prefix, "tc qdisc change dev modem0 root tbf rate 100mbit burst 100k limit 100k")
+        receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
     def mac(self, car: Member) -> str:

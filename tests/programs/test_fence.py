@@ -4,9 +4,11 @@ import json
 import time
 
 from fleet import GENERATED, Member, until, watching
+from known_bug import known_bug
 from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
+ANSWER_FOR_OTHERS = "echo 1 > /proc/sys/net/ipv4/conf/all/proxy_arp"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n'
 
 
@@ -59,6 +61,55 @@ class Fence(NamespaceTest):
     def test_so_it_does_if_the_modem_is_not_named(self) -> None:
         self.city()
         self.check_dead_radios("", "ip route add 10.0.0.0/8 via 10.53.1.1")
+
+    def test_so_it_does_if_a_vpn_has_a_route_that_covers_the_radio(self) -> None:
+        self.city()
+        vpn = """ip link add vpn0 type vxlan id 7 remote 10.53.1.1 dev modem0 dstport 4789
+            echo 1 > /proc/sys/net/ipv6/conf/vpn0/disable_ipv6
+            ip link set vpn0 up; ip address add 10.200.0.2/32 dev vpn0; ip route add 10.54.0.0/15 dev vpn0"""
+        self.check_dead_radios(MODEM, vpn)
+
+    def test_so_it_does_if_the_modems_subnet_covers_the_radio(self) -> None:
+        self.city()
+        self.shell(self.hub, "ip route add 10.54.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
+        self.check_dead_radios(MODEM, "ip route add 10.54.0.0/16 dev modem0")
+
+    def test_a_modem_may_be_given_by_its_alternative_name(self) -> None:
+        self.city()
+        modem = '[cellular]\ninterface = "wwp0s20u4"\n'
+        cars = self.peer(1, modem + GENERATED), self.peer(2, modem + watching(1))
+        for car in cars:
+            self.shell(car.prefix, "ip link property add dev modem0 altname wwp0s20u4")
+            car.start()
+        cars[1].await_more("frames_repaired_total", 1)
+        self.shell(cars[0].prefix, "ip route add 10.0.0.0/8 via 10.53.1.1; ip link set radio0 down")
+        until("it names its radio", lambda: "over cellular" in cars[0].call("GET", "/ready")[1])
+        self.assertEqual(self.strays(), 0)
+
+    def display_behind_a_modem_that_answers_for_it(self, link_up: bool) -> Member:
+        self.city()
+        self.shell(self.hub, "ip route add 10.55.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
+        self.car(1, ROAD)
+        car = self.parked_car(2, watching(1) + 'rtp = "10.55.0.3:5004"\n')
+        self.shell(
+            car.prefix,
+            """ip link add screen0 type veth peer name far0; ip address add 10.55.0.1/24 dev screen0
+            ip link set far0 up; ip route add 10.55.0.0/16 dev modem0""",
+        )
+        self.shell(car.prefix, "ip link set screen0 up" if link_up else "")
+        car.start().await_more("frames_received_total", 30)
+        return car
+
+    def test_a_display_whose_link_goes_down_is_not_sought_on_the_modems_subnet(self) -> None:
+        car = self.display_behind_a_modem_that_answers_for_it(link_up=True)
+        self.shell(car.prefix, "ip link set screen0 down")
+        car.await_more("frames_received_total", 60)
+        self.assertEqual(self.strays(), 0)
+
+    def test_known_bug_a_display_whose_link_was_never_up_is_sought_on_the_modems_subnet(self) -> None:
+        self.display_behind_a_modem_that_answers_for_it(link_up=False).await_more("frames_received_total", 60)
+        with known_bug():
+            self.assertEqual(self.strays(), 0)
 
     def test_a_radio_that_is_routed_by_its_source_address_is_used(self) -> None:
         self.city()

@@ -123,17 +123,21 @@ PortCounters Modem::counters() const {
 void Modem::look_at_queue(Instant now) {
   uint64_t left = 0;
   bool holds = false;
+  Instant oldest = kNever;
   for (const Family& family : families_) {
     if (!family.socket) continue;
     const std::optional<Departures>& departures = family.socket->departures();
     if (!departures) continue;
     left += departures->left();
     holds = holds || departures->holds_any();
+    oldest = std::min(oldest, departures->oldest_held());
   }
   if (std::exchange(left_, left) != left || now - held_last_ > (stuck_ ? kStuckForgottenAfter : kStuckAfter))
     held_since_ = kNever;
   if (holds) held_since_ = std::min(held_since_, held_last_ = now);
-  stuck_ = held_since_ != kNever && held_last_ - held_since_ > kStuckAfter;
+  // A backlog leaves at once when the uplink recovers, and would break the cap of that moment's windows.
+  const bool backlog = oldest < now - kStuckAfter;
+  stuck_ = backlog || (held_since_ != kNever && held_last_ - held_since_ > kStuckAfter);
 }
 
 bool Modem::is_up() {
@@ -148,7 +152,7 @@ void Modem::look_at_network() {
   std::string trouble = find_trouble();
   up_ = trouble.empty();
   if (up_ && stuck_)
-    trouble = "the modem is stuck: it has a carrier, but takes nothing from the kernel's queue";
+    trouble = "the modem is stuck: it has a carrier, but leaves datagrams waiting in the kernel's queue";
   if (trouble != trouble_) {
     trouble_ = std::move(trouble);
     trouble_.empty() ? spdlog::info("cellular is back") : spdlog::warn("no repairs: {}", trouble_);

@@ -34,7 +34,7 @@ class Modem final : public Port {
   PortCounters counters() const override;
 
   const std::string& trouble() const { return trouble_; }  // why it is not up, or that it is stuck
-  bool stuck() const { return stuck_; }                    // it has taken nothing from the kernel for a while
+  bool stuck() const { return stuck_; }  // the kernel has held a datagram for it for a while
 
  private:
   struct Family {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "node/io/routes.h"
 
@@ -20,6 +21,7 @@ constexpr int kDefaultPrefixBitsMax = 3;
 constexpr int kSubnetPrefixBitsMin = 16;
 
 constexpr size_t kRelaysAskedMax = 4;  // of each family
+constexpr size_t kElsewhereMax = 1024;
 
 struct Fence {
   std::string modem;
@@ -29,6 +31,7 @@ struct Fence {
 struct Fences {
   std::mutex mutex;
   std::map<const CellularFence*, Fence> standing;
+  std::set<decltype(Address::ip)> elsewhere;
 };
 
 Fences& fences() {
@@ -36,14 +39,24 @@ Fences& fences() {
   return *kAll;
 }
 
-bool leads_over_cellular(const Routes::Way& way, const Fence& fence, Routes& routes) {
-  if (way.translator) return true;
-  if (way.neighbour && way.prefix_bits >= kSubnetPrefixBitsMin) return false;
-  if (!fence.modem.empty()) return way.name == fence.modem;
-  return std::ranges::any_of(fence.relays, [&](const Address& relay) {
+// Why that way may lead over cellular, or nothing. `elsewhere`: the address belongs on another link than the
+// modem's, so the modem could only be answering for it.
+std::optional<std::string> danger_of(const Routes::Way& way, bool elsewhere, const Fence& fence,
+                                     Routes& routes) {
+  const bool named = !fence.modem.empty();
+  const bool by_modem = way.translator || (named && way.name == main_name_of(fence.modem));
+  const bool on_subnet = way.neighbour && way.prefix_bits >= kSubnetPrefixBitsMin && !way.translator;
+  if (on_subnet && !(elsewhere && (by_modem || way.tunnel))) return {};
+  const auto leads_to = [&](const Address& relay) {
     const std::optional<Routes::Way> to_relay = routes.way_to(relay);
     return to_relay && !to_relay->neighbour && to_relay->interface == way.interface;
-  });
+  };
+  if (by_modem || (!named && std::ranges::any_of(fence.relays, leads_to)))
+    return fmt::format("over cellular, by \"{}\"", way.name);
+  if (way.tunnel) return fmt::format("by the tunnel \"{}\", which may lead over cellular", way.name);
+  if (!named && way.prefix_bits <= kDefaultPrefixBitsMax)
+    return fmt::format("the default one, by \"{}\", which may lead over cellular", way.name);
+  return {};
 }
 
 }  // namespace
@@ -56,6 +69,7 @@ CellularFence::CellularFence(std::string modem) {
 CellularFence::~CellularFence() {
   const std::scoped_lock lock(fences().mutex);
   fences().standing.erase(this);
+  if (fences().standing.empty()) fences().elsewhere.clear();
 }
 
 void CellularFence::set_relays(const std::vector<Address>& relays) {
@@ -67,10 +81,16 @@ void CellularFence::set_relays(const std::vector<Address>& relays) {
   fences().standing[this].relays = std::move(asked);
 }
 
+void note_on_another_link(const Address& address) {
+  const std::scoped_lock lock(fences().mutex);
+  if (fences().elsewhere.size() < kElsewhereMax) fences().elsewhere.insert(address.ip);
+}
+
 Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
   if (is_loopback(to)) return 0;
   std::unique_lock lock(fences().mutex);
   const std::map<const CellularFence*, Fence> standing = fences().standing;
+  const bool elsewhere = fences().elsewhere.contains(to.ip);
   lock.unlock();
   if (standing.empty()) return 0;
 
@@ -80,11 +100,9 @@ Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
   if (!way) return fail("there is no route to {}", ip_to_string(to));
   if (way->local) return 0;
   for (const auto& [owner, fence] : standing) {
-    if (leads_over_cellular(*way, fence, *routes))
-      return fail("the only route to {} is over cellular, by \"{}\"", ip_to_string(to), way->name);
-    if (way->prefix_bits <= kDefaultPrefixBitsMax && (fence.modem.empty() || way->tunnel))
-      return fail("the only route to {} is the default one, by \"{}\", which may lead over cellular",
-                  ip_to_string(to), way->name);
+    if (const std::optional<std::string> danger = danger_of(*way, elsewhere, fence, *routes))
+      return fail("the only route to {} is {}", ip_to_string(to), *danger);
+    if (!elsewhere && !danger_of(*way, true, fence, *routes)) note_on_another_link(to);
   }
   if (!has_carrier(way->name)) return fail("\"{}\" has no carrier", way->name);
   return way->interface;

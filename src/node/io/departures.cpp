@@ -73,10 +73,34 @@ void Departures::note_socket_closed() {
 Departures::OpenSet::iterator Departures::close(OpenSet::iterator open, bool left) {
   fates_.push_back({open->second.ticket, left});
   if (left) {
-    ++left_;
+    left_ += open->second.claims ? 0 : 1;
     newest_left_ = std::max(newest_left_, open->second.sent);
   }
   return open_.erase(open);
+}
+
+bool Departures::is_held(const Open& open) const {
+  return open.missed == kNever && open.sent >= newest_left_;
+}
+
+// The numbers begin again after a send that fails, so datagrams may share one, and some may have been
+// dropped. Those that could still be in the queue have left only once there is a stamp for each of them.
+void Departures::note_left(uint32_t number) {
+  std::vector<OpenSet::iterator> all, held;
+  for (auto [each, end] = open_.equal_range(number); each != end; ++each) {
+    all.push_back(each);
+    if (is_held(each->second)) held.push_back(each);
+  }
+  const auto claims = [](OpenSet::iterator each) { return each->second.claims; };
+  const std::vector<OpenSet::iterator>& rivals = std::ranges::all_of(held, claims) ? all : held;
+  const auto oldest = std::ranges::find_if_not(rivals, claims);
+  if (oldest == rivals.end()) return;
+  (*oldest)->second.claims = true;
+  ++left_;
+  stamped_at_ = std::max(stamped_at_, (*oldest)->second.sent);
+  newest_left_ = std::max(newest_left_, (*oldest)->second.sent);
+  if (!std::ranges::all_of(rivals, claims)) return;
+  for (const auto each : std::ranges::all_of(all, claims) ? all : rivals) close(each, true);
 }
 
 void Departures::read_stamps(const Descriptor& socket) {
@@ -92,8 +116,7 @@ void Departures::read_stamps(const Descriptor& socket) {
       auto [open, end] = open_.equal_range(stamp->ee_data);
       if (open == end) continue;
       if (stamp->ee_info == SCM_TSTAMP_SND) {
-        stamped_at_ = std::max(stamped_at_, open->second.sent);
-        close(open, true);
+        note_left(stamp->ee_data);
       } else {
         open = std::find_if(open, end, [](const auto& each) { return !each.second.queued; });
         if (open != end) open->second.queued = true;
@@ -141,6 +164,14 @@ void Departures::take_fates(std::vector<Fate>& out) {
 
 bool Departures::holds_any() const {
   return std::ranges::any_of(open_, [](const auto& each) { return each.second.missed == kNever; });
+}
+
+Instant Departures::oldest_held() const {
+  Instant oldest = kNever;
+  for (const auto& [number, open] : open_) {
+    if (is_held(open) && !open.claims) oldest = std::min(oldest, open.sent);
+  }
+  return oldest;
 }
 
 bool Departures::holds_for(const Address& to) const {

@@ -40,6 +40,7 @@ class Departures {
 
   bool holds_any() const;
   bool holds_for(const Address& to) const;
+  Instant oldest_held() const;  // when that was sent, or kNever. It is one that nothing has overtaken
   uint64_t left() const { return left_; }
 
  private:
@@ -49,12 +50,15 @@ class Departures {
     Instant sent;
     bool queued = false;
     bool driver_stamps = false;
+    bool claims = false;      // a stamp with its number has come, which may be another's
     Instant missed = kNever;  // since when the queue has been without it
   };
   // By their stamps' numbers. Those that share one are in the order of their sending.
   using OpenSet = std::multimap<uint32_t, Open>;
 
   bool driver_stamps(Instant now) const;
+  bool is_held(const Open& open) const;
+  void note_left(uint32_t number);
   OpenSet::iterator close(OpenSet::iterator open, bool left);
 
   bool one_driver_;

@@ -1,6 +1,8 @@
 #include "node/io/routes.h"
 
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
@@ -39,6 +41,16 @@ bool ask_about(const Descriptor& socket, const std::string& interface, unsigned 
   answer = {};
   interface.copy(answer.ifr_name, sizeof answer.ifr_name - 1);
   return ioctl(socket.get(), question, &answer) == 0;
+}
+
+// These tunnels have the flags of an Ethernet.
+bool poses_as_ethernet(const Descriptor& socket, const std::string& interface) {
+  static constexpr std::array<std::string_view, 3> kDrivers{"tun", "vxlan", "geneve"};
+  ethtool_drvinfo info{.cmd = ETHTOOL_GDRVINFO};
+  ifreq question{};
+  interface.copy(question.ifr_name, sizeof question.ifr_name - 1);
+  question.ifr_data = reinterpret_cast<char*>(&info);
+  return ioctl(socket.get(), SIOCETHTOOL, &question) == 0 && std::ranges::count(kDrivers, info.driver) > 0;
 }
 
 std::vector<std::pair<std::string, Address>> interface_addresses() {
@@ -105,8 +117,9 @@ std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from
   if (!route || ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return {};
   Way way{route->interface, device.ifr_name, entry->header.rtm_dst_len, entry->header.rtm_type == RTN_LOCAL};
   const int flags = ask_about(probe, way.name, SIOCGIFFLAGS, device) ? device.ifr_flags : int{IFF_NOARP};
-  way.tunnel = (flags & IFF_POINTOPOINT) != 0;
-  way.neighbour = !entry->gateway && (flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
+  const bool ethernet = (flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
+  way.tunnel = !ethernet || poses_as_ethernet(probe, way.name);
+  way.neighbour = ethernet && !entry->gateway;
   way.translator = ask_about(probe, way.name, SIOCGIFADDR, device) &&
                    is_translator_address(from_socket_address({.any = device.ifr_addr}));
   return way;
@@ -119,7 +132,7 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   ifreq device{};
   if (!interface.empty()) {
     // Without an address of its own, an interface would borrow another's.
-    if (family == AF_INET && !ask_about(probe, interface, SIOCGIFADDR, device)) return {};
+    if (family == AF_INET && !ask_about(probe, main_name_of(interface), SIOCGIFADDR, device)) return {};
     if (!ask_about(probe, interface, SIOCGIFINDEX, device)) return {};
     setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
   }
@@ -146,6 +159,12 @@ bool has_carrier(const std::string& interface) {
   return ask_about(probe, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
 }
 
+std::string main_name_of(const std::string& interface) {
+  std::array<char, IF_NAMESIZE> name{};
+  const unsigned index = if_nametoindex(interface.c_str());
+  return index != 0 && if_indextoname(index, name.data()) != nullptr ? name.data() : interface;
+}
+
 bool is_translator_address(const Address& address) {
   const ByteView ip = ip_of(address);
   return is_ipv4(address) && ip[0] == 192 && ip[1] == 0 && ip[2] == 0 && ip[3] < 8;
@@ -159,8 +178,9 @@ std::optional<std::string> find_translator_interface() {
 }
 
 bool has_global_ipv6_address(const std::string& interface) {
+  const std::string name = main_name_of(interface);
   return std::ranges::any_of(interface_addresses(), [&](const auto& each) {
-    return each.first == interface && !is_ipv4(each.second) && !is_link_local(each.second);
+    return each.first == name && !is_ipv4(each.second) && !is_link_local(each.second);
   });
 }
 

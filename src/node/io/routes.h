@@ -29,7 +29,7 @@ class Routes {
     std::string name;
     int prefix_bits = 0;      // of the route
     bool local = false;       // the address is this machine's
-    bool tunnel = false;      // the interface is point to point
+    bool tunnel = false;      // the interface may carry it over any other
     bool neighbour = false;   // the address is on an Ethernet of this machine's, with no gateway between
     bool translator = false;  // it is that of 464XLAT
   };
@@ -52,6 +52,9 @@ class Routes {
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
 bool has_carrier(const std::string& interface);
+
+// An interface may also be given by an alternative name. Its addresses are listed only under this one.
+std::string main_name_of(const std::string& interface);
 
 // 464XLAT carries IPv4 over an IPv6 bearer. Its translator has an address in 192.0.0.0/29 (RFC 7335).
 bool is_translator_address(const Address& address);

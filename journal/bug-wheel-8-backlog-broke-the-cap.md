@@ -1,0 +1,19 @@
+# A backlog behind a slow uplink broke the cap
+
+**Found by** a model that tested from outside, as wheel-8.
+
+**How it showed.** An uplink fell to 8 kbit/s for 50 s, and the search for a relay sent faster than that. When it recovered, 100 kB left at once, and
+a window of a 0.7 Mbps stream reached 12.6%. It is 6.6% now.
+
+**Cause.** A modem counted as stuck only if nothing at all left it for 300 ms, so nothing bounded a queue that moved slowly.
+
+**Fix.** It is also stuck while any datagram that nothing has overtaken has waited that long. Each relay then has at most one datagram waiting.
+
+**What lost, and wrong guesses.** A small send buffer would bound the queue with any driver, but one that holds a frame's repairs also holds 8 kB of
+small messages, which is more than a thin stream has to spare. Our first test had three sites, whose search never outran the uplink, and passed on the
+old code.
+
+**Cost.** The rule needs a driver that stamps what it sends. Without one, the queue is bounded only if it stops.
+
+**Test.** `test_no_backlog_grows_behind_a_slow_uplink` in `tests/programs/test_bills.py`: 194 datagrams waited without the fix, and 8 with it. The
+tester's script holds.
