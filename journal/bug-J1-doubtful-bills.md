@@ -15,6 +15,11 @@ earlier sure bills gave for each shard's day. A bill that waits for an earlier r
 restore that lost nothing. Cars as witnesses would cost cellular bytes. Withholding the figures would leave an operator with no bill at all for those
 days.
 
+**Witnesses that are no homes.** In a city of over five, all homes of a shard could be put back while another relay knew it and was never asked. A hello now tells
+its receiver if its disk began below what was seen. That home gives up all its shards, begins a new life, and is silent for 2 s, so that the others that were put
+back have been told before anyone counts. The same holds for a witness that returns later. Waiting for every witness before catching up would have missed that one,
+and delayed each start. The cost is those 2 s for a disk that was put back. The test is `PutBackDisks.AreFoundOutByARelayThatIsNoHomeOfTheirShardHoweverLate`.
+
 **Still open.** Bytes that no witness saw are missing without a word once every disk is lost. What 0.3.0 billed by a tally can still hide new bytes.
 
 **Cost.** Bills are unsure more often. Restoring a backup into most of a shard's homes now counts as a loss. One more question for each shard, or two.

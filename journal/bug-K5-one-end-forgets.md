@@ -16,7 +16,18 @@ caught.
 
 **Test.** `Billing.AnAttachTellsARestartedRelayOfTheUplinksThatItHadNoKeysFor` and `Billing.ACarCountsTheDownlinksThatCameBeforeItsGreeting`.
 
-**What is left.** Each of these also needs the end that could count to lose its disk or its last second. A downlink to a car's earlier run, and an
-uplink to a relay's earlier run with no attach after it, were sealed with keys that died with a process, so no count of them can survive. A receiver's
-tries without a seat are the same. An undated attach is different: the relay could count it, but the car may still give it a day, and it would then be
-billed twice. Seed 7101165 is 399 bytes short, as on 0.4.0, and we suppose for that reason. `KnownBug.OnlyItsCarCountsAnAttachWithoutADate` shows it.
+**Two more cases.** We had supposed that seed 7101165 was short for undated attaches. Its records showed nine tries of a receiver at relays that had not seated
+it, and then a rollback of that car. For three seconds it had also been trying its own relay, with no report. Such a try now carries one, while half of the
+credit is left, and the seed passes. That costs a searching receiver one report in about two seconds. Apart from that, a relay ignored the count in an undated
+attach. That count has only bytes which the car has stored as undated for good, so the relay now carries it on. Before, a car with a wrong clock and a dead
+downlink lost all of its attaches with its disk. The tests are `Billing.AReceiverReportsItsTriesAtOtherRelaysWhileItSearches` and
+`UndatedAttach.CarriesOnWhatItsCarHasCountedAsUndatedForGood`.
+
+**What is left.** Each of these also needs the end that could count to lose its disk or its last second.
+
+- A downlink to a car's earlier run, and an uplink to a relay's earlier run with no attach after it, were sealed with keys that died with a process. To the other
+  end they look like anyone's noise, so no count of them can survive.
+- The same holds for a receiver's tries without a seat, when it has no relay to report them to, or no credit for that. The cap comes first.
+- A car's last undated attaches. Two counts of a datagram merge only under the same day, and when an answer is lost the ends share nothing but the attach. So either
+  the attach names its day for good, and one wrong clock then misdates the start of every stream, or only the car may count it. We keep the second.
+  `KnownBug.OnlyItsCarCountsAnAttachWithoutADate` shows it.

@@ -20,7 +20,4 @@ the cap holds only until that quarter is used: by our arithmetic, about 10 s at 
 
 **Test.** `HeldUplinks` in `tests/car/billing_test.cpp`, and `Crowd.AttachesThatWereHeldUpGetAFewAnswersAndAreAllCounted`.
 
-**What is left.** The longer holds showed that an attach which is held past midnight was answered under the day before, as in 0.4.0. A relay now uses
-the new day if any car has told it the time in the last ten minutes. One that has heard from none cannot tell a held attach from its own clock being
-fast, and a single clock must move no bytes. About one seed in 600 still fails `wrong_day` for that, by a few hundred bytes. No total changes.
-`KnownBug.AnIdleRelayFilesItsAnswerToAnAttachThatWasHeldPastMidnightUnderTheDayBefore` shows it.
+The longer holds also showed [answers under the wrong day](bug-checker-5-held-past-midnight.md).

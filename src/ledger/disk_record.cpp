@@ -12,14 +12,17 @@ bool Sightings::add(const Sighting& sighting) {
   return join(sighting.stamp.life >= newest.stamp.life ? newest : earlier, sighting);
 }
 
-ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
-  ShardSet had;
-  Stamp reached;
+Sighting Sightings::before(Incarnation life) const {
+  Sighting all;
   for (const Sighting* sighting : {&earlier, &newest}) {
-    if (sighting->stamp.life >= life) continue;
-    had |= sighting->shards;
-    reached = std::max(reached, sighting->stamp);
+    if (sighting->stamp.life < life)
+      all = {std::max(all.stamp, sighting->stamp), all.shards | sighting->shards};
   }
+  return all;
+}
+
+ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
+  const auto [reached, had] = before(life);
   return claim.at_start < reached ? (had | claim.held) & ~claim.regained : had & ~claim.held;
 }
 

@@ -44,6 +44,7 @@ struct Sightings {
 
   bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
   ShardSet shards() const { return newest.shards | earlier.shards; }
+  Sighting before(Incarnation life) const;  // all earlier lives together
   // The shards that lives before this one were seen with, and that it has begun without. A disk that
   // was put back has lost all that it holds, whichever shards it was seen with.
   ShardSet lost_by(Incarnation life, const Claim& claim) const;

@@ -12,7 +12,6 @@ constexpr size_t kIdleAccountsKept = 32;
 
 constexpr int kAccountsPerTick = 64;
 constexpr size_t kRoundsAhead = 4;
-constexpr Duration kClockCheckLife = 10min;
 constexpr std::chrono::seconds kMidnightSpan = 1min;  // longer than a silent car keeps its session
 
 // While a car's uplinks keep coming, its count is carried on in the ledger only if over one in this many of
@@ -73,29 +72,40 @@ uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const 
 // A replay has the same name, and so the same account, whose totals merge with any that were saved before.
 void Accounts::count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
                             Instant now) {
-  if (day_of(stream_on_day) == kNoDay || accounts_.contains(key_of(payer, stream_on_day))) return;
+  // The car may yet give an undated attach a day, but not the bytes that it says it has counted as undated.
+  if (day_of(stream_on_day) == kNoDay) bytes = 0;
+  if (counted_before + bytes == 0 || accounts_.contains(key_of(payer, stream_on_day))) return;
   Account& account = count(payer, stream_on_day, bytes, 0, now);
   account.cars_up = counted_before + bytes;
   account.cars_up_safe = bytes;
 }
 
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
-  agreed_.emplace(check.agreed, now);
-  agreed_until_ = now + kClockCheckLife;
+  agreed_.set(check.agreed, now);
+  if (clocks_agree(check.agreed, context_.wall)) confirmed_.set(context_.wall, now);
   if (!check.own_is_wrong) return;
   context_.counters.add(Counter::kCarClocksWrong);
   car_with_wrong_clock_ = car;
 }
 
+void Accounts::note_peers_time(SiteId site, WallTime time, Instant now) {
+  if (clocks_agree(time, context_.wall)) {
+    confirmed_.set(context_.wall, now);
+  } else if (last_peer_ != site && clocks_agree(time, last_peers_time_.read(now).value_or(WallTime{}))) {
+    confirmed_.set(time, now);
+  }
+  last_peer_ = site;
+  last_peers_time_.set(time, now);
+}
+
+// A car's report may have been held up as well, and its time is then behind.
 Day Accounts::day_after_midnight(Day day, Instant now) const {
-  if (!agreed_ || now >= agreed_until_) return day;
-  const WallTime time = agreed_->read(now);
+  const WallTime time =
+      std::max(agreed_.read(now).value_or(WallTime{}), confirmed_.read(now).value_or(WallTime{}));
   return day_of(time - kMidnightSpan) == day ? day_of(time) : day;
 }
 
-WallTime Accounts::agreed_time(Instant now) const {
-  return agreed_ && now < agreed_until_ ? agreed_->read(now) : context_.wall;
-}
+WallTime Accounts::agreed_time(Instant now) const { return agreed_.read(now).value_or(context_.wall); }
 
 void Accounts::note_session_ended(uint32_t id) { opened_.erase(id); }
 

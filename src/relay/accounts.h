@@ -39,7 +39,7 @@ class Accounts {
   // only once it is known to have left, since the ledger never takes a total back.
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
   Day day_after_midnight(Day day,
-                         Instant now) const;  // the next, if that one has just ended by the cars' clocks
+                         Instant now) const;  // the next, if that one has just ended by two clocks
   void count_sent(const Charge& charge, Instant now) {
     count(charge.payer, charge.stream, 0, charge.bytes, now);
   }
@@ -66,10 +66,27 @@ class Accounts {
   Instant next_wakeup() const;
   size_t unsaved_count() const;  // totals that are yet to be handed over
 
+  void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as a car last reported it, or else by our own clock
   CarId car_with_wrong_clock() const { return car_with_wrong_clock_; }  // the last one counted
 
  private:
+  // A reading that is carried forward for a while.
+  class RecentTime {
+   public:
+    void set(WallTime time, Instant now) {
+      clock_ = {time, now};
+      until_ = now + 10min;
+    }
+    std::optional<WallTime> read(Instant now) const {
+      return now < until_ ? std::optional(clock_.read(now)) : std::nullopt;
+    }
+
+   private:
+    RemoteClock clock_{{}, {}};
+    Instant until_ = kLongAgo;
+  };
+
   struct Key {
     CarId car{};
     StreamId stream{};  // on the day of its bytes
@@ -118,8 +135,10 @@ class Accounts {
   Instant round_due() const;
 
   Context& context_;
-  std::optional<RemoteClock> agreed_;
-  Instant agreed_until_ = kLongAgo;
+  RecentTime agreed_;     // by the last car that reported one
+  RecentTime confirmed_;  // a relay's clock that another clock has agreed with
+  SiteId last_peer_ = kNoSite;
+  RecentTime last_peers_time_;
   CarId car_with_wrong_clock_{};
   PrefetchMap<Key, Account> accounts_;
   absl::flat_hash_map<uint32_t, absl::InlinedVector<StreamId, 2>> opened_;  // each session's last accounts

@@ -240,6 +240,10 @@ bool Relay::drained(Instant now) const {
          parts_->accounts.unsaved_count() == 0;
 }
 
+void Relay::note_peers_time(SiteId site, WallTime time, Instant now) {
+  parts_->accounts.note_peers_time(site, time, now);
+}
+
 WallTime Relay::agreed_time(Instant now) const { return parts_->accounts.agreed_time(now); }
 
 CarId Relay::car_with_wrong_clock() const { return parts_->accounts.car_with_wrong_clock(); }

@@ -49,6 +49,7 @@ class Relay {
   void drain(Instant now);
   bool drained(Instant now) const;
 
+  void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as its cars have reported it, or else by its own clock
   CarId car_with_wrong_clock() const;       // the last one counted
   WriterId incarnation() const;

@@ -141,6 +141,30 @@ TEST_F(Billing, LostDownlinksAreBilledWithTheHeadersThatOnlyTheirCarKnows) {
   EXPECT_EQ((trip->outcome().ledger[{kNear, SiteId{0}, Side::kRelay}].second), billed);
 }
 
+TEST_F(Billing, ANewSeatAtARelayThatTheCarKnowsIsToldItsHeadersAgain) {
+  trip.emplace(stream_of(4, 1));
+  trip->car(kNear).set_bearers({.ipv4 = {.translated = true}});
+  trip->run(3s);
+  trip->start_relay(SiteId{0});
+  trip->run(4s);
+  const auto billed = [&] { return trip->outcome().ledger[{kNear, SiteId{0}, Side::kRelay}].second; };
+  trip->machine(kNear).paused = trip->machine(kSender).paused = true;
+  trip->run(500ms);
+  const uint64_t before = billed();
+  trip->machine(kNear).paused = trip->machine(kSender).paused = false;
+  uint64_t sent = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Path::kToCar || Street::car_at(datagram.to) != kNear) return false;
+    sent += datagram.bytes.size() + kIpv6HeaderBytes;
+    return datagram.kind() == Kind::kRepair && trip->sent[Kind::kRepair] % 3 == 0;
+  };
+  lose_a_packet_of_every(4);
+  trip->run(5s);
+  trip->camera.on = false;
+  trip->run(4s);
+  EXPECT_EQ(billed() - before, sent);
+}
+
 TEST_F(Billing, AnAttachTellsARestartedRelayOfTheUplinksThatItHadNoKeysFor) {
   trip.emplace(stream_of(4, 1));
   uint64_t delivered = 0;
@@ -180,6 +204,25 @@ TEST_F(Billing, AReceiverReportsItsSearchForASenderThatWasSwitchedOff) {
           std::max(ledger[{kNear, site.id, Side::kCar}].first, ledger[{kNear, site.id, Side::kRelay}].first);
     EXPECT_EQ(billed, sent) << relays << " relays";
   }
+}
+
+TEST_F(Billing, AReceiverReportsItsTriesAtOtherRelaysWhileItSearches) {
+  trip.emplace(stream_of(4, 3));
+  uint64_t elsewhere = 0;
+  trip->run(5s);
+  trip->drops = [&](const Datagram& datagram) {
+    if (is_uplink_of(kNear, datagram) && datagram.to != trip->city.sites[0].address)
+      elsewhere += datagram.bytes.size() + kIpv4HeaderBytes;
+    return false;
+  };
+  trip->machine(kSender).paused = true;
+  trip->run(1500ms);
+  const uint64_t early = elsewhere;
+  ASSERT_GT(early, 0);
+  trip->run(2500ms);
+  auto ledger = trip->outcome().ledger;
+  EXPECT_GE((ledger[{kNear, SiteId{1}, Side::kCar}].first + ledger[{kNear, SiteId{2}, Side::kCar}].first),
+            early);
 }
 
 TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {

@@ -73,9 +73,7 @@ class Disasters {
     const size_t harm = 1 + draw(4);
     for (const SiteId id : sites_) {
       const bool struck = id != witness && draw(5) < harm;
-      // Only a home of the shard can tell that a disk was put back, and only if it is there.
-      const bool put_back =
-          struck && sites_.size() <= kHomesMax && city_.nodes.size() <= kHomesMax && draw(3) == 0;
+      const bool put_back = struck && copies_.contains(id) && draw(3) == 0;
       if (put_back) city_.nodes[id].disk = copies_[id];
       if (struck && !put_back && missing_.size() < 2 && draw(2) == 0) {
         missing_.push_back(id);

@@ -220,6 +220,32 @@ TEST_F(Restoring, OneWrongClockNeitherHidesALossNorStretchesIt) {
   }
 }
 
+TEST(PutBackDisks, AreFoundOutByARelayThatIsNoHomeOfTheirShardHoweverLate) {
+  for (const Duration late : {0s, 30s}) {
+    ModelCity city(7, 1);
+    const Layout layout(first_sites(7));
+    ASSERT_TRUE(comes_up(city));
+    std::map<SiteId, MemoryDisk> copies;
+    for (const SiteId home : layout.homes(kShard)) copies[home] = city.nodes[home].disk;
+    ASSERT_TRUE(saves(city, site(0), {count(0, Side::kCar, 100, 0)}));
+    city.run_for(2s);
+    for (const auto& [home, copy] : copies) city.stop(home);
+    city.run_for(1s);
+    for (const SiteId id : first_sites(7)) {
+      if (!copies.contains(id)) cut_off(city, id, true);
+    }
+    for (const auto& [home, copy] : copies) {
+      city.nodes[home].disk = copy;
+      ASSERT_TRUE(city.start(home));
+    }
+    city.run_for(late);
+    city.links.clear();
+    city.run_for(5s);
+    ASSERT_TRUE(city.all_ready());
+    EXPECT_THAT(read_doubts(layout, {.car = kCar}, city.ask()).value().losses, Not(IsEmpty()));
+  }
+}
+
 TEST(Manifests, TheEarliestTimeByWhichAStatementWasMadeCounts) {
   const auto made = [](WallTime time) {
     return ballot_row(kShard, 1, CloseStage::kDecided, {day(0), 1, Manifest{5, time}});

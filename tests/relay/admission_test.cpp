@@ -377,24 +377,48 @@ TEST_F(Crowd, AnAttachThatWasHeldPastMidnightIsAnsweredUnderTheDayOfOtherCarsClo
   EXPECT_EQ(day_of(take_sends().at(0).charge.value().stream), day_of(kWall));
 }
 
-// One attach that names that day, at a relay that has just started.
+// One attach that names that day, at a relay that has just started and has heard those peers' clocks.
 struct LoneAttach : Crowd {
-  LoneAttach(Day day, WallTime wall) {
+  LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0) {
     const Identity sender = fleet.issue(Role::kCar, 1, entropy, wall + 24h);
     relay.set_wall_time(wall);
-    datagram = secret_of(sender).write_attach(StreamId{1}, day, kSite,
-                                              {.car = CarId{1}, .credential = sender.credential});
+    for (size_t i = 0; i < peers.size(); ++i)
+      relay.note_peers_time(static_cast<SiteId>(50 + i), peers[i], now);
+    datagram = secret_of(sender).write_attach(
+        StreamId{1}, day, kSite,
+        {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up});
     feed(datagram);
     relay.tick(now);
     relay.note_left(take_sends().at(0).charge.value(), now);
     run(1s);
+    first = relay.output().submissions.front().entries.at(0);
     entry = relay.output().submissions.back().entries.at(0);
   }
   void TestBody() override {}
 
   Bytes datagram;
-  LedgerEntry entry;
+  LedgerEntry first;
+  LedgerEntry entry;  // the last
 };
+
+TEST(HeldAttach, IsAnsweredUnderTheNewDayOnceTwoRelaysClocksAgreeOnIt) {
+  const Day day = kFirstPlausibleDay + std::chrono::days(9);
+  const WallTime right = day + 20s;
+  const WallTime wrong = day - 1h;
+  const auto moves = [&](WallTime own, const std::vector<WallTime>& peers) {
+    return day_of(LoneAttach(day_of(wrong), own, peers).entry.key.stream) == day;
+  };
+  EXPECT_TRUE(moves(right, {right}));
+  EXPECT_TRUE(moves(wrong, {right, right}));
+  EXPECT_FALSE(moves(right, {wrong, wrong}));
+  EXPECT_FALSE(moves(wrong, {right}));
+}
+
+TEST(UndatedAttach, CarriesOnWhatItsCarHasCountedAsUndatedForGood) {
+  const LedgerEntry entry = LoneAttach(kNoDay, kWall, {}, 900).first;
+  EXPECT_EQ(std::tuple(day_of(entry.key.stream), entry.key.side, entry.up),
+            std::tuple(kNoDay, Side::kCarriedOn, 900));
+}
 
 TEST(KnownBug, ARecordedAttachWithoutADateIsBilledAnAnswerOnEachDayOfItsReplay) {
   const LoneAttach first(kNoDay, kWall);
@@ -408,7 +432,7 @@ TEST(KnownBug, OnlyItsCarCountsAnAttachWithoutADate) {
   known_bug([&] { EXPECT_GT(attach.entry.up, 0); });
 }
 
-TEST(KnownBug, AnIdleRelayFilesItsAnswerToAnAttachThatWasHeldPastMidnightUnderTheDayBefore) {
+TEST(KnownBug, ARelayThatKnowsNoOtherClockAnswersAnAttachHeldPastMidnightUnderTheDayBefore) {
   const LoneAttach attach(day_of(kWall - 1s), kWall + 20s);
   known_bug([&] { EXPECT_EQ(day_of(attach.entry.key.stream), day_of(kWall)); });
 }

@@ -49,6 +49,17 @@ TEST(WrongClocks, ARelayAndItsCarThatAreBothDaysOutBillNoByteTwice) {
   expect_each_byte_billed_once(scenario_from(text));
 }
 
+TEST(HeldUplink, IsAnsweredUnderTheDayOnWhichItArrives) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 30
+    midnight_at_s = 9
+    convoys = [{count = 2, sites = [0]}]
+    events = [{at_s = 3.5, do = "stall_uplink", for_s = 20, convoy = 0, car = 0},
+              {at_s = 3.5, do = "stall_uplink", for_s = 20, convoy = 1, car = 1}])");
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed)
+    EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[ledger.wrong_day]")));
+}
+
 using ManyWrongClocks = testing::TestWithParam<uint64_t>;
 
 TEST_P(ManyWrongClocks, BillNoByteTwiceAndLoseNone) {

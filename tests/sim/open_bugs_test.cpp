@@ -29,16 +29,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
-TEST(KnownBug, AnUplinkThatIsHeldAcrossMidnightHasItsAnswerBilledUnderTheDayBefore) {
-  expect_known_breach(R"(
-    duration_s = 30
-    midnight_at_s = 9
-    convoys = [{count = 2, sites = [0]}]
-    events = [{at_s = 3.5, do = "stall_uplink", for_s = 20, convoy = 0, car = 0},
-              {at_s = 3.5, do = "stall_uplink", for_s = 20, convoy = 1, car = 1}])",
-                      "ledger.wrong_day", 4);
-}
-
 TEST(KnownBug, AStreamOnACrowdedChannelNeitherStartsNorSaysThatItWaits) {
   expect_known_breach(R"(
     duration_s = 8

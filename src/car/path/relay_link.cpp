@@ -86,12 +86,25 @@ bool RelayLink::post_parting_try(const Route& route, wire::UpMessage& message, I
   return true;
 }
 
+// Until it is reported, only this car's disk has the count of a try at a relay that has not seated it. The
+// report waits until a failover would be over, and leaves half of the credit.
+bool RelayLink::post_try_with_report(Route route, wire::UpMessage& message, Instant now) {
+  if (sessions_.find(route.place) == nullptr) {
+    if (unseated_since_ <= reported_at_) unseated_since_ = now;
+    return false;
+  }
+  if (unseated_since_ <= reported_at_ || now - unseated_since_ < kReportGap) return false;
+  route.kept = std::max(route.kept, context_.prices(route.allowance).for_headers(kCreditKept) / 2);
+  return send(route, message, wire::kReportEntriesMax, now);
+}
+
 bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
   // An acknowledgement rides on the session's next downlink. A call's reply comes too soon for that, so a
   // call has a report only when answers have had none for long.
   const bool is_try = message.probe && message.probe->trying;
   if (is_try && post_parting_try(route, message, now)) return true;
+  if (is_try && post_try_with_report(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
   const Duration gap = is_call ? 2 * kReportGap : awaited_in_ ? kRepeatGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
@@ -121,7 +134,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const RelaySession* session = sessions_.find(place);
   wire::Heartbeat& heartbeat = message.heartbeat;
   heartbeat.report.reset();
-  heartbeat.tariff = sessions_.tariff_to_tell(place);
+  heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);

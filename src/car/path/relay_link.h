@@ -63,6 +63,7 @@ class RelayLink {
     Instant due;
   };
 
+  bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now);
 
@@ -76,6 +77,7 @@ class RelayLink {
   std::vector<LastReport> last_reports_;
   StreamAt tried_last_;
   int parting_reports_owed_ = 0;
+  Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant reported_at_ = kLongAgo;
   std::optional<WriterId> awaited_in_;  // the session of the last report, until an acknowledgement has come
   std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from

@@ -49,11 +49,13 @@ Tariff RelaySessions::plain_tariff(SiteId site) const {
   return Tariff::of(known != nullptr && !is_ipv4(known->address), kIpv4HeaderBytes);
 }
 
-std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place) const {
+// A try may begin a new seat, which knows nothing of what an earlier one was told.
+std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place, bool trying) const {
   const RelaySession* session = find(place);
   const Tariff tariff = context_.tariff_down(place.site);
-  return tariff == (session ? session->tariff : plain_tariff(place.site)) ? std::nullopt
-                                                                          : std::optional(tariff);
+  const bool news_to_session = session != nullptr && tariff != session->tariff;
+  const bool news_to_seat = (session == nullptr || trying) && tariff != plain_tariff(place.site);
+  return news_to_session || news_to_seat ? std::optional(tariff) : std::nullopt;
 }
 
 void RelaySessions::send_attach(const StreamAt& place, Bytes datagram, Instant now) {

@@ -61,7 +61,7 @@ class RelaySessions {
 
   const RelaySession* find(const StreamAt& place) const;  // the newest
 
-  std::optional<Tariff> tariff_to_tell(const StreamAt& place) const;  // none if the relay has it
+  std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
 
   void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
   void note_reported(const StreamAt& place) {

@@ -28,6 +28,7 @@ void RelayWithLedger::tick_ledger(Instant now) {
   output.submissions.clear();
   for (const auto& [from, bytes] : output.ledger_messages) replica_->receive(from, bytes, now);
   output.ledger_messages.clear();
+  for (const auto& [site, time] : replica_->take_peers_times()) relay_.note_peers_time(site, time, now);
 
   outbox_.tick(now);
   replica_->tick(now);

@@ -40,13 +40,21 @@ void Context::renew(Incarnation last) {
   sight(self, {});
 }
 
+bool Context::put_back() const {
+  return at_start_.life != Incarnation{} && at_start_ < sightings_of(self).before(incarnation).stamp;
+}
+
 void Context::sight(SiteId site, const Sighting& sighting) {
+  const bool known = put_back();
   if (sighting.shards.any()) record_news |= record.seen[site].add(sighting);
   if (site != self) return;
-  const ShardSet lost =
-      record.held & sightings_of(self).lost_by(incarnation, {record.held, at_start_, regained_});
-  if (lost.none()) return;
-  record.held &= ~lost;
+  put_back_news_ |= !known && put_back();
+  give_up(sightings_of(self).lost_by(incarnation, {record.held, at_start_, regained_}));
+}
+
+void Context::give_up(const ShardSet& shards) {
+  if ((record.held & shards).none()) return;
+  record.held &= ~shards;
   record.held_since = incarnation;
   record_news = true;
 }

@@ -59,6 +59,9 @@ class Context {
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
   // Adds to the record. One of this site shows whether its own disk was put back.
   void sight(SiteId site, const Sighting& sighting);
+  // Whether this life has just been shown to have begun on a disk that was put back.
+  bool take_put_back() { return std::exchange(put_back_news_, false); }
+  void give_up(const ShardSet& shards);
   const Sightings& sightings_of(SiteId site) const;
   // Adds the shard to the record, and says whether it may be voted for yet.
   bool hold(Shard shard, bool moved);
@@ -75,7 +78,7 @@ class Context {
   DiskRecord record_on_disk;
   bool record_news = false;    // it is worth a write of its own
   bool record_failed = false;  // the last write of it did
-  std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only to date a loss
+  std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // no vote depends on it
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;
@@ -90,10 +93,12 @@ class Context {
   };
 
   void read_record();
+  bool put_back() const;
 
   Store& store_;
   Stamp at_start_;
   ShardSet regained_;
+  bool put_back_news_ = false;
   uint64_t generation_;
   std::deque<Waiting> waiting_;
   size_t rows_waiting_ = 0;

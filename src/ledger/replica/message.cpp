@@ -51,7 +51,12 @@ void put(ByteWriter& out, const Hello& hello) {
   put_shards(out, hello.more->claim.regained);
   put_shards(out, hello.more->claim.moved);
   out.put(hello.more->commits);
-  if (hello.more->begun.any()) put_shards(out, hello.more->begun);
+  out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
+  const std::optional<Sighting>& earlier = hello.more->put_back_from;
+  if (hello.more->begun.any() || earlier) put_shards(out, hello.more->begun);
+  if (!earlier) return;
+  put_stamp(out, earlier->stamp);
+  put_shards(out, earlier->shards);
 }
 
 void get(ByteReader& in, Hello& hello) {
@@ -62,7 +67,9 @@ void get(ByteReader& in, Hello& hello) {
   hello.deaf = (flags & kDeaf) != 0;
   if (in.remaining() == 0) return;
   hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};
+  hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
   if (in.remaining() > 0) hello.more->begun = get_shards(in);
+  if (in.remaining() > 0) hello.more->put_back_from = {get_stamp(in), get_shards(in)};
 }
 
 void put(ByteWriter& out, const Testimony& testimony) {

@@ -26,6 +26,8 @@ struct Hello {
     Claim claim;
     uint64_t commits = 0;  // none until the disk knows of this life's catch-up
     ShardSet begun;  // of the shards that the receiver has lost, those seen with a majority of their homes
+    WallTime time{};
+    std::optional<Sighting> put_back_from{};  // of the receiver's earlier lives, if this one began with less
   };
   std::optional<More> more{};
 };

@@ -9,6 +9,7 @@ constexpr int kOutcomesPerTickMax = 16;
 constexpr Duration kMembershipCheckInterval = 500ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
 constexpr Duration kStepDownInterval = 500ms;
+constexpr Duration kPutBackSilence = 2s;  // in which every witness has greeted every home
 constexpr Duration kRecordInterval = 5s;  // for the other disks' counts of commits, while entries come
 constexpr Duration kDamageNotice = 3s;    // longer than a hello counts for
 
@@ -88,9 +89,21 @@ void Replica::restart_recovery() {
 // Another process has run as this site. Whatever was acknowledged in its time may be missing from this disk.
 void Replica::step_down(Incarnation successor) {
   if (context_.caught_up.any()) ++context_.counters.superseded;
-  context_.renew(successor);
   stepped_down_ = std::max(context_.now, std::min(stepped_down_, context_.now) + kStepDownInterval);
-  roster_.greet_afresh(stepped_down_);
+  begin_life(successor, stepped_down_);
+}
+
+// A witness that is no home of a shard, or that comes late, tells each disk that was put back by itself.
+// Until then those count each other as sound, and may have caught up on that.
+void Replica::start_over_if_others_may_not_know() {
+  if (context_.layout.sites().size() <= kHomesMax && context_.caught_up.none()) return;
+  context_.give_up(~ShardSet());
+  begin_life(context_.incarnation, context_.now + kPutBackSilence);
+}
+
+void Replica::begin_life(Incarnation after, Instant silent_until) {
+  context_.renew(after);
+  roster_.greet_afresh(silent_until);
   restart_recovery();
 }
 
@@ -197,6 +210,7 @@ void Replica::tick(Instant now) {
   context_.now = now;
   if (context_.renew_if_file_lost()) take_new_file();
   if (const std::optional<Incarnation> successor = roster_.successor()) step_down(*successor);
+  if (context_.take_put_back()) start_over_if_others_may_not_know();
   note_lives();
   int outcomes = 0;
   while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;

@@ -43,7 +43,8 @@ class Replica {
 
   void set_clock(std::function<WallTime(Instant)> wall) {
     context_.wall = std::move(wall);
-  }  // to date a loss
+  }  // to date a loss, and to tell its peers
+  std::map<SiteId, WallTime> take_peers_times() { return roster_.take_times(); }
 
   // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
   void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
@@ -78,6 +79,8 @@ class Replica {
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
   void step_down(Incarnation successor);
+  void start_over_if_others_may_not_know();
+  void begin_life(Incarnation after, Instant silent_until);
   void take_new_file();
   void keep_membership();
   void forget_former_homes();

@@ -96,6 +96,8 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
   if (hello.more) {
     peer.claim = hello.more->claim;
     if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
+    if (hello.more->put_back_from) context_.sight(context_.self, *hello.more->put_back_from);
+    times_[site] = hello.more->time;
     if (hello.more->commits > 0)
       context_.sight(site, {{peer.incarnation, hello.more->commits}, hello.caught_up});
   } else if (!hello.takes_more) {
@@ -119,6 +121,14 @@ ShardSet Roster::seen_begun(SiteId site, Incarnation life) const {
   return begun;
 }
 
+// The stamp is the whole disk's, so this tells of shards that have no home here too.
+std::optional<Sighting> Roster::put_back_from(SiteId site, const Peer& peer) const {
+  Sighting earlier = context_.sightings_of(site).before(peer.incarnation);
+  earlier.shards &= context_.layout.shards_of(site);
+  const Stamp& began = peer.claim.at_start;
+  return began.life != Incarnation{} && began < earlier.stamp ? std::optional(earlier) : std::nullopt;
+}
+
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
@@ -128,7 +138,9 @@ void Roster::greet(SiteId site) {
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .disk_lost = (context_.layout.shards_of(context_.self) & ~claim.held).any()};
-  if (peer.takes_more) hello.more = {claim, context_.commits(), seen_begun(site, peer.incarnation)};
+  if (peer.takes_more)
+    hello.more = {claim, context_.commits(), seen_begun(site, peer.incarnation), context_.wall(context_.now),
+                  put_back_from(site, peer)};
   context_.send(site, hello);
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);

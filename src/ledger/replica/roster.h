@@ -42,6 +42,8 @@ class Roster {
   void note_on_disk(std::span<const SiteIncarnation> lives);
   bool on_disk(SiteId site) const;  // its newest incarnation is
 
+  std::map<SiteId, WallTime> take_times() { return std::exchange(times_, {}); }  // from hellos
+
   bool met(SiteId site) const;  // its newest incarnation has greeted this replica
   // Each has heard the other lately, in its present life and with the same layout: it will help with catching
   // up.
@@ -75,6 +77,7 @@ class Roster {
 
   void note_disk(SiteId site, Peer& peer, const Hello& hello);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
+  std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
   void greet(SiteId site);
 
   Context& context_;
@@ -82,6 +85,7 @@ class Roster {
   std::map<SiteId, Watch> watches_;
   std::vector<SiteId> fellow_homes_;  // ascending
   std::set<SiteId> reached_;
+  std::map<SiteId, WallTime> times_;
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   bool news_ = true;
