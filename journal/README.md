@@ -249,6 +249,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
 - [A bill that waited for an old archive exited 0](bug-J2-earlier-releases.md)
+- [Whoever sent to the `rtp` port was the camera, and any local program could drive the API](bug-J23-strangers-at-the-port.md)
 - [A car that was switched off with a stuck modem overbilled](bug-J3-stuck-modem.md)
 - [A recorded attach can add to a car's bill](bug-J4-replayed-attach.md)
 - [A car that never reached a relay stopped counting frames](bug-J6-frames-uncounted.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Silence is measured from any packet of the first camera. Packets with its SSRC from another address are dropped meanwhile.
 
-**Cost.** A camera that restarts on another port with the same SSRC loses up to 200 ms. Whoever sends to a silent port is still the camera (J23).
+**Cost.** A camera that restarts on another port with the same SSRC loses up to 200 ms. A silent port is [J23](bug-J23-strangers-at-the-port.md).
 
 **Test.** The two `test_a_second_camera_*` of `test_untidy_cameras.py`.

@@ -58,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.set_option(tcp::no_delay(true), ignored);
     peer_ = address_of(socket_.remote_endpoint(ignored));
+    local_ = address_of(socket_.local_endpoint(ignored));
     allow(kRequestTimeMax);
     if (!shared_.options.set_up_tls) return read();
     tls_.emplace(socket_, shared_.tls);
@@ -133,6 +134,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                     std::string(message[beast::http::field::host]),
                     std::move(message.body()),
                     peer_,
+                    local_,
                     tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr};
     asio::post(shared_.answering, [self = shared_from_this(), request = std::move(request), head,
                                    keep_alive = message.keep_alive(),
@@ -199,6 +201,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer timer_;
   std::list<std::weak_ptr<Connection>>::iterator place_;
   Address peer_;
+  Address local_;
   bool answering_ = false;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;

@@ -26,6 +26,7 @@ struct Request {
   std::string host;
   std::string body;
   Address peer;
+  Address local;                      // that the peer connected to
   const X509* certificate = nullptr;  // the client's
 };
 

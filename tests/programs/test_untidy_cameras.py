@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 
 from fleet import until
-from known_bug import known_bug
 from scripted_camera import Camera, RtspCamera, shoot
 from test_cameras import CameraTest, Screen
 
@@ -146,18 +145,20 @@ class Rtp(CameraTest):
         self.assertLess(statistics.median(screen.ages_ms(60)), 50)
         self.assertNotIn("missing", self.sender.log.read_text())
 
-    def test_known_bug_whoever_sends_to_a_silent_port_is_the_camera(self) -> None:
+    def test_another_address_does_not_take_the_place_of_a_silent_camera(self) -> None:
         first = self.start_rtp(Camera(shoot()))
         self.open_screen().await_more(10)
         first.close()
         until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
-        shown, stranger = self.receiver.metric("frames_shown_total"), Camera(shoot())
+        stranger = Camera(shoot())
+        self.expect_trouble("no RTP is arriving")
+        shown = self.receiver.metric("frames_shown_total")
         self.addCleanup(stranger.close)
         stranger.udp.bind(("127.0.0.2", 0))
         stranger.send_to(self.port)
         until("it has sent for a while", lambda: len(stranger.last_packets) > 150)
-        with known_bug():
-            self.assertEqual(self.receiver.metric("frames_shown_total"), shown)
+        self.assertEqual(self.receiver.metric("frames_shown_total"), shown)
+        self.expect_trouble("RTP from 127.0.0.2 is ignored, since 127.0.0.1 sent there first")
 
     def test_a_camera_that_is_too_much_to_decode_is_not_blamed(self) -> None:
         self.start_rtp(Camera(shoot("2560x1440", "-c:v libx264 -preset ultrafast -f h264"), fps=1000))

@@ -64,9 +64,20 @@ media::PictureSize read_size(const TomlTable& table, media::PictureSize size) {
   return size;
 }
 
+std::optional<Address> read_camera_host(const TomlTable& table) {
+  if (!table.has("rtp_from")) return std::nullopt;
+  const std::string text = table.text("rtp_from", "");
+  const Result<Address> host =
+      parse_address(text.find(':') == std::string::npos ? text + ":1" : "[" + text + "]:1");
+  if (!host || !is_destination(*host))
+    table.reject("rtp_from", "must be the camera's IP address, without a port");
+  return host.value_or(Address{});
+}
+
 VideoConfig read_video(const TomlTable& table) {
   VideoConfig video{.source = table.text("source", ""),
                     .rtp = optional_address(table, "rtp"),
+                    .rtp_from = read_camera_host(table),
                     .sdp = table.path("sdp", ""),
                     .rtcp = optional_address(table, "rtcp"),
                     .reencode = table.boolean("reencode", true),
@@ -82,7 +93,7 @@ VideoConfig read_video(const TomlTable& table) {
         "counted_timestamps is ignored, since it showed stale frames: have the camera stamp each frame "
         "with the time of its capture");
   if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
-  for (const char* key : {"sdp", "rtcp", "reencode"})
+  for (const char* key : {"rtp_from", "sdp", "rtcp", "reencode"})
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
   const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.find("://") != std::string::npos;
   if (remote && !table.has("capture_delay_ms"))

@@ -13,9 +13,10 @@ namespace sidelink::node {
 struct VideoConfig {
   // A camera, a file, "road" or kGeneratedSource. Empty if `rtp` is set, or the car only watches.
   std::string source;
-  std::optional<Address> rtp;   // where a camera's own encoder sends
-  std::filesystem::path sdp;    // the encoder's, if its parameter sets are only there
-  std::optional<Address> rtcp;  // where to ask it for a key frame
+  std::optional<Address> rtp;       // where a camera's own encoder sends
+  std::optional<Address> rtp_from;  // the only host that may; its port means nothing
+  std::filesystem::path sdp;        // the encoder's, if its parameter sets are only there
+  std::optional<Address> rtcp;      // where to ask it for a key frame
   // H.264 that comes there is decoded and encoded again, so that frames can narrow and a lost one spoils no
   // other. See journal/h264-cameras.md.
   bool reencode = true;

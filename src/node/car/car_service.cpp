@@ -189,7 +189,7 @@ Result<> CarService::start_http() {
   if (!config_.member.http) return {};
   std::vector<Route> routes = monitoring_routes(
       network_.loop(), [this] { return readiness(); }, [this] { return metrics(); });
-  std::ranges::move(local_api_routes(*this), std::back_inserter(routes));
+  std::ranges::move(local_api_routes(*this, own_users_), std::back_inserter(routes));
   auto server = HttpServer::open(*config_.member.http, routes);
   if (!server) return blame(config_.member.file, "http", server.error());
   http_ = std::move(*server);
@@ -308,7 +308,7 @@ Result<> CarService::set_horizon(std::optional<media::Horizon> horizon) {
 }
 
 FeedKeeper::Opened CarService::open_source(const std::stop_token& stop, bool awaited) {
-  if (config_.video.rtp) return open_rtp_input(network_.loop(), *process_, config_);
+  if (config_.video.rtp) return open_rtp_input(network_.loop(), *process_, config_, camera_gate_);
   // A car that starts by itself may be up before its camera, and can watch others without one.
   return open_camera(network_.loop(), *process_, config_, own_,
                      {stop, awaited && !config_.video.autostart, camera_memory_});

@@ -7,6 +7,7 @@
 #include <future>
 #include <list>
 
+#include "node/camera/camera_gate.h"
 #include "node/camera/live_camera.h"
 #include "node/car/car_config.h"
 #include "node/car/disk_writer.h"
@@ -122,6 +123,7 @@ class CarService {
   const CarConfig config_;
   const CarId own_;
   const Clock clock_;
+  const OwnUsers own_users_;
   DriverRecord driver_record_{config_.member.data, config_.keep_video_minutes};
   LoopThread network_;
 
@@ -151,6 +153,9 @@ class CarService {
   bool running_ = false;
   std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;            // fixed once it is open
   std::shared_ptr<CameraMemory> camera_memory_ = std::make_shared<CameraMemory>();  // for one feed at a time
+  CameraGate camera_gate_{
+      // likewise
+      config_.video.rtp_from, CameraGate::locator(own_users_, config_.direct.interface, config_.direct_to)};
   std::optional<FeedKeeper> feeds_;
   std::unique_ptr<HttpServer> http_;
   std::optional<Gpsd> gpsd_;

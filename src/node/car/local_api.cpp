@@ -11,6 +11,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kBadRequest = 400;
+constexpr int kForbidden = 403;
 constexpr int kNotFound = 404;
 constexpr int kConflict = 409;
 
@@ -223,11 +224,15 @@ HttpReply delete_site(CarService& service, const HttpRequest&) {
 
 }  // namespace
 
-std::vector<Route> local_api_routes(CarService& service) {
-  const auto route = [&service](Method method, const char* pattern,
-                                HttpReply (*handle)(CarService&, const HttpRequest&)) {
-    return Route{method, pattern,
-                 [&service, handle](const HttpRequest& request) { return handle(service, request); }, true};
+std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) {
+  const auto route = [&service, &users](Method method, const char* pattern,
+                                        HttpReply (*handle)(CarService&, const HttpRequest&)) {
+    const auto guarded = [&service, &users, method, handle](const HttpRequest& request) {
+      const Result<> allowed =
+          method == Method::kGet ? Result<>() : users.own(Transport::kTcp, request.peer, request.local);
+      return allowed ? handle(service, request) : error_reply(kForbidden, allowed.error().message);
+    };
+    return Route{method, pattern, guarded, true};
   };
   return {route(Method::kGet, "/v1/status", [](CarService& car, const HttpRequest&) { return status(car); }),
           route(Method::kGet, "/v1/offers", [](CarService& car, const HttpRequest&) { return offers(car); }),

@@ -30,8 +30,10 @@ std::optional<RtcpPort> open_report_port(const Address& rtp, const std::optional
 // The socket that the encoder sends to. It stops giving packets when they turn out to be of another codec.
 class RtpPort final : public RtpTransport {
  public:
-  RtpPort(Feed& feed, std::unique_ptr<UdpSocket> socket, std::optional<Address> rtcp, CameraCodec codec)
+  RtpPort(Feed& feed, CameraGate& gate, std::unique_ptr<UdpSocket> socket, std::optional<Address> rtcp,
+          CameraCodec codec)
       : feed_(feed),
+        gate_(gate),
         socket_(std::move(socket)),
         reports_(open_report_port(socket_->local_address(), rtcp)),
         rtcp_(rtcp),
@@ -49,6 +51,7 @@ class RtpPort final : public RtpTransport {
     accepted_.clear();
     for (size_t i = 0; i < batch.arrivals.size(); ++i) {
       const Arrival& arrival = batch.arrivals[i];
+      if (!gate_.admits(arrival, local_)) continue;
       accepted_.push_back(arrival);
       if (media::is_rtcp(arrival.bytes)) continue;
       heard_ = now;
@@ -71,15 +74,23 @@ class RtpPort final : public RtpTransport {
       if (!key || codec_ == CameraCodec::kMpeg4 || now - codec_seen_ < kCaptureGapMax) continue;
       codec_ = *seen;
       codec_seen_ = now;
-      keep(batch.arrivals.subspan(i));
+      keep(admitted(batch.arrivals.subspan(i), local_));
       return fail("the camera has changed to {}", name_of(codec_));
     }
-    if (now - heard_ > kSilence)
-      feed_.note_problem(fmt::format("no RTP is arriving at {}", to_string(socket_->local_address())));
+    if (now - heard_ > kSilence) {
+      const std::string refusal = gate_.trouble(now);
+      feed_.note_problem(refusal.empty() ? fmt::format("no RTP is arriving at {}", to_string(local_))
+                                         : refusal);
+    }
     return Batch{accepted_, batch.drained};
   }
 
-  Batch receive_rtcp() override { return reports_ ? reports_->receive() : Batch{}; }
+  Batch receive_rtcp() override {
+    if (!reports_) return {};
+    reports_accepted_ =
+        admitted(reports_->receive().arrivals, {local_.ip, static_cast<uint16_t>(local_.port + 1)});
+    return {reports_accepted_};
+  }
 
   // By custom, an encoder hears RTCP on the port after the one that it sends from.
   void send_rtcp(ByteView datagram) override {
@@ -88,6 +99,13 @@ class RtpPort final : public RtpTransport {
   }
 
  private:
+  std::vector<Arrival> admitted(std::span<const Arrival> arrivals, const Address& to) {
+    std::vector<Arrival> passed;
+    for (const Arrival& arrival : arrivals)
+      if (gate_.admits(arrival, to)) passed.push_back(arrival);
+    return passed;
+  }
+
   void keep(std::span<const Arrival> arrivals) {
     changed_ = true;
     kept_.clear();
@@ -97,7 +115,9 @@ class RtpPort final : public RtpTransport {
   }
 
   Feed& feed_;
+  CameraGate& gate_;
   std::unique_ptr<UdpSocket> socket_;
+  Address local_ = socket_->local_address();
   std::optional<RtcpPort> reports_;
   std::optional<Address> rtcp_;
   CameraCodec codec_;
@@ -108,6 +128,7 @@ class RtpPort final : public RtpTransport {
   Instant heard_ = system_now();
   bool changed_ = false;
   std::vector<Arrival> accepted_;
+  std::vector<Arrival> reports_accepted_;
   std::deque<Bytes> kept_;
   std::vector<Arrival> kept_arrivals_;
 };
@@ -251,7 +272,8 @@ Result<media::VideoDescription> read_sdp(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config) {
+Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config,
+                                             CameraGate& gate) {
   const VideoConfig& video = config.video;
   const Result<media::VideoDescription> described = read_sdp(video.sdp);
   if (!described) return fail(described.error());
@@ -259,8 +281,9 @@ Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, c
   auto socket = UdpSocket::open({.bind = *video.rtp, .address_may_come = true});  // with the camera's link
   if (!socket) return fail("the RTP input: {}", socket.error().message);
   auto feed = std::make_unique<ThreadFeed>(loop, config);
-  feed->start(RtpStep{loop, car, *feed, video, *described,
-                      std::make_shared<RtpPort>(*feed, std::move(*socket), video.rtcp, described->codec)});
+  feed->start(
+      RtpStep{loop, car, *feed, video, *described,
+              std::make_shared<RtpPort>(*feed, gate, std::move(*socket), video.rtcp, described->codec)});
   return feed;
 }
 

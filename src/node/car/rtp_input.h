@@ -2,11 +2,13 @@
 // loop. H.265, JPEG, and H.264 with `reencode` are decoded for our encoder, on a thread.
 #pragma once
 
+#include "node/camera/camera_gate.h"
 #include "node/car/car_config.h"
 #include "node/car/feed.h"
 
 namespace sidelink::node {
 
-Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config);
+Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config,
+                                             CameraGate& gate);
 
 }  // namespace sidelink::node

@@ -30,11 +30,9 @@ struct RouteQuestion {
   }
 };
 
-ByteView ip_of(const Address& address) { return ByteView(address.ip).last(is_ipv4(address) ? 4 : 16); }
 bool is_any(const Address& address) {
   return std::ranges::count(ip_of(address), 0) == std::ssize(ip_of(address));
 }
-bool is_link_local(const Address& address) { return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80; }
 
 bool ask_about(const Descriptor& socket, const std::string& interface, unsigned long question,
                ifreq& answer) {

@@ -13,6 +13,8 @@ namespace sidelink::node {
 struct HttpRequest {
   std::string captured;  // the first group of the route's pattern
   std::string body;
+  Address peer;
+  Address local;
 };
 
 using HttpReply = http::Response;

@@ -1,0 +1,98 @@
+"""Other users of the car's computer, and other hosts, can neither be its camera nor drive its API."""
+
+import os
+import socket
+import subprocess
+import unittest
+from pathlib import Path
+
+from fleet import until
+from namespaces import can_make_namespaces
+from scripted_camera import Camera, shoot
+from test_cameras import CameraTest
+
+STRANGER = 54321
+
+
+@unittest.skipUnless(can_make_namespaces(), "other users and other hosts need root and iproute2")
+class Strangers(CameraTest):
+    def film_from(self, udp: socket.socket, host: str = "127.0.0.1") -> Camera:
+        camera = Camera(shoot())
+        self.addCleanup(camera.close)
+        camera.udp.close()
+        camera.udp = udp
+        camera.output = lambda packet: udp.sendto(packet, (host, self.port))
+        return camera
+
+    def expect_ignored(self, camera: Camera, reason: str) -> None:
+        until("it has sent for a while", lambda: len(camera.last_packets) > 60)
+        self.assertEqual(self.receiver.metric("frames_received_total"), 0)
+        self.expect_trouble(reason)
+
+    def test_another_user_may_read_the_api_and_change_nothing(self) -> None:
+        car = self.loopback_car(2, '[[outputs]]\nname = "ahead"\nwatch = 1\n').start()
+        car.prefix = ["setpriv", f"--reuid={STRANGER}", f"--regid={STRANGER}", "--clear-groups"]
+        code, text = car.call("PUT", "/v1/position", '{"latitude":1,"longitude":1}')
+        self.assertEqual(code, 403)
+        self.assertIn(f"user {STRANGER} is not the car's own", text)
+        self.assertEqual(car.call("DELETE", "/v1/watching/1")[0], 403)
+        self.assertEqual(car.api("GET", "status")["watching"][0]["car"], 1)
+        car.prefix = []
+        self.assertEqual(car.api("DELETE", "watching/1")["watching"], [])
+
+    def test_a_member_of_the_cars_group_is_its_own_software(self) -> None:
+        car = self.loopback_car(2, "")
+        Path(self.folder, "passwd").write_text(f"navigator:x:{STRANGER}:{STRANGER}::/:/bin/false\n")
+        Path(self.folder, "group").write_text(f"cars:x:{os.getegid()}:navigator\n")
+        mounts = "; ".join(f"mount --bind {self.folder}/{name} /etc/{name}" for name in ("passwd", "group"))
+        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts + '; exec "$@"', "-"]
+        car.start().prefix = ["setpriv", f"--reuid={STRANGER}", f"--regid={STRANGER}", "--clear-groups"]
+        car.api("PUT", "position", latitude=1, longitude=1)
+
+    def test_another_user_is_not_the_camera_though_it_comes_first(self) -> None:
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"')
+        udp = socket.socket(type=socket.SOCK_DGRAM)
+        os.fchown(udp.fileno(), STRANGER, STRANGER)
+        self.expect_ignored(self.film_from(udp), f"user {STRANGER} is not the car's own")
+        self.film_from(socket.socket(type=socket.SOCK_DGRAM))
+        self.open_screen().await_more(20)
+
+    def test_only_the_host_that_is_named_is_the_camera(self) -> None:
+        self.start_cars(f'rtp = "127.0.0.1:{self.port}"\nrtp_from = "127.0.0.3"')
+        self.expect_ignored(self.film_from(socket.socket(type=socket.SOCK_DGRAM)), "the camera is 127.0.0.3")
+        udp = socket.socket(type=socket.SOCK_DGRAM)
+        udp.bind(("127.0.0.3", 0))
+        self.film_from(udp)
+        self.open_screen().await_more(20)
+
+    def test_a_host_that_is_not_named_must_be_alone_on_a_private_link(self) -> None:
+        space = f"sidelink-{os.getpid()}-cameras"
+        subprocess.check_call(["ip", "netns", "add", space])
+        self.addCleanup(subprocess.call, ["ip", "netns", "delete", space])
+        near = f"camera{os.getpid()}"
+        script = f"""ip link add {near} type veth peer name far netns {space}
+            ip address add 10.54.0.1/24 dev {near}; ip link set {near} up
+            for host in 0.2 0.3 1.2; do ip -n {space} address add 10.54.$host/24 dev far; done
+            ip -n {space} link set far up; ip route add 10.54.1.0/24 via 10.54.0.2"""
+        subprocess.check_call(["sh", "-ec", script])
+
+        def film_at(host: str) -> Camera:
+            ours, theirs = socket.socketpair()
+            with ours, theirs:
+                hand_over = (
+                    f"from socket import *; udp = socket(type=SOCK_DGRAM); udp.bind(('{host}', 0));"
+                    "send_fds(socket(fileno=0), [b' '], [udp.fileno()])"
+                )
+                command = ["ip", "netns", "exec", space, "python3", "-c", hand_over]
+                subprocess.check_call(command, stdin=theirs.fileno())
+                return self.film_from(socket.socket(fileno=socket.recv_fds(ours, 1, 1)[1][0]), "10.54.0.1")
+
+        self.start_cars(f'rtp = "10.54.0.1:{self.port}"')
+        self.expect_ignored(film_at("10.54.1.2"), "not on a private link")
+        film_at("10.54.0.2")
+        screen = self.open_screen()
+        screen.await_more(20)
+        rival = film_at("10.54.0.3")
+        until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+        rival.close()
+        screen.await_more(20)
