@@ -169,6 +169,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A late player never got H.264 from an encoder that follows our advice](bug-clients-1-late-player-gets-no-h264.md)
 - [sidelink-play showed damaged and old pictures](bug-clients-2-player-shows-damage.md)
 - [The record said that video was shown while no player got any](bug-clients-3-shown-with-no-player.md)
+- [`frames_shown` counted a picture or two that nobody took](bug-clients-3b-one-frame-too-many.md)
 - [An RTP output sent nothing until its first frame](bug-clients-4-rtp-silent-at-first.md)
 - [A picture stayed in the pipe after its deadline](bug-clients-5-picture-outstays-its-deadline.md)
 - [A refused switch stopped what the output showed](bug-clients-6-refused-switch-blanks.md)

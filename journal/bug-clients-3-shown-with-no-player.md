@@ -14,8 +14,8 @@ say "sent". While a view is lost, its reason is looked at again each second.
 **What lost, and wrong guesses.** Waiting in `show` for the reader would have held up the next frame's decoding. Asking the kernel whether anyone
 listens at an RTP port would work only on one machine. Neither was built.
 
-**Cost.** A raw output without a reader now counts no frames as shown. The pipe is polled each millisecond while it holds a road. The core learns of a
-frame that was not taken when it hands over a later one, so the ledger can count one or two too many for each stream.
+**Cost.** A raw output without a reader now counts no frames as shown. The pipe is polled each millisecond while it holds a road. The count was
+[one or two too many](bug-clients-3b-one-frame-too-many.md) at first.
 
 **Test.** `Seen.test_the_record_the_film_and_the_status_have_only_what_a_player_took`, `RawOutputTest.SaysWhatBecameOfEachPicture`,
 `View.OnlyWhatTheReaderTookCountsAsShown`.

@@ -96,6 +96,14 @@ struct ReceivedFrame {
   std::vector<uint32_t> piece_ends;  // where each of the sender's pieces ends in `bytes`; empty if only one
 };
 
+// What became of a frame that was handed over.
+struct FrameOutcome {
+  CarId sender{};
+  StreamId stream{};
+  FrameNumber number = 0;
+  bool shown = false;
+};
+
 // A piece that has come whole from the sender while its frame has not, so that decoding can begin. The frame
 // may never follow, and nothing of it may be shown until it does. Its reference was handed over before it. A
 // frame's pieces come in any order, each at most once, and none comes after a later frame or a piece of one.

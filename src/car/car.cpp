@@ -275,7 +275,7 @@ void Car::note_decode_time(CarId sender, Duration spent) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->note_decode_time(spent);
 }
 
-void Car::note_not_shown(CarId sender) { parts_->frames.note_not_shown(sender); }
+void Car::note_outcome(const FrameOutcome& outcome) { parts_->frames.note_outcome(outcome); }
 
 void Car::ask_for_key_frame(CarId sender) {
   if (Receiver* receiver = parts_->find_receiver(sender)) receiver->ask_for_key_frame();

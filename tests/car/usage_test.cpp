@@ -165,6 +165,7 @@ TEST_F(Usage, NarrowFramesAreCountedAndEachMissGetsTheCauseThatHeldThen) {
   const auto show = [&](FrameNumber number, const Coverage& coverage = {}) {
     frames.note_handed_over(
         {.sender = kSender, .stream = kStream, .number = number, .deadline = now, .coverage = coverage}, now);
+    frames.note_outcome({kSender, kStream, number, true});
   };
   show(1);
   frames.note_circumstances(kSender, {.path = PathState::kOffline, .trouble = SenderTrouble::kTooOld}, now);
@@ -196,8 +197,11 @@ TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   hand_over(UINT32_MAX, 5ms, false);
   hand_over(3, 5ms, true);
   hand_over(4, -1ms, true);
-  frames.note_not_shown(kSender);
   hand_over(5, 5ms, false);
+  EXPECT_EQ(context.counters[Counter::kFramesShown], 0);
+  for (const FrameNumber number : {3U, UINT32_MAX, 4U, 3U}) frames.note_outcome({kSender, kStream, number, true});
+  frames.note_outcome({kSender, kStream, 5, false});
+  hand_over(6, 5ms, false);  // of which nothing is ever said
   frames.note_newest(kSender, kStream, 98);
   frames.forget(kSender);
   EXPECT_EQ(usage->held().at(0).video, (Video{.due = 100, .shown = 2, .rescued = 1, .missed_slow_cell = 98}));

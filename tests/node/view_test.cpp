@@ -260,15 +260,17 @@ TEST(View, OnlyWhatTheReaderTookCountsAsShown) {
     }
   } pipe;
   ViewCounters counters;
-  const auto withheld = std::make_shared<std::atomic<int>>(0);
+  const auto outcomes = std::make_shared<Outcomes>();
   {
     View view(pipe, counters, [] {});
     for (FrameNumber n = 1; n <= 3; ++n)
-      view.offer(frame(n, {}, 1h), std::make_shared<FrameAccount>(withheld));
+      view.offer(frame(n, {}, 1h), std::make_shared<FrameAccount>(frame(n, {}, 1h), outcomes));
   }
   EXPECT_EQ(counters.shown, 1U);
   EXPECT_EQ(counters.untaken, 2U);
-  EXPECT_EQ(*withheld, 2);
+  const std::vector<FrameOutcome> told = outcomes->take();
+  EXPECT_EQ(told.size(), 3U);
+  for (const FrameOutcome& outcome : told) EXPECT_EQ(outcome.shown, outcome.number == 2);
 }
 
 TEST(View, ARegularKeyFrameFollowsItsPictureAndIsNotShown) {

@@ -124,9 +124,9 @@ class Seen(FleetTest):
 
         expect_lost("no player reads")
         self.assertEqual({line[2] for line in self.lines()}, {"lost"})
-        self.assertLessEqual(viewer.metric("frames_shown_total"), viewer.metric("frames_untaken_total") / 4)
         with (self.folder / "dash.y4m").open("rb"):
             expect_lost("does not take the pictures")
+        self.assertEqual(viewer.metric("frames_shown_total"), 0)
         self.start_player()
         viewer.await_more("frames_shown_total", 10)
         # Without a position there is no car ahead. The film has that gap from its first moment.

@@ -247,6 +247,7 @@ void Street::collect(CarId id, CarHost& host) {
     const Captured source = found == captured_.end() ? Captured{} : found->second;
     const bool intact = std::ranges::equal(frame.bytes, source.content);
     outcome_.frames[id].push_back(frame.number);
+    host.car->note_outcome({frame.sender, frame.stream, frame.number, true});
     if (!intact) ++outcome_.frames_wrong;
     on_showing({id, frame.stream, frame.number, source.at, now_,
                 now_ + (frame.deadline - clock(host.machine)), intact});

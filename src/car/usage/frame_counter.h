@@ -14,11 +14,12 @@ class FrameCounter {
   // They are looked at about once for each frame, and not at every tick.
   bool wants_circumstances(CarId sender, Instant now) const;
   void note_circumstances(CarId sender, const Circumstances& circumstances, Instant now);
+  // Totals never fall, so a frame that is handed over in time is counted only once its outcome is known.
   void note_handed_over(const ReceivedFrame& frame, Instant now);
+  void note_outcome(const FrameOutcome& outcome);
   // The newest frame that the sender is known to have sent.
   void note_newest(CarId sender, StreamId stream, FrameNumber number);
   void note_repairs_needless(CarId sender);  // their packets came on the direct link after all
-  void note_not_shown(CarId sender);         // one that was handed over in time
   void note_silent(CarId sender);            // nothing more will be shown for now
   void forget(CarId sender);
 
@@ -28,8 +29,6 @@ class FrameCounter {
     FrameNumber counted = 0;  // this and all before it
     FrameNumber newest = 0;
     bool chain_repaired = false;  // the last frame, or one that it depends on, needed a repair
-    // Totals never fall, so a frame that was counted as shown and then was not comes off the next one.
-    uint32_t not_shown = 0;
     Circumstances circumstances{};
     Instant looked_at = kLongAgo;
     Narrowing narrowing{};     // of the last frame
@@ -37,13 +36,20 @@ class FrameCounter {
     Instant unexplained_since{};
   };
 
+  struct Awaited {
+    FrameOutcome frame;
+    Video if_shown;
+  };
+
   Progress& progress_of(CarId sender, StreamId stream, FrameNumber counted);
-  void count(Progress& progress, FrameNumber through, Video video);
+  void miss_through(Progress& progress, FrameNumber last);
+  void count(Progress& progress, Video video);
   void explain(Progress& progress);
 
   Context& context_;
   UsageLog& usage_;
   std::map<CarId, Progress> senders_;
+  std::vector<Awaited> awaited_;
 };
 
 }  // namespace sidelink::car

@@ -13,9 +13,8 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
 }
 
 void EmulatedScreen::take(const ReceivedFrame& frame) {
-  const bool in_time = context_.plan.clock.read(context_.host.now()) <= frame.deadline;
   if (!watching_) return;
-  if (!show(frame) && in_time) car_.change().note_not_shown(sender_);
+  car_.note_outcome({frame.sender, frame.stream, frame.number, show(frame)});
   key_wanted_ = chain_ && !chain_->intact();
 }
 

@@ -44,6 +44,7 @@ class CarProcess {
   // The frame, or the piece of one, is on its way when this returns.
   Result<> send_frame(const SourceFrame& frame);
   void note_decode_time(CarId sender, Duration spent) { core_.note_decode_time(sender, spent); }
+  void note_outcome(const FrameOutcome& outcome) { core_.note_outcome(outcome); }
   void set_city(std::shared_ptr<const wire::City> city);
 
   // The handler takes each piece that comes before its frame is whole, so that decoding can begin.

@@ -29,20 +29,43 @@ struct ViewCounters {
   std::atomic<uint64_t> lost = 0;
 };
 
-// One frame that came in time, for all the views that are offered it. If none shows it, that is counted when
-// the last lets go.
+// What became of frames, on its way from the views' threads to the loop.
+class Outcomes {
+ public:
+  void add(const FrameOutcome& outcome) {
+    const std::scoped_lock lock(mutex_);
+    waiting_.push_back(outcome);
+  }
+  std::vector<FrameOutcome> take() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(waiting_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<FrameOutcome> waiting_;
+};
+
+// One frame, for all the views that are offered it. Its outcome is told when the first shows it, or else when the
+// last lets go.
 class FrameAccount {
  public:
-  explicit FrameAccount(std::shared_ptr<std::atomic<int>> withheld) : withheld_(std::move(withheld)) {}
-  ~FrameAccount() { *withheld_ += shown_ ? 0 : 1; }
+  FrameAccount(const ReceivedFrame& frame, std::shared_ptr<Outcomes> outcomes)
+      : frame_{frame.sender, frame.stream, frame.number}, outcomes_(std::move(outcomes)) {}
+  ~FrameAccount() { tell(false); }
   FrameAccount(const FrameAccount&) = delete;
   FrameAccount& operator=(const FrameAccount&) = delete;
 
-  void note_shown() { shown_ = true; }
+  void note_shown() { tell(true); }
 
  private:
-  std::shared_ptr<std::atomic<int>> withheld_;
-  std::atomic<bool> shown_ = false;
+  void tell(bool shown) {
+    if (!told_.exchange(true)) outcomes_->add({frame_.sender, frame_.stream, frame_.number, shown});
+  }
+
+  FrameOutcome frame_;
+  std::shared_ptr<Outcomes> outcomes_;
+  std::atomic<bool> told_ = false;
 };
 
 class View {

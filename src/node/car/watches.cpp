@@ -65,6 +65,7 @@ std::shared_ptr<Outlet> Watches::remove(CarId sender, As as, Notes then) {
   outlet->view.end_watch(std::move(then));
   if (!viewings.empty()) return outlet;
   watches_.erase(sender);
+  tell_outcomes();
   car_.change().unwatch(sender, car_.now());
   car_.troubles().watched.erase(sender);
   return outlet;
@@ -95,7 +96,7 @@ void Watches::deliver(ReceivedFrame frame) {
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =
       frame.codec != Codec::kVp8Tiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
-  auto account = system_now() <= frame.deadline ? std::make_shared<FrameAccount>(watch.withheld) : nullptr;
+  auto account = std::make_shared<FrameAccount>(frame, outcomes_);
   Duration spent{};  // Told a frame late, which saves this thread a wake-up for each.
   for (auto& [as, viewing] : watch.viewings) {
     if (watch.unfit(viewing)) continue;
@@ -107,7 +108,11 @@ void Watches::deliver(ReceivedFrame frame) {
   }
   account.reset();
   if (spent > 0us) car_.note_decode_time(sender, spent);
-  for (int left = watch.withheld->exchange(0); left > 0; --left) car_.change().note_not_shown(sender);
+  tell_outcomes();
+}
+
+void Watches::tell_outcomes() {
+  for (const FrameOutcome& outcome : outcomes_->take()) car_.note_outcome(outcome);
 }
 
 void Watches::set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead) {
@@ -136,6 +141,7 @@ std::vector<WatchStatus> Watches::status() const {
 }
 
 Instant Watches::review() {
+  tell_outcomes();
   follow_offers();
   for (auto& [sender, watch] : watches_) {
     ViewTrouble worst = ViewTrouble::kNone;

@@ -69,18 +69,19 @@ class Watches {
     std::optional<Codec> codec;
     bool joined = true;  // The core watches. It does not while no screen could show the video.
     Instant key_at = kLongAgo;
-    std::shared_ptr<std::atomic<int>> withheld = std::make_shared<std::atomic<int>>(0);
   };
 
   WatchStatus status_of(CarId sender, const Watch& watch, const Viewing& viewing) const;
   Instant review();
   void follow_offers();
+  void tell_outcomes();
   ViewTrouble review(CarId sender, const Watch& watch, Viewing& viewing);
   void annotate(CarId sender, Viewing& viewing);
 
   EventLoop& loop_;
   CarProcess& car_;
   ViewCounters counters_;
+  std::shared_ptr<Outcomes> outcomes_ = std::make_shared<Outcomes>();
   std::map<CarId, Watch> watches_;
   Task task_;
 };
