@@ -234,6 +234,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Failover took 4.3 s when a receiver could not reach some relays](bug-crowd-11-relays-that-a-receiver-misses.md)
 - [Answers to attaches that could not be sent were billed](bug-crowd-12-unsent-answers.md)
 - [A city with both families never got ready](bug-crowd-13-mixed-city.md)
+- [A receiver that set its clock back, or a lag that stood, put the car behind ahead](bug-dash-2-gpsd-clock-set-back.md)
+- [A second camera's reports stopped the first one's video](bug-dash-3-twins-reports.md)
+- [An RTP output built on frames that had never left](bug-dash-5-built-on-unsent-frames.md)
 - [The demo's final bill vanished](bug-demo-1-final-bill-vanished.md)
 - [The page was wrong about whether the demo was finishing](bug-demo-2-page-wrong-about-finishing.md)
 - [The report reassured beside a broken promise](bug-demo-3-reassurance-beside-a-broken-promise.md)

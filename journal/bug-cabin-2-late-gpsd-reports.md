@@ -7,8 +7,8 @@
 **Cause.** Every report had an age of zero.
 
 **Fix.** Each is dated by its own time, against the report that came soonest. Of those that waited together only the newest is taken. A lag that
-stands for 10 s is taken for a clock that was set back.
+stood for 10 s was taken for a clock that was set back, until [dash-2](bug-dash-2-gpsd-clock-set-back.md).
 
-**Cost.** A receiver whose clock is set back by over 2.5 s gives no position for 10 s.
+**Cost.** See dash-2.
 
 **Test.** Those of `ReportAges`.

@@ -255,5 +255,16 @@ TEST(LostView, DecodesAsVp8) {
   EXPECT_GT(std::count_if(picture.row(0, 0), picture.row(1, 0), [](uint8_t y) { return y > 200; }), 200);
 }
 
+TEST_F(RtpOutputTest, NothingIsBuiltOnAFrameThatNeverLeftAndTheViewIsLostFromTheOneBefore) {
+  ASSERT_TRUE(offer(0, unit(0x65)));
+  const Instant lost_at = output.next_wakeup();
+  ASSERT_TRUE(offer(1, unit(0x41)));
+  output.note_unsent();
+  EXPECT_TRUE(output.needs_key());
+  EXPECT_FALSE(offer(2, unit(0x41)));
+  EXPECT_EQ(output.next_wakeup(), lost_at);
+  EXPECT_TRUE(offer(10, unit(0x65)));
+}
+
 }  // namespace
 }  // namespace sidelink::media

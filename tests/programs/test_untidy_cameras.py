@@ -137,12 +137,13 @@ class Rtp(CameraTest):
         self.start_rtp(Camera(shoot()))
         screen = self.open_screen()
         screen.await_more(20)
-        second = Camera(shoot(frozen=True))
+        logged, second = len(self.sender.log.read_text()), Camera(shoot(frozen=True))
         self.addCleanup(second.close)
-        second.report_to = len
+        second.ticks_added = 1 << 30
         second.send_to(self.port)
         until("it has begun", lambda: len(second.last_packets) > 5)
         self.assertLess(statistics.median(screen.ages_ms(60)), 50)
+        self.assertNotIn("report", self.sender.log.read_text()[logged:])
         self.assertNotIn("missing", self.sender.log.read_text())
 
     def test_another_address_does_not_take_the_place_of_a_silent_camera(self) -> None:

@@ -42,6 +42,7 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
     return fail("car {} sends {} frames, but this output's SDP says {}", raw(frame.sender),
                 name_of(frame.codec), name_of(codec_));
   if (!chain_.admit(frame)) return false;
+  lost_view_if_unsent_ = next_wakeup();
   if (display_.offer(frame, now) != Showing::kShown) {
     pass_late(frame, now);
     return false;
@@ -49,6 +50,11 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
   send(frame.bytes, frame.deadline);
   lost_view_at_ = kNever;
   return true;
+}
+
+void RtpOutput::note_unsent() {
+  chain_.note_broken();
+  lost_view_at_ = std::min(lost_view_at_, lost_view_if_unsent_);
 }
 
 // VP8 can tell a decoder not to show a frame. H.264 has no such means that players honour.
@@ -67,7 +73,7 @@ void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
 void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
   send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now + kFrameDeadline / 2);
-  lost_view_at_ = now + kLostViewEvery;
+  lost_view_if_unsent_ = lost_view_at_ = now + kLostViewEvery;
   chain_.note_broken();
 }
 

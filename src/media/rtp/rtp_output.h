@@ -31,6 +31,9 @@ class RtpOutput {
   // fresh.
   Result<bool> on_frame(const ReceivedFrame& frame, Instant now);
 
+  // Some of the last datagrams never left. The player has nothing to build on, and its picture is the one before.
+  void note_unsent();
+
   void blank() { lost_view_at_ = kLongAgo; }  // at the next tick
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(display_.next_wakeup(), lost_view_at_); }
@@ -57,6 +60,7 @@ class RtpOutput {
   Display display_;
   PlayerChain chain_;
   Instant lost_view_at_ = kLongAgo;  // the player may still hold a road from an earlier run
+  Instant lost_view_if_unsent_ = kLongAgo;
   bool lost_view_odd_ = false;
   std::string lost_reason_;
 

@@ -58,7 +58,7 @@ Instant Gpsd::cycle() {
   if (!watching_) return now + kConnectLook;
   // One that has no receiver says nothing unasked, and nor does one that has gone.
   if (now - std::max(heard_at_, asked_at_) > kAskAfter && ask("?VERSION;\n")) asked_at_ = now;
-  if (heard_at_ - fixed_at_ > kPoseLife) say("has no fix");
+  if (heard_at_ - fixed_at_ > kPoseLife) say(behind_ ? "gives its fixes too late" : "has no fix");
   return now + kLookGap;
 }
 
@@ -96,7 +96,8 @@ bool Gpsd::read(Instant now) {
   std::optional<car::Fix> newest;
   for (size_t end = 0; (end = unfinished_.find('\n')) != std::string::npos; unfinished_.erase(0, end + 1))
     if (const std::optional<car::Fix> fix = parse(unfinished_.substr(0, end), now)) newest = fix;
-  if (newest && newest->age < kPoseLife) {
+  if (newest) behind_ = newest->age >= kPoseLife;
+  if (newest && !behind_) {
     fixed_at_ = now;
     const Result<> taken = take_(*newest);
     say(taken ? "" : "gives a bad fix: " + taken.error().message);
@@ -113,9 +114,9 @@ std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
   const timespec& time = gps_->fix.time;
   if (time.tv_sec <= 0) return fix;
   const Duration date = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-  // It may report one fix once for each of the receiver's sentences.
-  if (std::exchange(last_date_, date) == date) return std::nullopt;
-  fix.age = ages_.of(date, now);
+  const std::optional<Duration> age = ages_.of(date, now);
+  if (!age) return std::nullopt;
+  fix.age = *age;
   return fix;
 }
 

@@ -43,7 +43,7 @@ class Gpsd {
   Instant heard_at_;  // its last whole line, or the start of connecting
   Instant asked_at_;
   Instant fixed_at_;
-  Duration last_date_{};
+  bool behind_ = false;  // its last fix was too old to use
   ReportAges ages_;
   std::optional<std::string> said_;
   LoopThread thread_;

@@ -51,7 +51,7 @@ class RtpPort final : public RtpTransport {
     accepted_.clear();
     for (size_t i = 0; i < batch.arrivals.size(); ++i) {
       const Arrival& arrival = batch.arrivals[i];
-      if (!gate_.admits(arrival, local_)) continue;
+      if (!admits(arrival, local_)) continue;
       accepted_.push_back(arrival);
       if (media::is_rtcp(arrival.bytes)) continue;
       heard_ = now;
@@ -63,7 +63,10 @@ class RtpPort final : public RtpTransport {
       const bool vacant = arrival.at - video_heard_ > kCaptureGapMax;
       // One with the same SSRC differs only in its address, which the depacketiser never sees.
       const bool twin = packet && packet->ssrc == video_ssrc_ && arrival.from != encoder_ && !vacant;
-      if (twin) accepted_.pop_back();
+      if (twin) {
+        accepted_.pop_back();
+        twin_heard_ = arrival.at;
+      }
       if (!packet || twin || (packet->ssrc != video_ssrc_ && !vacant)) continue;
       if (key) video_ssrc_ = packet->ssrc;
       encoder_ = arrival.from;
@@ -99,10 +102,25 @@ class RtpPort final : public RtpTransport {
   }
 
  private:
+  bool is_encoders(const Address& from) const {
+    return from.ip == encoder_.ip && (from.port == encoder_.port || from.port == encoder_.port + 1);
+  }
+
+  // A twin's reports differ only in their address too. The encoder's come from beside its RTP, by custom, or
+  // else from where they came before there was a twin.
+  bool admits(const Arrival& arrival, const Address& to) {
+    if (!gate_.admits(arrival, to)) return false;
+    if (!media::is_rtcp(arrival.bytes) || arrival.from == reporter_) return true;
+    const bool settled = is_encoders(reporter_) || arrival.at - twin_heard_ < kSilence;
+    if (settled && !is_encoders(arrival.from) && arrival.at - video_heard_ <= kCaptureGapMax) return false;
+    reporter_ = arrival.from;
+    return true;
+  }
+
   std::vector<Arrival> admitted(std::span<const Arrival> arrivals, const Address& to) {
     std::vector<Arrival> passed;
     for (const Arrival& arrival : arrivals)
-      if (gate_.admits(arrival, to)) passed.push_back(arrival);
+      if (admits(arrival, to)) passed.push_back(arrival);
     return passed;
   }
 
@@ -125,6 +143,8 @@ class RtpPort final : public RtpTransport {
   std::optional<uint32_t> video_ssrc_;  // of the last key frame
   Instant video_heard_ = kLongAgo;
   Address encoder_;
+  Address reporter_;
+  Instant twin_heard_ = kLongAgo;
   Instant heard_ = system_now();
   bool changed_ = false;
   std::vector<Arrival> accepted_;

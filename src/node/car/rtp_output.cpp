@@ -99,6 +99,7 @@ class RtpScreen final : public Screen {
     return ask_at_once(thread_.loop(), [&] {
       const bool fresh = output_.on_frame(frame, system_now() + kSendTime).value_or(false);
       transmit();
+      if (refused_) timer_.wake(output_.next_wakeup());
       return fresh;
     });
   }
@@ -116,7 +117,8 @@ class RtpScreen final : public Screen {
     if (datagrams.empty()) return;
     for (const Bytes& datagram : datagrams) socket_->send(player_, datagram);
     socket_->flush();
-    const bool refused = socket_->unsent().size() == datagrams.size();
+    const bool refused = !socket_->unsent().empty();
+    if (refused) output_.note_unsent();
     if (refused_.exchange(refused) != refused && refused)
       spdlog::warn("cannot send RTP to {}: {}", to_string(player_), socket_->send_error());
   }
@@ -124,7 +126,7 @@ class RtpScreen final : public Screen {
   std::unique_ptr<UdpSocket> socket_;
   uint16_t port_ = socket_->local_address().port;
   Address player_;
-  std::atomic<bool> refused_ = false;  // all of the last datagrams were
+  std::atomic<bool> refused_ = false;  // some of the last datagrams were
   Codec codec_;
   Numbering numbering_;
   media::RtpOutput output_;

@@ -1,0 +1,13 @@
+# A second camera's reports stopped the first one's video
+
+**Found by** a model that tested from outside, as dash-3.
+
+**How it showed.** With a second camera of the same SSRC, 54 of 330 pictures were shown, and the status asked for reports.
+
+**Cause.** The mend of [connectors-11](bug-connectors-11-second-camera.md) looked at the addresses of RTP only, and its test's twin sent no reports.
+
+**Fix.** While the camera sends, reports count only from its RTP's port or the next, or else from where they came before there was a twin.
+
+**Cost.** None that we measured.
+
+**Test.** `Rtp.test_a_second_camera_with_the_same_ssrc_is_ignored_too`, whose twin now sends reports, and the tester's case.
