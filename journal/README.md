@@ -366,6 +366,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A small camera fell below the floor at night](bug-pictures-18-small-camera-floor.md)
 - [A red picture flashed when the car ahead left](bug-pictures-20-red-flash.md)
 - [A hung disk stopped a car's video and its API](bug-review-1-hung-disk-stops-video.md)
+- [A disk that hung while the car started kept it from starting, and from stopping](bug-review-1b-disk-hangs-at-the-start.md)
 - [A car whose disk had hung stayed ready](bug-review-2-hung-disk-stays-ready.md)
 - [The library aborted a program that was short of descriptors](bug-review-3-library-aborts-its-host.md)
 - [A removed pipe was not made again, and a file in its place aborted the car](bug-review-4-file-at-the-pipe.md)

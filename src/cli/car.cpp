@@ -3,8 +3,10 @@
 
 #include <csignal>
 
+#include "base/detached.h"
 #include "cli/command.h"
 #include "node/car/car_service.h"
+#include "node/io/clock.h"
 #include "node/io/signals.h"
 #include "node/service/log.h"
 #include "node/service/watchdog.h"
@@ -12,15 +14,35 @@
 namespace sidelink::cli {
 namespace {
 
+constexpr Duration kSignalPoll = 20ms;
+constexpr Duration kOpeningWait = 100ms;  // after a stop
+
+// What is left behind may wake, and must not find the static objects destroyed.
+int leave_behind() {
+  node::await_log();
+  std::_Exit(kExitOk);
+}
+
 Result<int> run(const std::string& path) try {
   node::EventLoop loop;
   node::CarService::Handle car;
-  const auto stop = [&] { loop.stop(); };
-  const node::Signals signals(
-      loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, [&] { car->reload_in_background(); }}});
-  auto opened = node::load_car_config(path, true).and_then(node::CarService::open);
+  bool stop_wanted = false;
+  bool reload_wanted = false;
+  const auto stop = [&] {
+    stop_wanted = true;
+    if (car) loop.stop();
+  };
+  const auto reload = [&] { car ? car->reload_in_background() : void(reload_wanted = true); };
+  const node::Signals signals(loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, reload}});
+  // No car can start without its config and keys, but it can be stopped while their disk hangs.
+  auto opening = run_detached([path] { return node::load_car_config(path, true).and_then(node::CarService::open); });
+  while (!stop_wanted && opening.wait_for(kSignalPoll) != std::future_status::ready) loop.run(node::system_now() + 1ms);
+  if (opening.wait_for(kOpeningWait) != std::future_status::ready) return leave_behind();
+  auto opened = opening.get();
   if (!opened) return fail(opened.error());
   car = std::move(*opened);
+  if (reload_wanted) reload();
+  if (stop_wanted) stop();
   const std::optional<Address> http = car->http_address();
   spdlog::info("car {} is running, with HTTP {}", raw(car->status().car),
                http ? "on " + to_string(*http) : "off");
@@ -28,9 +50,7 @@ Result<int> run(const std::string& path) try {
   node::run_under_watchdog(loop, [&] { car->offers(); });
   const bool whole = node::CarService::close(car.release());
   spdlog::info("stopped");
-  if (whole) return kExitOk;
-  node::await_log();
-  std::_Exit(kExitOk);  // what was left behind may wake, and must not find the static objects destroyed
+  return whole ? kExitOk : leave_behind();
 } catch (const std::system_error& error) {
   return fail("{}", error.what());
 }

@@ -1,10 +1,12 @@
 // Preloaded into a car, this stands for a disk and a name server that have stopped answering. MOCK_HANGS
 // names a folder. Each sync waits while it has a file `disk`, and each search for a name while it has
-// `names`.
+// `names`. While it has `reads`, so does each opening of a file in a folder `data`.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <unistd.h>
 
+#include <cstdarg>
 #include <cstdlib>
 #include <string>
 
@@ -23,6 +25,14 @@ Function* after_hang(const char* trigger, const char* name) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved
 extern "C" int fsync(int file) { return after_hang<int(int)>("disk", "fsync")(file); }
 extern "C" int fdatasync(int file) { return after_hang<int(int)>("disk", "fdatasync")(file); }
+extern "C" int open(const char* path, int flags, ...) {  // NOLINT(cert-dcl50-cpp): the C library's is variadic
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(rest, mode_t) : 0;
+  va_end(rest);
+  const bool kept = std::string_view(path).find("/data/") != std::string_view::npos;
+  return after_hang<decltype(open)>(kept ? "reads" : "nothing", "open")(path, flags, mode);
+}
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   return after_hang<decltype(getaddrinfo)>("names", "getaddrinfo")(host, port, hints, found);
 }

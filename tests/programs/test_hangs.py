@@ -30,10 +30,10 @@ class Hangs(FleetTest):
         self.loopback_car(1, GENERATED + "bitrate_mbps = 1").start()
         self.car = self.loopback_car(2, video + watching(1), keys)
         mock = SIDELINK.with_name("mock_hangs.so")
-        self.car.prefix = [
+        self.car.program[:0] = [
             "env", f"LD_PRELOAD={mock}", f"MOCK_HANGS={self.folder}", "ASAN_OPTIONS=verify_asan_link_order=0"
         ]
-        self.car.start().prefix = []
+        self.car.start()
         until("it has a relay", lambda: self.car.api("GET", "status")["relay"] is not None)
         return self.car
 
@@ -92,6 +92,39 @@ class Hangs(FleetTest):
         until("it is ready again", car.ready)
         (self.folder / "disk").touch()
         self.expect_to_go_on_and_stop("to the disk is stuck")
+
+    def test_a_disk_that_hangs_from_the_start_loses_nothing_that_it_holds(self) -> None:
+        car = self.start(ROAD + "autostart = true\n")
+        car.await_more("frames_shown_total", 30)
+        for relay in self.relays:
+            relay.stop()
+        car.await_more("cellular_bytes_total", 100)
+        self.assertEqual(car.stop(), 0)
+        player = f'[[outputs]]\nname = "side"\nrtp = "127.0.0.1:{free_port()}"\nsdp = "side.sdp"\n'
+        car.config.write_text(car.config.read_text() + player)
+        for trigger in "reads", "disk":
+            (self.folder / trigger).touch()
+        car.start()
+        car.await_more("frames_shown_total", 10)
+        until("it offers video", lambda: self.members[len(self.relays)].api("GET", "offers"))
+        until("the status says why", lambda: "data folder" in (car.api("GET", "status")["disk_trouble"] or ""))
+        self.assertFalse(car.ready())
+        car.api("DELETE", "watching/1")
+        held = car.api("GET", "status")["entries_held"]
+        for trigger in "reads", "disk":
+            (self.folder / trigger).unlink()
+        until("it is ready", car.ready)
+        until("it has the last run's entries", lambda: car.api("GET", "status")["entries_held"] > held)
+
+    def test_a_car_whose_config_cannot_be_read_can_be_stopped(self) -> None:
+        self.found_city(2)
+        config = self.folder / "hung.toml"
+        os.mkfifo(config)
+        car = self.enterContext(subprocess.Popen([SIDELINK, "car", config]))
+        self.addCleanup(car.kill)
+        with config.open("w"):
+            car.terminate()
+            self.assertEqual(car.wait(STOP_S + SLACK_S), 0)
 
     def test_ffmpeg(self) -> None:
         clip = Path(self.folder.parent, "clip.mp4")

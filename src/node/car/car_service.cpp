@@ -13,6 +13,7 @@
 #include "node/car/rtp_input.h"
 #include "node/car/rtp_output.h"
 #include "node/io/ask.h"
+#include "node/io/ask_disk.h"
 #include "node/io/busy.h"
 #include "node/service/log.h"
 #include "node/service/monitoring.h"
@@ -77,7 +78,11 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
     const auto unknown =
         blame(config.member.file, "site",
               {fmt::format("{} has no site {}", config.member.city.string(), raw(*config.site))});
-    if (std::error_code error; !std::filesystem::exists(config.member.data, error)) return unknown;
+    const auto has_driven = [data = config.member.data] {
+      std::error_code ignored;
+      return std::filesystem::exists(data, ignored);
+    };
+    if (!ask_disk(has_driven, true)) return unknown;
     spdlog::warn("{}; the car chooses another", unknown.value().message);
   }
   Handle service(new CarService(std::move(config), std::move(*member_files)));
@@ -102,31 +107,41 @@ Result<> CarService::open_links() {
   direct_ = std::move(*direct);
   cellular_ = std::move(*cellular);
   if (config_.record.empty()) return {};
-  std::error_code error;
-  std::filesystem::create_directories(config_.record, error);
-  if (error && !is_disk_fault(error.value()))
+  const auto make_folder = [folder = config_.record] {
+    std::error_code error;
+    std::filesystem::create_directories(folder, error);
+    return error;
+  };
+  if (const std::error_code error = ask_disk(make_folder, std::error_code()); error && !is_disk_fault(error.value()))
     return blame(config_.member.file, "record", {config_.record.string() + ": " + error.message()});
   recorder_.emplace(config_.record, clock_.wall(), config_.radio_mbps, *direct_, *cellular_);
   return {};
 }
 
 Result<> CarService::start_core() {
-  Result<StateFile> file = StateFile::open(config_.member.data, own_);
-  if (!file) return blame(config_.member.file, "data", file.error());
+  auto opening = ask_disk([folder = config_.member.data, car = own_] { return StateFile::open(folder, car); });
+  std::optional<StateFile> file;
+  if (is_answered(opening)) {
+    Result<StateFile> opened = opening.get();
+    if (!opened) return blame(config_.member.file, "data", opened.error());
+    file = std::move(*opened);
+  }
+  const CarState state = file ? file->state() : CarState{};
   const auto city = std::make_shared<wire::City>(*member_files_.city);
-  for (const Bytes& record : file->state().revocations) city->trust.apply_revocations(record);
+  for (const Bytes& record : state.revocations) city->trust.apply_revocations(record);
 
   EventLoop& loop = network_.loop();
   process_.emplace(loop, clock_,
                    CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
                             recorder_ ? recorder_->cellular() : *cellular_,
                             [this] { return direct_->too_slow(); }, [this] { return direct_->down(); }},
-                   car::Config{member_files_.identity, city, config_.policy, file->state().entries},
+                   car::Config{member_files_.identity, city, config_.policy, state.entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
   watches_.emplace(loop, *process_);
-  disk_writer_.emplace(loop, *process_, *watches_, std::move(*file), recorder_ ? &*recorder_ : nullptr,
+  disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.city->trust.revocation_version());
+  if (opening.valid()) disk_writer_->await_file(std::move(opening));
   feeds_.emplace(FeedKeeper::Calls{
       .open_configured = std::bind_front(&CarService::open_source, this),
       .on_open =

@@ -12,7 +12,7 @@ constexpr Duration kWriteEvery = 800ms;
 
 }  // namespace
 
-DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
+DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, std::optional<StateFile> file,
                        DriveRecorder* recorder, uint32_t revocations_known)
     : loop_(loop),
       car_(car),
@@ -29,6 +29,17 @@ DiskWriter::~DiskWriter() {
   disk_.finish();
 }
 
+void DiskWriter::await_file(std::future<Result<StateFile>> opening) {
+  disk_.loop().post([this, opening = std::make_shared<decltype(opening)>(std::move(opening)),
+                     job = overdue_.begin("opening the data folder on the disk")] {
+    Result<StateFile> opened = opening->get();
+    failing_ = !opened;
+    if (!opened) return spdlog::error("nothing can be kept: {}", opened.error().message);
+    file_ = std::move(*opened);
+    loop_.post([this, state = file_->state()] { take_in(state); });
+  });
+}
+
 Instant DiskWriter::cycle() {
   if (!overdue_.busy()) write();
   return system_now() + kWriteEvery;
@@ -38,7 +49,7 @@ Result<> DiskWriter::health() const { return failing_ ? fail("cannot write to th
 
 void DiskWriter::store(const std::filesystem::path& folder, const wire::Credential& renewal,
                        std::function<void()> stored) {
-  if (!overdue_.within(kWriteEvery)) return;
+  if (!taken_in_ || !overdue_.within(kWriteEvery)) return;
   disk_.loop().post([this, folder, renewal, trust = car_.core().trust(), stored = std::move(stored),
                      job = overdue_.begin("writing to the disk")] {
     const Result<> outcome = store_renewal(folder, renewal, trust);
@@ -50,6 +61,7 @@ void DiskWriter::store(const std::filesystem::path& folder, const wire::Credenti
 void DiskWriter::take_in(const CarState& recovered) {
   car_.change().restore(recovered.entries, recovered.revocations);
   files_recovered_ = recovered.files_recovered;
+  taken_in_ = true;
 }
 
 // Once stopped they stay so, since a trace with a hole would mislead.
@@ -64,6 +76,7 @@ Result<> DiskWriter::write_traces(const FileAdditions& traces) {
 }
 
 void DiskWriter::write() {
+  if (!taken_in_) return;
   CarState state{.entries = car_.entries_to_store(), .files_recovered = files_recovered_};
   for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
        ++version)
@@ -80,11 +93,11 @@ void DiskWriter::write() {
 
   disk_.loop().post([this, state = std::move(state), traces = std::move(traces),
                      job = overdue_.begin("writing to the disk")] {
-    const Result<> outcome = file_.save(state).and_then([&] { return write_traces(traces); });
+    const Result<> outcome = file_->save(state).and_then([&] { return write_traces(traces); });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;
-    if (const std::optional<CarState> more = file_.recover()) loop_.post([this, more] { take_in(*more); });
+    if (const std::optional<CarState> more = file_->recover()) loop_.post([this, more] { take_in(*more); });
   });
 }
 

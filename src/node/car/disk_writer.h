@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 
 #include "base/overdue.h"
 #include "node/car/car_process.h"
@@ -16,11 +17,14 @@ namespace sidelink::node {
 class DiskWriter {
  public:
   // `recorder` may be null. `revocations_known` is the city file's revocation version.
-  DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, StateFile file,
+  DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, std::optional<StateFile> file,
              DriveRecorder* recorder, uint32_t revocations_known);
 
   // Writes once more and waits for it. The loop must have stopped.
   ~DiskWriter();
+
+  // For a file that the disk had not opened when the car started. Nothing is written until its state is taken in.
+  void await_file(std::future<Result<StateFile>> opening);
 
   // Stores a renewal in `folder`, and then calls `stored` on the loop. After a failure, call it again.
   void store(const std::filesystem::path& folder, const wire::Credential& renewal,
@@ -38,11 +42,12 @@ class DiskWriter {
   EventLoop& loop_;
   CarProcess& car_;
   const Watches& watches_;
-  StateFile file_;               // the disk thread's
+  std::optional<StateFile> file_;  // the disk thread's
   bool traces_stopped_ = false;  // likewise
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
-  size_t files_recovered_ = file_.state().files_recovered;
+  bool taken_in_ = file_.has_value();
+  size_t files_recovered_ = file_ ? file_->state().files_recovered : 0;
   Overdue overdue_;
   std::atomic<bool> failing_ = false;
   std::atomic<uint64_t> failures_ = 0;

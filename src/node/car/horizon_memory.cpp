@@ -4,15 +4,17 @@
 
 #include <sstream>
 
-#include "base/detached.h"
 #include "base/file.h"
-#include "base/overdue.h"
+#include "node/io/ask_disk.h"
 
 namespace sidelink::node {
 
 HorizonMemory::HorizonMemory(std::filesystem::path file, media::HorizonFinder& finder)
     : file_(std::move(file)), finder_(finder) {
-  if (const Result<std::string> text = read_file(file_, 100)) {
+  // Each stream that began would leave one more thread behind.
+  const bool hung = !disk_questions().within(kDiskPatience);
+  const Result<std::string> unread = fail("the disk does not answer");
+  if (const auto text = hung ? unread : ask_disk([path = file_] { return read_file(path, 100); }, unread)) {
     media::HorizonRows rows;
     if (std::istringstream(*text) >> rows.top >> rows.bottom && -0.1 < rows.top && rows.top <= rows.bottom &&
         rows.bottom < 1.1)

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "media/rtp/rtp_output.h"
 #include "node/io/ask.h"
+#include "node/io/ask_disk.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -138,19 +139,24 @@ class RtpScreen final : public Screen {
 
 Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
                                                 const std::filesystem::path& data) {
-  std::error_code ignored;
-  Numbering numbering(std::filesystem::weakly_canonical(data, ignored).string() + to_string(*config.rtp));
+  const auto resolve = [data] {
+    std::error_code ignored;
+    return std::filesystem::weakly_canonical(data, ignored);
+  };
+  Numbering numbering(ask_disk(resolve, data.lexically_normal()).string() + to_string(*config.rtp));
   auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}});
   if (!socket) socket = UdpSocket::open({});
   if (!socket) return fail(socket.error());
   if (!config.sdp.empty()) {
     const std::string sdp = media::write_sdp(config.codec, ip_to_string(*config.rtp), config.rtp->port);
     const std::string with_source = sdp + media::write_sdp_source(numbering.ssrc());
-    // The disk may be read-only, and a file that names no source will do.
-    const Result<std::string> found = read_file(config.sdp);
-    const Result<> written =
-        found == with_source ? Result<>() : write_file_atomically(config.sdp, with_source);
-    if (!written && found != sdp) return fail(written.error());
+    const auto write = [path = config.sdp, sdp, with_source] {
+      const Result<std::string> found = read_file(path);
+      const Result<> written = found == with_source ? Result<>() : write_file_atomically(path, with_source);
+      // The disk may be read-only, and a file that names no source will do.
+      return found == sdp ? Result<>() : written;
+    };
+    if (const Result<> written = ask_disk(write, Result<>()); !written) return fail(written.error());
   }
   return std::make_unique<RtpScreen>(std::move(*socket), *config.rtp, config.codec, std::move(numbering));
 }

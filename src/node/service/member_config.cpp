@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/io/ask_disk.h"
 #include "node/service/clock_monitor.h"
 #include "node/service/stored_renewal.h"
 #include "wire/city_file.h"
@@ -74,6 +75,16 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
         "{}: the fleet key that signed this credential is retired; put a list from `sidelink renew` at {}",
         name, list_path(config).string());
   return fail("{}: not signed by the fleet of {}", name, config.city.string());
+}
+
+std::optional<wire::Credential> load_renewal_promptly(const std::filesystem::path& data, wire::Trust& trust) {
+  std::optional<wire::Credential> stored;
+  const auto load = [data, known = trust]() mutable {
+    const std::optional<wire::Credential> found = load_renewal(data, known);
+    return std::pair(found, known);
+  };
+  std::tie(stored, trust) = ask_disk(load, std::pair(stored, trust));
+  return stored;
 }
 
 std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
@@ -191,7 +202,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role != wire::Role::kRelay) {
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
-  const std::optional<wire::Credential> stored = load_renewal(config.data, city->trust);
+  const std::optional<wire::Credential> stored = role == wire::Role::kCar ? load_renewal_promptly(config.data, city->trust) : load_renewal(config.data, city->trust);
   if (stored) take_if_better(credential, *stored, city->trust);
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
