@@ -58,7 +58,7 @@ class Car {
   Result<> watch(CarId sender, Instant now);
   void unwatch(CarId sender, Instant now);
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time
-  void note_outcome(const FrameOutcome& outcome);  // of each frame that was handed over
+  void note_outcome(const FrameOutcome& outcome);       // of each frame that was handed over
   void note_decode_failed(CarId sender);  // frames are withheld until a key frame, which is asked for
   void ask_for_key_frame(CarId sender);   // and go on meanwhile
 

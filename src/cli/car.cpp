@@ -35,8 +35,10 @@ Result<int> run(const std::string& path) try {
   const auto reload = [&] { car ? car->reload_in_background() : void(reload_wanted = true); };
   const node::Signals signals(loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, reload}});
   // No car can start without its config and keys, but it can be stopped while their disk hangs.
-  auto opening = run_detached([path] { return node::load_car_config(path, true).and_then(node::CarService::open); });
-  while (!stop_wanted && opening.wait_for(kSignalPoll) != std::future_status::ready) loop.run(node::system_now() + 1ms);
+  auto opening =
+      run_detached([path] { return node::load_car_config(path, true).and_then(node::CarService::open); });
+  while (!stop_wanted && opening.wait_for(kSignalPoll) != std::future_status::ready)
+    loop.run(node::system_now() + 1ms);
   if (opening.wait_for(kOpeningWait) != std::future_status::ready) return leave_behind();
   auto opened = opening.get();
   if (!opened) return fail(opened.error());

@@ -199,7 +199,8 @@ TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   hand_over(4, -1ms, true);
   hand_over(5, 5ms, false);
   EXPECT_EQ(context.counters[Counter::kFramesShown], 0);
-  for (const FrameNumber number : {3U, UINT32_MAX, 4U, 3U}) frames.note_outcome({kSender, kStream, number, true});
+  for (const FrameNumber number : {3U, UINT32_MAX, 4U, 3U})
+    frames.note_outcome({kSender, kStream, number, true});
   frames.note_outcome({kSender, kStream, 5, false});
   hand_over(6, 5ms, false);  // of which nothing is ever said
   frames.note_newest(kSender, kStream, 98);

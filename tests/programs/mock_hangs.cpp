@@ -25,7 +25,8 @@ Function* after_hang(const char* trigger, const char* name) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved
 extern "C" int fsync(int file) { return after_hang<int(int)>("disk", "fsync")(file); }
 extern "C" int fdatasync(int file) { return after_hang<int(int)>("disk", "fdatasync")(file); }
-extern "C" int open(const char* path, int flags, ...) {  // NOLINT(cert-dcl50-cpp): the C library's is variadic
+extern "C" int open(const char* path, int flags,
+                    ...) {  // NOLINT(cert-dcl50-cpp): the C library's is variadic
   va_list rest;
   va_start(rest, flags);
   const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(rest, mode_t) : 0;

@@ -107,7 +107,7 @@ class Hangs(FleetTest):
         car.start()
         car.await_more("frames_shown_total", 10)
         until("it offers video", lambda: self.members[len(self.relays)].api("GET", "offers"))
-        until("the status says why", lambda: "data folder" in (car.api("GET", "status")["disk_trouble"] or ""))
+        until("the status says why", lambda: "opening the data folder" in car.call("GET", "/v1/status")[1])
         self.assertFalse(car.ready())
         car.api("DELETE", "watching/1")
         held = car.api("GET", "status")["entries_held"]

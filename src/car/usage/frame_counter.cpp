@@ -34,7 +34,8 @@ FrameCounter::Progress& FrameCounter::progress_of(CarId sender, StreamId stream,
 }
 
 void FrameCounter::miss_through(Progress& progress, FrameNumber last) {
-  if (wire::ahead(last, progress.counted) > 0) count(progress, {.due = last - std::exchange(progress.counted, last)});
+  if (wire::ahead(last, progress.counted) > 0)
+    count(progress, {.due = last - std::exchange(progress.counted, last)});
 }
 
 void FrameCounter::count(Progress& progress, Video video) {
@@ -96,7 +97,8 @@ void FrameCounter::note_outcome(const FrameOutcome& outcome) {
   if (found == awaited_.end()) return;
   Progress ended{outcome.stream};
   Progress& current = senders_.at(outcome.sender);
-  count(current.stream == outcome.stream ? current : ended, outcome.shown ? found->if_shown : Video{.due = 1});
+  count(current.stream == outcome.stream ? current : ended,
+        outcome.shown ? found->if_shown : Video{.due = 1});
   explain(ended);
   awaited_.erase(found);
 }

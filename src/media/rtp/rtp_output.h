@@ -31,7 +31,8 @@ class RtpOutput {
   // fresh.
   Result<bool> on_frame(const ReceivedFrame& frame, Instant now);
 
-  // Some of the last datagrams never left. The player has nothing to build on, and its picture is the one before.
+  // Some of the last datagrams never left. The player has nothing to build on, and its picture is the one
+  // before.
   void note_unsent();
 
   void blank() { lost_view_at_ = kLongAgo; }  // at the next tick

@@ -112,14 +112,16 @@ Result<> CarService::open_links() {
     std::filesystem::create_directories(folder, error);
     return error;
   };
-  if (const std::error_code error = ask_disk(make_folder, std::error_code()); error && !is_disk_fault(error.value()))
+  if (const std::error_code error = ask_disk(make_folder, std::error_code());
+      error && !is_disk_fault(error.value()))
     return blame(config_.member.file, "record", {config_.record.string() + ": " + error.message()});
   recorder_.emplace(config_.record, clock_.wall(), config_.radio_mbps, *direct_, *cellular_);
   return {};
 }
 
 Result<> CarService::start_core() {
-  auto opening = ask_disk([folder = config_.member.data, car = own_] { return StateFile::open(folder, car); });
+  auto opening =
+      ask_disk([folder = config_.member.data, car = own_] { return StateFile::open(folder, car); });
   std::optional<StateFile> file;
   if (is_answered(opening)) {
     Result<StateFile> opened = opening.get();

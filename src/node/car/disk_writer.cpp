@@ -12,8 +12,8 @@ constexpr Duration kWriteEvery = 800ms;
 
 }  // namespace
 
-DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, std::optional<StateFile> file,
-                       DriveRecorder* recorder, uint32_t revocations_known)
+DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches,
+                       std::optional<StateFile> file, DriveRecorder* recorder, uint32_t revocations_known)
     : loop_(loop),
       car_(car),
       watches_(watches),

@@ -23,7 +23,8 @@ class DiskWriter {
   // Writes once more and waits for it. The loop must have stopped.
   ~DiskWriter();
 
-  // For a file that the disk had not opened when the car started. Nothing is written until its state is taken in.
+  // For a file that the disk had not opened when the car started. Nothing is written until its state is taken
+  // in.
   void await_file(std::future<Result<StateFile>> opening);
 
   // Stores a renewal in `folder`, and then calls `stored` on the loop. After a failure, call it again.
@@ -43,7 +44,7 @@ class DiskWriter {
   CarProcess& car_;
   const Watches& watches_;
   std::optional<StateFile> file_;  // the disk thread's
-  bool traces_stopped_ = false;  // likewise
+  bool traces_stopped_ = false;    // likewise
   DriveRecorder* recorder_;
   uint32_t revocations_known_;
   bool taken_in_ = file_.has_value();

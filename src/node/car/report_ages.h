@@ -26,7 +26,8 @@ class ReportAges {
     if (advance <= 0us && lost >= kStepMin) origin_ += lost;
     if (advance == 0us && lost < kStepMin) return std::nullopt;
     // Nor does it leave a hole in them, in which the clock may have been set.
-    if (advance > kPoseLife && lost > kBehind && !doubt_) doubt_ = {arrived, std::max(last_origin_ - origin_, 0us)};
+    if (advance > kPoseLife && lost > kBehind && !doubt_)
+      doubt_ = {arrived, std::max(last_origin_ - origin_, 0us)};
     last_origin_ = origin;
     origin_ = std::min(origin_, origin);
     if (doubt_ && arrived - doubt_->since > kStandsAfter) origin_ = origin - doubt_->age_before;

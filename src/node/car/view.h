@@ -46,8 +46,8 @@ class Outcomes {
   std::vector<FrameOutcome> waiting_;
 };
 
-// One frame, for all the views that are offered it. Its outcome is told when the first shows it, or else when the
-// last lets go.
+// One frame, for all the views that are offered it. Its outcome is told when the first shows it, or else when
+// the last lets go.
 class FrameAccount {
  public:
   FrameAccount(const ReceivedFrame& frame, std::shared_ptr<Outcomes> outcomes)

@@ -23,10 +23,11 @@ bool is_answered(const std::future<T>& answer) {
 template <typename Work>
 auto ask_disk(Work work) {
   const Duration patience = disk_questions().within(kDiskPatience / 2) ? kDiskPatience : kDiskPatience / 20;
-  auto answer = run_detached([work = std::move(work), job = disk_questions().begin("asking the disk")]() mutable {
-    const Overdue::Job ending = std::move(job);
-    return work();
-  });
+  auto answer =
+      run_detached([work = std::move(work), job = disk_questions().begin("asking the disk")]() mutable {
+        const Overdue::Job ending = std::move(job);
+        return work();
+      });
   answer.wait_for(patience);
   return answer;
 }

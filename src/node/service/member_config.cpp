@@ -202,7 +202,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role != wire::Role::kRelay) {
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
-  const std::optional<wire::Credential> stored = role == wire::Role::kCar ? load_renewal_promptly(config.data, city->trust) : load_renewal(config.data, city->trust);
+  const std::optional<wire::Credential> stored = role == wire::Role::kCar
+                                                     ? load_renewal_promptly(config.data, city->trust)
+                                                     : load_renewal(config.data, city->trust);
   if (stored) take_if_better(credential, *stored, city->trust);
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
