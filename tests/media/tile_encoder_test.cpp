@@ -331,8 +331,9 @@ TEST(TileEncoder, ADarkNightWithALittleNoiseIsNotEmpty) {
 TEST(TileEncoder, ADarkRoadIsNoEmptierWhenItsCameraSlowsDown) {
   SeededEntropy entropy(1);
   const EncoderSettings settings{.format = {.size = {224, 128}}};
-  const Picture night = spoilt(*road(settings)->read().value(), 4, 1, entropy);
+  const Picture night = spoilt(*road(settings)->read().value(), 30, 0, entropy);
   TiledStream stream(settings);
+  ASSERT_FALSE(send(stream, night).encoded.empty);
   stream.interval = 150ms;
   for (int n = 0; n < 60; ++n) ASSERT_FALSE(send(stream, night).encoded.empty) << n;
 }

@@ -137,13 +137,13 @@ class Rtp(CameraTest):
         self.start_rtp(Camera(shoot()))
         screen = self.open_screen()
         screen.await_more(20)
-        logged, second = len(self.sender.log.read_text()), Camera(shoot(frozen=True))
+        second = Camera(shoot(frozen=True))
         self.addCleanup(second.close)
-        second.ticks_added = 1 << 30
+        second.ticks_added, second.behind_s = 1 << 30, 0.015  # so each of its reports follows the first's
         second.send_to(self.port)
         until("it has begun", lambda: len(second.last_packets) > 5)
         self.assertLess(statistics.median(screen.ages_ms(60)), 50)
-        self.assertNotIn("report", self.sender.log.read_text()[logged:])
+        self.assertNotIn("report", self.sender.api("GET", "status")["streaming"]["trouble"] or "")
         self.assertNotIn("missing", self.sender.log.read_text())
 
     def test_another_address_does_not_take_the_place_of_a_silent_camera(self) -> None:
