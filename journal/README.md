@@ -402,4 +402,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Video still crossed cellular by a VPN, the modem's subnet, or its other name](bug-wheel-1-gaps-in-the-fence.md)
 - [A backlog behind a slow uplink broke the cap](bug-wheel-8-backlog-broke-the-cap.md)
 - [A stamp was credited to a dropped datagram with the same number](bug-wheel-9-stamps-of-dropped-datagrams.md)
+- [A bill for one car, site or stream was hardly checked against earlier bills, and never noted](bug-desk-1-sampled-witness.md)
+- [New bytes made up for lost ones](bug-desk-6-new-bytes-hid-a-loss.md)
+- [`close` and `backup` ignored what the machine knew to be missing](bug-desk-3-close-and-backup-ignored-the-witnesses.md)
+- [On a packaged machine no bill was noted](bug-desk-10-packaged-machine-noted-nothing.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

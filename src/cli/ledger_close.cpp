@@ -6,6 +6,7 @@
 #include "cli/relay_reports.h"
 #include "ledger/read.h"
 #include "ledger/silent_sites.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {
@@ -30,12 +31,52 @@ struct Relays {
   Witnesses witnesses;
 };
 
+bool in_any_shard(const Relays& relays, const std::function<bool(const ClosedDays&)>& holds) {
+  bool found = false;
+  const AskSite ask = relays.connect();
+  const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
+  const auto note = [&](const ClosedDays& days) { found |= holds(days); };
+  return gather_shards({}, QueryClient::kThreads, read, note) && found;
+}
+
+// As by an early close of its month that was interrupted.
+bool has_begun_to_close(const Relays& relays, const Period& period) {
+  return in_any_shard(relays, [&](const ClosedDays& days) {
+    return days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
+  });
+}
+
+// Such a day has no sure bill until its close is finished.
+bool has_unfinished_day(const Relays& relays, const Period& period) {
+  return in_any_shard(relays, [&](const ClosedDays& days) {
+    return std::ranges::any_of(days.begun(), [&](const auto& each) {
+      return period.first <= each.first && each.first <= period.last &&
+             each.second.stage != CloseStage::kArchived;
+    });
+  });
+}
+
+// A statement stands for good, so none is made while this machine knows that the relays lack some of its
+// bytes.
+Result<> check_with_witnesses(const Relays& relays, const Period& period) {
+  const Witnesses& witnesses = relays.witnesses;
+  Result<> restored =
+      check_archives_restored(relays.layout, witnesses.archives, relays.connect(), QueryClient::kThreads);
+  if (!restored) return restored;
+  const Result<std::string> lacking =
+      find_shortfall(relays.layout, relays.connect(), witnesses, {period.first, period.last});
+  if ((lacking && lacking->empty()) || has_unfinished_day(relays, period)) return {};
+  return lacking ? fail("the ledger cannot be sure: {}", *lacking) : fail(lacking.error());
+}
+
 // Closes a period, and says where its details are.
 Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
                       const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived = close_and_archive(relays.layout, period.first, period.last, archive,
-                                                  relays.connect, node::Clock().wall());
+  const Result<bool> archived = check_with_witnesses(relays, period).and_then([&] {
+    return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
+                             node::Clock().wall());
+  });
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
   if (!*archived) {
@@ -114,17 +155,6 @@ void warn_of_future_days(const Relays& relays, Day today) {
              bytes, to_string(lines->front().day));
 }
 
-// As by an early close of its month that was interrupted.
-bool has_begun_to_close(const Relays& relays, const Period& period) {
-  bool begun = false;
-  const AskSite ask = relays.connect();
-  const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
-  const auto note = [&](const ClosedDays& days) {
-    begun |= days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
-  };
-  return gather_shards({}, QueryClient::kThreads, read, note) && begun;
-}
-
 Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (options.period.empty() && !options.older_than)
     return fail("name a day like 2027-01-05 or a month like 2027-01, or give --older-than");
@@ -135,7 +165,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;
   const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); },
-                      witnesses_of(shared)};
+                      witnesses_of(shared.city)};
   const Result<Day> agreed =
       today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());

@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 
 #include "cli/operator_files.h"
-#include "ledger/billing/bills_seen.h"
 #include "ledger/billing/sliced_bill.h"
 #include "ledger/doubts.h"
 #include "ledger/read.h"
 #include "ledger/silent_sites.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
-#include "ledger/sqlite/folder.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -27,50 +25,37 @@ struct Source {
   Witnesses witnesses{};
 };
 
-// Gives the warning for a bill with these doubts, and remembers one that has none.
-std::string judge(const Doubts& doubts, const BillsSeen& earlier, const BillsSeen& seen, const Filter& filter,
-                  const std::filesystem::path& path) {
-  if (std::string warning = doubts.warning(); !warning.empty() || path.empty()) return warning;
-  if (const auto lacking = seen.shortfall(earlier, filter, doubts.moved_on))
-    return fmt::format(
-        "the relays lack at least {} bytes that an earlier bill had, from {} on ({}). Disks were lost or put "
-        "back; "
-        "restore a later backup if there is one",
-        lacking->bytes, to_string(lacking->first), path.string());
-  // A folder that cannot be written only leaves this machine without that witness.
-  (void)seen.save(path);
-  return {};
-}
-
 Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
                          const BillUse& use) {
   WholeBill bill{BillSpool(grouping)};
-  const BillsSeen earlier = BillsSeen::load(source.witnesses.bills_seen);
-  BillsSeen seen;
+  EarlierBills earlier(source.witnesses.bills_seen, filter);
   const bool whole_shards = BillsSeen::covers_shards(filter);
   Grouping finer = grouping;
   if (whole_shards) finer.car = finer.day = true;
   Result<> kept;
   const auto keep = [&](const std::vector<BillLine>& lines) {
-    for (const BillLine& line : lines) seen.add(line);
+    for (const BillLine& line : lines) {
+      if (whole_shards) earlier.add(line);
+    }
     return kept = kept.and_then([&] { return bill.lines.add(lines); });
   };
   const auto read = [&] {
     const auto& [layout, ask, threads, is_file, witnesses] = source;
     Result<> done = check_against_archives(layout, filter, witnesses.archives, ask, threads);
     if (done) done = read_bill_in_slices(layout, filter, finer, ask, keep, threads);
-    if (!done || whole_shards) return done;
-    return BillsSeen::sample(earlier, layout, filter, ask, threads).map([&](BillsSeen sample) {
-      seen = std::move(sample);
-    });
+    return done ? earlier.read(layout, ask, threads, whole_shards) : done;
   };
   const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
   if (!kept) return fail(kept.error());
   if (!doubts) return source.is_file ? Result<int>(fail(doubts.error())) : unsure(doubts.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
-  bill.warning = judge(*doubts, earlier, seen, filter, source.witnesses.bills_seen);
-  if (bill.warning.empty()) return use(bill);
+  bill.warning = doubts->warning();
+  if (bill.warning.empty()) bill.warning = earlier.shortfall(*doubts);
+  if (bill.warning.empty()) {
+    earlier.note_as_sure();
+    return use(bill);
+  }
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);
   return use(bill).map([](int code) { return code == kExitOk ? kExitFailed : code; });
 }
@@ -120,12 +105,6 @@ int unsure(const Error& error) {
   return kExitFailed;
 }
 
-Witnesses witnesses_of(const LedgerOptions& options) {
-  std::filesystem::path folder = folder_of(options.city);
-  if (folder == "/etc/sidelink") folder = "/var/lib/sidelink";  // where the package's timer writes
-  return {folder / "archive", folder / "bills-seen.txt"};
-}
-
 Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
                       const Filter& filter, const Grouping& grouping, const BillUse& use) {
   return read_and_use({layout, ask, QueryClient::kThreads, false, witnesses}, filter, grouping, use);
@@ -137,7 +116,7 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
   if (options.backup.empty())
     return client_of(options).and_then([&](const QueryClient& client) {
       SilentSites silent;
-      return with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options), *filter,
+      return with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options.city), *filter,
                        grouping, use);
     });
   return open_backup(options.backup).and_then([&](const AskSite& ask) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cli/witnesses.h"
 #include "ledger/billing/bill_spool.h"
 #include "ledger/billing/statement.h"
 #include "ledger/service/query_client.h"
@@ -42,13 +43,6 @@ Result<ledger::Filter> filter_of(const LedgerOptions& options);
 Result<ledger::QueryClient> client_of(const LedgerOptions& options);
 // Prints why the ledger cannot be sure, and gives the exit code for that.
 int unsure(const Error& error);
-
-// What this machine has seen of the ledger, and which no relay's disk can take with it.
-struct Witnesses {
-  std::filesystem::path archives;    // their folder
-  std::filesystem::path bills_seen;  // see ledger/billing/bills_seen.h
-};
-Witnesses witnesses_of(const LedgerOptions& options);  // those beside the city file
 
 // A bill that has been read to its end.
 struct WholeBill {

@@ -2,8 +2,13 @@
 
 import shutil
 import signal
+import time
 
-from fleet import GENERATED, FleetTest, until, watching
+from dates import DAY_S, shifted
+from fleet import GENERATED, SIDELINK, FleetTest, until, watching
+
+OWN = shutil.ignore_patterns("data", "archive", "*.db")
+TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
 
 
 class WitnessTest(FleetTest):
@@ -37,6 +42,91 @@ class WitnessTest(FleetTest):
             self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data=data/relay-{site}")
         self.start_again()
         self.assertGreaterEqual(self.billed(), billed)
+
+    def drive(self, until_billed_over: int = 0) -> None:
+        """It asks from another folder, so the fleet's own has seen no bill."""
+        shutil.copytree(self.folder, other := self.folder.with_name("other"), ignore=OWN, dirs_exist_ok=True)
+        (other / "bills-seen.txt").unlink(missing_ok=True)
+        city = f"--city={other}/city.toml"
+        before = [max(self.billed(city, f"--car={car}"), until_billed_over) for car in (1, 2)]
+        cars = [self.loopback_car(1, GENERATED), self.loopback_car(2, watching(1))]
+        for car in cars:
+            car.program = self.relays[0].program
+            car.start()
+        for number, was in enumerate(before, 1):
+            until("it is billed", lambda: self.billed(city, f"--car={number}") > was)  # noqa: B023
+        for car in cars:
+            car.stop()
+
+    def restore(self, *backups: str, lose_disks: bool = False) -> None:
+        for relay in self.relays:
+            relay.stop()
+        if lose_disks:
+            shutil.rmtree(self.folder / "data")  # the cars' too, which would report their last stream again
+        for site in range(len(self.relays)):
+            for backup in backups:
+                self.sidelink("ledger", "restore", backup, f"--site={site}", f"--data=data/relay-{site}")
+        self.start_again()
+
+    def go_to(self, seconds: float) -> str:
+        """Every later process has that clock. It gives the date."""
+        self.operator_prefix = shifted(seconds)
+        for relay in self.relays:
+            relay.program = [*self.operator_prefix, str(SIDELINK)]
+        self.restore()
+        return time.strftime("%Y-%m-%d", time.gmtime(time.time() + seconds))
+
+    def assert_unsure(self, *options: str) -> None:
+        answer = self.sidelink("ledger", "--format=json", *options, expect=1)
+        self.assertIn("that an earlier bill had", answer)
+
+    def test_one_cars_bill_is_noted_and_new_bytes_do_not_make_up_for_it(self) -> None:
+        self.go_to(TO_NOON)
+        self.drive()
+        seen = self.billed("--car=1")
+        self.restore(lose_disks=True)
+        self.assert_unsure("--car=1")
+        self.drive(until_billed_over=seen)
+        self.assert_unsure("--car=1")
+
+    def test_a_later_day_hides_no_loss_from_any_bill(self) -> None:
+        self.go_to(TO_NOON)
+        self.drive()
+        self.billed()
+        self.restore(lose_disks=True)
+        later = self.go_to(TO_NOON + DAY_S)
+        self.drive()
+        self.assertGreater(self.billed(f"--day={later}"), 0)
+        for only in ("--car=1", "--site=0"):
+            self.assert_unsure(only)
+
+    def test_a_day_that_is_known_to_be_short_is_neither_closed_nor_backed_up_as_sure(self) -> None:
+        day = self.go_to(TO_NOON)
+        self.drive()
+        self.sidelink("ledger", "backup", "older.db")
+        self.drive()
+        billed = self.billed()
+        self.sidelink("ledger", "backup", "later.db")
+        self.restore("older.db", lose_disks=True)
+        self.go_to(TO_NOON + 3 * DAY_S)
+        self.sidelink("ledger", "close", "--older-than=1", expect=1)
+        self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
+        self.assertFalse((self.folder / "day.db").exists())
+        self.sidelink("ledger", "backup", "all.db", expect=1)
+        self.assertTrue((self.folder / "all.db").exists())
+        self.restore("later.db")
+        self.sidelink("ledger", "close", "--older-than=1")
+        self.assertGreaterEqual(self.billed(f"--day={day}"), billed)
+
+    def test_the_citys_archives_are_heeded_by_a_backup_and_by_a_close_elsewhere(self) -> None:
+        day = self.go_to(TO_NOON)
+        self.drive()
+        self.sidelink("ledger", "close", day, "--early")
+        (self.folder / "bills-seen.txt").unlink()
+        self.restore(lose_disks=True)
+        self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
+        self.sidelink("ledger", "close", day, "--early", "--archive=elsewhere", expect=1)
+        self.assertEqual(list(self.folder.glob("elsewhere/*")), [])
 
     def test_recover_refuses_to_leave_a_shard_without_a_majority(self) -> None:
         for relay in self.relays[1:]:

@@ -5,21 +5,45 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/random.h"
+#include "ledger/billing/sliced_bill.h"
 #include "ledger/billing/statement.h"
 #include "ledger/read.h"
 
 namespace sidelink::ledger {
+namespace {
+
+constexpr std::string_view kStreamWord = "stream";
+
+bool admits(const Filter& filter, const BillsSeen::ShardDay& key) {
+  return filter.day_first <= key.first && key.first <= filter.day_last &&
+         (!filter.car || shard_of(*filter.car) == key.second);
+}
+
+uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
+
+uint64_t figure_in(const auto& figures, const auto& key) {
+  const auto found = figures.find(key);
+  return found == figures.end() ? 0 : found->second;
+}
+
+}  // namespace
 
 BillsSeen BillsSeen::load(const std::filesystem::path& path) {
   BillsSeen seen;
   std::istringstream text(read_file(path).value_or(""));
   for (std::string line; std::getline(text, line);) {
     std::istringstream words(line);
-    std::string date;
-    words >> date;
-    const Result<Period> day = parse_period(date);
-    uint64_t bytes = 0;
-    for (size_t shard = 0; day && shard < kShards && words >> bytes; ++shard) {
+    std::string word;
+    words >> word;
+    const bool of_stream = word == kStreamWord;
+    if (of_stream) words >> word;
+    const Result<Period> day = parse_period(word);
+    uint64_t bytes = 0, stream = 0;
+    uint32_t car = 0;
+    if (day && of_stream && words >> car >> stream >> bytes)
+      seen.streams_[{day->first, shard_of(CarId{car})}][{CarId{car}, StreamId{stream}}] = bytes;
+    for (size_t shard = 0; day && !of_stream && shard < kShards && words >> bytes; ++shard) {
       if (bytes > 0) seen.bytes_[{day->first, shard}] = bytes;
     }
   }
@@ -28,60 +52,103 @@ BillsSeen BillsSeen::load(const std::filesystem::path& path) {
 
 Result<> BillsSeen::save(const std::filesystem::path& path) const {
   BillsSeen all = load(path);
-  bool grown = false;
+  bool changed = false;
   for (const auto& [key, bytes] : bytes_) {
     uint64_t& known = all.bytes_[key];
-    grown |= bytes > known;
+    changed |= bytes > known;
     known = std::max(known, bytes);
   }
-  if (!grown) return {};
+  for (const auto& [key, streams] : streams_) changed |= std::exchange(all.streams_[key], streams) != streams;
+  if (!changed) return {};
   std::map<Day, std::array<uint64_t, kShards>> days;
   for (const auto& [key, bytes] : all.bytes_) days[key.first][key.second] = bytes;
   std::string text =
       "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
   for (const auto& [day, bytes] : days) text += fmt::format("{} {}\n", to_string(day), fmt::join(bytes, " "));
+  for (const auto& [key, streams] : all.streams_) {
+    for (const auto& [name, bytes] : streams)
+      text += fmt::format("{} {} {} {} {}\n", kStreamWord, to_string(key.first), raw(name.first),
+                          raw(name.second), bytes);
+  }
   return write_file_atomically(path, text);
 }
 
+bool BillsSeen::bears_on(const Filter& filter) const {
+  return std::ranges::any_of(bytes_, [&](const auto& each) { return admits(filter, each.first); });
+}
+
 void BillsSeen::add(const BillLine& line) {
-  if (is_plausible(line.day)) bytes_[{line.day, shard_of(line.car)}] += line.billed.total() - line.adjustment;
+  if (!is_plausible(line.day)) return;
+  const ShardDay key{line.day, shard_of(line.car)};
+  bytes_[key] += own_bytes(line);
+  if (line.open > 0) open_.insert(key);
 }
 
-Result<BillsSeen> BillsSeen::sample(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
-                                    const AskSite& ask, size_t threads) {
-  std::map<Shard, Day> last;
-  for (const auto& [key, bytes] : earlier.bytes_) {
-    const auto& [day, shard] = key;
-    if (filter.day_first <= day && day <= filter.day_last && (!filter.car || shard_of(*filter.car) == shard))
-      last[shard] = day;
-  }
-  BillsSeen seen;
-  for (const auto& [shard, day] : last) seen.bytes_[{day, shard}] = 0;
-  const auto read = [&](Shard shard) -> Result<std::vector<BillLine>> {
-    const auto day = last.find(shard);
-    if (day == last.end()) return {};
-    return read_shard_bill(
-        layout, {layout.fingerprint(), shard, {day->second, day->second}, {.stream = false, .site = false}},
-        ask);
-  };
+Result<> BillsSeen::read_totals(const Layout& layout, const Filter& filter, const AskSite& ask,
+                                size_t threads) {
+  const Filter days{filter.day_first, filter.day_last};
+  const Grouping by_car_and_day{.stream = false, .site = false};
   const auto keep = [&](const std::vector<BillLine>& lines) {
-    for (const BillLine& line : lines) seen.add(line);
+    for (const BillLine& line : lines) add(line);
+    return Result<>();
   };
-  return gather_shards(filter, threads, read, keep).map([&] { return std::move(seen); });
+  if (!filter.car) return read_bill_in_slices(layout, days, by_car_and_day, ask, keep, threads);
+  return read_shard_bill(layout, {layout.fingerprint(), shard_of(*filter.car), days, by_car_and_day}, ask)
+      .and_then(keep);
 }
 
-std::optional<BillsSeen::Shortfall> BillsSeen::shortfall(
-    const BillsSeen& earlier, const Filter& filter, const std::set<std::pair<Day, Shard>>& moved_on) const {
+// Yesterday may be today by the cars' clocks.
+Result<> BillsSeen::read_streams(const BillsSeen& earlier, Day today, const Layout& layout,
+                                 const Filter& filter, const AskSite& ask, size_t threads) {
+  const auto is_running = [&](const ShardDay& key) {
+    return open_.contains(key) && key.first >= today - kOneDay;
+  };
+  std::vector<std::set<Day>> wanted(kShards);
+  for (const ShardDay& key : open_) {
+    if (is_running(key)) wanted[key.second].insert(key.first);
+  }
+  for (const auto& [key, streams] : earlier.streams_) {
+    if (admits(filter, key)) wanted[key.second].insert(key.first);
+  }
+  std::mutex mutex;
+  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
+    for (const Day day : wanted[shard]) {
+      const Result<std::vector<BillLine>> lines =
+          read_shard_bill(layout, {layout.fingerprint(), shard, {day, day}, {.site = false}}, ask);
+      if (!lines) return fail(lines.error());
+      const std::scoped_lock lock(mutex);
+      take_streams({day, shard}, *lines, earlier, is_running({day, shard}));
+    }
+    return {};
+  });
+}
+
+void BillsSeen::take_streams(const ShardDay& key, const std::vector<BillLine>& lines,
+                             const BillsSeen& earlier, bool running) {
+  Streams all;
+  for (const BillLine& line : lines) {
+    if (own_bytes(line) > 0) all[{line.car, line.stream}] += own_bytes(line);
+  }
+  if (const auto kept = earlier.streams_.find(key); kept != earlier.streams_.end()) {
+    for (const auto& [name, before] : kept->second)
+      lacking_in_streams_[key] += before - std::min(before, figure_in(all, name));
+  }
+  std::vector<std::pair<Streams::key_type, uint64_t>> chosen(all.begin(), all.end());
+  std::ranges::sort(
+      chosen, {}, [](const auto& each) { return mix(mix(raw(each.first.second)) + raw(each.first.first)); });
+  chosen.resize(running ? std::min(chosen.size(), kStreamsKept) : 0);
+  streams_[key] = {chosen.begin(), chosen.end()};
+}
+
+std::optional<BillsSeen::Shortfall> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter,
+                                                         const std::set<ShardDay>& moved_on) const {
   std::optional<Shortfall> lacking;
   for (const auto& [key, before] : earlier.bytes_) {
-    const Day day = key.first;
-    const auto found = bytes_.find(key);
-    const bool was_read =
-        covers_shards(filter) ? filter.day_first <= day && day <= filter.day_last : found != bytes_.end();
-    const uint64_t now = found == bytes_.end() ? 0 : found->second;
-    if (!was_read || now >= before || moved_on.contains(key)) continue;
-    if (!lacking) lacking = {day};
-    lacking->bytes += before - now;
+    const uint64_t bytes =
+        std::max(before - std::min(before, figure_in(bytes_, key)), figure_in(lacking_in_streams_, key));
+    if (bytes == 0 || !admits(filter, key) || moved_on.contains(key)) continue;
+    if (!lacking) lacking = {key.first};
+    lacking->bytes += bytes;
   }
   return lacking;
 }

@@ -1,8 +1,11 @@
-// What earlier sure bills on this machine gave for each shard's day. That figure never falls, so a lower one
-// shows a loss which no relay can see, as when every disk was lost or put back at once.
+// What earlier sure bills on this machine gave. No such figure ever falls, so a lower one shows a loss which
+// no relay can see, as when every disk was lost or put back at once.
 //
-// It leaves adjustments out, since closing may move those. The file has a line for each day: its date, and a
-// number for each shard.
+// It keeps each shard's total for each day. New bytes would hide a loss in a day that is still running, so
+// for such a day it also keeps some of each shard's streams, chosen by their hashes. It leaves adjustments
+// out, since closing may move those.
+//
+// The file has a line for each day, with its date and a number for each shard, and a line for each stream.
 #pragma once
 
 #include <filesystem>
@@ -14,17 +17,23 @@ namespace sidelink::ledger {
 
 class BillsSeen {
  public:
+  using ShardDay = std::pair<Day, Shard>;
+  static constexpr size_t kStreamsKept = 32;  // of one shard's day
+
   // A file that is missing or cannot be read has seen nothing.
   static BillsSeen load(const std::filesystem::path& path);
-  // Keeps the higher of its own figures and the file's.
+  // Keeps the higher of its own totals and the file's.
   Result<> save(const std::filesystem::path& path) const;
+  bool bears_on(const Filter& filter) const;
 
-  // Whether a bill with that filter, if it is read by car and day, gives whole days of whole shards.
+  // The figures are those of whole shards, for the days and the car's shard of a filter. A bill with a filter
+  // that covers shards gives them to add(), if it is read by car and day. For any other they are read apart.
   static bool covers_shards(const Filter& filter) { return !filter.car && !filter.site && !filter.stream; }
   void add(const BillLine& line);
-  // For any other filter: the last of its days that `earlier` has seen, read anew for each of its shards.
-  static Result<BillsSeen> sample(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
-                                  const AskSite& ask, size_t threads);
+  Result<> read_totals(const Layout& layout, const Filter& filter, const AskSite& ask, size_t threads);
+  // After the totals: the streams of the days that may still be running, and those that `earlier` has kept.
+  Result<> read_streams(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
+                        const AskSite& ask, size_t threads);
 
   struct Shortfall {
     Day first;
@@ -32,10 +41,18 @@ class BillsSeen {
   };
   // What these figures lack of earlier ones. Doubts::moved_on gives the days that may rightly be lower.
   std::optional<Shortfall> shortfall(const BillsSeen& earlier, const Filter& filter,
-                                     const std::set<std::pair<Day, Shard>>& moved_on) const;
+                                     const std::set<ShardDay>& moved_on) const;
 
  private:
-  std::map<std::pair<Day, Shard>, uint64_t> bytes_;
+  using Streams = std::map<std::pair<CarId, StreamId>, uint64_t>;
+
+  void take_streams(const ShardDay& key, const std::vector<BillLine>& lines, const BillsSeen& earlier,
+                    bool running);
+
+  std::map<ShardDay, uint64_t> bytes_;
+  std::set<ShardDay> open_;
+  std::map<ShardDay, Streams> streams_;  // empty for a day that was read and is over
+  std::map<ShardDay, uint64_t> lacking_in_streams_;
 };
 
 }  // namespace sidelink::ledger
