@@ -406,4 +406,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [New bytes made up for lost ones](bug-desk-6-new-bytes-hid-a-loss.md)
 - [`close` and `backup` ignored what the machine knew to be missing](bug-desk-3-close-and-backup-ignored-the-witnesses.md)
 - [On a packaged machine no bill was noted](bug-desk-10-packaged-machine-noted-nothing.md)
+- [A relay that made only repairs late was kept for five of them](bug-wheel-3-only-repairs-late.md)
+- [After one slow spell, the next lagging relay was kept for 4.4 s](bug-wheel-4-second-lagging-relay.md)
+- [One slow answer turned off the stop for hopeless repairs](bug-wheel-5-slow-answer-kept-repairs-going.md)
+- [A stream stayed thin after the viewer with long headers had left](bug-wheel-7-thin-for-good.md)
+- [On a thin stream, a viewer that its sender could not hear never asked](bug-wheel-10-unheard-viewer-could-not-ask.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

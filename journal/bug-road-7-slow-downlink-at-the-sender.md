@@ -7,14 +7,15 @@
 **Cause.** The sender's way down stood in for the receiver's, in two places. It granted nothing with less time left than its own round trip, and the deadline that
 it gave the relay was early by its own way down.
 
-**Fix.** The answers to a receiver's probes go the way that repairs go, and the receiver reports when they came. The middle one of the last three journeys now
-bounds both limits, where it is clearly shorter than the sender's own way up and down. It counts only if it is under 2.4 s old, and went through the same relay.
+**Fix.** The answers to a receiver's probes go the way that repairs go, and the receiver reports when they came. Their journeys now bound the sender's own limit.
+Where they are clearly shorter than its way up and down, it also asks the relay when one reached it. That times the receiver's way down, and tightens the bound
+on the relay's clock, which still cannot be late.
 
-**What lost, and wrong guesses.** We first kept each way up and down as it was measured. When the delay then moved from the downlink to the uplink, the relay sent
-repairs with 4 ms left. Each is now worked out again from the present bound on the relay's clock.
+**What lost, and wrong guesses.** We first took the difference between the usual journey and the sender's own way up and down, less a margin for jitter. In 1 of
+1,500 seeds of the search, with legs of 3 to 40 ms, a relay then sent a repair 6 ms after its deadline. Only two stamps of the same message are sure.
 
-**Cost.** None that we could measure: 6.96% of frames are missed on `real-street` before and after, with the same upkeep. Such a sender has no repairs until its
-relay has replied three times, and with round trips of 50 ms or more it still says `slow` and looks for a better relay.
+**Cost.** A reply for each answer that is timed. Such a sender has no repairs for its first two rounds at a relay, and with round trips of 50 ms or more it still
+says `slow` and looks for a better relay.
 
 **Test.** `Recovery.ASlowDownlinkAtTheSenderStopsNoRepair` and `Recovery.NoRepairIsSentLateAsTheSendersSlowWayDownBecomesASlowWayUp`. On real processes with
 50 ms more on that downlink, 60 of 60 damaged frames are rescued.

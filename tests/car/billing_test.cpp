@@ -111,6 +111,18 @@ TEST_F(Billing, APeersLongHeadersAreForgottenWithItsStream) {
   EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking);
 }
 
+TEST_F(Billing, AStreamHasRepairsOnceTheViewerWhoseHeadersMadeItThinHasLeft) {
+  trip.emplace(stream_of(0.55, 2));
+  trip->start_car(trip->car_identities.at(kNear), car::Policy{.overhead_bytes = 48});
+  trip->run(2s);
+  ASSERT_EQ(trip->car(kFar).path_state(), car::PathState::kThin);
+  trip->car(kNear).unwatch(kSender, trip->clock(trip->machine(kNear)));
+  trip->run(2s);
+  EXPECT_EQ(trip->car(kFar).path_state(), car::PathState::kWorking);
+  lose_a_packet_of_every(60);
+  EXPECT_EQ(trip->run_counting_missed(6s, {kFar}), 0);
+}
+
 TEST_F(Billing, FragmentsAreUnderTheCapAndRaiseNoLeastRate) {
   for (const double mbps : {0.55, 12.0}) {
     trip.emplace(stream_of(mbps, 2));

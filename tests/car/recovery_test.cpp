@@ -194,6 +194,18 @@ TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
   }
 }
 
+TEST_F(Recovery, AThinStreamLendsAReceiverThatItCannotHearEnoughToAsk) {
+  trip.emplace(thin_plan(0.8, 0.9));
+  trip->add_car(CarId{4}, kSender, SiteId{0});
+  trip->run(6s);
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    if (listener == kSender) return Street::car_at(datagram.from) != kFar;
+    return listener != kFar || !packet || packet->frame % 30 != 0 || packet->index != 0;
+  };
+  expect_repairs_to_resume_for(15s);
+}
+
 // It hears every summons, and each answer to a try puts its next probe off.
 TEST_F(Recovery, AReceiverThatItsSenderCannotHearIsNotSummonedWithoutEnd) {
   begin(thin_plan(0.55, 0.9));
@@ -297,6 +309,55 @@ TEST_F(Recovery, RepairsStopWhileOnlySmallMessagesAreInTimeAndThenResume) {
     trip->extra_delay = [](const Datagram&) { return 0ms; };
     expect_repairs_to_resume_for(2s);
   }
+}
+
+TEST_F(Recovery, ARelayThatMakesOnlyRepairsLateIsLeftThoughTheyAreSecondsApart) {
+  for (Duration phase{}; phase < 700ms; phase += 140ms) {
+    begin_with(3);
+    trip->loses = [](const wire::PacketHeader&) { return false; };
+    trip->run(2s + phase);
+    trip->extra_delay = [](const Datagram& datagram) {
+      return datagram.path == Path::kToCar && touches(datagram, SiteId{0}) && datagram.bytes.size() > 600
+                 ? 35ms
+                 : 0ms;
+    };
+    lose(trip->run_to_next_frame(), 0, 0);
+    ASSERT_EQ(trip->run_counting_missed(1800ms, {kFar}), 1);
+    EXPECT_NE(trip->car(kSender).relay(), SiteId{0}) << to_ms(phase);
+  }
+}
+
+TEST_F(Recovery, ARelayThatLagsIsLeftThoughAnEarlierOneLaggedMore) {
+  begin_with(3);
+  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
+  trip->run(3s);
+  for (const Duration lag : {28ms, 16ms}) {
+    trip->extra_delay = [](const Datagram&) { return 0ms; };
+    trip->run(2s);
+    const SiteId site = trip->car(kSender).relay().value();
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && touches(datagram, site) ? lag : 0ms;
+    };
+    expect_repairs_to_resume_for(2s);
+  }
+}
+
+TEST_F(Recovery, HopelessRepairsStopThoughAnAnswerWasAsSlowAWhileAgo) {
+  begin_with(1);
+  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
+  trip->run(3s);
+  trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kFar) ? 30ms : 0ms; };
+  trip->run(700ms);
+  trip->extra_delay = [](const Datagram&) { return 0ms; };
+  trip->run(3s);
+  trip->extra_delay = [](const Datagram& datagram) {
+    return goes_down(datagram, kFar) && datagram.bytes.size() > 600 ? 18ms : 0ms;
+  };
+  trip->repairs.clear();
+  trip->run(10s);
+  EXPECT_LE(std::ranges::count(trip->repairs, kFar, &Trip::Repair::car), 6);
 }
 
 TEST_F(Recovery, ARelayThatIsCutOffOnlyTowardABlindReceiverIsLeftWheneverThatBegins) {

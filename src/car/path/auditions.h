@@ -25,8 +25,11 @@ struct Lateness {
   // The first and the last of a run of journeys that took longer, if it is still asking.
   Instant from = kNever;
   Instant until = kLongAgo;
-  bool in_doubt = false;  // the run has only two, so a sounding should make a third
-  bool of_size = false;   // small messages are in time, and only those of a packet's size are not
+  Instant sound_at =
+      kNever;  // the run may be chance or a spike, and a sounding should add to it from then on
+  bool in_doubt = false;
+  bool of_size = false;  // small messages are in time, and only those of a packet's size are not
+  bool stopped = false;  // so no repair is granted
 };
 
 class Auditions {

@@ -36,6 +36,7 @@ class ReceiverPath {
   // A repair may be on its way, so the modem must be listening.
   void wake_modem(Instant now);
 
+  bool thin() const { return rest_state_ == PathState::kThin; }
   PathStatus status(Instant now) const;
   bool usable(Instant now) const;     // a repair has a fair chance of reaching us
   bool searching(Instant now) const;  // an answer is overdue

@@ -1,46 +1,55 @@
-// A relay's clock, as a sender knows it from the replies of one session.
+// A relay's clock, as a sender knows it from one session.
+//
+// The bound on it is early by the quickest way down that has been timed, so a deadline that it translates
+// leaves a repair that long. A reply times only our own way down. Where that is slow, a receiver's is timed
+// too: the relay says when an answer reached it, and the receiver says when it came.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 
+#include "car/path/timing.h"
+#include "wire/cellular.h"
 #include "wire/clock_bound.h"
 
 namespace sidelink::car {
 
-// A journey to a receiver is set against the replies of about the same time.
-inline constexpr Duration kJourneysComparedFor = 2400ms;
+// A shared clock that is wrong can make a journey seem this much shorter than it was.
+inline constexpr Duration kJourneyError = 2ms;
 
 class RelayClock {
  public:
+  wire::Stamp to_relay(Instant ours) const { return bound_.to_peer(wire::stamp(ours)); }
+
   void observe(wire::ClockSample reply) { bound_.observe(reply); }
 
   // The reply was to a message that we sent at `asked`, and that the relay held for so long.
-  void observe_trip(Instant asked, wire::ClockSample reply, std::optional<Duration> held) {
+  void observe_trip(Instant asked, bool of_answers, wire::ClockSample reply, Duration held) {
     if (bound_.is_refuted_by(wire::stamp(asked), reply.sent)) {
       bound_.reset(reply);
       uplinks_.clear();
     }
-    if (!held) return;
-    uplinks_.push_back({asked, reply.sent + -*held});
-    while (asked - uplinks_.front().sent > 3 * kJourneysComparedFor / 2) uplinks_.pop_front();
+    if (held >= wire::kHeldMax) return;
+    uplinks_.push_back({asked, reply.sent + -held});
+    while (asked - uplinks_.front().sent > kFailoverMax) uplinks_.pop_front();
+    if (of_answers && asked == timed_.sent && !timed_.at_relay) timed_.at_relay = uplinks_.back().arrived;
+    conclude();
   }
 
-  wire::Stamp to_relay(Instant ours) const { return bound_.to_peer(wire::stamp(ours)); }
+  // Whether a receiver that a message reaches in that time has a clearly quicker way down than the bound
+  // allows.
+  bool is_early_for(Duration journey) const {
+    return !uplinks_.empty() && std::ranges::all_of(uplinks_, [&](const Uplink& uplink) {
+      return uplink.arrived - to_relay(uplink.sent) > journey + 3 * kJourneyError;
+    });
+  }
 
-  // The last moment at which the relay should send what must be at a receiver by `due`. The bound is early by
-  // our own quickest way down, which stands in for the receiver's. But a `journey` to the receiver that is
-  // clearly quicker than our way up and down shows that its way down is shorter by as much. `jitter` is that
-  // of round trips.
-  wire::Stamp send_by(Instant due, Duration journey, Duration jitter) const {
-    if (uplinks_.size() < kUplinksMin) return to_relay(due);
-    Duration least = Duration::max(), most = Duration::min();
-    for (const Uplink& uplink : uplinks_) {
-      const Duration up_and_down = uplink.arrived - to_relay(uplink.sent);
-      least = std::min(least, up_and_down);
-      most = std::max(most, up_and_down);
-    }
-    return to_relay(due + std::max(least - std::min(most - least, jitter) - journey, 0us));
+  // That answer has just been sent, in a message that asks for a reply.
+  void time_answer(const wire::Answer& answer, Instant now) { timed_ = {answer.car, answer.echo, now}; }
+  void note_arrival(CarId car, uint16_t number, Instant arrived) {
+    if (car != timed_.car || number != timed_.number) return;
+    timed_.at_receiver = arrived;
+    conclude();
   }
 
  private:
@@ -48,11 +57,23 @@ class RelayClock {
     Instant sent;
     wire::Stamp arrived{};
   };
+  struct Timed {
+    CarId car{};
+    std::optional<uint16_t> number;
+    Instant sent = kNever;
+    std::optional<wire::Stamp> at_relay;
+    Instant at_receiver = kNever;
+  };
 
-  static constexpr size_t kUplinksMin = 3;
+  void conclude() {
+    if (!timed_.at_relay || timed_.at_receiver == kNever) return;
+    bound_.observe({*timed_.at_relay, wire::stamp(timed_.at_receiver + kJourneyError)});
+    timed_ = {};
+  }
 
   wire::ClockBound bound_;
   std::deque<Uplink> uplinks_;
+  Timed timed_;
 };
 
 }  // namespace sidelink::car

@@ -208,11 +208,11 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   if (echoed == sent_.end()) return;
   delivery.asked = echoed->at;
   session.tariff = echoed->tariff;
-  sent_.erase(echoed);
   if (reply.status) {
-    session.clock.observe_trip(delivery.asked, {reply.status->sent, wire::stamp(delivery.arrived)},
-                               reply.held < wire::kHeldMax ? std::optional(reply.held) : std::nullopt);
+    session.clock.observe_trip(delivery.asked, echoed->kind == Kind::kAnswerUp,
+                               {reply.status->sent, wire::stamp(delivery.arrived)}, reply.held);
   }
+  sent_.erase(echoed);
   // The relay's clock may run fast, and a round trip must never seem shorter than it was.
   const Duration took =
       delivery.arrived - delivery.asked - reply.held + reply.held / wire::ClockBound::kDriftDivisor;

@@ -60,6 +60,9 @@ class RelaySessions {
   void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
   const RelaySession* find(const StreamAt& place) const;  // the newest
+  RelayClock& clock_at(const StreamAt& place) {           // there must be a session
+    return std::ranges::find(sessions_, place, &RelaySession::place)->clock;
+  }
 
   std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
 

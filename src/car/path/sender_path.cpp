@@ -31,7 +31,7 @@ bool SenderPath::affordable() const {
 }
 
 void SenderPath::begin(Instant now) {
-  if (!context_.policy().repair || rest_state_ != PathState::kIdle) return;
+  if (!context_.policy().repair || repairs()) return;
   rest_state_ = affordable() ? PathState::kWorking : PathState::kThin;
   if (repairs()) link_.enter(stream_);
   trouble_since_ = wakeup_ = now;
@@ -114,17 +114,26 @@ wire::Answers SenderPath::answers_owed(Instant now) const {
   return answers;
 }
 
-bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now) {
+bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
+                              bool reply_wanted) {
   wire::UpMessage message;
+  message.heartbeat.reply_wanted = reply_wanted;
   message.answers = answers;
   return link_.post({place(site), budget_, kept}, message, now);
 }
 
 bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
-  if (!post_answers(relay_, answers, 0, now)) return false;
+  // A probe that is answered again may have had the first answer, so that one is not timed.
+  const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
+    const Peer& peer = peers_.at(answer.car);
+    return session(relay_) != nullptr && peer.answered_counter != peer.owed->first &&
+           peer.news.lateness.usual > 0us && session(relay_)->clock.is_early_for(peer.news.lateness.usual);
+  });
+  if (!post_answers(relay_, answers, 0, now, timed != answers.end())) return false;
+  if (timed != answers.end()) link_.sessions().clock_at(place(relay_)).time_answer(*timed, now);
   for (const wire::Answer& answer : answers) {
     Peer& peer = peers_.at(answer.car);
-    peer.owed.reset();
+    peer.answered_counter = std::exchange(peer.owed, std::nullopt)->first;
     peer.answered = wakeup_ = now;
     peer.due = now + answer.probe_gap + gathering_time();
   }
@@ -182,6 +191,7 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
 
 void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
   auditions_.note_arrival(car, number, arrived);
+  if (session(relay_) != nullptr) link_.sessions().clock_at(place(relay_)).note_arrival(car, number, arrived);
   if (!auditions_.open().empty()) wakeup_ = now;
 }
 
@@ -321,7 +331,10 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   search_.note_entered(site);
   for (auto& [car, peer] : peers_) {
     if (leaving && peer.news.blind) tell({.car = car, .elsewhere = site}, now);
-    peer = {peer.news, std::move(peer.seats), now};
+    peer = {.news = peer.news,
+            .seats = std::move(peer.seats),
+            .missed_since = now,
+            .answered_counter = peer.answered_counter};
   }
   if (is_race(trouble_) || !link_.in_reach(link_.home(), serving_)) serving_ = site;
   relay_ = site;

@@ -40,7 +40,7 @@ class SenderPath {
              double nominal_bytes_per_s)
       : context_(context), link_(link), stream_(stream), budget_(budget), nominal_(nominal_bytes_per_s) {}
 
-  void begin(Instant now);  // it settles whether the stream has repairs
+  void begin(Instant now);  // unless the stream is too thin for its present cars' headers
   void end(Instant now);
   void set_receivers(std::span<const ReceiverNews> receivers, Instant now);
   void on_delivery(const RelayLink::Delivery& delivery, Instant now);
@@ -66,9 +66,7 @@ class SenderPath {
   void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
   void note_granted(CarId car, FrameNumber frame, Instant now);
   void note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now);  // as its feedback says
-  const RelayClock& relay_clock() const { return session(serving_)->clock; }
-  // Answers have gone the way that repairs go since then.
-  Instant same_way_since() const { return serving_ == relay_ ? contact_.began : kNever; }
+  wire::Stamp to_relay_clock(Instant ours) const { return session(serving_)->clock.to_relay(ours); }
   wire::CellRoom room() const { return usable() ? session(serving_)->room : wire::kRoomFull; }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
@@ -107,6 +105,7 @@ class SenderPath {
     Instant reminded = kLongAgo;
     Instant due = kLongAgo;  // a call from then on should find its next probe
     Instant answered = kLongAgo;
+    std::optional<uint32_t> answered_counter;
     std::optional<std::pair<uint32_t, Instant>> owed;  // an unanswered probe's counter, and when it was left
     bool trying = false;                               // its last probe was a try
     Grant oldest, newest;                              // of the repairs that it has not confirmed
@@ -139,7 +138,8 @@ class SenderPath {
   const RelaySession* session(SiteId site) const { return link_.sessions().find(place(site)); }
   Duration reply_wait() const { return std::clamp(5 * contact_.took / 4, round_trip().wait(), kMoveWait); }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
-  bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now);
+  bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
+                    bool reply_wanted = false);
   void on_rival(const RelayLink::Delivery& delivery, Instant now);
   void audition(SiteId site, Duration took, Instant now);
   void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);

@@ -85,6 +85,8 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
       (outcome == Assembler::Outcome::kNew ||
        (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_)))) {
     cellular_arrivals_.note_repair(*header, arrived);
+    late_repair_untold_ =
+        clock_.to_ours(header->capture + kFrameDeadline) - wire::stamp(arrived) < decode_time_;
     if (wire::ahead(header->frame, newest_repaired_) > 0) newest_repaired_ = header->frame;
   }
   if (kind == wire::Kind::kRepair && outcome == Assembler::Outcome::kNew)
@@ -123,6 +125,8 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   const wire::Answer& answer = *delivery.message.answer;
   wakeup_ = kLongAgo;
   path_.on_answer(delivery.place.site, answer, now);
+  // Only the newest arrival is reported, and a late repair may be the one sign of a bad relay.
+  if (answer.echo && late_repair_untold_) send_direct(compose(now), now);
   if (answer.echo) cellular_arrivals_.note_answer(*answer.echo, delivery.arrived);
   if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
   if (answer.is_sounding()) return report_sounding(now);
@@ -153,6 +157,11 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (!notice || !channel_.open(sealed, notice->counter)) return context_.counters.add(Counter::kUnauthentic);
   wakeup_ = kLongAgo;
   credit_.renew(notice->credit, arrived);
+  // Credit shows that the stream can now pay for a path, as when a car with long headers has left it.
+  if (path_.thin() && notice->credit > 0) {
+    path_.begin({.repairs = true}, now);
+    inquiry_.begin({.repairs = true}, now);
+  }
   if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
   last_notice_ = notice->rejoin ? kLongAgo : arrived;
   if (direct) last_direct_ = last_direct_notice_ = arrived;
@@ -351,6 +360,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
   feedback.delivered = cellular_arrivals_.newest();
+  late_repair_untold_ = false;
   delivered_told_ = assembler_.delivered_count();
   context_.output.direct.push_back(
       seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));

@@ -86,6 +86,7 @@ class Receiver {
   SenderTrouble sender_trouble_{};
   MissCause refusal_{};
   bool key_wanted_told_ = true;
+  bool late_repair_untold_ = false;
   bool searching_told_ = false;
   bool notices_by_cellular_ = false;  // the last answer had one, so the sender does not hear us
   FrameNumber newest_repaired_;

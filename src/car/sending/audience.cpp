@@ -295,10 +295,15 @@ int64_t Audience::search_credit(int64_t seats) const {
   return std::min(search_credit_max(seats), budget_.earned() / (2 * seats));
 }
 
-int64_t Audience::credit_max() const {
+// One that hears us, and that we do not hear, can ask in no other way.
+int64_t Audience::credit_max(const Watcher& watcher, Instant now) const {
   const auto income = static_cast<int64_t>(budget_.income_per_s() * to_seconds(kAllCreditIncome));
-  return std::min(context_.prices(budget_).for_headers(kCreditKept + kCreditForRequests),
-                  income / seats_taken());
+  const Prices prices = context_.prices(budget_);
+  const bool mute =
+      watcher.blind(now) && watcher.last_in_range > std::max(watcher.last_direct, now - kFailoverMax);
+  return std::clamp(income / seats_taken(),
+                    mute ? prices.for_headers(kCreditKept + kCreditForRequests / 2) : 0,
+                    prices.for_headers(kCreditKept + kCreditForRequests));
 }
 
 // Beyond its part of the receivers' half, a receiver waits until the sender could pay for a failover.
@@ -334,7 +339,7 @@ void Audience::renew_credit(Watcher& watcher, Instant now) {
   watcher.funded = watcher.funded || watcher.held() >= search_credit_max(seats) * 3 / 4;
 
   // Requests are of no use without the means to repair, and a young stream's repairs need their part too.
-  const int64_t most = credit_max();
+  const int64_t most = credit_max(watcher, now);
   const double earned = kRequestShare * budget_.income_per_s() * to_seconds(now - watcher.renewed_at);
   watcher.renewable = std::min(static_cast<double>(2 * most), watcher.renewable + earned);
   watcher.renewed_at = now;

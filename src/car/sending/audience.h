@@ -138,7 +138,7 @@ class Audience {
   int64_t search_credit_max(int64_t seats) const;
   int64_t search_credit(int64_t seats) const;
   int64_t credit_due(const Watcher& watcher, Instant now) const;
-  int64_t credit_max() const;
+  int64_t credit_max(const Watcher& watcher, Instant now) const;
   int64_t seats_taken() const;
   void note_spent(Watcher& watcher, uint64_t spent);
   int64_t left_for_unproved() const;

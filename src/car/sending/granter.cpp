@@ -20,9 +20,6 @@ constexpr Duration kAskingFor = 1s;
 
 constexpr Duration kSoundingGap = 2 * kRoundGap;
 
-// A shared clock that is wrong can make a journey seem this much shorter than it was.
-constexpr Duration kJourneyError = 2ms;
-
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
 }
@@ -116,7 +113,7 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   resender_.earn(bytes, budget_.stream_bytes_per_s());
   context_.troubles.repairs.stopped_for_size = std::ranges::any_of(fortunes_, [&](const auto& each) {
     const Lateness late = each.second.journeys.lateness(now);
-    return late.of_size && late.until > late.from;
+    return late.stopped && !late.in_doubt;
   });
 }
 
@@ -150,11 +147,16 @@ void Granter::note_answer(const Watcher& watcher, uint32_t counter, Instant now)
 std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watcher, Instant now) {
   Fortune& fortune = fortune_of(watcher);
   if (!path_.usable() || !path_.reaches(watcher.car, now) || budget_.below_floor()) return {};
+  fortune.journeys.note_relay(*path_.site(), now);
   const Lateness late = fortune.journeys.lateness(now);
-  const bool due =
-      late.of_size ? fortune.sounded_through != path_.site() || now - fortune.sounded_at >= kSoundingGap
-                   : late.in_doubt && late.until - kLateFor >= late.from && fortune.sounded_at < late.until;
-  if (!due || (late.of_size && budget_.spare(now) < static_cast<int64_t>(2 * wire::kDatagramBytesMax)))
+  const bool overdue = fortune.sounded_through != path_.site() || now - fortune.sounded_at >= kSoundingGap;
+  const bool due = late.in_doubt
+                       ? now >= late.sound_at && fortune.sounded_at < std::max(late.sound_at, now - kRoundGap)
+                       : late.of_size && overdue;
+  // While repairs go on, a padded one leaves room for them.
+  const auto padded_bytes = static_cast<int64_t>(2 * wire::kDatagramBytesMax);
+  if (!due || (late.of_size && (late.stopped ? budget_.spare(now) < padded_bytes
+                                             : budget_.available_for_repairs(now) < 2 * padded_bytes)))
     return {};
   fortune.sounded_at = now;
   fortune.sounded_through = late.of_size ? *path_.site() : kNoSite;
@@ -173,9 +175,8 @@ Lateness Granter::lateness(const Watcher& watcher, Instant now) const {
 }
 
 // Our own round trip has our way down in it, which no repair takes.
-Duration Granter::journey(const Ask& ask, Instant now) const {
-  const Instant since = std::max(path_.same_way_since(), now - kJourneysComparedFor);
-  return fortunes_.at(ask.car).journeys.usual_answer(since) + kJourneyError;
+Duration Granter::journey_min(const Ask& ask) const {
+  return std::min(path_.round_trip().least(), fortunes_.at(ask.car).journeys.usual_answer() + kJourneyError);
 }
 
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
@@ -232,8 +233,7 @@ std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask,
   if (budget_.below_floor()) return Counter::kRefusedFloor;
   if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
-  if (frame.deadline - now <= std::min(path_.round_trip().least(), journey(ask, now)))
-    return Counter::kRefusedLate;
+  if (frame.deadline - now <= journey_min(ask)) return Counter::kRefusedLate;
   return {};
 }
 
@@ -248,14 +248,12 @@ bool Granter::large_refused(Instant now) const {
 }
 
 void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
-  // Neither leg sends what could not arrive in time.
-  Duration quickest = 2 * kFrameDeadline;
-  for (const Ask* ask : asks) quickest = std::min(quickest, journey(*ask, now));
-  const Instant send_by = frame.deadline - std::min(path_.round_trip().least(), quickest);
+  // Neither leg sends what could not arrive in time. The relay's limit is the deadline on its own clock,
+  // which our bound on that clock makes early by the quickest way down.
+  Instant send_by = kLongAgo;
+  for (const Ask* ask : asks) send_by = std::max(send_by, frame.deadline - journey_min(*ask));
   const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
-  const RelayClock& clock = path_.relay_clock();
-  wire::Grant grant{clock.to_relay(now),
-                    clock.send_by(frame.deadline - decode_time, quickest, path_.round_trip().deviation())};
+  wire::Grant grant{path_.to_relay_clock(now), path_.to_relay_clock(frame.deadline - decode_time)};
   std::vector<wire::Release> releases;
   size_t bytes = 0;
   Bytes body;

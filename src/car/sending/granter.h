@@ -84,7 +84,7 @@ class Granter {
   Fortune& fortune_of(const Watcher& watcher);
   Buyer::Links links(Instant now);
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
-  Duration journey(const Ask& ask, Instant now) const;
+  Duration journey_min(const Ask& ask) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
   void weigh_misses(Ask& ask, Instant now);
   void grant(SentFrame& frame, const Asks& asks, Instant now);

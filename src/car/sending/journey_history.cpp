@@ -39,8 +39,14 @@ static_assert(kLateRunMax <= 5 && kUnprovedMax <= 5 && kSpikeMax + kAlike < 1s,
 
 constexpr size_t kAskedKept = 8;
 constexpr Duration kAskingFor = 3s;
-constexpr Duration kLateForLong = 4s;
 constexpr Duration kAllowedMin = 5ms;  // with less time, no relay is quick enough
+
+// A run of late journeys is the way's fault once the share of late ones before it makes it this unlikely, or
+// it is this long. Three will do if they are slower than jitter has made others.
+constexpr double kChanceOfRun = 0.0001;
+constexpr int kRunMax = 16;
+constexpr int kOddRunMin = 3;
+constexpr Duration kJitterMax = 15ms;  // beyond the slowest of three
 
 // Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
 constexpr std::ptrdiff_t kSpellSamples = 16;
@@ -55,6 +61,12 @@ void JourneyHistory::note_asked(FrameNumber frame, Duration left, Instant now) {
   if (asked_.size() == kAskedKept) asked_.pop_front();
   asked_.emplace_back(frame, left);
   allowed_ = std::ranges::max(std::views::values(asked_));
+}
+
+void JourneyHistory::note_relay(SiteId site, Instant now) {
+  if (std::exchange(relay_, site) == site) return;
+  moved_at_ = now;
+  unproved_.odd = unproved_.soundings_late = 0;
 }
 
 void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now) {
@@ -84,8 +96,13 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
   });
   if (found != under_way_.end()) {
     const Sent sent = *found;
-    // The receiver reports only the newest arrival, so the earlier journeys are dropped unmeasured.
-    under_way_.erase(under_way_.begin(), found + 1);
+    // The receiver reports only the newest arrival, so the earlier journeys are dropped unmeasured. But an
+    // answer may have overtaken a repair.
+    const auto is_over = [&](const Sent& each) {
+      return newest.repair || each.cargo != Cargo::kRepair ||
+             static_cast<int16_t>(repaired_ - each.number) >= 0;
+    };
+    under_way_.erase(std::remove_if(under_way_.begin(), found + 1, is_over), found + 1);
     conclude(sent, newest.arrived - sent.sent);
   }
   // A relay drops what would be late, so what has not come by now counts as late.
@@ -105,22 +122,37 @@ void JourneyHistory::conclude(const Sent& sent, Duration took) {
     if (answer_times_.size() == kAnswerTimesKept) answer_times_.pop_front();
     answer_times_.push_back(took);
   }
-  // What is no slower than small messages have lately been was not made late by its size.
-  const bool ordinary =
-      !small && std::ranges::any_of(answer_times_, [&](Duration each) { return took <= each; });
-  if (took >= allowed_ && !ordinary) {
-    if (small && unproved_.frames > 0) unproved_.slow_answer = true;
+  // While small messages are late too, one that is no slower than they have been shows nothing of its size.
+  const bool explained =
+      !small && is_ordinary(took) &&
+      !std::ranges::all_of(last_answers_, [&](const Sample& each) { return is_quick(each); });
+  if (took >= allowed_ && !explained) {
+    if (small && unproved_.frames > 0) unproved_.slowest_answer = std::max(unproved_.slowest_answer, took);
     if (sent.cargo == Cargo::kRepair) ++unproved_.late;
-    if (sent.cargo == Cargo::kSounding) unproved_.sounded_late = sent.at;
-  } else if (!small || (unproved_.slow_answer && unproved_.sounded_late == kLongAgo)) {
+    if (sent.cargo == Cargo::kSounding) {
+      unproved_.sounded_late = sent.at;
+      ++unproved_.soundings_late;
+    }
+    if (!small) unproved_.odd = is_ordinary(took) ? 0 : unproved_.odd + 1;
+  } else if (!small || (unproved_.sounded_late == kLongAgo &&
+                        unproved_.slowest_answer >= (unproved_.odd > 0 ? kFrameDeadline : allowed_))) {
     unproved_ = {};
     for (const Sent& later : under_way_) {
       if (later.cargo != Cargo::kRepair) continue;
       unproved_.since = std::min(unproved_.since, later.at);
       ++unproved_.frames;
     }
+  } else if (sent.at > unproved_.since) {
+    unproved_.quick_answer = true;
   }
   forget_slow_spell();
+}
+
+// What is no slower than small messages have lately been was not made late by its size.
+bool JourneyHistory::is_ordinary(Duration took) const {
+  return std::ranges::any_of(answer_times_, [&](Duration each) { return took <= each; }) &&
+         std::ranges::any_of(last_answers_,
+                             [&](const Sample& each) { return took < each.took + kJitterMax; });
 }
 
 // Else its samples would outweigh the new ones for many seconds, since few repairs are bought to add any.
@@ -159,10 +191,9 @@ bool JourneyHistory::is_asking(Instant now) const {
   return now - asked_at_ < kAskingFor && allowed_ >= kAllowedMin;
 }
 
-Duration JourneyHistory::usual_answer(Instant since) const {
+Duration JourneyHistory::usual_answer() const {
   absl::InlinedVector<Duration, 3> times;
-  for (const Sample& each : last_answers_)
-    if (each.at >= since) times.push_back(each.took);
+  for (const Sample& each : last_answers_) times.push_back(each.took);
   std::ranges::sort(times);
   return times.empty() ? 2 * kFrameDeadline : times[times.size() / 2];
 }
@@ -170,29 +201,45 @@ Duration JourneyHistory::usual_answer(Instant since) const {
 Lateness JourneyHistory::lateness(Instant now) const {
   Lateness lateness{allowed_, samples_.empty() ? 0us : samples_.back().took};
   if (!is_asking(now)) return lateness;
-  if (stopped(now) && answer_quick_) {
-    lateness.of_size = true;
-    lateness.from = unproved_.since;
-    lateness.until = unproved_.sounded_late;
-    return lateness;
-  }
-  const auto quick =
-      std::find_if(samples_.rbegin(), samples_.rend(), [&](const Sample& each) { return is_quick(each); });
-  if (quick == samples_.rbegin()) return lateness;
-  // Where jitter makes many journeys late, a short run of them counts only if they are slow even for that.
-  std::vector<Duration> earlier;
-  if (quick != samples_.rend() && samples_.back().at - std::prev(quick)->at < kLateForLong) {
-    for (const Sample& each : std::ranges::subrange(quick, samples_.rend()))
-      if (each.took < kFrameDeadline) earlier.push_back(each.took);
-    std::ranges::sort(earlier);
-  }
-  const Duration unusual = earlier.empty() ? allowed_ : earlier[earlier.size() * 19 / 20];
-  for (auto sample = samples_.rbegin(); sample != quick && sample->took >= unusual; ++sample) {
-    lateness.from = sample->at;
-    lateness.until = samples_.back().at;
-    lateness.in_doubt = sample - samples_.rbegin() == 1;
-  }
+  const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
+  answer_quick_ && (suspect || stopped(now)) ? judge_size(lateness, now) : judge_run(lateness);
   return lateness;
+}
+
+// Repairs may be seconds apart, so soundings of their size stand in for them.
+void JourneyHistory::judge_size(Lateness& lateness, Instant now) const {
+  lateness.of_size = true;
+  lateness.stopped = stopped(now);
+  lateness.from = unproved_.since;
+  lateness.until = unproved_.sounded_late;
+  lateness.in_doubt = lateness.until - kLateFor < lateness.from ||
+                      (unproved_.odd < kOddRunMin && unproved_.soundings_late < 2 * kOddRunMin);
+  if (lateness.in_doubt) lateness.sound_at = std::max(lateness.from + kLateFor, lateness.until + kAlike);
+}
+
+// Where jitter makes many journeys late, a short run of them counts only if they are slow even for that.
+void JourneyHistory::judge_run(Lateness& lateness) const {
+  const auto newest = samples_.rbegin();
+  const auto quick = std::find_if(newest, samples_.rend(),
+                                  [&](const Sample& each) { return is_quick(each) || each.at < moved_at_; });
+  if (quick - newest < 2) return;
+  std::vector<Duration> earlier;
+  double late = 0;
+  for (const Sample& each : std::ranges::subrange(quick, samples_.rend())) {
+    if (each.took < kFrameDeadline) earlier.push_back(each.took);
+    late += is_quick(each) ? 0 : 1;
+  }
+  const double late_share = (late + 2) / static_cast<double>(samples_.rend() - quick + 4);
+  const bool lasting = quick - newest >= kRunMax || std::pow(late_share, quick - newest) < kChanceOfRun;
+  std::ranges::sort(earlier);
+  const Duration unusual = earlier.empty() ? allowed_ : earlier[earlier.size() * 19 / 20];
+  const auto usual = std::find_if(newest, quick, [&](const Sample& each) { return each.took < unusual; });
+  const bool odd = usual - newest >= 2 && !lasting;
+  lateness.from = std::prev(odd ? usual : quick)->at;
+  lateness.until = newest->at;
+  lateness.in_doubt = odd ? usual - newest < kOddRunMin : !lasting;
+  if (lateness.in_doubt && (!odd || lateness.until - kLateFor >= lateness.from))
+    lateness.sound_at = lateness.until + kAlike / 2;
 }
 
 double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) const {

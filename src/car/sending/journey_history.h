@@ -19,6 +19,9 @@ class JourneyHistory {
   // A request for that frame leaves so much time for its repair.
   void note_asked(FrameNumber frame, Duration left, Instant now);
 
+  // What made journeys late before a move is not laid to the new relay.
+  void note_relay(SiteId site, Instant now);
+
   // The answer or sounding with that number, or a repair of that frame, has left. `sent` is on the
   // receiver's clock, by the bound that its deadlines follow, so a journey includes the time that the bound
   // gives away.
@@ -33,9 +36,8 @@ class JourneyHistory {
   // That the last of so many packets arrives within `left`. `guess` stands in for what is not yet known.
   double chance(Duration left, size_t packets, const Journey& guess, Instant now) const;
 
-  // The middle one of the last three answers' journeys, of those that were sent since then. With fewer it is
-  // the slowest, and with none it is too long for any repair.
-  Duration usual_answer(Instant since) const;
+  // The middle one of the last three answers' journeys. With none it is too long for any repair.
+  Duration usual_answer() const;
 
   Lateness lateness(Instant now) const;
 
@@ -55,15 +57,21 @@ class JourneyHistory {
   struct Unproved {
     Instant since = kNever;
     int frames = 0;
-    int late = 0;                     // of those, known to be
-    bool slow_answer = false;         // so their size may not be the cause
+    int late = 0;               // of those, known to be
+    Duration slowest_answer{};  // if any was late. Their size may then not be the cause
+    bool quick_answer = false;
     Instant sounded_late = kLongAgo;  // the last sounding that was late too
+    int soundings_late = 0;
+    int odd = 0;  // the last so many of either kind were late, and slower than small messages have been
   };
 
   void conclude(const Sent& sent, Duration took);
   void add(Instant at, Duration took);
   void forget_slow_spell();
   bool is_quick(const Sample& sample) const { return sample.took < allowed_; }
+  bool is_ordinary(Duration took) const;
+  void judge_size(Lateness& lateness, Instant now) const;
+  void judge_run(Lateness& lateness) const;
   bool is_asking(Instant now) const;
   bool all_too_slow(Instant now) const;
   bool stopped(Instant now) const;
@@ -76,6 +84,8 @@ class JourneyHistory {
   std::deque<std::pair<FrameNumber, Duration>> asked_;  // the last few frames, and the time that each left
   Instant asked_at_ = kLongAgo;
   Duration allowed_ = kFrameDeadline;  // the most of those times
+  SiteId relay_ = kNoSite;
+  Instant moved_at_ = kLongAgo;
   Unproved unproved_;
   bool answer_quick_ = true;  // the last one
   uint16_t repaired_ = 0;
