@@ -85,6 +85,24 @@ TEST_P(EachForm, ASliceIsLeftOutOrCutShort) {
   }
 }
 
+TEST_P(EachForm, NoPictureIsWrongIfASliceLacksOnlyItsLastBytes) {
+  const Film whole = film_with("keyint=30");
+  const Outcome sound = decode({GetParam().codec}, send(whole), 39);
+  for (size_t cut = 1; cut <= 8; ++cut) {
+    Film film = whole;
+    Bytes& slice = film.frames[12 + cut].back();
+    slice.resize(slice.size() - cut);
+    const Outcome outcome = decode({GetParam().codec}, send(film), 39);
+    EXPECT_THAT(outcome.shown, Contains(39));
+    for (size_t i = 0; i < outcome.shown.size(); ++i) {
+      const auto same = std::ranges::find(sound.shown, outcome.shown[i]);
+      if (same == sound.shown.end()) continue;
+      ASSERT_EQ(pixel_hash(outcome.pictures[i]), pixel_hash(sound.pictures[same - sound.shown.begin()]))
+          << "frame " << outcome.shown[i] << ", after a cut of " << cut;
+    }
+  }
+}
+
 TEST_P(EachForm, SlicesOfTwoFramesMakeNoPicture) {
   for (const size_t every : {1, 10}) {
     const Film whole = film_with(fmt::format("keyint={}:slices=2", every));

@@ -12,6 +12,7 @@
 #include "media/picture/colour_matrix.h"
 #include "media/sources/ffmpeg.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/h264_format.h"
 
 namespace sidelink::media {
 namespace {
@@ -77,7 +78,14 @@ class FfmpegDecoder final : public SliceDecoder {
     return slice.marked ? end_picture(slice.capture) : false;
   }
 
-  Result<bool> end_picture(Instant capture) override {
+  Result<bool> end_picture(Instant capture) override { return await(submit(capture)); }
+
+  struct Submitted {
+    Result<> written;
+    bool in_step;
+  };
+
+  Submitted submit(Instant capture) {
     Bytes header;
     put_little_endian(header, static_cast<uint32_t>(frame_.size()));
     put_little_endian(header, ++sent_);
@@ -90,17 +98,25 @@ class FfmpegDecoder final : public SliceDecoder {
     const Result<> written =
         ffmpeg_->write(header, kPatience).and_then([this] { return ffmpeg_->write(frame_, kPatience); });
     frame_.clear();
-    lock.lock();
-    if (in_step) changed_.wait_for(lock, kDecodeWait, [this] { return answered_ == sent_ || !outcome_; });
-    return (outcome_ ? written : outcome_).map([] { return true; });
+    return {written, in_step};
+  }
+
+  Result<bool> await(const Submitted& frame) {
+    std::unique_lock lock(mutex_);
+    if (frame.in_step)
+      changed_.wait_for(lock, kDecodeWait, [this] { return answered_ == sent_ || !outcome_; });
+    return (outcome_ ? frame.written : outcome_).map([] { return true; });
   }
 
   std::optional<TimedPicture> take() override {
     const std::scoped_lock lock(mutex_);
     if (!newest_capture_) return std::nullopt;
     std::swap(taken_, newest_);
+    taken_number_ = answered_;
     return TimedPicture{&taken_, *std::exchange(newest_capture_, std::nullopt)};
   }
+
+  uint64_t taken_number() const { return taken_number_; }  // frames count from 1
 
  private:
   Result<> read_pictures() {
@@ -141,6 +157,7 @@ class FfmpegDecoder final : public SliceDecoder {
   Bytes frame_;
   uint64_t sent_ = 0;
   Picture taken_;
+  uint64_t taken_number_ = 0;
 
   // This guards the members below, which the reader's thread shares.
   std::mutex mutex_;
@@ -154,12 +171,82 @@ class FfmpegDecoder final : public SliceDecoder {
   std::jthread reader_;
 };
 
+// ffmpeg reads zeros past the end of a CABAC slice, and often takes them for its last blocks. So a second
+// command is given each slice with ones after it. An arithmetic code keeps the order of its numbers: if the
+// least and the greatest ending give one picture, so does the true one, and a whole slice depends on neither.
+class CheckedDecoder final : public SliceDecoder {
+ public:
+  explicit CheckedDecoder(ColourMatrix matrix) : plain_(matrix), padded_(matrix) {}
+
+  Result<> start(PictureSize most) {
+    return plain_.start(CameraCodec::kH264, most).and_then([&] {
+      return padded_.start(CameraCodec::kH264, most);
+    });
+  }
+
+  Result<> add_unit(ByteView unit) override {
+    if (h264::type_of(unit[0]) == h264::UnitType::kPps) {
+      const h264::EntropyCoding coding = h264::parse_entropy_coding(unit);
+      cabac_[coding.pps] = coding.cabac;
+    }
+    return plain_.add_unit(unit).and_then([&] { return padded_.add_unit(unit); });
+  }
+
+  Result<bool> decode(const Slice& slice) override {
+    Bytes padded(slice.unit.begin(), slice.unit.end());
+    if (const auto start = h264::parse_slice(slice.unit); start && cabac_[start->pps])
+      padded.insert(padded.end(), kPaddingBytes, 0xff);
+    plain_.add_unit(slice.unit);
+    padded_.add_unit(padded);
+    return slice.marked ? end_picture(slice.capture) : false;
+  }
+
+  Result<bool> end_picture(Instant capture) override {
+    if (differed_) return fail("the camera left out the end of a slice");
+    const FfmpegDecoder::Submitted plain = plain_.submit(capture);
+    const FfmpegDecoder::Submitted padded = padded_.submit(capture);
+    return plain_.await(plain).and_then([&](bool) { return padded_.await(padded); });
+  }
+
+  // The one that is ahead keeps its picture until the other has caught up.
+  std::optional<TimedPicture> take() override {
+    for (int round = 0; round < 2; ++round) {
+      if (!plain_picture_ || plain_.taken_number() < padded_.taken_number()) plain_picture_ = plain_.take();
+      if (!padded_picture_ || padded_.taken_number() < plain_.taken_number())
+        padded_picture_ = padded_.take();
+    }
+    if (!plain_picture_ || !padded_picture_ || plain_.taken_number() != padded_.taken_number())
+      return std::nullopt;
+    differed_ =
+        differed_ || !std::ranges::equal(plain_picture_->picture->bytes(), padded_picture_->picture->bytes());
+    padded_picture_.reset();
+    const std::optional<TimedPicture> agreed = std::exchange(plain_picture_, std::nullopt);
+    return differed_ ? std::nullopt : agreed;
+  }
+
+ private:
+  static constexpr size_t kPaddingBytes = 16;
+
+  FfmpegDecoder plain_;
+  FfmpegDecoder padded_;
+  std::map<uint32_t, bool> cabac_;  // by the id of the PPS
+  std::optional<TimedPicture> plain_picture_;
+  std::optional<TimedPicture> padded_picture_;
+  bool differed_ = false;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, ColourMatrix matrix,
                                                           PictureSize most) {
   auto decoder = std::make_unique<FfmpegDecoder>(matrix);
   if (const Result<> started = decoder->start(codec, most); !started) return fail(started.error());
+  return decoder;
+}
+
+Result<std::unique_ptr<SliceDecoder>> make_cabac_decoder(ColourMatrix matrix, PictureSize most) {
+  auto decoder = std::make_unique<CheckedDecoder>(matrix);
+  if (const Result<> started = decoder->start(most); !started) return fail(started.error());
   return decoder;
 }
 

@@ -156,6 +156,7 @@ Result<> NalDecoder::start_decoder(const SliceKind& kind, ByteView recovery_poin
   const auto make = [&]() -> Result<std::unique_ptr<SliceDecoder>> {
     if (h265) return make_h265_decoder(form->signal, most_);
     if (key && h264::suits_openh264(*form)) return make_openh264_decoder(form->signal, most_);
+    if (h264::parse_entropy_coding(named.pps).cabac) return make_cabac_decoder(form->signal.matrix, most_);
     return make_ffmpeg_decoder(codec_, form->signal.matrix, most_);
   };
   Result<std::unique_ptr<SliceDecoder>> decoder = check_coded_size(form->width, form->height).and_then(make);

@@ -45,5 +45,7 @@ bool decodes_h265();  // which is a choice at build time
 // with them. It stops at a frame with a part missing, but not at a missing frame, so its caller must.
 Result<std::unique_ptr<SliceDecoder>> make_ffmpeg_decoder(CameraCodec codec, ColourMatrix matrix,
                                                           PictureSize most);
+// The same for H.264 in CABAC, which takes two commands to notice a slice that lacks only its last bytes.
+Result<std::unique_ptr<SliceDecoder>> make_cabac_decoder(ColourMatrix matrix, PictureSize most);
 
 }  // namespace sidelink::media

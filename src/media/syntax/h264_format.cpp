@@ -164,6 +164,13 @@ std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps) {
   return in.ok() ? std::optional(count) : std::nullopt;
 }
 
+EntropyCoding parse_entropy_coding(ByteView pps) {
+  BitReader in(pps);
+  const uint32_t id = in.get_golomb();
+  in.skip_golombs(1);  // the SPS's
+  return {id, in.get_flag()};
+}
+
 std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps) {
   BitReader in(sps);
   std::optional<Sps> read = read_sps(in);

@@ -41,6 +41,12 @@ inline constexpr size_t kCountedWithinBytes = 48;  // of a slice's start
 // None if the SPS or the slice's header is malformed.
 std::optional<FrameCount> parse_frame_count(ByteView slice, ByteView sps);
 
+struct EntropyCoding {
+  uint32_t pps = 0;
+  bool cabac = false;
+};
+EntropyCoding parse_entropy_coding(ByteView pps);
+
 // None unless the sets describe progressive 8-bit 4:2:0 video in CAVLC, with one slice group.
 std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps);
 
