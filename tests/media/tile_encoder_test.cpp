@@ -92,15 +92,25 @@ TEST(TileEncoder, NoSecondHasATenthTooMuchWhenTheCameraSpeedsUp) {
   }
 }
 
-TEST(KnownBug, AStreamFarTooThinForItsPicturesOvershootsItsRate) {
-  SeededEntropy entropy(1);
-  const EncoderSettings thin{.format = {.size = {640, 360}}, .bitrate_mbps = 0.1};
-  const auto pictures = road(thin);
-  TiledStream stream(thin);
-  size_t bytes = 0;
-  for (int n = 0; n < 30; ++n)
-    bytes += send(stream, spoilt(*pictures->read().value(), 1, 24, entropy)).bytes.size();
-  known_bug([&] { EXPECT_LE(static_cast<double>(bytes) * 8e-6, 1.1 * thin.bitrate_mbps); });
+TEST(TileEncoder, NoSecondOfAStreamThatIsTooThinForItsPicturesOvershootsItsRate) {
+  for (const double rate : {0.1, 0.3, 0.5}) {
+    for (const int noise : {2, 24}) {
+      SCOPED_TRACE(testing::Message() << rate << " Mbps with noise of " << noise);
+      SeededEntropy entropy(1);
+      const EncoderSettings thin{.format = {.size = {640, 360}}, .bitrate_mbps = rate};
+      const auto pictures = road(thin);
+      TiledStream stream(thin);
+      std::vector<size_t> sizes;
+      while (sizes.size() < 90)
+        sizes.push_back(send(stream, spoilt(*pictures->read().value(), 1, noise, entropy)).bytes.size());
+      for (auto first = sizes.begin(); first + 30 <= sizes.end(); ++first)
+        ASSERT_LE(static_cast<double>(std::reduce(first, first + 30)) * 8e-6, 1.1 * rate);
+      // Where the rate can pay for a picture every 200 ms, the stream does not end.
+      if (rate >= 0.3 && noise == 2) {
+        EXPECT_TRUE(std::ranges::search_n(sizes, 5, size_t{0}).empty());
+      }
+    }
+  }
 }
 
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {

@@ -41,7 +41,8 @@ constexpr double kDebtMax = 2.5;
 constexpr double kBorrowingMax = 1.5;
 // No second may have a tenth too much, and a frame may be larger than was expected.
 constexpr double kSecondShareMax = 1.07;
-constexpr double kSqueezedShare = 0.5;  // of its size, which a frame may have even so
+constexpr double kEstimateErrorMax = 1.5;  // of the least bytes that a picture takes
+constexpr double kSqueezedShare = 0.5;     // of its size, which a frame may have even so
 
 // A gap under this share of the usual one is no jitter. So many in a row are the camera's new rate.
 constexpr double kQuickShare = 0.7;
@@ -112,18 +113,25 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
 }
 
 bool Budgeter::skips(double least_bytes) {
-  if (least_bytes <= usual_bytes()) return false;
-  const bool too_much = (usual_ && debt_ > 0) || least_bytes > bytes_left();
-  // A longer gap would end the stream.
-  if (!too_much || sent_.empty() || capture_last_ - sent_.back().capture + 3 * interval_ / 2 > kCaptureGapMax)
+  thin_ = least_bytes > usual_bytes();
+  if (!thin_) return false;
+  // A longer gap ends the stream, so only the limit on a second's bytes may cause one.
+  const bool due = sent_.empty() || capture_last_ - sent_.back().capture + 3 * interval_ / 2 > kCaptureGapMax;
+  if (kEstimateErrorMax * least_bytes <= bytes_left() && (due || !usual_ || debt_ + arrears_ <= 0))
     return false;
-  debt_ = std::max(debt_ - 1, kDebtMin);
+  if (arrears_ >= 1)
+    --arrears_;
+  else
+    debt_ = std::max(debt_ + std::exchange(arrears_, 0) - 1, kDebtMin);
   return true;
 }
 
 void Budgeter::spend(size_t bytes) {
   sent_.push_back({capture_last_, static_cast<double>(bytes)});
-  if (usual_) debt_ = std::clamp(debt_ + static_cast<double>(bytes) / usual_bytes() - 1, kDebtMin, kDebtMax);
+  if (!usual_) return;
+  const double owed = debt_ + static_cast<double>(bytes) / usual_bytes() - 1;
+  debt_ = std::clamp(owed, kDebtMin, kDebtMax);
+  arrears_ = thin_ ? std::min(arrears_ + std::max(owed - kDebtMax, 0.0), settings_.format.fps) : 0;
 }
 
 }  // namespace sidelink::media

@@ -35,8 +35,8 @@ class Budgeter {
   FrameBudget next(PictureSize size, Instant capture, const ReferenceState& receivers);
   void spend(size_t bytes);  // on the frame of the last budget
 
-  // Whether the stream is too thin for true pictures of that size, and has yet to make up for the last one.
-  // The picture then counts as skipped.
+  // Whether the stream is too thin for true pictures of that size, and has yet to make up for the last one or
+  // has no room for it in this second. The picture then counts as skipped.
   bool skips(double least_bytes);
 
   Duration interval() const { return interval_; }
@@ -59,6 +59,8 @@ class Budgeter {
   std::deque<Sent> sent_;  // in the last second
   bool usual_ = false;     // the last budget was for a frame of the usual size
   double debt_ = 0;        // what those have had beyond it, in frames
+  bool thin_ = false;      // the last picture could not be true in that size
+  double arrears_ = 0;     // more debt, which only skipping can repay
 };
 
 }  // namespace sidelink::media
