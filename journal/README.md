@@ -212,6 +212,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A stalled ffmpeg, a retried password, a second SPS and a capital scheme](bug-connectors-15-small-camera-faults.md)
 - [Answers to uplinks that were held up broke the cap](bug-core-1-late-answers.md)
 - [Answers to uplinks that were held past midnight went under the day before](bug-checker-5-held-past-midnight.md)
+- [H.264 that lacked its last bytes was shown if ffmpeg decoded it](bug-J11-last-bytes.md)
+- [A thin stream had more than its rate](bug-pictures-19-thin-stream-overshoots.md)
+- [What is left open in pictures, and why](bug-pictures-left-open.md)
 - [A new seat was not told its car's headers](bug-wheel-6-headers-not-told-again.md)
 - [A relay that made every repair late was kept for good](bug-core-2-late-relay-was-kept.md)
 - [A relay took a longer route for a crowded cell](bug-core-3-longer-route-taken-for-a-crowd.md)

@@ -9,4 +9,7 @@
 **What lost, and wrong guesses.** The benchmark needs an idle machine, and has not been run again. So it is not shown that none is late now. A reader
 that the kernel holds up inside a picture can still finish it late.
 
-**Test.** That of clients-5.
+What is left has no fix. Reading the clock and handing a picture over are two steps, and neither a pipe nor UDP takes a deadline, so a stall between them
+makes one picture late.
+
+**Test.** That of clients-5. The two of `test_stalled_outputs.py` put such a stall there, and are expected failures.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `Budget.HasNothingToLendWithoutAFloor`.
+**Test.** `Budget.HasNothingToLendWithoutAFloor`. Of K11's untested clocks, a V4L2 driver's unflagged stamps now have a test in `test_cameras.py`, which found
+no fault. Sockets' stamps under a slew are still tested only as part of the outside check's scene `slews`.

@@ -17,4 +17,4 @@ second for 40 s, cost no frames either.
 
 **Cost.** A frame for an RTP output must be ready 0.5 ms sooner.
 
-**Test.** None shows it, since it has not been reproduced.
+**Test.** `test_known_bug_a_stall_makes_rtp_late` shows the late frame, as an expected failure. The six frames have not been reproduced.

@@ -14,6 +14,13 @@ which wears off in 8 s.
 2 of 73 were finished up to 0.49 ms late. With the learnt part, on the same busy machine, that script got only 42 pictures from its camera of 35 to 45
 ms, which is too few for a verdict.
 
+Both scripts have since held once on a quiet machine. At a load of 40 the first held, and in the second 1 of 51 pictures was finished 0.69 ms late.
+
+A reader that pauses inside a picture can finish it until it is 184 ms old. We tried taking the rest back at the deadline, which can only end the
+reader's stream. With a camera of 35 to 45 ms and no fault but a busy machine, ffmpeg, cat and `sidelink-play` each lost their stream three times in a
+minute. A player that does not open the pipe again would then keep that road for good, which is worse, so we undid it. A pause just after the last
+byte is as late, and no writer can see it.
+
 **Cost.** At 1280 by 720 a frame must be ready 2.2 ms before its deadline, where it was 0.75. The frames that this costs have not been measured.
 
-**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`.
+**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`. `KnownBugOfRawOutputs.AReaderThatPausesInsideAPictureFinishesItLate` shows the pause.

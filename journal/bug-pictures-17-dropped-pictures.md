@@ -11,4 +11,4 @@ was known before it.
 
 **Cost.** A true burst that begins in such a pause is answered a frame later.
 
-**Test.** `References.APictureThatTheCameraDropsIsNoBurstOfLoss`.
+**Test.** `References.APictureThatTheCameraDropsIsNoBurstOfLoss`. At first its stream had no floor, and so never shrank. Now 19 of 200 frames do without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a stream may fall below its floor, and then gets no repairs.
 
-**Test.** `TileEncoder.ADarkRoadIsNoEmptierWhenItsCameraSlowsDown`.
+**Test.** `TileEncoder.ADarkRoadIsNoEmptierWhenItsCameraSlowsDown`. Its first picture was too bright to fail without the fix; now 33 of 60 are withheld.

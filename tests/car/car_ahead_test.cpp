@@ -290,6 +290,17 @@ TEST_P(KnownBug, ASourceThatHangsAtAStandstillKeepsACarThatHasLeft) {
   known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
+TEST_P(KnownBug, NoisyFixesNowAndThenLoseTheLeaderOrTakeACarFurtherOn) {
+  gnss = kReceivers.back();
+  int wrong = 0;
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    random.seed(seed);
+    wrong += drive({{steady(0, 25)}, {.far = steady(15, 25), .fixes_until = 30s}, {steady(90, 25)}}, 40s) !=
+             std::vector{1, kNone};
+  }
+  known_bug([&] { EXPECT_EQ(wrong, 0); });
+}
+
 INSTANTIATE_TEST_SUITE_P(Once, ExactFixes, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, KnownBug, testing::Values(std::tuple(kReceivers[0], 1)));
 

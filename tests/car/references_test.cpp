@@ -7,11 +7,15 @@ namespace {
 
 class References : public TripTest {
  protected:
-  void SetUp() override {
+  void SetUp() override { start(0); }
+
+  void start(double floor_bytes_per_s) {
     Plan plan = Trip::plan();
     plan.policy.repair = false;
     trip.emplace(plan);
-    trip->car(kSender).start_streaming({.codec = Codec::kVp8Tiles, .nominal_bytes_per_s = 24'000 / 0.033});
+    trip->car(kSender).start_streaming({.codec = Codec::kVp8Tiles,
+                                        .floor_bytes_per_s = floor_bytes_per_s,
+                                        .nominal_bytes_per_s = 24'000 / 0.033});
     trip->run(4s);
   }
 
@@ -51,6 +55,8 @@ TEST_F(References, OneBadLinkCostsTheOthersDetailForOnlyAQuarterOfAMinute) {
 }
 
 TEST_F(References, APictureThatTheCameraDropsIsNoBurstOfLoss) {
+  start(6'000 / 0.033);  // with no floor, no frame is ever made small
+  trip->run(8s);
   trip->camera.period = [n = 0]() mutable { return ++n % 10 == 0 ? 66ms : 33ms; };
   EXPECT_EQ(count(200, is_small), 0);
 }

@@ -2,6 +2,7 @@
 // not go on believing what they knew of that clock.
 #include "base/random.h"
 #include "car/loss/sender_clock.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -38,6 +39,17 @@ TEST(Slews, OfAnyPartySizeAndRateLeaveNoLateDeadlineAndNoLostRepair) {
     EXPECT_EQ(trip.run_counting_missed(2s), 0);
     EXPECT_LE(lateness_since(trip, settled), 0us);
   }
+}
+
+TEST(KnownBug, ASenderWhoseClockIsBeingSlewedGivesLateDeadlines) {
+  Trip trip;
+  trip.run(4s);
+  const Instant began = trip.now();
+  for (int ms = 0; ms < 1000; ++ms) {
+    trip.run(1ms);
+    trip.machine(kSender).clock_offset += 83us;
+  }
+  known_bug([&] { EXPECT_LE(lateness_since(trip, began), 0us); });
 }
 
 // A sender of 0.3.0 never gives up a bound by itself.

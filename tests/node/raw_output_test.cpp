@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "node/io/clock.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -111,6 +112,22 @@ TEST_F(RawOutputTest, ARoadInWhichTheReaderStallsIsNeverCompleted) {
   EXPECT_EQ(delivery.get(), Delivery::kUnread);
   EXPECT_EQ(read(kBytes), "");
   connect();
+}
+
+using KnownBugOfRawOutputs = RawOutputTest;
+
+TEST_F(KnownBugOfRawOutputs, AReaderThatPausesInsideAPictureFinishesItLate) {
+  bool late = false;
+  // A busy machine may lengthen the pause until the stream is cut.
+  for (int tries = 0; tries < 20 && !late; ++tries) {
+    connect();
+    show(1s);
+    const Instant deadline = system_now() + 1s;
+    begin_road();
+    std::this_thread::sleep_until(to_steady(deadline + 10ms));
+    late = read(kBytes - 1000).size() == kBytes - 1000;
+  }
+  known_bug([&] { EXPECT_FALSE(late); });
 }
 
 TEST_F(RawOutputTest, APipeThatIsRemovedIsMadeAgainAndAFileInItsPlaceIsLeftAlone) {

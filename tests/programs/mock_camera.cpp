@@ -4,6 +4,7 @@
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
 // silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old pictures, and with
 // FOLDER/unstamped every buffer bears the time of the start.
+// With FOLDER/wall the stamps are on the wall clock, and are not flagged as monotonic.
 // With FOLDER/ahead the stamps lie in the future, with slow it takes 1.5 ms to hand a buffer over, and with
 // stacked it insists on two fields, one above the other.
 #include <dlfcn.h>
@@ -37,9 +38,9 @@ Function* real(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-long now_ns() {
+long now_ns(clockid_t clock = CLOCK_MONOTONIC) {
   timespec now{};
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec * kSecondNs + now.tv_nsec;
 }
 
@@ -147,7 +148,9 @@ struct Camera {
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;
     const long told = is("unstamped") ? began_ns : stamp + (is("ahead") ? kIntervalNs / 2 : 0);
-    out.timestamp = {told / kSecondNs, told % kSecondNs / 1000};
+    const long stamped = told + (is("wall") ? now_ns(CLOCK_REALTIME) - now_ns() : 0);
+    out.timestamp = {stamped / kSecondNs, stamped % kSecondNs / 1000};
+    if (is("wall")) out.flags &= ~V4L2_BUF_FLAG_TIMESTAMP_MASK;
     return describe(out);
   }
 

@@ -1,12 +1,15 @@
 // Preloaded into a car, this stands for a disk and a name server that have stopped answering. MOCK_HANGS
 // names a folder. Each sync waits while it has a file `disk`, and each search for a name while it has
 // `names`. While it has `reads`, so does each opening of a file in a folder `data`.
+// A file `stall` holds an output up for 100 ms, just as it hands a picture to the kernel.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netdb.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <cstdarg>
+#include <cstdint>
 #include <cstdlib>
 #include <string>
 
@@ -18,6 +21,12 @@ Function* after_hang(const char* trigger, const char* name) {
   while (folder != nullptr && access((std::string(folder) + "/" + trigger).c_str(), F_OK) == 0)
     usleep(10'000);
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// Once for each file `stall`, which it removes.
+void stall() {
+  const char* folder = std::getenv("MOCK_HANGS");  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  if (folder != nullptr && unlink((std::string(folder) + "/stall").c_str()) == 0) usleep(100'000);
 }
 
 }  // namespace
@@ -33,6 +42,15 @@ extern "C" int open(const char* path, int flags,
   va_end(rest);
   const bool kept = std::string_view(path).find("/data/") != std::string_view::npos;
   return after_hang<decltype(open)>(kept ? "reads" : "nothing", "open")(path, flags, mode);
+}
+extern "C" ssize_t vmsplice(int pipe, const iovec* parts, size_t count, unsigned flags) {
+  stall();
+  return after_hang<decltype(vmsplice)>("nothing", "vmsplice")(pipe, parts, count, flags);
+}
+extern "C" int sendmmsg(int socket, mmsghdr* messages, unsigned count, int flags) {
+  const auto* first = static_cast<const uint8_t*>(messages->msg_hdr.msg_iov->iov_base);
+  if (first[0] == 0x80 && (first[1] & 0x7f) == 96) stall();  // RTP
+  return after_hang<decltype(sendmmsg)>("nothing", "sendmmsg")(socket, messages, count, flags);
 }
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   return after_hang<decltype(getaddrinfo)>("names", "getaddrinfo")(host, port, hints, found);

@@ -152,6 +152,15 @@ class V4l2(CameraTest):
         systemd.settimeout(20)
         self.assertEqual(systemd.recv(99), b"WATCHDOG=1")
 
+    def test_stamps_that_are_not_flagged_are_read_on_the_clock_that_they_are_of(self) -> None:
+        (self.folder / "wall").touch()
+        screen = self.start_mock("NV12 256 144 320 0", "-pix_fmt nv12 -f rawvideo")
+        (self.folder / "late").touch()
+        self.expect_trouble("ms old before")
+        until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+        (self.folder / "late").unlink()
+        screen.await_more(3)
+
     def test_a_multi_planar_camera_and_its_faults(self) -> None:
         screen = self.start_mock("NM12 256 144 320 2", "-pix_fmt nv12 -f rawvideo")
         faults = {"late": "ms old before", "damaged": "flagged as damaged", "unplugged": "unplugged"}

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleet import GENERATED, PATIENCE_S, SIDELINK, FleetTest, Member, free_port, until, watching
+from scripted_camera import Camera, shoot
 
 STOP_S = 3.0  # the manual's
 SLACK_S = 1.5  # for a busy machine. Each of these hangs lasts for good, or 5 s at least
@@ -126,17 +127,33 @@ class Hangs(FleetTest):
             car.terminate()
             self.assertEqual(car.wait(STOP_S + SLACK_S), 0)
 
+    def stop_children(self) -> None:
+        assert self.car.process
+        tasks = Path(f"/proc/{self.car.process.pid}/task")
+        children = [int(pid) for task in tasks.glob("*/children") for pid in task.read_text().split()]
+        self.assertTrue(children)
+        for child in children:
+            handle = os.pidfd_open(child)
+            self.addCleanup(os.close, handle)
+            self.addCleanup(kill, handle)
+            signal.pidfd_send_signal(handle, signal.SIGSTOP)
+
     def test_ffmpeg(self) -> None:
+        port, camera = free_port(), Camera(shoot(options="-pix_fmt yuv422p -c:v libx264 -f h264", rate="2M"))
+        self.addCleanup(camera.close)
+        car = self.start(f'[video]\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 0\nautostart = true\n')
+        camera.send_to(port)
+        until("it offers video", lambda: self.members[len(self.relays)].api("GET", "offers"))
+        self.stop_children()
+        until("it gives the decoder up", lambda: "ffmpeg stopped reading" in car.log.read_text())
+        camera.close()
+        self.expect_to_go_on_and_stop("no RTP")
+
+    def test_a_files_ffmpeg(self) -> None:
         clip = Path(self.folder.parent, "clip.mp4")
         subprocess.check_call(f"ffmpeg -v error -f lavfi -i testsrc2=s=320x180:d=2 {clip}".split())
-        car = self.start(f'[video]\nsource = "{clip}"\nwidth = 320\nheight = 180\nautostart = true\n')
-        assert car.process
-        tasks = Path(f"/proc/{car.process.pid}/task")
-        (child,) = (int(pid) for task in tasks.glob("*/children") for pid in task.read_text().split())
-        handle = os.pidfd_open(child)
-        self.addCleanup(os.close, handle)
-        self.addCleanup(kill, handle)
-        signal.pidfd_send_signal(handle, signal.SIGSTOP)
+        self.start(f'[video]\nsource = "{clip}"\nwidth = 320\nheight = 180\nautostart = true\n')
+        self.stop_children()
         self.expect_to_go_on_and_stop("no picture")
 
     def test_gpsd(self) -> None:

@@ -140,7 +140,14 @@ class Rtp(CameraTest):
         second = Camera(shoot(frozen=True))
         self.addCleanup(second.close)
         second.ticks_added, second.behind_s = 1 << 30, 0.015  # so each of its reports follows the first's
-        second.send_to(self.port)
+
+        def send_ahead(packet: bytes) -> None:
+            """With numbers behind the first's, its packets would pass for old ones."""
+            ahead = struct.pack("!H", (int.from_bytes(packet[2:4], "big") + 1000) % 65536)
+            sent = packet if packet[1] == 200 else packet[:2] + ahead + packet[4:]
+            second.udp.sendto(sent, ("127.0.0.1", self.port))
+
+        second.output = send_ahead
         until("it has begun", lambda: len(second.last_packets) > 5)
         self.assertLess(statistics.median(screen.ages_ms(60)), 50)
         self.assertNotIn("report", self.sender.api("GET", "status")["streaming"]["trouble"] or "")

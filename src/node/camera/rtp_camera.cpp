@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReadReportsEvery = 20ms;
 constexpr Duration kReportEvery = 1s;
 constexpr Duration kMeasureFor = 1s;
+constexpr Duration kHung = 2s;         // A decoder that takes this long over one batch is not merely slow.
 constexpr double kBusyShareMax = 0.8;  // of the time, spent decoding
 
 }  // namespace
@@ -65,7 +66,7 @@ Result<Reading> RtpCamera::read() {
       decoder_.on_datagram(arrival.bytes, arrival.at);
       if (!media::is_rtcp(arrival.bytes)) heard_ = now;
     }
-    decoding_ += system_now() - now;
+    if (const Duration spent = system_now() - now; spent < kHung) decoding_ += spent;
     if (!batch->drained && now < until) continue;
     if (batch->drained) decoder_.tick(now);
     for (const Arrival& arrival : transport_->receive_rtcp().arrivals)
