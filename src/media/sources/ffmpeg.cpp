@@ -139,12 +139,14 @@ void Ffmpeg::kill() {
 
 Error Ffmpeg::failure(std::string_view otherwise) {
   const std::scoped_lock lock(failing_);
+  if (!cause_.empty()) return {cause_};
   kill();
   std::string said(400, '\0');
   said.resize(std::max<ssize_t>(::read(messages_, said.data(), said.size()), 0));
   said.erase(said.find_last_not_of('\n') + 1);
   std::ranges::replace(said, '\n', ' ');
-  return {said.empty() ? std::string(otherwise) : "ffmpeg says: " + said};
+  cause_ = said.empty() ? std::string(otherwise) : "ffmpeg says: " + said;
+  return {cause_};
 }
 
 std::vector<std::string> y4m_output(PictureSize most, std::string_view filters) {

@@ -44,6 +44,7 @@ class Ffmpeg {
   Error failure(std::string_view otherwise);
 
   std::mutex failing_;
+  std::string cause_;  // of the first failure, which the other thread then meets too
   pid_t process_ = 0;
   int data_;
   int messages_;
