@@ -74,6 +74,19 @@ class Fence(NamespaceTest):
         self.shell(self.hub, "ip route add 10.54.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
         self.check_dead_radios(MODEM, "ip route add 10.54.0.0/16 dev modem0")
 
+    def test_so_it_does_if_that_modem_is_not_named(self) -> None:
+        self.city()
+        self.shell(self.hub, "ip route add 10.54.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
+        self.check_dead_radios("", "ip route add 10.54.0.0/16 dev modem0")
+
+    def test_so_it_does_if_a_bridge_hides_the_vpn(self) -> None:
+        self.city()
+        vpn = """echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6
+            ip link add name depot up type bridge mcast_snooping 0
+            ip link add vpn0 up master depot type vxlan id 7 remote 10.53.1.1 dev modem0 dstport 4789
+            ip address add 10.200.0.2/32 dev depot; ip route add 10.54.0.0/16 dev depot"""
+        self.check_dead_radios(MODEM, vpn)
+
     def test_a_modem_may_be_given_by_its_alternative_name(self) -> None:
         self.city()
         modem = '[cellular]\ninterface = "wwp0s20u4"\n'
@@ -151,6 +164,31 @@ class Fence(NamespaceTest):
         self.car(1, ROAD)
         self.car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
         until("the router's own port has had pictures", lambda: self.strays() > 20_000)
+
+    def test_it_is_served_although_another_default_route_covered_it_for_a_while(self) -> None:
+        self.city()
+        self.car(1, ROAD)
+        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        self.shell(car.prefix, "ip link set modem0 down; ip route add default via 10.54.0.9 metric 9")
+        car.start().await_more("frames_received_total", 30)
+        self.shell(car.prefix, "ip link set modem0 up")
+        until("the router's own port has had pictures", lambda: self.strays() > 20_000)
+
+    def test_a_display_on_an_ethernet_without_arp_is_served(self) -> None:
+        self.city()
+        self.car(1, ROAD)
+        car = self.parked_car(2, watching(1) + 'rtp = "10.55.0.3:5004"\n')
+        self.shell(
+            car.prefix,
+            """ip link add screen0 type veth peer name far0; ip address add 10.55.0.1/24 dev screen0
+            ip link set far0 up; ip link set screen0 arp off up""",
+        )
+        car.start()
+        counts = "ip -s -j link show screen0"
+        until(
+            "it has had pictures",
+            lambda: json.loads(self.shell(car.prefix, counts))[0]["stats64"]["tx"]["bytes"] > 20_000,
+        )
 
     def test_a_camera_gpsd_and_a_display_are_not_sought_over_cellular(self) -> None:
         self.city()

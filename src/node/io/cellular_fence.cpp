@@ -4,9 +4,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "node/io/routes.h"
 
@@ -21,17 +21,29 @@ constexpr int kDefaultPrefixBitsMax = 3;
 constexpr int kSubnetPrefixBitsMin = 16;
 
 constexpr size_t kRelaysAskedMax = 4;  // of each family
-constexpr size_t kElsewhereMax = 1024;
+constexpr size_t kHomesMax = 1024;
 
 struct Fence {
   std::string modem;
   std::vector<Address> relays;
 };
 
+// The narrowest route that an address has had. A link takes its routes with it when it goes down, and a wider
+// route by another then takes over, though the address has not moved.
+struct Home {
+  bool radio = false;
+  std::string interface;
+  int prefix_bits = 0;
+
+  bool is_left_for(const Routes::Way& way) const {
+    return way.name != interface && way.prefix_bits < prefix_bits;
+  }
+};
+
 struct Fences {
   std::mutex mutex;
   std::map<const CellularFence*, Fence> standing;
-  std::set<decltype(Address::ip)> elsewhere;
+  std::map<decltype(Address::ip), Home> homes;
 };
 
 Fences& fences() {
@@ -39,14 +51,19 @@ Fences& fences() {
   return *kAll;
 }
 
-// Why that way may lead over cellular, or nothing. `elsewhere`: the address belongs on another link than the
-// modem's, so the modem could only be answering for it.
-std::optional<std::string> danger_of(const Routes::Way& way, bool elsewhere, const Fence& fence,
+void change_home(const Address& address, const std::function<void(Home&)>& change) {
+  const std::scoped_lock lock(fences().mutex);
+  if (fences().homes.size() < kHomesMax || fences().homes.contains(address.ip))
+    change(fences().homes[address.ip]);
+}
+
+// Why that way may lead over cellular, or nothing.
+std::optional<std::string> danger_of(const Routes::Way& way, const Home& home, const Fence& fence,
                                      Routes& routes) {
   const bool named = !fence.modem.empty();
   const bool by_modem = way.translator || (named && way.name == main_name_of(fence.modem));
   const bool on_subnet = way.neighbour && way.prefix_bits >= kSubnetPrefixBitsMin && !way.translator;
-  if (on_subnet && !(elsewhere && (by_modem || way.tunnel))) return {};
+  if (on_subnet && !home.is_left_for(way) && !(home.radio && (by_modem || way.tunnel))) return {};
   const auto leads_to = [&](const Address& relay) {
     const std::optional<Routes::Way> to_relay = routes.way_to(relay);
     return to_relay && !to_relay->neighbour && to_relay->interface == way.interface;
@@ -56,6 +73,9 @@ std::optional<std::string> danger_of(const Routes::Way& way, bool elsewhere, con
   if (way.tunnel) return fmt::format("by the tunnel \"{}\", which may lead over cellular", way.name);
   if (!named && way.prefix_bits <= kDefaultPrefixBitsMax)
     return fmt::format("the default one, by \"{}\", which may lead over cellular", way.name);
+  if (home.radio && home.is_left_for(way))
+    return fmt::format("by \"{}\" in place of the radio \"{}\", and may lead over cellular", way.name,
+                       home.interface);
   return {};
 }
 
@@ -69,7 +89,7 @@ CellularFence::CellularFence(std::string modem) {
 CellularFence::~CellularFence() {
   const std::scoped_lock lock(fences().mutex);
   fences().standing.erase(this);
-  if (fences().standing.empty()) fences().elsewhere.clear();
+  if (fences().standing.empty()) fences().homes.clear();
 }
 
 void CellularFence::set_relays(const std::vector<Address>& relays) {
@@ -81,16 +101,15 @@ void CellularFence::set_relays(const std::vector<Address>& relays) {
   fences().standing[this].relays = std::move(asked);
 }
 
-void note_on_another_link(const Address& address) {
-  const std::scoped_lock lock(fences().mutex);
-  if (fences().elsewhere.size() < kElsewhereMax) fences().elsewhere.insert(address.ip);
+void note_radio_peer(const Address& address) {
+  change_home(address, [](Home& home) { home.radio = true; });
 }
 
 Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
   if (is_loopback(to)) return 0;
   std::unique_lock lock(fences().mutex);
   const std::map<const CellularFence*, Fence> standing = fences().standing;
-  const bool elsewhere = fences().elsewhere.contains(to.ip);
+  const Home home = fences().homes.contains(to.ip) ? fences().homes.at(to.ip) : Home{};
   lock.unlock();
   if (standing.empty()) return 0;
 
@@ -100,10 +119,11 @@ Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
   if (!way) return fail("there is no route to {}", ip_to_string(to));
   if (way->local) return 0;
   for (const auto& [owner, fence] : standing) {
-    if (const std::optional<std::string> danger = danger_of(*way, elsewhere, fence, *routes))
+    if (const std::optional<std::string> danger = danger_of(*way, home, fence, *routes))
       return fail("the only route to {} is {}", ip_to_string(to), *danger);
-    if (!elsewhere && !danger_of(*way, true, fence, *routes)) note_on_another_link(to);
   }
+  if (!home.is_left_for(*way))
+    change_home(to, [&](Home& kept) { kept = {kept.radio, way->name, way->prefix_bits}; });
   if (!has_carrier(way->name)) return fail("\"{}\" has no carrier", way->name);
   return way->interface;
 }

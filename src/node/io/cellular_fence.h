@@ -27,9 +27,9 @@ class CellularFence {
   void set_relays(const std::vector<Address>& relays);
 };
 
-// The modem's Ethernet, or a tunnel's, may have neighbours. This address is none of them, even if their
-// subnet covers it. The same holds for any that has once been reached by another link.
-void note_on_another_link(const Address& address);
+// The modem's Ethernet, or a tunnel's, may have neighbours. A peer is none of them, even if their subnet
+// covers it, and it is not followed to any wider route than the radio's.
+void note_radio_peer(const Address& address);
 
 // The interface to which traffic for that address must be held, so that a change of routes cannot move it. It
 // is 0 if there is no need. An error says why there is no way but the modem's. `from` is the socket's own

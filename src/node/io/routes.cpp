@@ -4,6 +4,7 @@
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 #include <sys/ioctl.h>
 
 #include <cstring>
@@ -115,9 +116,11 @@ std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from
   if (!route || ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return {};
   Way way{route->interface, device.ifr_name, entry->header.rtm_dst_len, entry->header.rtm_type == RTN_LOCAL};
   const int flags = ask_about(probe, way.name, SIOCGIFFLAGS, device) ? device.ifr_flags : int{IFF_NOARP};
-  const bool ethernet = (flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
+  const bool resolves = (flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
+  const bool ethernet = resolves || (ask_about(probe, way.name, SIOCGIFHWADDR, device) &&
+                                     device.ifr_hwaddr.sa_family == ARPHRD_ETHER);
   way.tunnel = !ethernet || poses_as_ethernet(probe, way.name);
-  way.neighbour = ethernet && !entry->gateway;
+  way.neighbour = resolves && !entry->gateway;
   way.translator = ask_about(probe, way.name, SIOCGIFADDR, device) &&
                    is_translator_address(from_socket_address({.any = device.ifr_addr}));
   return way;
