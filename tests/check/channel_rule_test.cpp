@@ -1,6 +1,5 @@
 // Records of streams that wait for a place on a shared channel, or yield one, rightly and wrongly.
 #include "check/drive.h"
-#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -57,21 +56,16 @@ Drive waiting_until(FrameNumber placed) {
   return drive;
 }
 
-TEST(ChannelRule, AChannelIsNotFullTwoSecondsAfterItLastWas) {
-  EXPECT_THAT(waiting_until(110).broken(), only(kWaitedWithRoom));
+TEST(ChannelRule, AChannelIsNotFullOnceItsCountsHaveShownRoom) {
+  EXPECT_THAT(waiting_until(55).broken(), nothing());
+  EXPECT_THAT(waiting_until(65).broken(), only(kWaitedWithRoom));
 }
 
-TEST(KnownBug, TheCheckerAcceptsAFalseFullForTwoSeconds) {
-  const auto broken = waiting_until(95).broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kWaitedWithRoom)); });
-}
-
-TEST(KnownBug, WithNoFaultTheCheckerLetsAStreamOnAFullChannelWaitWithoutSayingSo) {
+TEST(ChannelRule, AStreamOnAFullChannelStartsOrSaysThatItWaitsWithNoFaultToo) {
   Drive drive;
   add_crowd(drive, 4s, true);
   drive.keep_back(0, 49);
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kNeverStarted)); });
+  EXPECT_THAT(drive.broken(), only(kNeverStarted));
 }
 
 void add_places(Drive& drive, Duration from, Duration until, Places places) {
@@ -144,24 +138,36 @@ Drive withholding(Duration spare) {
   return drive;
 }
 
-// The margin is 2 ms to wake, 4 ms for the feedback, and 20 microseconds of drift.
+// The margin is 4 ms for the feedback, and 20 microseconds of drift.
 TEST(ChannelRule, AFrameMayBeWithheldOnlyForTheWaitThatItsFeedbackHad) {
-  EXPECT_THAT(withholding(6000us).broken(), nothing());
-  EXPECT_EQ(withholding(6000us).judge().summary["set_aside"][0]["clause"], "clock_in_doubt");
-  EXPECT_THAT(withholding(6050us).broken(), only(kDirectInterrupted));
+  EXPECT_THAT(withholding(4000us).broken(), nothing());
+  EXPECT_EQ(withholding(4000us).judge().summary["set_aside"][0]["clause"], "clock_in_doubt");
+  EXPECT_THAT(withholding(4050us).broken(), only(kDirectInterrupted));
 
-  Drive unshared = withholding(6000us);
+  Drive unshared = withholding(4000us);
   unshared.all<Crowd>().clear();
   EXPECT_THAT(unshared.broken(), only(kDirectInterrupted));
+  unshared.of<DirectFrame>(kWithheld).receptions[0].stragglers[0].arrival += 550us;
+  EXPECT_THAT(unshared.broken(), nothing());
 }
 
 TEST(ChannelRule, OneQuickFeedbackEndsTheExcuseOnceANoticeHasFollowedIt) {
   for (const bool followed : {true, false}) {
-    Drive drive = withholding(5ms);
+    Drive drive = withholding(3ms);
     const Instant sent = followed ? at(7900ms) : at(8010ms);
     drive.add(DirectMessage{sent, kReceiver, DirectKind::kFeedback, kStream, {}, {{kSender, sent + 1500us}}});
     EXPECT_EQ(drive.broken().size(), followed ? 1 : 0);
   }
+}
+
+TEST(ChannelRule, ANoticeToAnotherReceiverTellsThisOneNothing) {
+  Drive drive = withholding(3ms);
+  drive.add(
+      DirectMessage{at(7900ms), kReceiver, DirectKind::kFeedback, kStream, {}, {{kSender, at(7901500us)}}});
+  for (DirectMessage& message : drive.all<DirectMessage>()) {
+    if (message.kind == DirectKind::kNotice) message.to = message.at > at(7900ms) ? kBystander : kReceiver;
+  }
+  EXPECT_THAT(drive.broken(), nothing());
 }
 
 // No exchange is completed after the first second, so the bound has drifted by over 3.5 ms.
@@ -170,7 +176,7 @@ TEST(ChannelRule, AStaleClockBoundIsExcusedIfMessagesWereLostButNotIfTheyWereNev
     const auto missing = [&](const DirectMessage& message) {
       return message.kind == kind && message.at > at(1s);
     };
-    Drive drive = withholding(9ms);
+    Drive drive = withholding(7ms);
     for (DirectMessage& message : drive.all<DirectMessage>())
       if (missing(message)) message.fates[0].arrival = kNever;
     EXPECT_THAT(drive.broken(), nothing());

@@ -1,7 +1,6 @@
 // Records that break each clause of promise 5, and their nearest neighbours that do not.
 #include "check/drive.h"
 #include "lab/check/repair_path.h"
-#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -197,20 +196,23 @@ TEST(FailoverRule, DirectVideoGoesOn) {
   EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
 }
 
-TEST(FailoverRule, InTimeLeavesRoomForTheLinksLeastDelayAndTwoMilliseconds) {
+TEST(FailoverRule, InTimeLeavesRoomForTheLinksLeastDelayAndOnRealProcessesTwoMilliseconds) {
   Drive drive = drive_with(kKill);
   drive.round_trip(at(2500ms));
   drive.lose(100);
   Instant& arrival = drive.of<DirectFrame>(100).receptions[0].stragglers[0].arrival;
-  arrival = capture_of(100) + 46500us;
-  EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
-  arrival += 1us;
-  EXPECT_THAT(drive.broken(), nothing());
+  for (const auto& [mode, latest] : {std::pair{"sim", 48500us}, {"run", 46500us}}) {
+    drive.run.mode = mode;
+    arrival = capture_of(100) + latest;
+    EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
+    arrival += 1us;
+    EXPECT_THAT(drive.broken(), nothing());
+  }
 }
 
 TEST(FailoverRule, NewStreamsStart) {
   Drive drive = drive_with({at(0s), kHome, SiteTrouble::kKilled, at(15s)});
-  drive.round_trip(at(2500ms));
+  drive.round_trip(at(1500ms));
   for (FrameNumber frame = 0; frame < 50; ++frame) drive.withhold(frame);
   EXPECT_THAT(drive.broken(), only(kNeverStarted));
   for (FrameNumber frame = 0; frame < 45; ++frame) drive.lose(frame, 10);
@@ -226,12 +228,18 @@ TEST(FailoverRule, StreamsStartAndDirectVideoGoesOnWithNoFaultToo) {
   EXPECT_THAT(silent.broken(), only(kNeverStarted));
 }
 
-TEST(KnownBug, OnRealProcessesTheCheckerJudgesDirectVideoOnlyWhileARelayHasFailed) {
+TEST(FailoverRule, OnRealProcessesTheyDoSoWithGeneratedFramesASecondAfterAnyStall) {
+  Drive silent;
+  silent.run.mode = "run";
+  silent.keep_back(0, 100);
+  EXPECT_THAT(silent.broken(), only(kNeverStarted));
   Drive drive;
   drive.run.mode = "run";
   drive.withhold(50);
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kDirectInterrupted)); });
+  drive.add(CarFault{at(900ms), kSender, CarTrouble::kStalled, at(990ms)});
+  EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
+  drive.all<CarFault>().back().until += 20ms;
+  EXPECT_THAT(drive.broken(), nothing());
 }
 
 TEST(FailoverRule, TheSimulatorsDecoderGetsOnlyTheTimeThatItIsCharged) {
@@ -240,14 +248,6 @@ TEST(FailoverRule, TheSimulatorsDecoderGetsOnlyTheTimeThatItIsCharged) {
   drive.lose(50);
   drive.of<DirectFrame>(50).receptions[0].stragglers[0].arrival = capture_of(50) + 46ms;
   EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
-}
-
-TEST(KnownBug, TheCheckerLetsAFrameBeWithheldWithTwoMillisecondsToSpare) {
-  Drive drive;
-  drive.lose(50);
-  drive.of<DirectFrame>(50).receptions[0].stragglers[0].arrival = capture_of(50) + 46600us;
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kDirectInterrupted)); });
 }
 
 TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {
@@ -260,7 +260,7 @@ TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {
 TEST(FailoverRule, AChainedStreamStartsAtAKeyFrame) {
   Drive drive = drive_with({at(0s), kHome, SiteTrouble::kKilled, at(15s)});
   drive.all<SourceStarted>()[0].chained = true;
-  drive.round_trip(at(5s));
+  drive.round_trip(at(1500ms));
   for (FrameNumber frame = 0; frame < 100; ++frame) drive.withhold(frame);
   for (FrameNumber frame = 1; frame < 100; ++frame) drive.of<Captured>(frame).reference = frame - 1;
   EXPECT_THAT(drive.broken(), nothing());
@@ -334,17 +334,15 @@ TEST(FailoverRule, ABreakInThePathForgivesNoChanceThatWasWastedBeforeIt) {
   EXPECT_THAT(drive.broken(), only(kRescuesStopped));
 }
 
-TEST(FailoverRule, RescuesAreOwedWithFourFifthsOfTheCapSpent) {
+// The cap earns 4,000 bytes in each 200 ms.
+Drive drive_that_spends(uint32_t bytes) {
   Drive drive = drive_with_easy_losses(60);
-  for (Duration when = 200ms; when < 20s; when += 200ms) drive.spend(at(when), 3'200);
-  EXPECT_THAT(drive.broken(), only(kRescuesStopped));
+  for (Duration when = 200ms; when < 20s; when += 200ms) drive.spend(at(when), bytes);
+  return drive;
 }
 
-TEST(KnownBug, TheCheckerDemandsNoRescueWithATenthOfTheCapLeft) {
-  Drive drive = drive_with_easy_losses(60);
-  for (Duration when = 200ms; when < 20s; when += 200ms) drive.spend(at(when), 3'560);
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kRescuesStopped)); });
+TEST(FailoverRule, RescuesAreOwedWhileTheCapCanPayForOneAndForAFailover) {
+  EXPECT_THAT(drive_that_spends(3'750).broken(), only(kRescuesStopped));
 }
 
 TEST(FailoverRule, AChanceIsEasyOnlyIfTheEncoderLeavesTimeForARepair) {
@@ -391,9 +389,7 @@ TEST(FailoverRule, AChanceIsNotEasyIfASharedChannelHeldBackTheFramesOtherPackets
 }
 
 TEST(FailoverRule, NoRescueIsOwedWithoutRoomUnderTheCapOrAWorkingRelay) {
-  Drive spent = drive_with_easy_losses(20);
-  spent.spend(at(7s), 130'000);
-  EXPECT_THAT(spent.broken(), nothing());
+  EXPECT_THAT(drive_that_spends(3'880).broken(), nothing());
   Drive unserved = drive_with_easy_losses(20);
   unserved.fault({at(3s), kHome, SiteTrouble::kRepairsDropped, kNever});
   EXPECT_THAT(unserved.broken(), only(kRescuesStopped));
@@ -494,10 +490,8 @@ TEST(FailoverRule, AReceiverThatHasJoinedIsOwedAPathThoughItHasShownNothing) {
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
 }
 
-TEST(KnownBug, TheCheckerOwesNoPathToAReceiverThatHearsItsSenderAndHasNotJoined) {
-  const auto broken = drive_that_hears_little().broken();
-  EXPECT_LE(broken.size(), 1);
-  known_bug([&] { EXPECT_THAT(broken, only(kNoRepairPath)); });
+TEST(FailoverRule, SoIsOneThatHearsItsSenderAndHasNotJoined) {
+  EXPECT_THAT(drive_that_hears_little().broken(), only(kNoPathBeforeJoining));
 }
 
 TEST(FailoverRule, TheCapDoesNotWinOnceTheVideoHeardCouldPay) {

@@ -1,4 +1,4 @@
-// The folders version-1 to version-3 hold what releases 0.1.0 to 0.3.0 recorded of their scenario.toml, and
+// The folders version-1 to version-4 hold what releases 0.1.0 to 0.4.0 recorded of their scenario.toml, and
 // the summaries that they gave. Never make them again with a later release.
 #include "base/file.h"
 #include "check/drive.h"
@@ -33,6 +33,10 @@ TEST(ReleasedRecords, ThoseOfVersion2AreJudgedAsTheirReleaseJudgedThem) {
 
 TEST(ReleasedRecords, ThoseOfVersion3AreJudgedAsTheirReleaseJudgedThem) {
   expect_judged_as_then("version-3", {"/failover_ms_max", "/frames/psnr_db_mean", "/frames/view_share"});
+}
+
+TEST(ReleasedRecords, ThoseOfVersion4AreJudgedAsTheirReleaseJudgedThem) {
+  expect_judged_as_then("version-4", {"/failover_ms_max"});
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 // cars' figures for their video.
 #include "base/calendar.h"
 #include "check/drive.h"
-#include "support/known_bug.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -235,39 +234,48 @@ TEST(MissingUplink, ThatItsCarLostIsSetAsideOnlyIfItsRelayCouldNotCountIt) {
     drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{kStream, kHome, 0, 1}}});
     EXPECT_THAT(drive.broken(), testing::Contains("ledger.incomplete"));
     drive.add(record::CountsLost{at(900ms), kSender, at(4s)});
+    drive.add(CarFault{at(1900ms), kSender, CarTrouble::kUplinkStalled, at(4s)});
     EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.incomplete"), arrived ? 1 : 0);
   }
 }
 
 // The car ran for 2.5 s more with a relay in reach, and then went back to an older disk.
-TEST(KnownBug, TheCheckerLeavesAsideALostUplinkThatItsCarHadTimeToReport) {
+TEST(MissingUplink, IsNotSetAsideIfItsCarHadTimeToReportIt) {
   Drive drive;
   drive.send(at(1s), kSender, Direction::kUp, CellularKind::kOther, 1000).fate = CellularFate::kLost;
   drive.add(CarFault{at(3500ms), kSender, CarTrouble::kKilled, at(3600ms)});
   drive.add(record::CountsLost{at(900ms), kSender, at(3500ms)});
   drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {}});
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kIncomplete)); });
+  EXPECT_THAT(drive.broken(), only(kIncomplete));
+  for (const SiteId relay : {kHome, kNeighbour})
+    drive.fault({at(1900ms), relay, SiteTrouble::kPaused, at(2600ms)});
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.incomplete")));
 }
 
-TEST(KnownBug, TheCheckerJudgesNoDaysOnRealProcessesOrInARunOfWeeks) {
+// Bytes are sent at 3 s, and the clocks skip a day each second. The slack is 4 s.
+TEST(DayRule, InARunOfWeeksBytesAreUnderADayThatHadCome) {
   const Day day{std::chrono::year{2030} / 1 / 1};
-  Drive drive;
-  drive.run.wall_at_start = day + 1min;
-  drive.run.weeks = true;
-  drive.spend(at(3s), 1000);
-  const StreamId filed = on_day(kStream, day - std::chrono::days{1});
-  drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{filed, kHome, 1000, 0}}});
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, only(kWrongDay)); });
+  for (const int later : {-1, 0, 7, 8}) {
+    Drive drive(20s);
+    drive.run.wall_at_start = day + 1min;
+    drive.run.weeks = true;
+    drive.run.day_every = 1s;
+    drive.spend(at(3s), 1000);
+    const StreamId filed = on_day(kStream, day + std::chrono::days{later});
+    drive.add(LedgerAnswer{at(29s), kSender, at(29s), true, {{filed, kHome, 1000, 0}}});
+    EXPECT_EQ(drive.broken().empty(), later == 0 || later == 7) << later;
+  }
 }
 
-TEST(KnownBug, TheCheckerAllowsAnyShortfallOfVideoFiguresInARunWithAFault) {
+TEST(VideoFigures, AFaultExcusesOnlyWhatAKilledCarForgot) {
   Drive drive(20s);
   drive.fault({at(1s), kNeighbour, SiteTrouble::kPaused, at(2s)});
   drive.add(LedgerVideo{at(30s), kSender});
-  const auto broken = drive.broken();
-  known_bug([&] { EXPECT_THAT(broken, testing::Contains("ledger.video_figures")); });
+  for (const CarId car : {kReceiver, kSender}) {
+    EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+    drive.add(record::CountsLost{at(0s), car, at(20s)});
+  }
+  EXPECT_THAT(drive.broken(), nothing());
 }
 
 TEST(DayRule, BytesAreUnderTheDayOnWhichTheyWereSentUnlessSeveralClocksAreWrong) {

@@ -39,5 +39,56 @@ TEST(KnownBug, AStreamOnACrowdedChannelNeitherStartsNorSaysThatItWaits) {
                       "failover.stream_did_not_start", 60);
 }
 
+TEST(KnownBug, LostUplinksGoUnbilledIfTheirCarForgetsThemASecondAfterItsRelayIsBack) {
+  expect_known_breach(R"(
+    duration_s = 8
+    city.sites = 1
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 1, do = "cut", site = [0], from = "cars", for_s = 4},
+              {at_s = 6.1, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5100},
+              {at_s = 6.1, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5100}])",
+                      "ledger.incomplete", 30);
+}
+
+TEST(KnownBug, TheLedgerLacksFramesThatWereDueWhileAStreamWaited) {
+  expect_known_breach(R"(
+    duration_s = 12
+    video = {bitrate_mbps = 2, adaptive = true, built_in = true}
+    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])",
+                      "ledger.video_figures", 30);
+}
+
+TEST(KnownBug, ThePlaceOfAKilledSenderIsCalledTakenForSeconds) {
+  expect_known_breach(R"(
+    duration_s = 10
+    video = {adaptive = true, built_in = true}
+    direct.channel_share = 0.12
+    convoys = [{count = 2, channel = 2}]
+    events = [{at_s = 3, do = "kill_car", convoy = 0, car = 0, for_s = 5}])",
+                      "failover.waited_though_channel_had_room", 20);
+}
+
+TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
+  expect_known_breach(R"(
+    duration_s = 6
+    city.sites = 3
+    video.bitrate_mbps = 2
+    convoys = [{count = 8, sites = [0]}]
+    events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
+              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.85}])",
+                      "failover.no_path_before_joining", 20);
+}
+
+TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
+  expect_known_breach(R"(
+    duration_s = 10
+    video = {bitrate_mbps = 0.25, encode_ms = 45}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 4}])",
+                      "failover.direct_video_interrupted", 10);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

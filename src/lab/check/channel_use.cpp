@@ -7,8 +7,6 @@ namespace {
 
 using namespace record;
 
-// A stream that waits leaves a free place to those that have waited longer.
-constexpr Duration kFullLasts = 2s;
 // A stream has its place a little before its first frame is on the air.
 constexpr Duration kBeginsWithin = 1s;
 
@@ -28,7 +26,7 @@ const Crowd* ChannelUse::crowd_at(CarId car, Instant at) const {
 }
 
 bool ChannelUse::was_full(CarId car, Instant at) const {
-  for (Instant time = at + kBeginsWithin; time >= at - kFullLasts; time -= kCrowdSlot) {
+  for (Instant time = at + kBeginsWithin; time >= at - kCrowdSlot; time -= kCrowdSlot) {
     if (const Crowd* crowd = crowd_at(car, time); crowd != nullptr && crowd->full) return true;
   }
   return false;

@@ -20,7 +20,8 @@ class ChannelUse {
   const record::Crowd* crowd_at(CarId car, Instant at) const;
 
   bool is_shared() const { return !crowds_.empty(); }
-  bool was_full(CarId car, Instant at) const;  // about then, or a few seconds before
+  bool was_full(CarId car,
+                Instant at) const;  // in the second before, which each count is of, or as it was filling
   // The frame captured then was not sent because the channel was full, and the car said so.
   bool waits(CarId car, Instant capture) const;
   bool has_company(CarId car, Instant at) const;

@@ -9,8 +9,9 @@ namespace {
 
 using namespace record;
 
+// On real processes.
 constexpr Duration kWakeWithin = 2ms;
-constexpr Duration kDecodeWithin = 5ms;  // on real processes
+constexpr Duration kDecodeWithin = 5ms;
 // A receiver whose link has been good for this long, all told, should be showing frames.
 constexpr Duration kStartWithin = 1s;
 // In this time a receiver must send this many feedbacks, and a sender that hears as many must send a notice.
@@ -19,6 +20,16 @@ constexpr int kFeedbacksLeast = 4;
 
 // Nothing records how long a real codec took, and a slow one must not fail every run.
 bool is_real(const Convoy& convoy) { return convoy.run().mode != "sim"; }
+
+// The promise is for when a relay has failed, and it is checked at other times too. On real processes that
+// leaves out a real codec, and the second after a stall, which can loosen the bound between two clocks.
+bool is_judged(const Convoy& convoy, const Viewing& viewing, const Frame& frame, const SiteFaults& faults) {
+  const auto ran = [&](CarId car) {
+    return convoy.halt_of(car, frame.capture() - 1s, frame.deadline()) == nullptr;
+  };
+  return !is_real(convoy) || faults.any_relay_failed(frame.capture()) ||
+         (convoy.group().generated && ran(viewing.receiver) && ran(viewing.stream->sender));
+}
 
 bool showable(const Frame& frame, CarId receiver, Duration margin) {
   return frame.delivery(receiver).whole_first_sent + margin <= frame.deadline() &&
@@ -34,12 +45,8 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
   for (const Frame& frame : viewing.frames) {
     if (frame.deadline() >= viewing.first_shown) return;
     const Duration interval = frame.capture() - std::exchange(previous, frame.capture());
-    // On a full channel a car may not yet say that it waits. That is a known issue, and no part of the
-    // promise.
-    const bool excused =
-        too_slow || is_real(convoy) || convoy.channel().was_full(viewing.stream->sender, frame.capture());
-    if ((excused && !faults.any_relay_failed(frame.capture())) ||
-        !link_good(convoy, frame, viewing.receiver) ||
+    if ((too_slow && !faults.any_relay_failed(frame.capture())) ||
+        !is_judged(convoy, viewing, frame, faults) || !link_good(convoy, frame, viewing.receiver) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
     // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
@@ -72,7 +79,7 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
   bool answered = false;
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
     if (message.stream != frame.sent->stream || message.at < from || message.at > until) continue;
-    answered = answered || message.kind == DirectKind::kNotice;
+    answered = answered || message.is_notice_to(viewing.receiver);
     if (message.car != viewing.receiver) continue;
     ++sent;
     if (arrival_at(message, sender) <= until) ++heard;
@@ -80,17 +87,20 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
   return sent < kFeedbacksLeast || (heard >= kFeedbacksLeast && !answered);
 }
 
-// On a shared channel, the messages that bound the two clocks may all have had to wait. A receiver learns a
-// bound when a feedback of its own has reached the sender, and a later notice has come back. The bound is
-// loose by that feedback's delay, and by the drift since. This is how much the best such bound exceeds the
-// link's least delay when the frame is whole.
-Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
-  if (!convoy.channel().is_shared() || neglected_clocks(convoy, viewing, frame)) return {};
+// The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
+// learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
+// bound is loose by that feedback's delay, and by the drift since. This is how much the best such bound
+// exceeds the link's least delay when the frame is whole.
+Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
+  const bool shared = convoy.channel().is_shared();
+  if (!shared && is_real(convoy)) return {};
+  if (!shared && !convoy.run().has_all_feedback) return kOwnRadioDoubtMax;
+  if (neglected_clocks(convoy, viewing, frame)) return {};
   const Instant whole = frame.delivery(viewing.receiver).whole_first_sent;
   const CarId sender = viewing.stream->sender;
   Instant echoed = kLongAgo;
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
-    if (message.kind == DirectKind::kNotice && message.stream == frame.sent->stream &&
+    if (message.is_notice_to(viewing.receiver) && message.stream == frame.sent->stream &&
         arrival_at(message, viewing.receiver) <= whole)
       echoed = std::max(echoed, message.at);
   }
@@ -100,22 +110,24 @@ Duration contention_doubt(const Convoy& convoy, const Viewing& viewing, const Fr
     if (const Instant heard = arrival_at(message, sender); heard <= echoed)
       best = std::min(best, heard - message.at + (whole - heard) / wire::ClockBound::kDriftDivisor);
   }
-  return best == kFrameDeadline ? 0us : best - least_delay(convoy);
+  return best == kFrameDeadline
+             ? 0us
+             : std::min(best - least_delay(convoy), shared ? kFrameDeadline : kOwnRadioDoubtMax);
 }
 
 void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   const Duration margin = time_to_show(convoy, viewing);
   for (const Frame& frame : viewing.frames) {
     if (frame.delivery(viewing.receiver).shown != kNever || frame.capture() < viewing.first_shown ||
-        frame.deadline() > viewing.closed || (is_real(convoy) && !faults.any_relay_failed(frame.capture())) ||
-        !showable(frame, viewing.receiver, margin) ||
+        frame.deadline() > viewing.closed || !showable(frame, viewing.receiver, margin) ||
+        !is_judged(convoy, viewing, frame, faults) ||
         convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
       continue;
     const std::string detail =
         fmt::format("{} did not show frame {}, which was whole on the direct link after {:.1f} ms",
                     convoy.name_of(viewing.receiver), frame.captured->number,
                     to_ms(frame.delivery(viewing.receiver).whole_first_sent - frame.capture()));
-    const Duration doubt = contention_doubt(convoy, viewing, frame);
+    const Duration doubt = clock_doubt(convoy, viewing, frame);
     if (showable(frame, viewing.receiver, margin + doubt)) {
       findings.violate(kDirectInterrupted, frame.deadline(), detail);
     } else {
@@ -139,7 +151,7 @@ Duration time_to_show(const Convoy& convoy, const Viewing& viewing) {
   const bool encoded =
       is_real(convoy) && !viewing.stream->chained &&
       std::ranges::any_of(viewing.frames, [](const Frame& frame) { return frame.reference != nullptr; });
-  return least_delay(convoy) + kWakeWithin +
+  return least_delay(convoy) + (is_real(convoy) ? kWakeWithin : 0us) +
          std::max(convoy.group().decode_time, encoded ? kDecodeWithin : 0us);
 }
 

@@ -50,13 +50,13 @@ class SiteFaults {
   bool sound(SiteId relay, Instant at) const;  // it would serve the cars that can reach it
   bool too_slow(SiteId relay, Instant at) const { return has(relay, SiteTrouble::kLagging, at); }
 
+  std::vector<SiteId> relays_in_reach(SiteId site, Instant at) const;  // and sound
   // Whether some working relay is in reach of both sites. Relays pass no car's message to one another.
   bool path_exists(SiteId one, SiteId other, Instant at) const;
 
  private:
   bool has(SiteId site, SiteTrouble trouble, Instant at) const;
   bool running(SiteId relay, Instant at) const;
-  std::vector<SiteId> relays_in_reach(SiteId site, Instant at) const;
 
   const record::RunInfo& run_;
   std::vector<SiteFault> injected_;

@@ -6,6 +6,7 @@ namespace {
 using namespace record;
 
 constexpr Duration kSecond = 1s;
+constexpr Duration kReachStep = 5ms;
 constexpr Duration kSessionLasts = 15s;  // at least, in silence
 
 using Spans = std::vector<std::pair<Instant, Instant>>;
@@ -134,14 +135,52 @@ bool relay_could_count(const Convoy& convoy, const SiteFaults& faults, const Met
 bool car_kept_its_count(const Convoy& convoy, const MeteredDatagram& datagram) {
   const bool up = datagram.direction == Direction::kUp;
   const Instant counted = up ? datagram.at : datagram.arrival;
-  return (up || datagram.fate == CellularFate::kDelivered) &&
-         !life_of(convoy, datagram.car, counted).ends_within_a_second() &&
-         std::ranges::none_of(convoy.all<CountsLost>(), [&](const CountsLost& lost) {
-           return lost.car == datagram.car && lost.at <= counted && counted < lost.until;
-         });
+  return (up || datagram.fate == CellularFate::kDelivered) && car_keeps_count(convoy, datagram.car, counted);
+}
+
+// Whether what that relay counts then has a second's reach to a disk that survives.
+bool relay_keeps_count(const SiteFaults& faults, SiteId relay, Instant counted) {
+  if (life_of(faults, relay, counted).ends_within_a_second()) return false;
+  // A count that is on the relay's own disk at a restart gets another chance.
+  for (Instant from = counted; from != kNever;) {
+    const Life life = life_of(faults, relay, from);
+    for (size_t site = 0; site < faults.site_count(); ++site)
+      if (reaches(faults, relay, life, static_cast<SiteId>(site), kNever)) return true;
+    if (life.killed == kNever) break;
+    from = restart_after(faults, relay, life.killed);
+    if (!reaches(faults, relay, life, relay, from)) break;
+  }
+  return false;
+}
+
+// Whether the run of the car that sent it then had an unbroken second's reach to such a relay.
+bool car_could_report(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& uplink) {
+  const Instant end = std::min(life_of(convoy, uplink.car, uplink.at).killed, Instant{convoy.run().duration});
+  std::map<SiteId, Instant> reached_since;
+  for (Instant at = uplink.at; at < end; at += kReachStep) {
+    const bool mute = std::ranges::any_of(convoy.all<CarFault>(), [&](const CarFault& fault) {
+      return fault.car == uplink.car && in_force(fault, at) &&
+             (halts(fault) || fault.trouble == CarTrouble::kUplinkStalled);
+    });
+    std::map<SiteId, Instant> reached;
+    for (const SiteId relay :
+         mute ? std::vector<SiteId>{} : faults.relays_in_reach(site_of(convoy, uplink.car, at), at)) {
+      reached[relay] = reached_since.contains(relay) ? reached_since[relay] : at;
+      if (at - reached[relay] >= kSecond && relay_keeps_count(faults, relay, at)) return true;
+    }
+    reached_since = std::move(reached);
+  }
+  return false;
 }
 
 }  // namespace
+
+bool car_keeps_count(const Convoy& convoy, CarId car, Instant counted) {
+  return !life_of(convoy, car, counted).ends_within_a_second() &&
+         std::ranges::none_of(convoy.all<CountsLost>(), [&](const CountsLost& lost) {
+           return lost.car == car && lost.at <= counted && counted < lost.until;
+         });
+}
 
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   const auto at_car = [&](Instant at) { return life_of(convoy, datagram.car, at).ends_within_a_second(); };
@@ -157,19 +196,10 @@ bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const Metere
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   if (car_kept_its_count(convoy, datagram)) return false;
   const bool up = datagram.direction == Direction::kUp;
+  if (up && car_could_report(convoy, faults, datagram)) return false;
   if (up && !relay_could_count(convoy, faults, datagram)) return true;
   const Instant counted = up ? datagram.arrival : datagram.at;
-  if (life_of(faults, datagram.relay, counted).ends_within_a_second()) return true;
-  // A count that is on the relay's own disk at a restart gets another chance.
-  for (Instant from = counted; from != kNever;) {
-    const Life life = life_of(faults, datagram.relay, from);
-    for (size_t site = 0; site < faults.site_count(); ++site)
-      if (reaches(faults, datagram.relay, life, static_cast<SiteId>(site), kNever)) return false;
-    if (life.killed == kNever) break;
-    from = restart_after(faults, datagram.relay, life.killed);
-    if (!reaches(faults, datagram.relay, life, datagram.relay, from)) break;
-  }
-  return true;
+  return !relay_keeps_count(faults, datagram.relay, counted);
 }
 
 }  // namespace sidelink::lab::check

@@ -7,8 +7,7 @@ using namespace record;
 
 constexpr size_t kEasyPacketsMax = 2;
 
-constexpr double kBytesToReachARelay = 2600;  // for each receiver
-constexpr Duration kSilenceMin = 200ms;       // a shorter one is a fade, or the gap between two frames
+constexpr Duration kSilenceMin = 200ms;  // a shorter one is a fade, or the gap between two frames
 
 // The delay that the car last met in that direction, as the meter saw it.
 Duration last_delay(const Stream& stream, CarId car, Direction direction, Instant at) {
@@ -115,6 +114,14 @@ Instant RepairPath::joined() const {
       return std::min(first, datagram->at);
   }
   return first;
+}
+
+Instant RepairPath::first_heard() const {
+  if (viewing_.stream->first_sent == nullptr) return joined();
+  const std::vector<Instant> heard = find_heard(convoy_, viewing_);
+  const auto first =
+      std::ranges::upper_bound(heard, std::max(viewing_.from, viewing_.stream->first_capture()));
+  return std::min(joined(), first == heard.end() ? kNever : *first);
 }
 
 Instant RepairPath::first_round_trip(Instant from) const {

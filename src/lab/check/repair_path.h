@@ -9,6 +9,7 @@
 namespace sidelink::lab::check {
 
 inline constexpr Duration kFailoverWithin = 2s;
+inline constexpr double kBytesToReachARelay = 2600;  // for each receiver
 
 inline constexpr Rule kSecondFailure{"failover", "second_failure"};  // set aside
 
@@ -38,6 +39,7 @@ class RepairPath {
 
   // When the receiver first showed a frame, asked for a packet or sent over cellular; kNever if it never did.
   Instant joined() const;
+  Instant first_heard() const;  // anything of the stream, since it asked to watch; no later than joined()
 
   // The end of the first round trip that began at or after `from`, or kNever.
   Instant first_round_trip(Instant from) const;

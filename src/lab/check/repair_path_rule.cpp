@@ -18,7 +18,6 @@ constexpr Duration kRescuesWatchedFor = 3s;
 // With fewer easy chances than these, bad luck could explain that no frame was rescued.
 constexpr uint64_t kChancesOfOne = 20;
 constexpr uint64_t kChancesOfAll = 50;
-constexpr double kCapUsedMax = 0.85;  // with more of it spent, a sender may be right to save the rest
 
 // Whether the car is served by that site, or last sent to its relay, or last heard from it.
 bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId relay, Instant at) {
@@ -84,7 +83,9 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
       waited = path.longest_existence(wait, breaks);
     }
     if (waited > kFailoverWithin) {
-      findings.violate(kNoRepairPath, from, what);
+      breaks.push_back({from, path.joined()});
+      const bool as_member = path.longest_existence(wait, breaks) > kFailoverWithin;
+      findings.violate(as_member ? kNoRepairPath : kNoPathBeforeJoining, from, what);
     } else if (cap_wins) {
       findings.set_aside(kCapWins, from,
                          what + ": it had lost the direct link before its stream could pay for one");
@@ -93,7 +94,7 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
     }
   }
   if (restored == wait.until || waited > kFailoverWithin) findings.failover.times.add(waited);
-  return std::min(restored, from + kFailoverWithin);
+  return std::min(restored, std::max(from, std::min(path.joined(), wait.until)) + kFailoverWithin);
 }
 
 // When frames should be being rescued again; from kNever if they need not be.
@@ -102,8 +103,10 @@ Interval check_fault(const Convoy& convoy, const RepairPath& path, const SiteFau
   Instant restored = kNever;
   Instant checked = kLongAgo;
   for (const Instant strike : strikes) {
-    // A receiver has no one to reach before it has joined the stream.
-    const Instant from = std::max(strike, path.joined());
+    // A receiver has no one to reach before it has heard the stream, and loses no repair before it has
+    // joined.
+    const Instant from =
+        std::max(strike, fault.trouble == SiteTrouble::kRepairsDropped ? path.joined() : path.first_heard());
     if (from >= fault.until || from <= checked) continue;
     restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
     // Repairs that are lost until the stream has got past the relay are all part of one failure.
@@ -145,7 +148,17 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
   demand_rescues(spans, "any of the faults");
 }
 
-bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
+// Whether the cap could pay for the frame's repair, on both legs, and still for a failover.
+bool has_room(const Convoy& convoy, const Viewing& viewing, const Frame& lossy) {
+  const Stream& stream = *viewing.stream;
+  const Instant at = lossy.capture();
+  const size_t lost = lossy.delivery(viewing.receiver).missing_at(lossy.deadline()).size();
+  const auto receivers = std::ranges::count_if(
+      stream.viewings, [&](const Viewing& each) { return each.from <= at && at < each.closed; });
+  const double needed =
+      2 * static_cast<double>(lost) *
+          (share_of(lossy.sent->bytes, lossy.sent->packets) + convoy.group().overhead_bytes) +
+      kBytesToReachARelay * static_cast<double>(receivers);
   const Instant from = std::max(at - kBudgetWindow, stream.first_capture());
   double spent = 0;
   for (auto next = std::ranges::lower_bound(stream.cellular, from, {}, &MeteredDatagram::at);
@@ -153,7 +166,7 @@ bool has_room(const Convoy& convoy, const Stream& stream, Instant at) {
     if (billed(**next)) spent += (*next)->bytes;
   double video = 0;
   for (const Frame& frame : stream.frames_in(from, at)) video += frame.bytes_sent();
-  return spent < kCapUsedMax * convoy.run().budget_share * video;
+  return spent + needed < convoy.run().budget_share * video;
 }
 
 // Whatever stopped them, known to the checker or not: a relay that answers and serves nothing, a session gone
@@ -177,7 +190,7 @@ void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings&
       continue;
     if (first_chance == kNever || path.has_break({last_chance, at})) first_chance = at;
     last_chance = at;
-    if (!has_room(convoy, *viewing.stream, at)) continue;
+    if (!has_room(convoy, viewing, frame)) continue;
     const Instant lately = at - kFailoverWithin;
     if (lately >= viewing.first_shown && !path.has_break({lately, at})) ++ever.repairable;
     if (lately < first_chance || ++chances != kChancesOfOne) continue;

@@ -56,6 +56,7 @@ inline constexpr Rule kStarved{"failover", "starved"};
 inline constexpr Rule kStartedWhenFull{"failover", "started_on_full_channel"};
 inline constexpr Rule kStayedWhenOverfull{"failover", "stayed_on_overfull_channel"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
+inline constexpr Rule kNoPathBeforeJoining{"failover", "no_path_before_joining"};
 inline constexpr Rule kNoRescues{"failover", "no_rescues"};
 inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
 
@@ -89,7 +90,11 @@ void conclude_rescues(const record::RunInfo& run, Findings& findings);
 // Whether the stream's last `span` fell short of its declared floor, by more than a stall of the camera can.
 bool below_floor(const Stream& stream, Instant at, Duration span);
 
-// How long before its deadline a frame must be whole to be "in time".
+// Where no message has to wait for the air, a clock bound is at most this much looser than the least delay.
+inline constexpr Duration kOwnRadioDoubtMax = 2ms;
+
+// How long before its deadline a frame must be whole to be "in time", if the clock bound is the best
+// possible.
 Duration time_to_show(const Convoy& convoy, const Viewing& viewing);
 Duration least_delay(const Convoy& convoy);  // of the direct link
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/calendar.h"
+#include "lab/check/left_aside.h"
 #include "lab/check/rules.h"
 
 namespace sidelink::lab::check {
@@ -44,18 +45,28 @@ bool may_be_undated(const Convoy& convoy, const MeteredDatagram& uplink) {
   return true;
 }
 
+// In a run of weeks every clock is stepped, over and over, so a party may still go by an earlier day of the
+// run.
+bool is_day_of(const RunInfo& run, Day day, Instant at, Duration slack) {
+  const Duration since = at.time_since_epoch();
+  const Duration skipping = std::max(std::min(since + slack, run.duration) - run.days_from, 0us);
+  const std::chrono::days skipped{run.weeks ? skipping / run.day_every : 0};
+  return *run.wall_at_start + since - slack < day + 24h &&
+         day <= *run.wall_at_start + since + slack + skipped;
+}
+
 // The most that can rightly be filed in that row, in one direction.
 uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, Direction direction) {
   const RunInfo& run = convoy.run();
   const Duration slack = kMidnightSlack + (run.wrong_clocks > 0 ? kClocksAgreeWithin : 0s);
-  const Instant begins{day_of(row.stream) - *run.wall_at_start};
+  const Day day = day_of(row.stream);
   uint64_t bytes = 0;
   for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.car == car && datagram.relay == row.site && datagram.direction == direction &&
         datagram.stream && same_stream(*datagram.stream, row.stream) &&
-        (day_of(row.stream) == kNoDay
+        (day == kNoDay
              ? run.wrong_clocks > 0 && direction == Direction::kUp && may_be_undated(convoy, datagram)
-             : begins - slack <= datagram.at && datagram.at < begins + 24h + slack))
+             : is_day_of(run, day, datagram.at, slack)))
       bytes += datagram.bytes;
   }
   return bytes;
@@ -64,7 +75,9 @@ uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, 
 }  // namespace
 
 void check_days(const Convoy& convoy, Findings& findings) {
-  if (!convoy.run().wall_at_start || convoy.run().wrong_clocks > 1 || convoy.run().weeks) return;
+  const RunInfo& run = convoy.run();
+  if (!run.wall_at_start || run.wrong_clocks > (run.weeks ? 0 : 1) || (run.weeks && run.day_every <= 0us))
+    return;
   for (const LedgerAnswer& answer : convoy.all<LedgerAnswer>()) {
     for (const LedgerRow& row : answer.settled ? std::span(answer.rows) : std::span<const LedgerRow>()) {
       const uint64_t up = sent_on_its_day(convoy, answer.car, row, Direction::kUp);
@@ -110,6 +123,22 @@ void add_held_video(const Convoy& convoy, LedgerSums& sums) {
   sums.held_stream_bytes += lacking(&LedgerVideo::stream_bytes);
 }
 
+// Only the cars count frames, so what one forgets when it is killed may be in no entry.
+void add_forgotten_video(const Convoy& convoy, const Stream& stream, LedgerSums& sums) {
+  for (const Frame& frame : stream.frames)
+    sums.held_stream_bytes +=
+        car_keeps_count(convoy, stream.sender, frame.capture()) ? 0 : frame.bytes_sent();
+  for (const Viewing& viewing : stream.viewings) {
+    for (const Frame& frame : viewing.frames) {
+      if (car_keeps_count(convoy, viewing.receiver, frame.capture())) continue;
+      const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
+      ++sums.held_due;
+      sums.held_shown += delivery.shown != kNever ? 1 : 0;
+      sums.held_rescued += delivery.shown != kNever && delivery.decodable_direct > frame.deadline() ? 1 : 0;
+    }
+  }
+}
+
 }  // namespace
 
 void add_ledger_video(const Convoy& convoy, Findings& findings) {
@@ -126,6 +155,7 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
   // encoded. And on a bad link a receiver may be let in long after others.
   const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
   for (const Stream& stream : convoy.streams()) {
+    add_forgotten_video(convoy, stream, findings.ledger);
     for (const Viewing& viewing : stream.viewings) {
       findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       const Instant let_in = std::min(viewing.first_shown, first_feedback(convoy, viewing));
@@ -148,8 +178,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
     const double slack = slack_share * static_cast<double>(metered) +
                          unit * kFramesSlack * static_cast<double>(run.convoys.size());
     const double excess = static_cast<double>(reported) - static_cast<double>(metered);
-    if (excess > slack + static_cast<double>(unmetered) ||
-        (-excess > slack + static_cast<double>(unknowable) && findings.faults.empty()))
+    if (excess > slack + static_cast<double>(unmetered) || -excess > slack + static_cast<double>(unknowable))
       findings.violate(kVideoFigures, Instant{run.duration},
                        fmt::format("the ledger has {} {}, and the meter {}", reported, what, metered));
   };

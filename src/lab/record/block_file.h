@@ -15,7 +15,7 @@
 namespace sidelink::lab::record {
 
 // Each version only adds kinds of record and fields, so all earlier ones are read too.
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 inline constexpr uint32_t kWholeRun = 0xffffffff;  // in place of a convoy, for records of sites and machines
 inline constexpr const char* kRecordsFolder = "records";
 inline constexpr const char* kRecordsExtension = ".slr";

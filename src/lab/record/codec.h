@@ -128,6 +128,8 @@ class Decoder {
       if (version_ == 1) left = T::kFieldsInVersion1;
     if constexpr (requires { T::kFieldsInVersion2; })
       if (version_ == 2) left = T::kFieldsInVersion2;
+    if constexpr (requires { T::kFieldsUntilVersion4; })
+      if (version_ <= 4) left = T::kFieldsUntilVersion4;
     const auto get_stored = [&](auto& field) {
       if (left == 0) return;
       --left;

@@ -134,6 +134,7 @@ DirectReading read_direct(ByteView datagram) {
       reading.standing = Standing{raw(offer->claim.standing)};
   } else if (direct->kind == Kind::kNotice) {
     reading.kind = DirectKind::kNotice;
+    reading.to = direct->receiver;
   } else if (direct->kind == Kind::kFeedback) {
     if (const auto feedback = wire::parse_feedback(direct->body)) reading.packets = requested_in(*feedback);
     reading.kind = reading.packets.empty() ? DirectKind::kFeedback : DirectKind::kRequest;

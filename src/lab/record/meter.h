@@ -12,6 +12,7 @@ struct DirectReading {
   std::optional<Standing> standing;  // of an offer
   StreamId stream{};
   std::vector<PacketRange> packets;
+  std::optional<CarId> to;  // of a notice
 };
 
 DirectReading read_direct(ByteView datagram);

@@ -64,7 +64,13 @@ struct DirectMessage {
   StreamId stream{};
   std::vector<PacketRange> packets;
   std::vector<DirectFate> fates;
-  SIDELINK_FIELDS(at, car, kind, stream, packets, fates)
+  std::optional<CarId> to;  // of a notice
+  static constexpr size_t kFieldsUntilVersion4 = 6;
+  SIDELINK_FIELDS(at, car, kind, stream, packets, fates, to)
+
+  bool is_notice_to(CarId receiver) const {
+    return kind == DirectKind::kNotice && to.value_or(receiver) == receiver;
+  }
 };
 
 // Sums over one car's direct datagrams.

@@ -11,8 +11,7 @@ Recorder::Recorder(RecordWriter writer, const RunInfo& run) : writer_(std::move(
     overhead_by_convoy_.push_back(run.groups[convoy.group].overhead_bytes);
 }
 
-void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates,
-                      bool shared) {
+void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates) {
   Radio& radio = radios_[from];
   radio.totals.carried += fates.size();
   for (const DirectFate& fate : fates) {
@@ -38,9 +37,14 @@ void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<con
   if (reading.standing && std::exchange(radio.standing, *reading.standing) != *reading.standing)
     writer_.add(Claimed{sent, from, *reading.standing});
   radio.totals.other_bytes += datagram.size();
-  if (reading.kind && (shared || reading.kind != DirectKind::kFeedback))
-    writer_.add(DirectMessage{
-        sent, from, *reading.kind, reading.stream, std::move(reading.packets), {fates.begin(), fates.end()}});
+  if (reading.kind)
+    writer_.add(DirectMessage{sent,
+                              from,
+                              *reading.kind,
+                              reading.stream,
+                              std::move(reading.packets),
+                              {fates.begin(), fates.end()},
+                              reading.to});
 }
 
 void Recorder::cellular(const CellularTrip& leg, ByteView datagram) {

@@ -45,10 +45,7 @@ class Recorder {
   }
 
   // The meter. It reads the clear headers of whole UDP payloads, and has no keys.
-  // Feedback that holds no request is kept only on a `shared` channel, where its wait bears on the clock
-  // bound.
-  void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates,
-              bool shared = false);
+  void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates);
   void cellular(const CellularTrip& leg, ByteView datagram);
 
   // Hands what is buffered to the kernel, frames still being folded aside. A process that may be killed

@@ -45,6 +45,8 @@ json describe(const RunInfo& run) {
       {"wall_at_start_s", run.wall_at_start ? json(run.wall_at_start->time_since_epoch().count()) : json()},
       {"wrong_clocks", run.wrong_clocks},
       {"weeks", run.weeks},
+      {"day_every_us", run.day_every.count()},
+      {"days_from_us", run.days_from.count()},
       {"neighbours", run.neighbours},
       {"groups", groups},
       {"convoys", convoys}};
@@ -70,6 +72,9 @@ RunInfo interpret(const json& in) {
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};
   run.wrong_clocks = in.value("wrong_clocks", run.wrong_clocks);
   run.weeks = in.value("weeks", run.weeks);
+  run.day_every = Duration{in.value("day_every_us", int64_t{})};
+  run.days_from = Duration{in.value("days_from_us", int64_t{})};
+  run.has_all_feedback = in.at("version") >= 5;
   return run;
 }
 

@@ -55,9 +55,12 @@ struct RunInfo {
   std::vector<GroupInfo> groups;
   std::vector<ConvoyInfo> convoys;  // of the whole run, on every machine
   double cell_uplink_mbps = 200;
-  std::optional<WallTime> wall_at_start;  // the true time, in the simulator
+  std::optional<WallTime> wall_at_start;  // the true time
   uint32_t wrong_clocks = 0;              // of cars and relays, over a second off
   bool weeks = false;                     // wall clocks skip days, and a timer closes them
+  Duration day_every{};                   // how often they skip one, if that is on record
+  Duration days_from{};
+  bool has_all_feedback = true;  // before version 5, plain feedback was kept only on shared channels
 };
 
 // Starts a run's records: makes the folder, removes any earlier run's records and verdict, and writes

@@ -37,6 +37,14 @@ std::string records_name(const char* role, const std::optional<MachinePart>& par
                       : fmt::format("{}-of-site-{}", role, raw(part->sites.front()));
 }
 
+Result<> write_times(const Scenario& scenario, const std::filesystem::path& folder, const RunClock& clock,
+                     RunTime cameras_until) {
+  record::RunInfo info = run_info(scenario, "run");
+  info.wall_at_start = clock.wall_at_zero;
+  info.duration = cameras_until;
+  return record::write_run_info(folder, info);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(node::EventLoop& loop, const Scenario& scenario,
@@ -114,6 +122,8 @@ Result<> Supervisor::launch_relays() {
 
 Result<> Supervisor::begin() {
   clock_ = choose_zero(options_.part);
+  if (Result<> written = write_times(scenario_, run_setup_.folder, *clock_, scenario_.duration()); !written)
+    return written;
   phase_ = Phase::kRunning;
   give_up_ = kNever;
   for (auto& [site, relay] : relays_) relay.start(*clock_);
@@ -207,9 +217,7 @@ Result<> Supervisor::cut_short() {
   cameras_until_ = at;
   streets_.tell({{"do", "stop_cameras"}, {"at", at.count()}});
   auditor_->settle_at(at + kSettleTime);
-  record::RunInfo info = run_info(scenario_, "run");
-  info.duration = at;
-  return record::write_run_info(run_setup_.folder, info);
+  return write_times(scenario_, run_setup_.folder, *clock_, at);
 }
 
 Result<> Supervisor::black_out(SiteId site, Duration span, double level, uint32_t car) {

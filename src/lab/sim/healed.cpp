@@ -26,7 +26,7 @@ class HealedViewing {
   HealedViewing(const check::Convoy& convoy, const check::Viewing& viewing, Instant from,
                 Duration repair_time)
       : convoy_(convoy), viewing_(viewing), from_(from) {
-    const Duration margin = check::time_to_show(convoy, viewing);
+    const Duration margin = check::time_to_show(convoy, viewing) + check::kOwnRadioDoubtMax;
     std::set<const check::Frame*> showable;
     for (const check::Frame& frame : viewing.frames) {
       if (frame.capture() < from) continue;

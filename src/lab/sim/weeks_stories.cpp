@@ -67,6 +67,19 @@ class Story {
     step_clock(car_, 0, -3 * kDayMs);
   }
 
+  // A sender's uplinks are lost for a while. Just after it has found a relay again, it forgets those that
+  // came through since, so that its own count and the relay's each lack some.
+  void roll_back_after_lost_uplinks() {
+    car_ = 0;
+    const double cut_s = draw("at", {1, 3});
+    const double heard_s = cut_s + draw("cut", {1, 2});
+    const double off_s = heard_s + draw("heard", {0.7, 1.5});
+    last_until(off_s + 1);
+    if (scenario_.city.sites > 1) stay_at_one_relay(off_s);
+    cut_off_all(CutFrom::kCars, cut_s, heard_s);
+    restore_car(off_s, off_s + draw("for", {0.01, 1}), off_s - draw("age", {0.4, 0.8}));
+  }
+
   // Each of the others takes one day, and begins with lost datagrams, which could hide later ones.
 
   // A car's disk is full while none of its reports can be saved, and it is switched off.
@@ -223,6 +236,7 @@ void add_weeks_stories(Scenario& scenario, double trouble_s, std::span<const Sit
   if (hidden == 1 && weeks) story("restored").restore_a_disk_twice();
   if (hidden == 2 && weeks && !fragile.empty()) story("forgot").return_with_uplinks_that_the_car_forgot();
   if (hidden == 3 && weeks && !fragile.empty()) story("rejoined").rejoin_a_stream(fragile.front());
+  if (hidden == 4 && !weeks) story("lost uplinks").roll_back_after_lost_uplinks();
 }
 
 }  // namespace sidelink::lab::sim

@@ -192,7 +192,7 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
                      channel_.conditions().in_burst(position, to, on_air)});
   }
   if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
-  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates, shared_radio_ != nullptr);
+  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
 }
 
 void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {

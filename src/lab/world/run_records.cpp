@@ -68,6 +68,8 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
   if (mode == "sim") info.wall_at_start = simulated_start(scenario);
   info.wrong_clocks = wrong_clock_count(scenario);
   info.weeks = scenario.city.day_s > 0;
+  info.day_every = from_seconds(scenario.city.day_s);
+  info.days_from = from_seconds(scenario.city.days_from_s);
   for (uint32_t site = 0; site < scenario.city.sites; ++site)
     info.neighbours.push_back(scenario.city.neighbours(static_cast<SiteId>(site)));
   for (const Group& group : scenario.groups)
