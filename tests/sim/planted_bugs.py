@@ -16,8 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 SEEDS_PER_BATCH = 50
 LOST = "acknowledged_entry_lost"
 
-# Each patch in tests/planted, and the clause that it should break. A bug that the random stories seldom reach
-# has a scenario of its own there, whose seeds are searched in their place.
+# Each patch in tests/planted, and the clause that it should break.
 BUGS = {
     "car-repeated-grant": "sent_twice",
     "car-refuses-repairs": "rescues_stopped",
@@ -52,21 +51,13 @@ def failing_seeds(program: Path, first: int, count: int, jobs: int, clause: str)
     return sorted(int(finding.split()[0]) for finding in findings if f".{clause}]" in finding)
 
 
-def failing_seeds_of(scenario: Path, program: Path, first: int, count: int, clause: str) -> list[int]:
-    out = program.parent / "search"
-    return [seed for seed in range(first, first + count) if f".{clause}]" in subprocess.run(
-        [program, "sim", scenario, "--seed", str(seed), "--out", out], capture_output=True, text=True).stdout]
-
-
 def hunt(copy: Path, bug: str, clause: str, seeds: int, jobs: int) -> bool:
     patch = ["patch", "--silent", "-p1", "--input", f"tests/planted/{bug}.patch"]
     subprocess.run(patch, cwd=copy, check=True)
     program = build(copy, jobs)
     subprocess.run([*patch, "--reverse"], cwd=copy, check=True)
-    scenario = copy / f"tests/planted/{bug}.toml"
     for first in range(1, seeds + 1, SEEDS_PER_BATCH):
-        if found := (failing_seeds_of(scenario, program, first, SEEDS_PER_BATCH, clause) if scenario.exists()
-                     else failing_seeds(program, first, SEEDS_PER_BATCH, jobs, clause)):
+        if found := failing_seeds(program, first, SEEDS_PER_BATCH, jobs, clause):
             print(f"caught {bug}: {clause} at seed {found[0]}, "
                   f"and in {len(found)} of the first {first + SEEDS_PER_BATCH - 1}", flush=True)
             return True
