@@ -27,7 +27,8 @@ SidelinkVehicle* sidelink_open(const char* config_path);
 // Makes the closing reports first, which takes up to 1.5 s. A disk or a camera that has hung is left behind
 // after 3 s, and keeps the `data` folder locked until it returns. No callback follows. NULL is allowed.
 void sidelink_close(SidelinkVehicle* vehicle);
-// Reads the city file and the identity again. If that fails, the old ones stay in use.
+// Reads the city file, the list of credentials and the key file again. If that fails, the old ones stay in
+// use.
 bool sidelink_reload(SidelinkVehicle* vehicle);
 
 typedef struct SidelinkLocation {
@@ -44,7 +45,8 @@ bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* loc
 // The same with the fix's standard error in metres, which is otherwise judged from how the fixes scatter.
 bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
-// While the modem has no service, nothing is sent over cellular or billed.
+// While the modem has no service, the car sends nothing over cellular. What a relay sends to it is still
+// billed.
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);
 
 // ---- Streaming. One source streams at a time: the config file's, your pictures, or your encoder's frames.
@@ -225,9 +227,10 @@ typedef struct SidelinkViewer {
 // call.
 bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer);
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car);
-// The same for the car whose track we are on, whichever that is. It is kept through turns and stops, and
-// while we overtake it. The view is lost between two cars, and while it is not clear. Both cars need current
-// locations.
+// The same for the car whose track we are on, whichever that is. It is kept through bends and stops, and
+// while we overtake it. Once it has turned over 45 degrees from our heading, it is kept for 8 s with a
+// warning, unless its video is passed through. The view is lost between two cars, and while it is not clear.
+// Both cars need current locations.
 bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer);
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
 // Whose camera that view shows, and how far ahead along the road it is. With no such car, both are -1.
@@ -259,7 +262,7 @@ bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const Sidelink
 enum { SIDELINK_WATCHES_MAX = 8, SIDELINK_TEXT_BYTES = 512 };
 
 typedef enum SidelinkWatchState {
-  SIDELINK_WAITING,  // no offer from that car
+  SIDELINK_WAITING,  // for an offer from that car, or for its place on a full channel
   SIDELINK_JOINING,
   SIDELINK_WATCHING,
   SIDELINK_REFUSED
@@ -272,7 +275,7 @@ typedef struct SidelinkWatchStatus {
   char reason[SIDELINK_TEXT_BYTES];  // why there is no video; empty if there is, or if that is not known
 } SidelinkWatchStatus;
 
-// As the local API's /v1/status. A trouble is empty if there is none.
+// The main fields of the local API's /v1/status. A trouble is empty if there is none.
 typedef struct SidelinkStatus {
   uint32_t car;
   uint16_t site;

@@ -81,7 +81,8 @@ class Vehicle {
   Vehicle(const Vehicle&) = delete;
   Vehicle& operator=(const Vehicle&) = delete;
 
-  // Reads the city file and the identity again. If that fails, the old ones stay in use.
+  // Reads the city file, the list of credentials and the key file again. If that fails, the old ones stay in
+  // use.
   void reload();
 
   // A location goes into this car's offer, and picks the nearest relay until set_site() names one.
@@ -108,7 +109,7 @@ class Vehicle {
                     uint32_t reference_distance);
   void send_piece(std::span<const uint8_t> piece, std::chrono::steady_clock::time_point capture,
                   uint32_t reference_distance);
-  // The same for an encoder that can make a frame smaller by covering less of the picture.
+  // The same for an encoder that can make a frame smaller by giving up detail outside a band.
   void start_narrowing(const SidelinkEncoder& encoder);
   SidelinkCoverage advise_coverage(const Image& image, double share_max = 1);
   void declare_coverage(const SidelinkCoverage& coverage);
