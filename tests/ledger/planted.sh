@@ -14,7 +14,7 @@ passes() { build/release/ledger_tests --gtest_fail_fast --gtest_filter="$1" >log
 
 missed=0
 for bug in ${PATCHES:-"$root"/tests/planted/ledger-*.patch}; do
-  patch -s -p1 <"$bug"
+  patch -s -F0 -p1 <"$bug"
   cmake --build build/release --target ledger_tests -j "${JOBS:-$(nproc)}" >/dev/null
   tests=LedgerModel
   if [[ $bug == *ledger-close-* ]]; then tests=ClosingModel; fi

@@ -52,7 +52,7 @@ def failing_seeds(program: Path, first: int, count: int, jobs: int, clause: str)
 
 
 def hunt(copy: Path, bug: str, clause: str, seeds: int, jobs: int) -> bool:
-    patch = ["patch", "--silent", "-p1", "--input", f"tests/planted/{bug}.patch"]
+    patch = ["patch", "--silent", "--fuzz=0", "-p1", "--input", f"tests/planted/{bug}.patch"]
     subprocess.run(patch, cwd=copy, check=True)
     program = build(copy, jobs)
     subprocess.run([*patch, "--reverse"], cwd=copy, check=True)
