@@ -393,6 +393,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`reconcile` missed some headings of dates, and refused some good input](bug-seal-4-and-9-date-headings.md)
 - [Three finds in the mends of keys that are left open](bug-seal-5-7-10-left-open.md)
 - [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
+- [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
 - [A recorded offer displaced a sender that was being watched](bug-replaced-2-offer-of-an-unknown-run.md)

@@ -10,3 +10,5 @@ loss, since nothing on our side of its driver can tell.
 **Fix.** See [the stamps](bug-crowd-5-silent-gateway.md), which also gives the cost.
 
 **Test.** `test_what_waits_for_a_silent_gateway_is_not_billed_even_at_a_stop` in `tests/programs/test_bills.py`.
+The modem without coverage has an expected failure, `KnownBug.UplinksThatAModemTakesWithoutCoverageAreBilled`. Car and relay see exactly what they would if the
+carrier had billed those uplinks and then lost them, so no rule of theirs can be right in both cases.

@@ -50,3 +50,9 @@ namespace that keeps the user's own id, so that tests which need root still skip
 time on every core, as before. On 32 cores the check from outside is the longest path, and all the rest fit beside it.
 
 `.ci/run` now runs the two passes in turn, since each fills the machine, and lints while it builds the packages and the sanitized programs.
+
+## The upgrade in CI
+
+`.ci/run` builds release 0.4.0 from the history while the linters run, and `make test` then upgrades a fleet of it, once with the relays first and once with the
+cars first. The two take 117 s on four cores, beside the other real-time tests, and both bills were exact to the byte. A clone without that commit fetches
+nothing, and lists the test as not checked.

@@ -19,7 +19,13 @@ The rig had told its senders not to listen first, because four tests failed when
 later. It allowed 750 ms from a fault that happened to come 186 ms before a call, so 564 ms from that call. It now allows 560 ms from the call, demands the call
 within a round, and tries four phases. Its author has had no second reader.
 
-The planted bug, the reports in the check from outside, and the three scripts are left as they are.
+The outside check's parked, moving and re-encoded cameras now report once a second. The others send no reports, as in 0.4.0. It passes so.
+
+The search now draws a sender that is rolled back just after an outage, in 1 of 40 seeds that last no weeks. It catches `relay-count-not-carried-on` at seed 115, so
+that bug's own scenario is gone. `ledger-skipped-catch-up` no longer compiled, because `patch` had put its line in the wrong place. It and four others that
+applied only loosely were made again, and the scripts now allow no fuzz.
+
+The three scripts are left as they are.
 
 One more test was replaced after this review. `test_reconcile_lists_the_sim_that_differs` wrote amounts such as `1128,000`, and expected them to be read as thousands
 under `--decimal-mark point`. Those are now refused, so it failed whenever a car's bill was over 999 bytes. It now splits each bill into amounts under 1,000.
