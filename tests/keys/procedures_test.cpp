@@ -1,8 +1,12 @@
 // The manual's key procedures let no revoked key back in, and shut no honest member out.
 #include <sys/stat.h>
 
+#include <fstream>
+#include <thread>
+
 #include "keys/key_commands.h"
 #include "ledger/standings.h"
+#include "node/service/stored_renewal.h"
 #include "wire/renewal.h"
 
 namespace sidelink::wire {
@@ -153,6 +157,22 @@ TEST_F(Procedures, ACarThatIsParkedThroughARotationNeedsOnlyTheList) {
     }
   }
   EXPECT_FALSE(car_in("stolen"));
+}
+
+TEST_F(Procedures, ACarThatLivesOnItsRenewalWaitsForASlowDisk) {
+  make_own_keys("van", 17);
+  run({"sign van.csv --out van/credentials.csv", "renew --days 200"});
+  ASSERT_TRUE(node::store_renewal(folder / "van", list().find(Role::kCar, 17)->credential, city().trust));
+  const std::filesystem::path file = folder / "van/renewal";
+  const std::string stored = read_file(file).value();
+  std::filesystem::remove(file);
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+  const std::jthread disk([&] {
+    std::ofstream pipe(file);
+    std::this_thread::sleep_for(3s);
+    pipe << stored;
+  });
+  EXPECT_TRUE(car_in("van", 150));
 }
 
 TEST_F(Procedures, AListWithoutTheNewKeyAsksForTheCityFile) {

@@ -202,11 +202,15 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role != wire::Role::kRelay) {
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
-  const std::optional<wire::Credential> stored = role == wire::Role::kCar
-                                                     ? load_renewal_promptly(config.data, city->trust)
-                                                     : load_renewal(config.data, city->trust);
-  if (stored) take_if_better(credential, *stored, city->trust);
   const wire::Listed* listed = list->find(role, credential.id);
+  if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
+  // A car waits for a slow disk only if it can do nothing without what is stored there.
+  const std::optional<wire::Credential> stored =
+      role == wire::Role::kCar && city->trust.accepts(credential, wall)
+          ? load_renewal_promptly(config.data, city->trust)
+          : load_renewal(config.data, city->trust);
+  if (stored) take_if_better(credential, *stored, city->trust);
+  // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good)
     return fail(good.error());
