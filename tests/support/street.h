@@ -46,6 +46,7 @@ struct Camera {
   };
   double floor_bytes_per_s = 0.9 * 24'000 / 0.033;
   double fixed_bytes_per_s = 0;
+  Coverage coverage;
   bool chained = false;  // as it declares; its frames stay independent
 };
 

@@ -15,8 +15,11 @@ constexpr double kPacketsLostPerFrame = 0.3;
 constexpr Duration kStretchMax = 4800ms;
 constexpr Duration kStretchPause = 1200ms;
 constexpr Duration kSofteningWindow = 60s;
-constexpr Duration kSoftenedMax = 3 * kStretchMax;
-static_assert(kSoftenedMax < kSofteningWindow / 4);
+constexpr Duration kSoftenedMax = 12600ms;
+// Beyond that, one frame in so many is still made for that receiver, so that it is never shut out. What is left
+// of the quarter is for the few frames that then build on that one.
+constexpr int kSparingInterval = 36;
+static_assert(kSoftenedMax + (kSofteningWindow - kSoftenedMax) / kSparingInterval < kSofteningWindow / 4);
 
 // A frame is given this share of what the radio carried while it was busy. Once the queue empties, the rate
 // grows ever faster, and has doubled after that long: a slow radio is tried gently, and one that had only
@@ -85,8 +88,11 @@ bool FrameSizer::take_softening(Instant capture, Duration interval) {
   if (!softened_.empty() && softened_.back().capture == capture) return true;
   for (; !softened_.empty() && capture - softened_.front().capture > kSofteningWindow; softened_.pop_front())
     softened_total_ -= softened_.front().interval;
-  if (softened_.empty() || capture - softened_.back().capture > kStretchPause) stretch_began_ = capture;
-  if (capture - stretch_began_ >= kStretchMax || softened_total_ >= kSoftenedMax) return false;
+  const Duration pause = softened_.empty() ? kSofteningWindow : capture - softened_.back().capture;
+  if (pause > kStretchPause) stretch_began_ = capture;
+  if (capture - stretch_began_ >= kStretchMax) return false;
+  if (softened_total_ >= kSoftenedMax && pause <= std::max(kStretchPause, kSparingInterval * interval))
+    return false;
   softened_.push_back({capture, interval});
   softened_total_ += interval;
   return true;

@@ -92,6 +92,9 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
   if (outlet_ == Outlet::kGathered) held_.push_back(piece);
   if (piece.more) return;
 
+  // A frame that was made small for a burst says nothing of those of the usual size.
+  if (std::exchange(burdened_, false) && piece.coverage.cause != Narrowing::kLoss)
+    burden_reduces_ = !piece.coverage.whole();
   if (const Outlet outlet = std::exchange(outlet_, Outlet::kNone); outlet == Outlet::kAir) {
     earn(frame_bytes_, now);
     finish_frame(frame_bytes_, now);
@@ -244,15 +247,17 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   const auto keeps_up = [&](const Watcher& watcher) {
     return heard(watcher) && watcher.state.burst_loss == 0;
   };
-  // Such a one makes every frame a key frame, which costs the others detail as a small frame does.
+  // Such a one makes every frame a key frame. Only where those come out reduced is that rationed.
   const auto holds_back = [&](const Watcher& watcher) {
     return heard(watcher) && !keeps_up(watcher) &&
            ((decoded_by(watcher) & kRecentFrames) == 0 || waits_for_key(watcher, capture));
   };
   const auto& watchers = audience_.watchers();
-  const bool spares_others =
-      is_acknowledged(source_.codec) && !source_.chained && std::ranges::any_of(watchers, keeps_up) &&
-      std::ranges::any_of(watchers, holds_back) && !granter_.may_burden_others(capture);
+  const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
+                              std::ranges::any_of(watchers, keeps_up) &&
+                              std::ranges::any_of(watchers, holds_back);
+  const bool spares_others = burdens_others && burden_reduces_ && !granter_.may_burden_others(capture);
+  burdened_ = burdens_others && !spares_others;
   // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
   const bool doubts_silent =
       std::ranges::none_of(watchers, heard) || capture - last_key_capture_ > kAcknowledgerSilenceMax;
