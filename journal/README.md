@@ -253,6 +253,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
 - [After a quick restart of the car, sidelink-play showed no video for minutes](bug-glass-6-player-blind-after-a-restart.md)
 - [A starved encoder's refinements passed for movement](bug-glass-7-refinements-pass-for-movement.md)
+- [A compressing camera that looped its old buffers was shown as live](bug-dash-1-compressed-loop.md)
+- [An old buffer that came only now and then was shown every time](bug-dash-6-occasional-old-buffer.md)
+- [A healthy camera on an unlit road at town speed was withheld as frozen](bug-dash-7-slow-night-road.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
 - [A bill that waited for an old archive exited 0](bug-J2-earlier-releases.md)

@@ -4,11 +4,13 @@
 
 **How it showed.** It was shown without end.
 
-**Cause.** Only a compressing camera's still picture was warned of.
+**Cause.** Only a compressing camera's still picture was warned of, and the counter made each picture differ from the last.
 
-**Fix.** So is any still picture that has no fresh noise. It is withheld only once the car moves, so the tester's case, which asks for that at a
-standstill, still fails.
+**Fix.** Any still picture that has no fresh noise is warned of. That alone withheld it only once the car moved. Now the search for exact repeats also leaves out the top
+and bottom ninth, so it is withheld at a standstill too. The tester's script was not kept, so the library's test stands in for it.
 
-**Cost.** A standing camera that filters all its noise out is warned of.
+**Cost.** A standing camera that filters all its noise out is warned of, or withheld if its pictures are identical. So is a test source that changes only in those margins,
+as our mock camera and four tests did. They now change a sample in the middle. A counter that is printed in the middle still hides a freeze.
 
-**Test.** `StillDetector.AFrozenSensorIsSeenThroughItsEncodersRefinements` checks the lack of noise.
+**Test.** `RepeatDetector.APrintedCounterDoesNotMakeAPictureNew` and `CInterface.APictureThatHasFrozenIsWithheldUntilItChanges` both failed before.
+`KnownBug.ACounterInTheMiddleOfThePictureHidesAFreeze` shows what is left.

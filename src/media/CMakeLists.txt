@@ -7,7 +7,7 @@ sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfi
   absl::strings Threads::Threads)
 file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
 target_sources(sidelink_media PRIVATE ${parts})
-set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp PROPERTIES
+set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp picture/still_detector.cpp PROPERTIES
   COMPILE_OPTIONS "-O3;-U_GLIBCXX_ASSERTIONS")  # to vectorise them
 
 # The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.

@@ -138,7 +138,7 @@ TEST_F(CInterface, MayBeCalledFromSeveralThreadsWhileVideoFlows) {
   const SidelinkHorizon horizon{0.5, 0.5};
   const std::array threads{
       again_and_again([&] {
-        ++pixels[0];  // or the camera has frozen
+        ++pixels[pixels.size() / 3];  // or the camera has frozen
         return sidelink_send_image(sender_, &image, sidelink_now_ns());
       }),
       again_and_again([&] { return sidelink_set_horizon(sender_, &horizon) && sidelink_reload(sender_); }),
@@ -169,7 +169,8 @@ TEST_F(CInterface, APictureThatHasFrozenIsWithheldUntilItChanges) {
     const auto shown_of = [&](int pictures, uint8_t noise) {
       const int before = decoder_.shown;
       for (int sent = 0; sent < pictures && decoder_.shown < before + 10; ++sent) {
-        pixels[0] += noise;
+        pixels[pixels.size() / 3] += noise;
+        ++pixels[0];  // a printed counter goes on
         EXPECT_TRUE(sidelink_send_rows(sender_, &image, sidelink_now_ns(), waiter, nullptr));
         std::this_thread::sleep_for(33ms);
       }
@@ -181,6 +182,47 @@ TEST_F(CInterface, APictureThatHasFrozenIsWithheldUntilItChanges) {
   }
 }
 
+TEST_F(CInterface, AnOldBufferIsNotShownEvenTheFirstTime) {
+  struct Screen {
+    std::atomic<int> shown = 0;
+    std::atomic<int> marked = 0;
+  } screen;
+  const SidelinkViewer viewer{.user = &screen, .on_show = [](void* user, const SidelinkFrame* frame) {
+                                ++static_cast<Screen*>(user)->shown;
+                                static_cast<Screen*>(user)->marked +=
+                                    frame->image->i420[90 * 320] > 200 ? 1 : 0;
+                              }};
+  ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+  unsigned next = 0;
+  for (const SidelinkRowWaiter waiter : {SidelinkRowWaiter{}, +[](void*, int rows) { return rows; }}) {
+    const auto send = [&](unsigned number, bool marked) {
+      std::vector<uint8_t> pixels(320 * 180 * 3 / 2);
+      for (unsigned at = 0; at < pixels.size(); ++at) {
+        const unsigned block = (at % 320 + 8 * number) / 8 * 67 + at / 2560;
+        pixels[at] = marked && at % 320 < 32 ? 235 : block * block * 2654435761U >> 25;
+      }
+      const SidelinkImage image{320, 180, pixels.data(), pixels.size()};
+      EXPECT_TRUE(sidelink_send_rows(sender_, &image, sidelink_now_ns(), waiter, nullptr))
+          << sidelink_error();
+      std::this_thread::sleep_for(33ms);
+    };
+    const auto show = [&](int pictures) {
+      const int wanted = screen.shown + pictures;
+      for (int sent = 0; sent < 900 && screen.shown < wanted; ++sent) send(next++, false);
+      EXPECT_GE(screen.shown, wanted);
+    };
+    show(40);
+    const unsigned old = next++;
+    send(old, true);
+    for (int sent = 0; sent < 8; ++sent) send(next++, false);
+    screen.marked = 0;
+    send(old, true);
+    show(5);
+    EXPECT_EQ(screen.marked, 0);
+  }
+  ASSERT_TRUE(sidelink_stop_watching(receiver_, 1));
+}
+
 TEST_F(CInterface, APictureIsShrunkToTheConfigsSize) {
   std::atomic<int> width = 0;
   const SidelinkViewer viewer{.user = &width, .on_show = [](void* user, const SidelinkFrame* frame) {
@@ -190,7 +232,7 @@ TEST_F(CInterface, APictureIsShrunkToTheConfigsSize) {
   std::vector<uint8_t> pixels(2560 * 64 * 3 / 2);
   for (size_t at = 0; at < pixels.size(); ++at) pixels[at] = static_cast<uint8_t>(at % 320 * (at / 2560) / 8);
   const SidelinkImage image{2560, 64, pixels.data(), pixels.size()};
-  for (int sent = 0; sent < 900 && width == 0; ++sent, pixels[0] += 4) {
+  for (int sent = 0; sent < 900 && width == 0; ++sent, pixels[pixels.size() / 3] += 4) {
     ASSERT_TRUE(sidelink_send_image(sender_, &image, sidelink_now_ns())) << sidelink_error();
     std::this_thread::sleep_for(33ms);
   }

@@ -79,7 +79,7 @@ TEST(RepeatDetector, OnePictureFor200MsIsFrozenAndOneChangedBitIsNot) {
   EXPECT_FALSE(detector.frozen(picture, Instant{1s}));
   EXPECT_FALSE(detector.frozen(picture, Instant{1199ms}));
   EXPECT_TRUE(detector.frozen(picture, Instant{1200ms}));
-  picture.bytes().back() ^= 1;
+  *picture.row(2, 12) ^= 1;
   EXPECT_FALSE(detector.frozen(picture, Instant{1233ms}));
 }
 

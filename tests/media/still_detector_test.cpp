@@ -2,10 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "base/random.h"
 #include "media/display/drawing.h"
 #include "media/scratch.h"
 #include "media/sources/picture_source.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -14,11 +17,42 @@ constexpr PictureSize kSize{640, 360};
 
 Instant at(size_t frame) { return Instant{frame * 33'334us}; }
 
-std::vector<Picture> film(const std::string& source, size_t frames) {
-  const auto pictures = open_pictures(source, {.size = kSize}).value();
+std::vector<Picture> film(const std::string& source, size_t frames, double fps = 30) {
+  const auto pictures = open_pictures(source, {.size = kSize, .fps = fps}).value();
   std::vector<Picture> all;
   while (all.size() < frames) all.push_back(*pictures->read().value());
   return all;
+}
+
+// At a quarter of the speed, and lit only by headlights.
+std::vector<Picture> unlit_road(size_t frames) {
+  std::vector<Picture> pictures = film("road", frames, 120);
+  for (int y = 0; y < kSize.height; ++y) {
+    for (int x = 0; x < kSize.width; ++x) {
+      const double across = (x - 320) / (30 + 0.9 * std::max(y - 200, 0));
+      const double light = 0.015 + 0.5 * std::exp(-std::pow(across, 2) - std::pow((y - 300) / 60.0, 2));
+      for (Picture& picture : pictures)
+        picture.row(0, y)[x] = static_cast<uint8_t>(16 + picture.row(0, y)[x] * light);
+    }
+  }
+  return pictures;
+}
+
+// As a noisy camera's encoder gives them. After the last, its sensor goes round so many of its buffers.
+std::vector<Picture> encoded(const std::vector<Picture>& pictures, const std::string& rate, size_t loop = 0) {
+  const Scratch scratch;
+  Bytes raw;
+  for (const Picture& picture : pictures)
+    raw.insert(raw.end(), picture.bytes().begin(), picture.bytes().end());
+  const std::string filter =
+      fmt::format("noise=alls=4:allf=t,loop=-1:{}:{},setpts=N/30/TB", loop, pictures.size() - loop);
+  const std::string coded = scratch.path("coded.mp4");
+  run_ffmpeg({"-s",       "640x360",     "-r",        "30",  "-i",      scratch.write("road.yuv", raw),
+              "-vf",      filter,        "-frames:v", "120", "-preset", "ultrafast",
+              "-tune",    "zerolatency", "-threads",  "1",   "-b:v",    rate,
+              "-maxrate", rate,          "-bufsize",  "50k", "-g",      "30",
+              coded});
+  return film(coded, 120);
 }
 
 // For each picture, whether it is called still.
@@ -84,11 +118,77 @@ TEST(StillDetector, ADimRoadThatGoesByIsNotStill) {
   EXPECT_EQ(judge(pictures), std::string(90, '.'));
 }
 
+TEST(StillDetector, ALoopIsSeenThroughItsEncodersNoise) {
+  for (const size_t loop : {4, 16})
+    EXPECT_EQ(judge(encoded(film("road", 40), "250k", loop)).substr(56), std::string(64, 's')) << loop;
+}
+
+TEST(StillDetector, ASlowUnlitRoadIsStillOnlyOnceItsCameraHangs) {
+  std::vector<Picture> road = unlit_road(120);
+  EXPECT_EQ(judge(road), std::string(120, '.'));
+  EXPECT_EQ(judge(encoded(road, "1M")), std::string(120, '.'));
+  road.resize(40);
+  for (const size_t loop : {1, 4})
+    EXPECT_EQ(judge(encoded(road, "1M", loop)).substr(50), std::string(70, 's'));
+}
+
+TEST(StillDetector, AStuckBufferIsSeenThroughItsEncodersNoise) {
+  std::vector<Picture> road = film("road", 120);
+  for (size_t n = 20; n < road.size(); n += 10) road[n] = road[10];
+  StillDetector detector;
+  for (size_t n = 0; const Picture& picture : encoded(road, "1M")) {
+    detector.see(picture, at(n));
+    EXPECT_EQ(detector.went_back(), n >= 20 && n % 10 == 0) << n;
+    ++n;
+  }
+}
+
+TEST(KnownBug, ALongLoopIsMissedBehindAStarvedEncoder) {
+  std::vector<Picture> road = film("road", 40);
+  const std::string verdicts = judge(encoded(road, "40k", 30));
+  known_bug([&] { EXPECT_EQ(verdicts.substr(70), std::string(50, 's')); });
+}
+
+TEST(KnownBug, ARoadThatIsTooFaintIsStillAlthoughItGoesBy) {
+  std::vector<Picture> road = unlit_road(120);
+  for (Picture& picture : road)
+    for (uint8_t& sample : picture.bytes()) sample /= 4;
+  const std::string verdicts = judge(road);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
+}
+
+TEST(KnownBug, ABufferFromLongAgoPassesForNew) {
+  const std::vector<Picture> road = film("road", 40);
+  RepeatDetector detector;
+  for (size_t n = 0; n < road.size(); ++n) EXPECT_FALSE(detector.frozen(road[n], at(n)));
+  known_bug([&] { EXPECT_TRUE(detector.frozen(road[0], at(40))); });
+}
+
+TEST(KnownBug, ACounterInTheMiddleOfThePictureHidesAFreeze) {
+  std::vector<Picture> pictures(30, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); ++n)
+    for (int bit = 0; bit < 5; ++bit)
+      fill(pictures[n], {static_cast<uint16_t>(40 + 24 * bit), 96, 24, 24},
+           {static_cast<uint8_t>(n >> bit & 1 ? 235 : 16), 128, 128});
+  const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts.substr(10), std::string(20, 's')); });
+}
+
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);
   pictures[20] = road[19];
   EXPECT_EQ(judge(pictures).substr(6), std::string(24, 's'));
+}
+
+TEST(RepeatDetector, APrintedCounterDoesNotMakeAPictureNew) {
+  Picture picture = film("road", 1)[0];
+  RepeatDetector detector;
+  for (uint8_t n = 0; n < 20; ++n) {
+    fill(picture, {0, 0, 200, 24}, {n, n, n});
+    fill(picture, {400, 330, 200, 24}, {n, n, n});
+    EXPECT_EQ(detector.frozen(picture, at(n)), n >= 6) << +n;
+  }
 }
 
 TEST(RepeatDetector, OneStuckBufferIsNeverForgotten) {

@@ -111,16 +111,17 @@ struct Camera {
     return 0;
   }
 
-  // A sensor's noise makes each picture new. Here the first samples count frames. A real
+  // A sensor's noise makes each picture new. Here some samples in the middle count frames. A real
   // driver fills a buffer before its timestamp, so we copy no more than we must after that.
   void expose(uint32_t buffer) {
     if (std::exchange(exposed[buffer], picture.data()) != picture.data())
       for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
         plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
     if (format == V4L2_PIX_FMT_MJPEG) return;
+    const size_t middle = size_t{stride} * (height / 2);
     for (uint32_t bit = 0; bit < kNoiseBits; ++bit)
-      memory.at(buffer * kPlanesMax)[bit] =
-          static_cast<char>(picture[bit] ^ (is("frozen") ? 0 : sequence >> bit & 1));
+      memory.at(buffer * kPlanesMax)[middle + bit] =
+          static_cast<char>(picture[middle + bit] ^ (is("frozen") ? 0 : sequence >> bit & 1));
   }
 
   // The timer is readable while a filled buffer waits.

@@ -155,8 +155,9 @@ void Street::capture() {
       const auto edge = [&](size_t at) {
         return content.begin() + static_cast<ptrdiff_t>(content.size() * at / times.size());
       };
-      return SourceFrame{number, std::nullopt, now, Bytes(edge(index), edge(index + 1)),
-                         index + 1 < times.size(), camera.coverage};
+      return SourceFrame{
+          number,         std::nullopt, now, Bytes(edge(index), edge(index + 1)), index + 1 < times.size(),
+          camera.coverage};
     };
     // A sender that has been revoked may refuse the frame, which the receivers' counts then show.
     if (!host.car->send_frame(piece(0), now)) continue;

@@ -16,8 +16,8 @@ constexpr Duration kStretchMax = 4800ms;
 constexpr Duration kStretchPause = 1200ms;
 constexpr Duration kSofteningWindow = 60s;
 constexpr Duration kSoftenedMax = 12600ms;
-// Beyond that, one frame in so many is still made for that receiver, so that it is never shut out. What is left
-// of the quarter is for the few frames that then build on that one.
+// Beyond that, one frame in so many is still made for that receiver, so that it is never shut out. What is
+// left of the quarter is for the few frames that then build on that one.
 constexpr int kSparingInterval = 36;
 static_assert(kSoftenedMax + (kSofteningWindow - kSoftenedMax) / kSparingInterval < kSofteningWindow / 4);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <deque>
 
 #include "base/time.h"
@@ -14,13 +15,15 @@ namespace sidelink::media {
 inline constexpr Duration kRepeatsMax = 200ms;
 // A loop of up to this many pictures is noticed. A V4L2 driver has no more buffers.
 inline constexpr size_t kLoopPicturesMax = 32;
+// Cameras print their clock in this part of the top or the bottom, and it ticks on over a frozen picture.
+inline constexpr int kMarginDivisor = 9;
 
 class RepeatDetector {
  public:
   // Give it every picture. True of one that is older than the last, and of the last once it has stood for
   // kRepeatsMax.
   bool frozen(const Picture& picture, Instant capture) {
-    const uint64_t hash = pixel_hash(picture);
+    const uint64_t hash = hash_inside_margins(picture);
     const auto found = std::ranges::find(hashes_, hash);
     const bool repeat = found != hashes_.end();
     suspect_for_ = repeat ? kLoopPicturesMax : suspect_for_ - std::min<size_t>(suspect_for_, 1);
@@ -38,6 +41,16 @@ class RepeatDetector {
   bool repeating() const { return suspect_for_ > 0; }  // a recent picture was not new
 
  private:
+  static uint64_t hash_inside_margins(const Picture& picture) {
+    uint64_t hash = 0;
+    for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+      const int margin = picture.height(plane) / kMarginDivisor;
+      hash = std::rotl(hash, 1) ^
+             content_hash({picture.row(plane, margin), picture.row(plane, picture.height(plane) - margin)});
+    }
+    return hash;
+  }
+
   size_t suspect_for_ = 0;       // pictures
   std::deque<uint64_t> hashes_;  // of the last new pictures
   Instant new_at_;

@@ -1,10 +1,12 @@
 // Spots a picture in which nothing moves, although its pixels differ. The encoder behind a frozen sensor goes
 // on refining its one picture, and starts again at each key frame. So pictures are compared by the mean
-// brightness of coarse cells, with each of the last that were new. journal/bug-pictures-10-frozen-h264.md has
-// the measurements.
+// brightness of coarse cells, with each of the last that were new. An encoder's noise is spread over the
+// picture, while what moves stands out from it, so the tolerance follows how much most cells change.
+// journal/bug-dash-7-slow-night-road.md has the measurements.
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "media/picture/repeat_detector.h"
 
@@ -15,20 +17,31 @@ class StillDetector {
   // Give it every picture. It is still once none has been new for kRepeatsMax, and until several have been.
   void see(const Picture& picture, Instant capture);
   bool still() const { return still_; }
+  // The last picture jumped back to an older one. So does a standing car's view of a flashing light.
+  bool went_back() const { return went_back_; }
   // While it has been still, every picture has had fresh noise, as a living sensor's has and decoded video
   // has not.
   bool noisy() const { return noisy_; }
 
  private:
+  using Cells = std::vector<int16_t>;
+
   void see_noise(const Picture& picture);
+  int measure_tolerance(const Cells& cells, int contrast);
+  bool nears_older(const Cells& cells, const Cells& before, int tolerance);
 
   Bytes samples_;  // of the last picture's pixels
   bool noisy_ = true;
-  std::deque<Bytes> known_;  // the cells of the last new pictures, the newest first
+  Cells last_;
+  std::deque<int> steps_;    // how much most cells changed, in each of the last pictures
+  std::deque<Cells> known_;  // the last new pictures, the newest first
   Instant seen_at_ = kLongAgo;
   Instant new_at_ = kLongAgo;
-  int run_ = 0;  // of new pictures, with no pause between them
+  int repeats_ = 0;  // pictures since the last new one
+  int doubt_ = 0;    // the new pictures that it takes to end this stillness, with no pause between them
+  int owed_ = 0;     // those that are yet to come
   bool still_ = false;
+  bool went_back_ = false;
 };
 
 }  // namespace sidelink::media

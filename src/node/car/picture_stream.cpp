@@ -91,36 +91,40 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   return sent;
 }
 
-// Comparing takes the whole picture, and some time. So it is done after sending, unless the camera is already
-// under suspicion.
+// A picture is judged as soon as it is whole. One that comes row by row is on its way by then, unless its
+// camera is under suspicion. It is left unfinished if it fails, and such a frame is never shown.
 Result<> PictureStream::send_live(const media::Picture& picture, Instant capture, bool was_compressed,
                                   const media::RowWaiter& await_rows) {
-  const auto judge = [&] {
-    const int rows = picture.size().height;
-    return !await_rows || await_rows(rows) >= rows ? why_frozen(picture, capture, was_compressed) : "";
+  std::optional<std::string_view> why;
+  const auto frozen = [&] { return why && !why->empty(); };
+  const media::RowWaiter await_live_rows = [&](int wanted) {
+    const int rows = await_rows ? await_rows(wanted) : wanted;
+    if (rows >= picture.height() && !why) why = why_frozen(picture, capture, was_compressed);
+    return frozen() ? 0 : rows;
   };
-  const bool suspect = repeats_.repeating() || stillness_.still();
-  if (const std::string_view why = suspect ? judge() : ""; !why.empty()) {
-    withhold({SenderTrouble::kFrozenCamera, fmt::format("the camera has frozen, and is withheld: {}", why)});
+  if (!await_rows || repeats_.repeating() || stillness_.still()) await_live_rows(picture.height());
+  Result<> sent;
+  if (!frozen()) sent = send(picture, capture, await_rows ? await_live_rows : media::RowWaiter{});
+  if (!why && sent) await_live_rows(picture.height());  // nobody watched
+  if (frozen()) {
+    withhold({SenderTrouble::kFrozenCamera, fmt::format("the camera has frozen, and is withheld: {}", *why)});
     return {};
   }
-  // Only a sensor's noise tells a still scene from a frozen one. Compression removes it, and adds its own.
-  doubtful_ = stillness_.still() && (was_compressed || !stillness_.noisy());
-  Result<> sent = send(picture, capture, await_rows);
   if (doubtful_ && !empty_) feed_.note_repeats();
-  if (!suspect && sent) judge();
   return sent;
 }
 
 // Empty unless it has.
 std::string_view PictureStream::why_frozen(const media::Picture& picture, Instant capture,
                                            bool was_compressed) {
+  constexpr std::string_view kRepeats = "it gives pictures that it gave before";
   stillness_.see(picture, capture);
+  // Only a sensor's noise tells a still scene from a frozen one. Compression removes it, and adds its own.
+  doubtful_ = stillness_.still() && (was_compressed || !stillness_.noisy());
   if (!stillness_.still()) freeze_judge_.note_movement();
-  if (!was_compressed && repeats_.frozen(picture, capture)) return "it gives pictures that it gave before";
-  return stillness_.still() && stream_.proves_frozen(freeze_judge_)
-             ? "the car has moved, and its picture has not"
-             : "";
+  if (!was_compressed && repeats_.frozen(picture, capture)) return kRepeats;
+  if (!(stillness_.still() || stillness_.went_back()) || !stream_.proves_frozen(freeze_judge_)) return "";
+  return stillness_.still() ? "the car has moved, and its picture has not" : kRepeats;
 }
 
 Result<> PictureFeed::send(const media::Picture& picture, Instant capture,
