@@ -420,6 +420,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One slow answer turned off the stop for hopeless repairs](bug-wheel-5-slow-answer-kept-repairs-going.md)
 - [A stream stayed thin after the viewer with long headers had left](bug-wheel-7-thin-for-good.md)
 - [On a thin stream, a viewer that its sender could not hear never asked](bug-wheel-10-unheard-viewer-could-not-ask.md)
+- [A step across a short loss of fix, or a lag between two reports of one fix, put the car behind ahead](bug-wire-1-gpsd-dates-again.md)
 - [The fence cut a display off for good, and still let video through](bug-wire-3-fence-remembered-too-much.md)
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

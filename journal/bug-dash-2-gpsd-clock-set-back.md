@@ -17,4 +17,6 @@ repeats is no step, since gpsd reports one fix for each of the receiver's senten
 **Cost.** A gpsd that stays over 2.5 s behind gives no position, and the status says so. A lag that is there from the first report, or that begins
 across a hole and stands, is still not noticed, and one under 200 ms wears off.
 
+[wire-1](bug-wire-1-gpsd-dates-again.md) has since replaced the rules for repeats and holes.
+
 **Test.** Those of `ReportAges`, and the tester's two cases.

@@ -12,29 +12,47 @@ TEST(ReportAges, ABacklogIsDatedByItsOwnTimesWhateverOurClockSays) {
   for (int second = 0; second < 5; ++second)
     EXPECT_EQ(ages.of(kDate + second * 1s, Instant{second * 1s}), 0us);
   for (int second = 5; second <= 9; ++second)
-    EXPECT_NEAR(to_seconds(ages.of(kDate + second * 1s, Instant{9s}).value()), 9 - second, 0.01);
+    EXPECT_NEAR(to_seconds(ages.of(kDate + second * 1s, Instant{9s}, 1s).value()), 9 - second, 0.01);
 }
 
 TEST(ReportAges, AClockThatIsSetBackOrRunsSlowMakesNoFixSeemOld) {
   for (const Duration gap : {100ms, 1000ms}) {
     for (const Duration step : {1s, 2s, 18s}) {
-      ReportAges ages;
-      for (int n = 0; n < 3600; ++n) {
-        const auto age = ages.of(kDate + n * gap - (n < 100 ? 0s : step), Instant{n * (gap + gap / 2000)});
-        if (n == 100 && step == gap) continue;  // its date is that of the last
-        ASSERT_LT(age.value_or(1h), 10ms) << n << " " << to_ms(gap) << " " << to_ms(step);
+      for (const Duration hole : {0s, 1s, 2s, 4s}) {
+        ReportAges ages;
+        Duration last{};
+        for (int n = 0; n < 3600; ++n) {
+          const Duration time = n * gap + (n < 100 ? 0s : hole);
+          const Duration date = kDate + time - (n < 100 ? 0s : step);
+          if (ages.is_repeat(date)) continue;
+          const auto age = ages.of(date, Instant{time + time / 2000}, time - std::exchange(last, time));
+          ASSERT_LT(age.value_or(1h), 10ms)
+              << n << " " << to_ms(gap) << " " << to_ms(step) << " " << to_ms(hole);
+        }
       }
     }
   }
 }
 
-TEST(ReportAges, ALagThatStandsIsNeverForgivenThoughEachFixComesTwice) {
-  ReportAges ages;
-  for (int second = 0; second < 3600; ++second) {
-    const Duration lag = std::min<Duration>(second * 100ms, 1500ms);
-    const Instant arrived{second * 1s + lag};
-    ASSERT_NEAR(to_seconds(ages.of(kDate + second * 1s, arrived).value()), to_seconds(lag), 0.01) << second;
-    ASSERT_FALSE(ages.of(kDate + second * 1s, arrived + 600ms));
+TEST(ReportAges, ALagThatStandsIsNeverForgiven) {
+  for (const Duration growth : {100ms, 1500ms}) {
+    ReportAges ages;
+    for (int second = 0; second < 3600; ++second) {
+      const Duration lag = std::min<Duration>(second * growth, 1500ms);
+      const auto age = ages.of(kDate + second * 1s, Instant{second * 1s + lag}, 1s);
+      ASSERT_NEAR(to_seconds(age.value()), to_seconds(lag), 0.01) << second;
+      ASSERT_TRUE(ages.is_repeat(kDate + second * 1s));
+    }
+  }
+}
+
+TEST(ReportAges, ASuddenLagThatNothingExplainsGivesNoAgeUntilItEnds) {
+  for (const Duration hole : {0s, 1s, 5s}) {
+    ReportAges ages;
+    ages.of(kDate, Instant{});
+    for (int second = 1; second < 3600; ++second)
+      ASSERT_FALSE(ages.of(kDate + hole + second * 1s, Instant{hole + second * 1s + 1s})) << second;
+    EXPECT_EQ(ages.of(kDate + hole + 3602s, Instant{hole + 3602s}), 0us);
   }
 }
 

@@ -134,7 +134,9 @@ class Rtp(CameraTest):
         self.assertNotIn("H.265", self.sender.log.read_text())
 
     def test_a_second_camera_with_the_same_ssrc_is_ignored_too(self) -> None:
-        self.start_rtp(Camera(shoot()))
+        first, rtcp = Camera(shoot()), self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        first.report_to = lambda report: rtcp.sendto(report, ("127.0.0.1", self.port))
+        self.start_rtp(first)
         screen = self.open_screen()
         screen.await_more(20)
         second = Camera(shoot(frozen=True))
@@ -147,6 +149,7 @@ class Rtp(CameraTest):
             sent = packet if packet[1] == 200 else packet[:2] + ahead + packet[4:]
             second.udp.sendto(sent, ("127.0.0.1", self.port))
 
+        send_ahead(second.sender_report())
         second.output = send_ahead
         until("it has begun", lambda: len(second.last_packets) > 5)
         self.assertLess(statistics.median(screen.ages_ms(60)), 50)

@@ -20,6 +20,11 @@ constexpr size_t kLineBytesMax = 100'000;
 constexpr double kAxisBound = 1.96;
 constexpr double kRadiusBound = 2.45;
 
+constexpr double kBriskSpeed = 8;  // metres a second
+constexpr double kSteadyRatio = 1.25;
+constexpr double kStraight = 20;  // degrees
+constexpr Duration kDrivenMax = 6s;
+
 std::optional<double> known(double value) {
   return std::isfinite(value) ? std::optional(value) : std::nullopt;
 }
@@ -29,6 +34,18 @@ car::Fix fix_of(const gps_fix_t& fix) {
       known(std::hypot(fix.epx, fix.epy) / std::numbers::sqrt2 / kAxisBound);
   return {fix.latitude, fix.longitude, known(fix.track), known(fix.speed),
           by_axes ? by_axes : known(fix.eph / kRadiusBound)};
+}
+
+// Known only of a car that drove briskly and steadily.
+std::optional<Duration> time_driven(const car::Fix& from, const car::Fix& to) {
+  if (!from.speed) return std::nullopt;
+  const auto [slower, faster] = std::minmax({*from.speed, to.speed.value_or(*from.speed)});
+  const bool turned =
+      from.heading && to.heading && std::abs(turn_between(*from.heading, *to.heading)) > kStraight;
+  if (slower < kBriskSpeed || faster > kSteadyRatio * slower || turned) return std::nullopt;
+  const double metres = offset_between({from.latitude, from.longitude}, {to.latitude, to.longitude}).length();
+  const Duration time = from_seconds(2 * metres / (slower + faster));
+  return time < kDrivenMax ? std::optional(time) : std::nullopt;
 }
 
 }  // namespace
@@ -58,7 +75,11 @@ Instant Gpsd::cycle() {
   if (!watching_) return now + kConnectLook;
   // One that has no receiver says nothing unasked, and nor does one that has gone.
   if (now - std::max(heard_at_, asked_at_) > kAskAfter && ask("?VERSION;\n")) asked_at_ = now;
-  if (heard_at_ - fixed_at_ > kPoseLife) say(behind_ ? "gives its fixes too late" : "has no fix");
+  if (heard_at_ - fixed_at_ > kPoseLife)
+    say(undated_
+            ? "gives fixes that are late, or whose clock was set back: if they are not late, restart the car"
+        : behind_ ? "gives its fixes too late"
+                  : "has no fix");
   return now + kLookGap;
 }
 
@@ -114,7 +135,12 @@ std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
   const timespec& time = gps_->fix.time;
   if (time.tv_sec <= 0) return fix;
   const Duration date = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-  const std::optional<Duration> age = ages_.of(date, now);
+  if (ages_.is_repeat(date)) {
+    if (!last_.speed) last_.speed = fix.speed;  // which only some sentences have
+    return std::nullopt;
+  }
+  const std::optional<Duration> age = ages_.of(date, now, time_driven(std::exchange(last_, fix), fix));
+  undated_ = !age;
   if (!age) return std::nullopt;
   fix.age = *age;
   return fix;

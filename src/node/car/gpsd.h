@@ -43,7 +43,9 @@ class Gpsd {
   Instant heard_at_;  // its last whole line, or the start of connecting
   Instant asked_at_;
   Instant fixed_at_;
-  bool behind_ = false;  // its last fix was too old to use
+  bool behind_ = false;   // its last fix was too old to use
+  bool undated_ = false;  // or its age was not known
+  car::Fix last_;         // that had a date of its own
   ReportAges ages_;
   std::optional<std::string> said_;
   LoopThread thread_;

@@ -17,6 +17,7 @@ using media::CameraCodec;
 
 constexpr size_t kSdpBytesMax = 1 << 16;
 constexpr Duration kSilence = 1s;
+constexpr Duration kReportGapMax = 10s;
 
 // An encoder sends its reports to the port after an even one, unless it listens there itself.
 std::optional<RtcpPort> open_report_port(const Address& rtp, const std::optional<Address>& encoder_rtcp) {
@@ -63,13 +64,10 @@ class RtpPort final : public RtpTransport {
       const bool vacant = arrival.at - video_heard_ > kCaptureGapMax;
       // One with the same SSRC differs only in its address, which the depacketiser never sees.
       const bool twin = packet && packet->ssrc == video_ssrc_ && arrival.from != encoder_ && !vacant;
-      if (twin) {
-        accepted_.pop_back();
-        twin_heard_ = arrival.at;
-      }
+      if (twin) accepted_.pop_back();
       if (!packet || twin || (packet->ssrc != video_ssrc_ && !vacant)) continue;
       if (key) video_ssrc_ = packet->ssrc;
-      encoder_ = arrival.from;
+      if (std::exchange(encoder_, arrival.from) != arrival.from) reported_ = kLongAgo;
       if (packet->ssrc != video_ssrc_) continue;
       video_heard_ = arrival.at;
       if (seen == codec_) codec_seen_ = now;
@@ -107,13 +105,17 @@ class RtpPort final : public RtpTransport {
   }
 
   // A twin's reports differ only in their address too. The encoder's come from beside its RTP, by custom, or
-  // else from where they came before there was a twin.
+  // else from where its first did.
   bool admits(const Arrival& arrival, const Address& to) {
     if (!gate_.admits(arrival, to)) return false;
-    if (!media::is_rtcp(arrival.bytes) || arrival.from == reporter_) return true;
-    const bool settled = is_encoders(reporter_) || arrival.at - twin_heard_ < kSilence;
-    if (settled && !is_encoders(arrival.from) && arrival.at - video_heard_ <= kCaptureGapMax) return false;
+    if (!media::is_rtcp(arrival.bytes) || arrival.at - video_heard_ > kCaptureGapMax) return true;
+    ByteReader report(arrival.bytes);
+    report.get<uint32_t>();
+    if (report.get<uint32_t>() != video_ssrc_) return true;
+    if (arrival.from != reporter_ && !is_encoders(arrival.from) && arrival.at - reported_ < kReportGapMax)
+      return false;
     reporter_ = arrival.from;
+    reported_ = arrival.at;
     return true;
   }
 
@@ -144,7 +146,7 @@ class RtpPort final : public RtpTransport {
   Instant video_heard_ = kLongAgo;
   Address encoder_;
   Address reporter_;
-  Instant twin_heard_ = kLongAgo;
+  Instant reported_ = kLongAgo;
   Instant heard_ = system_now();
   bool changed_ = false;
   std::vector<Arrival> accepted_;
