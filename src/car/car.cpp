@@ -199,6 +199,7 @@ void Car::start_streaming(const SourceInfo& source) {
   Context& context = parts_->context;
   context.channel.set_source(source.nominal_bytes_per_s, context.policy().adaptive,
                              least_bytes_per_s({context.own_header_bytes}, context.policy()));
+  context.channel.expect_bytes_per_s(source.full_bytes_per_s());
 }
 
 void Car::stop_streaming(Instant now) {
@@ -240,6 +241,7 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
 
   Parts& parts = *parts_;
   SharedChannel& channel = parts.context.channel;
+  channel.note_piece(frame);
   if ((watched() || channel.holds_pieces()) && channel.hold(frame, *index, now)) return {};
   parts.through_channel(now, [&] { parts.send_piece(frame, *index, now); });
   return {};

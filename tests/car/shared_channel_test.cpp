@@ -178,12 +178,6 @@ TEST_F(KnownBugOfSharing, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
   known_bug([&] { EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least); });
 }
 
-TEST_F(KnownBugOfSharing, AStreamThatCannotNarrowDoesNotOverfillTheChannel) {
-  channel.set_source(kFullRate, false);
-  run(1s, [&] { hear_offers(1, 2, Standing::kSending, 5s, {0.32, 0.32, kPeriod}); });
-  known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
-}
-
 TEST_F(KnownBugOfSharing, TheChannelIsNotCalledFullOnceAStreamHasFallenSilent) {
   for (int frame = 0; frame < 60; ++frame, now += kPeriod) {
     hear_offers(1, frame < 40 ? kPlaces : kPlaces - 1, Standing::kSending, 5s);
@@ -298,10 +292,28 @@ TEST_F(Sharing, AStreamThatCannotNarrowWaitsWhileEveryPlaceIsTaken) {
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
 }
 
-TEST_F(Sharing, AStreamThatCannotNarrowTakesTheLastPlaceButYieldsToOneThatWaits) {
+TEST_F(Sharing, AStreamThatCannotNarrowDoesNotOverfillTheChannel) {
   channel.set_source(kFullRate, false);
-  run(kPeriod, [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); });
-  const auto full = [&] { hear_offers(1, 8, Standing::kSending); };
+  run(1s, [&] { hear_offers(1, 2, Standing::kSending, 5s, {0.32, 0.32, kPeriod}); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(Sharing, AStreamThatIsPassedThroughWaitsOnlyIfItsRealFramesHaveNoRoom) {
+  channel.set_source(0, false);
+  channel.expect_bytes_per_s(kFullRate);
+  for (const auto& [bytes, standing] : {std::pair{16'000, Standing::kWaiting}, {4'000, Standing::kSending}}) {
+    run(10s, [&, size = bytes] {
+      hear_offers(1, 5, Standing::kSending, 5s);
+      channel.note_piece({.bytes = Bytes(size)});
+    });
+    EXPECT_EQ(channel.standing(), standing);
+  }
+}
+
+TEST_F(Sharing, AStreamThatCannotNarrowTakesTheLastRoomButYieldsToOneThatWaits) {
+  channel.set_source(kFullRate, false);
+  const auto full = [&] { hear_offers(1, 4, Standing::kSending); };
+  run(kPeriod, [&] { hear_offers(1, 4, Standing::kSending, 5s); });
   run(40s, full);
   EXPECT_EQ(channel.claim(now).standing, Standing::kSending);
   EXPECT_GE(channel.claim(now).age, 40s);
@@ -310,7 +322,7 @@ TEST_F(Sharing, AStreamThatCannotNarrowTakesTheLastPlaceButYieldsToOneThatWaits)
     full();
     hear_offers(30, 1, Standing::kWaiting);
   });
-  run(10s, full);
+  run(10s, [&] { hear_offers(1, 8, Standing::kSending); });
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
   hear_offers(1, 8, Standing::kIdle);
   run(200ms, [] {});

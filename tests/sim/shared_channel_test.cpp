@@ -94,6 +94,15 @@ TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) 
   EXPECT_GE(channel["yields"], 1);
 }
 
+TEST(SharedChannel, StreamsOfAFixedSizeTakeTurnsAtTheRoomThatThereIs) {
+  const check::Judgement run = judged_run(scenario_from(R"(
+    duration_s = 45
+    direct = {delay_ms = [0.3, 0.9], burst_loss = 0}
+    convoys = [{count = 4, channel = 4, start_s = [0, 3]}])"));
+  EXPECT_TRUE(run.verdict.starts_with("PASS")) << run.verdict;
+  EXPECT_LT(run.summary["frames"]["missed_share"].get<double>(), 0.6);
+}
+
 TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannel) {
   const auto missed = [](bool resend) {
     const std::string scenario = fmt::format(

@@ -15,7 +15,8 @@ constexpr double kLoadStep = 0.0002;  // which the wire can tell
 
 // The frame period and the frame size are averaged over about this many frames.
 constexpr double kPeriodMemory = 256;
-constexpr double kSizeMemory = 32;
+constexpr double kSizeMemory = 128;
+constexpr double kExpectedSizeWeight = 8;
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
@@ -25,6 +26,18 @@ void OwnStream::set_source(double full_bytes_per_s, bool narrows, double least_b
   least_bytes_per_s_ = least_bytes_per_s;
   full_bytes_per_s_ = full_bytes_per_s;
   narrows_ = narrows && full_bytes_per_s > 0;
+}
+
+void OwnStream::expect_bytes_per_s(double rate) {
+  usual_bytes_per_s_ = rate;
+  sizes_seen_ = kExpectedSizeWeight;
+}
+
+void OwnStream::note_piece(const SourceFrame& piece) {
+  frame_bytes_ += static_cast<double>(piece.bytes.size());
+  if (piece.more) return;
+  sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
+  usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
 
 void OwnStream::note_capture(Instant capture) {
@@ -46,13 +59,11 @@ double OwnStream::load_of(double frame_bytes) const {
 }
 
 wire::Need OwnStream::need() const {
-  const double most = load_of(full_bytes_per_s_ > 0 ? full_bytes_per_s_ * period_s_ : usual_bytes_);
+  const double most = load_of((full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_) * period_s_);
   // One whose usual frames are already the smallest still says that it narrows, so that it queues like any
   // other.
   return {narrows_ ? std::min(load_of(least_frame_bytes()), most - kLoadStep) : most, most, period()};
 }
-
-double OwnStream::place_load() const { return load_of(least_frame_bytes()); }
 
 std::optional<double> OwnStream::bytes_per_s_at(double load) const {
   if (!narrows_ || load >= need().load_most - 2 * kLoadStep) return {};
@@ -76,19 +87,15 @@ void OwnStream::mark(std::span<Bytes> datagrams, Instant ready, Instant now) {
     if (header.index == 0) {
       const Instant start = std::clamp(turn_.end, now, now + period());
       turn_ = {ready, start, start};
-      frame_bytes_ = 0;
       stream_ = video.stream;
     }
     const Duration airtime = airtime_.of_datagram(datagram.size());
     left -= airtime;
-    frame_bytes_ += static_cast<double>(video.body.size());
     turn_.end = std::max(turn_.end, now) + airtime;
     turn_.length = turn_.end - turn_.start;
     const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;
     wire::set_turn_mark(datagram, {turn_.start - turn_.ready, turn_.length, expected});
-    if (!header.is_last()) continue;
-    usual_length_ += (turn_.length - usual_length_) / 2;
-    usual_bytes_ += (frame_bytes_ - usual_bytes_) / kSizeMemory;
+    if (header.is_last()) usual_length_ += (turn_.length - usual_length_) / 2;
   }
 }
 

@@ -14,11 +14,13 @@ class OwnStream {
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
   // `least_bytes_per_s`, nor below one packet a frame.
   void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s);
+  // Such a source is first taken to have this rate, and then the one that its frames show.
+  void expect_bytes_per_s(double rate);
+  void note_piece(const SourceFrame& piece);
   void note_capture(Instant capture);
 
   Duration period() const { return from_seconds(period_s_); }
   wire::Need need() const;
-  double place_load() const;  // of its smallest frames, if it could have them
   // The rate at which it takes that load, or none if its full rate takes no more.
   std::optional<double> bytes_per_s_at(double load) const;
   Duration expected_length(const SourceFrame& first_piece) const;
@@ -45,7 +47,8 @@ class OwnStream {
   StreamId stream_{};
   Turn turn_;
   double frame_bytes_ = 0;
-  double usual_bytes_ = kPacketVideoBytes;
+  double usual_bytes_per_s_ = 0;
+  double sizes_seen_ = 0;
   Duration usual_length_{};
 };
 

@@ -78,19 +78,14 @@ bool Place::is_overdue(Instant now) const {
   return now - (standing_ == Standing::kWaiting ? since_ : waited_since_.value_or(now)) >= kOverdue;
 }
 
-// A stream that cannot narrow needs no more than a place, and reckons that no other has more than one.
-double Place::load_of(const wire::Need& any, const wire::Need& own) const {
-  return own.narrows() ? any.load_least : std::min(any.load_least, place_load_);
-}
-
 // Negative if the channel is overfull. A stream that is alone always has a place.
 int Place::places_free(const wire::Need& need, Instant now) const {
   double taken = 0;
   for (const Neighbour& each : neighbours_.all()) {
     const bool counts = held() ? each.on_air(now) : each.keeps_place(now);
-    taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? load_of(each.need, need) : 0;
+    taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? each.need.load_least : 0;
   }
-  const auto places = static_cast<int>(std::floor((share_ - taken) / load_of(need, need)));
+  const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
   return (taken == 0 ? std::max(places, 1) : places) - (held() ? 1 : 0);
 }
 
@@ -98,18 +93,17 @@ int Place::places_free(const wire::Need& need, Instant now) const {
 // waiting.
 bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant now) const {
   uint64_t theirs = other.neighbours & ~neighbours_.bits_off_air(now) & ~own_bits();
-  double taken = load_of(need, need) + load_of(other.need, need);
+  double taken = need.load_least + other.need.load_least;
   for (const Neighbour& each : neighbours_.all()) {
     if (!each.on_air(now) || (theirs & wire::bit_of(each.stream)) == 0) continue;
     theirs &= ~wire::bit_of(each.stream);
-    taken += load_of(each.need, need);
+    taken += each.need.load_least;
   }
   // Those that we do not hear are taken to be like the lesser of us two.
-  taken += std::popcount(theirs) * std::min(load_of(need, need), other.need.load_least);
+  taken += std::popcount(theirs) * std::min(need.load_least, other.need.load_least);
   if (taken <= share_) return false;
   if (other.waits(now)) return is_older(other) && now - other.since >= kOverdue;
-  return other.on_air(now) && now - other.offered_at < kListTrusted && other.need.narrows() &&
-         !is_overdue(now);
+  return other.on_air(now) && now - other.offered_at < kListTrusted && !is_overdue(now);
 }
 
 // Whether the channel may be fuller than it seems, for a moment yet.
@@ -123,12 +117,11 @@ bool Place::is_unsettled(const wire::Need& need, int places, Instant now) const 
   const auto is_new = [&](const Neighbour& each) {
     return each.on_air(now) && each.since != kNever && now - each.since < settling;
   };
-  return places * load_of(need, need) < kCautiousBelow * share_ &&
+  return places * need.load_least < kCautiousBelow * share_ &&
          std::ranges::any_of(neighbours_.all(), is_new);
 }
 
-void Place::note_wanted(const wire::Need& need, double place_load, Instant now) {
-  place_load_ = place_load;
+void Place::note_wanted(const wire::Need& need, Instant now) {
   wanted_at_ = now;
   if (standing_ != Standing::kIdle || now - listening_since_ < kListenForVideo) return;
   const Instant waiting_since = now - since_ < kTurnKeptFor ? std::min(lapsed_since_, now) : now;
@@ -165,7 +158,7 @@ void Place::review_wait(const wire::Need& need, Instant now) {
 // Each stream that waits, and each that is one too many, needs a stream to yield. The oldest go first.
 bool Place::must_make_way(const wire::Need& need, Instant now) {
   const int places = places_free(need, now);
-  int wanting = need.narrows() ? std::max(0, -places) : 0;
+  int wanting = std::max(0, -places);
   int elders = 0;  // that have yet to yield
   for (const Neighbour& each : neighbours_.all()) {
     if (each.waits(now)) ++wanting;
@@ -188,7 +181,7 @@ void Place::review(const wire::Need& need, Instant now) {
   if (!held()) return;
   if (now - used_at_ > kUnusedMax) return become(Standing::kIdle, now);
   // The room may have been only a spell of deafness, or another stream may have taken it at the same moment.
-  if (waited_since_ && need.narrows() && places_free(need, now) < 0) {
+  if (waited_since_ && places_free(need, now) < 0) {
     become(Standing::kWaiting, now);
     since_ = *waited_since_;
   } else if (!must_make_way(need, now)) {

@@ -5,7 +5,7 @@
 //
 // A stream that somebody wants gets a place if all can still have their narrowest frames, and otherwise waits
 // in order of arrival. After its tenure it yields to one that waits, the oldest first. A stream that cannot
-// narrow its picture takes all that it needs, and queues for one place.
+// narrow its picture has only frames of its usual size, and waits for room for those.
 #pragma once
 
 #include "car/channel/neighbours.h"
@@ -25,7 +25,7 @@ class Place {
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
   void note_listening(Instant now) { listening_since_ = now; }               // it knows nothing from before
-  void note_wanted(const wire::Need& need, double place_load, Instant now);  // of the smallest frames
+  void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now) { become(wire::Standing::kIdle, now); }
   void note_used(StreamId stream, Instant now);
   void note_offered(StreamId stream) {
@@ -43,7 +43,6 @@ class Place {
 
  private:
   uint64_t own_bits() const;
-  double load_of(const wire::Need& any, const wire::Need& own) const;
   int places_free(const wire::Need& need, Instant now) const;
   bool is_older(const Neighbour& other) const;
   bool is_overdue(Instant now) const;
@@ -55,7 +54,6 @@ class Place {
 
   const Neighbours& neighbours_;
   double share_;
-  double place_load_ = 1;
   StreamId stream_{};  // the last that was sent
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place

@@ -45,6 +45,8 @@ double Census::load_of(double frame_bytes) const {
   return packets_per_s * to_seconds(Contention::mean_time(group_.direct, kPacketBytes)) + kUpkeepLoad;
 }
 
+double Census::nominal_load() const { return load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps); }
+
 void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
   ++cars_[car].video_datagrams.front();
@@ -52,7 +54,7 @@ void Census::note_video(uint32_t car, size_t bytes) {
 
 // A claim is believed only within what the promises allow, or a large one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
-  const double most = load_of(smallest_frame_bytes_max_);
+  const double most = std::max(load_of(smallest_frame_bytes_max_), group_.video.adapts() ? 0 : nominal_load());
   cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
 }
@@ -81,18 +83,18 @@ record::Crowd Census::around(uint32_t car) const {
 }
 
 record::Places Census::places_around(uint32_t car) const {
-  const double nominal_load = load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps);
-  const bool shrinks = group_.video.adapts() && nominal_load > load_of(smallest_frame_bytes_max_) &&
-                       nominal_load > cars_[car].load;
+  const bool large = nominal_load() > load_of(smallest_frame_bytes_max_);
+  const bool shrinks = group_.video.adapts() && large && nominal_load() > cars_[car].load;
+  const bool judged = shrinks || (large && !group_.video.adapts());
   record::Places places{.streams_waiting = 1};
-  double load = shrinks ? cars_[car].load : nominal_load;
+  double load = shrinks ? cars_[car].load : nominal_load();
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
     if (other == car) continue;
     if (sum(each.waiting_offers) > 0 && propagation_.distance_m(car, other) <= kRangeM)
       ++places.streams_waiting;
     const Slots& heard = heard_[other * cars_.size() + car];
-    if (!shrinks || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
+    if (!judged || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     load = std::min(load, each.load);
   }

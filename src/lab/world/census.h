@@ -34,6 +34,7 @@ class Census {
   };
 
   double load_of(double frame_bytes) const;
+  double nominal_load() const;
 
   const Group& group_;
   const Propagation& propagation_;
