@@ -166,6 +166,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Every picture was late if the SPS allowed reordering](bug-cabin-13-player-holds-h264-frames.md)
 - [sidelink-play's first H.264 pictures were old](bug-cabin-14-player-starts-stale.md)
 - [The cap broke across the gap of a viewer that was out of range](bug-checker-1-gap-out-of-range.md)
+- [A stream on a crowded channel neither started nor said that it waited](bug-checker-4-endless-caution.md)
 - [A late player never got H.264 from an encoder that follows our advice](bug-clients-1-late-player-gets-no-h264.md)
 - [sidelink-play showed damaged and old pictures](bug-clients-2-player-shows-damage.md)
 - [The record said that video was shown while no player got any](bug-clients-3-shown-with-no-player.md)

@@ -29,16 +29,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
-TEST(KnownBug, AStreamOnACrowdedChannelNeitherStartsNorSaysThatItWaits) {
-  expect_known_breach(R"(
-    duration_s = 8
-    city.sites = 4
-    events = [{at_s = 0, do = "pause", site = [3], for_s = 8}]
-    video = {bitrate_mbps = 2, adaptive = true, built_in = true}
-    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])",
-                      "failover.stream_did_not_start", 60);
-}
-
 TEST(KnownBug, LostUplinksGoUnbilledIfTheirCarForgetsThemASecondAfterItsRelayIsBack) {
   expect_known_breach(R"(
     duration_s = 8

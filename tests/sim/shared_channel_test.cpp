@@ -103,6 +103,21 @@ TEST(SharedChannel, StreamsOfAFixedSizeTakeTurnsAtTheRoomThatThereIs) {
   EXPECT_LT(run.summary["frames"]["missed_share"].get<double>(), 0.6);
 }
 
+// The relay that is out makes the checker demand a start or a word, however full the channel.
+TEST(SharedChannel, StreamsThatKeepBeginningHoldNoOtherUp) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 8
+    city.sites = 4
+    events = [{at_s = 0, do = "pause", site = [3], for_s = 8}]
+    video = {bitrate_mbps = 2, adaptive = true, built_in = true}
+    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])");
+  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
+    const check::Judgement judgement = judged_run(scenario, 1);
+    EXPECT_EQ(judgement.verdict.find("[failover.stream_did_not_start]"), std::string::npos)
+        << judgement.verdict;
+  }
+}
+
 TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannel) {
   const auto missed = [](bool resend) {
     const std::string scenario = fmt::format(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace sidelink::car {
 namespace {
@@ -54,6 +55,7 @@ constexpr int kEldersMax = 6;
 // each other's offers, and all would find room.
 constexpr double kCautiousBelow = 0.3;  // of the share left free
 constexpr Duration kSettling = 200ms;
+constexpr Duration kCautionMax = 2 * kSettling;  // or streams that keep beginning would hold one up for good
 
 // A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
 constexpr double kBeyondWeight = 0.6;
@@ -111,26 +113,30 @@ bool Place::is_unsettled(const wire::Need& need, int places, Instant now) const 
   const bool has_company = neighbours_.count_on_air(now) > 0 || neighbours_.count_strangers(now) > 0;
   if (has_company && places <= kPlacesContested && now - listening_since_ < kListenForWaiting) return true;
   // Cars that are held up by the same stream must not all begin at the same moment.
-  const Duration settling =
-      kSettling + (standing_ == Standing::kIdle ? Duration(raw(offered_) % kSettling.count()) : 0us);
+  const Duration stagger(raw(offered_) % kSettling.count());
+  const Duration settling = kSettling + (standing_ == Standing::kIdle ? stagger : 0us);
+  if (now - stagger - kCautionMax >= cautious_since_) return false;
   // One that is known only by report has no age, and may never be heard.
   const auto is_new = [&](const Neighbour& each) {
     return each.on_air(now) && each.since != kNever && now - each.since < settling;
   };
-  return places * need.load_least < kCautiousBelow * share_ &&
-         std::ranges::any_of(neighbours_.all(), is_new);
+  return places * need.load_least < kCautiousBelow * share_ && std::ranges::any_of(neighbours_.all(), is_new);
 }
 
 void Place::note_wanted(const wire::Need& need, Instant now) {
-  wanted_at_ = now;
+  if (now - std::exchange(wanted_at_, now) > kSettling + kCautionMax) cautious_since_ = kNever;
   if (standing_ != Standing::kIdle || now - listening_since_ < kListenForVideo) return;
   const Instant waiting_since = now - since_ < kTurnKeptFor ? std::min(lapsed_since_, now) : now;
   // A moment's caution is not a full channel, and the car does not call it one.
   const int places = places_free(need, now) - neighbours_.count_strangers(now);
-  if (places > 0 && is_unsettled(need, places, now)) return;
+  if (places > 0 && is_unsettled(need, places, now)) {
+    cautious_since_ = std::min(cautious_since_, now);
+    return;
+  }
   become(Standing::kWaiting, now);
   since_ = waiting_since;
   review_wait(need, now);
+  cautious_since_ = kNever;
 }
 
 void Place::note_used(StreamId stream, Instant now) {

@@ -24,7 +24,7 @@ class Place {
   // `share` is what all streams together may take of the channel's time.
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
-  void note_listening(Instant now) { listening_since_ = now; }               // it knows nothing from before
+  void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now) { become(wire::Standing::kIdle, now); }
   void note_used(StreamId stream, Instant now);
@@ -61,6 +61,7 @@ class Place {
   Instant since_;
   Instant wanted_at_ = kLongAgo;
   Instant used_at_ = kLongAgo;
+  Instant cautious_since_ = kNever;  // it is wanted and has room, but has let others settle first
   Instant room_since_ = kNever;
   Instant wanting_since_ = kNever;  // for more streams to yield than the older ones that do
   Instant listening_since_ = kLongAgo;

@@ -47,7 +47,7 @@ class SharedChannel {
   }
   void expect_bytes_per_s(double rate) { own_.expect_bytes_per_s(rate); }
   void note_piece(const SourceFrame& piece) { own_.note_piece(piece); }  // each one, sent or not
-  void note_picture(Instant capture, Instant now);  // each one, sent or not
+  void note_picture(Instant capture, Instant now);                       // each one, sent or not
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
   void leave(Instant now) { place_.leave(now); }  // its place, or the queue
   void note_offered(StreamId stream) { place_.note_offered(stream); }

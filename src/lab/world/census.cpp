@@ -45,7 +45,9 @@ double Census::load_of(double frame_bytes) const {
   return packets_per_s * to_seconds(Contention::mean_time(group_.direct, kPacketBytes)) + kUpkeepLoad;
 }
 
-double Census::nominal_load() const { return load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps); }
+double Census::nominal_load() const {
+  return load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps);
+}
 
 void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
@@ -54,7 +56,8 @@ void Census::note_video(uint32_t car, size_t bytes) {
 
 // A claim is believed only within what the promises allow, or a large one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
-  const double most = std::max(load_of(smallest_frame_bytes_max_), group_.video.adapts() ? 0 : nominal_load());
+  const double most =
+      std::max(load_of(smallest_frame_bytes_max_), group_.video.adapts() ? 0 : nominal_load());
   cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
 }
