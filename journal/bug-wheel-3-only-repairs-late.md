@@ -15,6 +15,7 @@ left repairs stopped for good in 1 of 1,500 seeds, so one in doubt is repeated a
 
 **Cost.** A repair that meets a spike or is lost can cost one padded sounding, which is 2.6 kB. It is sent only while that leaves room for a repair. With
 [wheel-4](bug-wheel-4-second-lagging-relay.md), upkeep on `real-street` goes from 0.24 to 0.30% of the video, and missed frames from 6.96 to 7.01%, over four
-seeds.
+seeds. On `handoff` those go from 0.42 to 0.48 and from 6.25 to 6.28, and on `busy-street` from 0.67 to 0.86 and from 9.18 to 9.32, with the other changes to
+the path and the channel.
 
 **Test.** `Recovery.ARelayThatMakesOnlyRepairsLateIsLeftThoughTheyAreSecondsApart`.
