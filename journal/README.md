@@ -259,6 +259,13 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A healthy camera on an unlit road at town speed was withheld as frozen](bug-dash-7-slow-night-road.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
+- [A displaced home reads as caught up while its former shards lack it](bug-model-1-displaced-home.md)
+- [A restart hid three rolled-back disks](bug-desk-7-restart-after-a-rollback.md)
+- [Two slow clocks hid a loss](bug-desk-9-two-slow-clocks.md)
+- [A doubt that had ended came back](bug-desk-5-and-8-doubt-that-had-ended.md)
+- [Bytes that are dated years ahead wait for their day](bug-J5-days-in-the-future.md)
+- [Relays that all restart without one site wait for a person](bug-J30-waiting-for-a-person.md)
+- [Link-time and profile-guided optimisation changed results](bug-J33-results-changed-under-lto.md)
 - [A bill that waited for an old archive exited 0](bug-J2-earlier-releases.md)
 - [Whoever sent to the `rtp` port was the camera, and any local program could drive the API](bug-J23-strangers-at-the-port.md)
 - [A car that was switched off with a stuck modem overbilled](bug-J3-stuck-modem.md)

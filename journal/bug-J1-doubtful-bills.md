@@ -17,10 +17,16 @@ days.
 
 **Witnesses that are no homes.** In a city of over five, all homes of a shard could be put back while another relay knew it and was never asked. A hello now tells
 its receiver if its disk began below what was seen. That home gives up all its shards, begins a new life, and is silent for 2 s, so that the others that were put
-back have been told before anyone counts. The same holds for a witness that returns later. Waiting for every witness before catching up would have missed that one,
+back have been told before anyone counts. The same holds for a witness that returns later, unless the disk has caught up wholly from majorities. It would then
+count as lost beside later losses that are within the cover. Waiting for every witness before catching up would have missed that one,
 and delayed each start. The cost is those 2 s for a disk that was put back. The test is `PutBackDisks.AreFoundOutByARelayThatIsNoHomeOfTheirShardHoweverLate`.
 
-**Still open.** Bytes that no witness saw are missing without a word once every disk is lost. What 0.3.0 billed by a tally can still hide new bytes.
+**Copies of a period.** A loss reaches the first day that was open. If its own day had been closed early, a backup or archive of the next day lacked the ballot that
+said so, and was sure. Each copy now states how far each loss reaches, and an archive states what is unsettled as a period's backup does. The test is
+`Restoring.ACopyOfTheDayAfterOneThatWasClosedEarlyHasTheDoubtOfALoss`.
+
+**Still open.** Bytes that no witness saw are missing without a word once every disk is lost. That has no fix: the disks and the operator's folder are then just as they would be
+had those bytes never been sent, and cars drop what is acknowledged.
 
 **Cost.** Bills are unsure more often. Restoring a backup into most of a shard's homes now counts as a loss. One more question for each shard, or two.
 On a loaded machine an empty fleet's bill cost three relays 2.1 s of CPU before and after.

@@ -6,6 +6,9 @@
 
 **Cause.** No warning changed the exit code.
 
-**Fix.** See [A bill that may be short](bug-J1-doubtful-bills.md). The credit for what 0.3.0 billed by a tally is still open.
+**Fix.** See [A bill that may be short](bug-J1-doubtful-bills.md).
 
-**Test.** `test_entries_whose_legs_the_release_dropped_wait_openly_for_their_archive` in `test_dates`.
+**Tallies.** Release 0.3.0 billed some late bytes as a sum, and dropped their entries. A later entry for that car's day may repeat them or be new, and nothing that was
+kept can tell. The sum is still credited, so no byte is billed twice. But the day in which that happens is now unsure, for good, and names the car.
+
+**Test.** `test_entries_whose_legs_the_release_dropped_wait_openly_for_their_archive` in `test_dates`, and `Restoring.BytesThatASumOfAnEarlierReleaseMayHide...`.

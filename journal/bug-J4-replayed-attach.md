@@ -10,4 +10,8 @@ so this takes an attach that never arrived, or one with no date, whose answer go
 **What is left.** It is not fixed. To bill only proved sessions would leave out about 900 bytes for each second of a dead downlink. A time in the
 attach would let a wrong clock change a total.
 
+No rule can be exact for an attach that never arrived. The relay sees the same if the network held it up and then lost the answer, which the carrier bills. An undated
+attach that was answered before could be told apart, but only by keeping its name on disk until its credential expires, and answers must not wait for a disk. Filing
+every answer to an undated attach as undated would merge the repeats, but then one wrong clock would move bytes of each stream. We built neither.
+
 **Test.** `KnownBug.ARecordedAttachWithoutADateIsBilledAnAnswerOnEachDayOfItsReplay`.

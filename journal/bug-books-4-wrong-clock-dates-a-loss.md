@@ -7,7 +7,7 @@
 **Cause.** A relay that has just started has only its own clock.
 
 **Fix.** Each home notes its time, and the second earliest is the date. That can only fall, so no statement made after the loss ever seems older than
-it.
+it. [It now takes a majority](bug-desk-9-two-slow-clocks.md).
 
 **Cost.** Until two homes have dated a loss, which takes under a minute, it touches every day.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It waits for that, and the status says whether it has run.
 
-**Test.** Only the tester's script.
+**Test.** `test_status_counts_every_car_or_says_at_least_after_a_disk_is_replaced` in `test_closing`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is caught there, and partial files of dead runs are removed before writing.
 
-**Test.** Only the tester's script.
+**Test.** `FullDisk.ABackupThatOtherThreadsFillFails...` aborts without the fix. It also showed that a failed run left SQLite's journal behind, which now goes too.

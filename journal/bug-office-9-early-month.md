@@ -8,4 +8,4 @@
 
 **Fix.** A period that has begun to close can always be finished.
 
-**Test.** None in the project. The tester's script timed out on a loaded machine, so the fix is not shown.
+**Test.** `test_a_day_that_has_not_begun_can_be_finished_after_its_months_early_close_failed` in `test_closing`.

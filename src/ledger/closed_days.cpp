@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kNoClaim = 1;
 constexpr uint64_t kClaim = 3;
 
+constexpr uint64_t kEmptyBasis = 1;
+
 CloseStage stage_of(const Row& row) { return static_cast<CloseStage>(row.up >> 16); }
 
 // Each ballot that names a statement may carry its manifest. A restore knows only a time by which the
@@ -17,9 +19,11 @@ std::optional<Manifest> manifest_of(Ballot statement, std::span<const Row> ballo
   for (const Row& row : ballots) {
     if (row.down != statement || row.payload.empty()) continue;
     ByteReader in(row.payload);
-    const Manifest found{in.get<uint64_t>(), WallTime{std::chrono::seconds(~in.get<uint64_t>())}};
+    const Manifest found{in.get<uint64_t>(), WallTime{std::chrono::seconds(~in.get<uint64_t>())},
+                         in.remaining() > 0 ? in.get<uint64_t>() : 0};
     const Manifest known = manifest.value_or(found);
-    manifest = {std::max(known.weight, found.weight), std::min(known.made, found.made)};
+    manifest = {std::max(known.weight, found.weight), std::min(known.made, found.made),
+                std::max(known.basis, found.basis)};
   }
   return manifest;
 }
@@ -66,6 +70,7 @@ Row ballot_row(Shard shard, Ballot ballot, CloseStage stage, const Proposal& pro
     ByteWriter out(row.payload);
     out.put(proposal.manifest->weight);
     out.put(~static_cast<uint64_t>(proposal.manifest->made.time_since_epoch().count()));
+    out.put(proposal.manifest->basis);
   }
   return row;
 }
@@ -135,8 +140,24 @@ std::vector<Proposal> ClosedDays::decided(Day first, Day last) const {
   return all;
 }
 
+uint64_t ClosedDays::basis() const {
+  uint64_t basis = kEmptyBasis;
+  for (const Proposal& each : standing({}, kNoDay)) basis += mix(raw(each.id()));
+  return basis;
+}
+
 std::set<Day> ClosedDays::closed_out_of_turn() const {
   std::set<Day> days;
+  uint64_t so_far = kEmptyBasis;
+  uint64_t before_ballot = so_far;  // days that are closed together do not rest on each other
+  Ballot ballot = 0;
+  for (const Proposal& each : standing({}, kNoDay)) {
+    if (std::exchange(ballot, each.statement) != each.statement) before_ballot = so_far;
+    const uint64_t basis = each.manifest.value_or(Manifest{}).basis;
+    if (basis != 0 && basis != before_ballot) days.insert(each.day);
+    so_far += mix(raw(each.id()));
+  }
+  // Earlier releases' statements have at most a time.
   WallTime earliest = WallTime::max();
   for (auto it = days_.rbegin(); it != days_.rend(); ++it) {
     if (it->second.stage < CloseStage::kDecided) continue;

@@ -37,6 +37,7 @@ constexpr StreamId statement_id(Day day, Ballot ballot) { return make_stream_id(
 struct Manifest {
   uint64_t weight = 0;  // of the statement's lines and late entries; see manifests.h
   WallTime made{};
+  uint64_t basis = 0;  // see ClosedDays::basis(). Restoring an earlier release's statement gives it none
 
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
@@ -80,8 +81,10 @@ class ClosedDays {
   std::vector<Proposal> rivals(Day first = {}, Day last = kNoDay) const;
   std::vector<Proposal> decided(Day first = {}, Day last = kNoDay) const;  // both kinds
 
-  // Those that have a rival, or were closed after a later day. Another statement may bill some of their
-  // bytes.
+  // Names the statements that stand, against which a new one's adjustments are worked out.
+  uint64_t basis() const;
+  // Those that have a rival, or were closed on another basis than the days before them as they now stand.
+  // Another statement may bill some of their bytes.
   std::set<Day> closed_out_of_turn() const;
 
   size_t closed_count() const { return closed_count_; }

@@ -144,6 +144,7 @@ Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> 
     const BillLine gain = growth(old.empty() ? BillLine{} : old.front(), leg);
     BillLine due = growth(std::exchange(ahead, growth(gain, ahead)), gain);
     due.open = due.billed.total();
+    judged.credited |= due.billed != gain.billed;
     if (due != growth(leg, leg)) judged.due.lines.push_back(due);
   }
   return judged;

@@ -20,6 +20,9 @@ struct Judgement {
   Adjustments due;
   std::set<Day> archives;    // that the entries which are left out wait for
   std::set<Day> overbilled;  // their adjustments repeat bytes that another statement bills too
+  // Less is due because release 0.3.0 billed a sum for that day. Nothing says whether the sum was for these
+  // bytes.
+  bool credited = false;
 };
 
 // `entries` are of one car's day, and `packed` has those branches' rows. Both are in key order. Where a day

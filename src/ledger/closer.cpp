@@ -64,7 +64,7 @@ class Attempt {
       proposal = {proposal.day, state.statement, state.manifest};
       Result<> ready;
       if (proposal.statement == 0) {
-        proposal = {proposal.day, ballot_, Manifest{.made = now_}};
+        proposal = {proposal.day, ballot_, Manifest{.made = now_, .basis = known_.basis()}};
         ready =
             write_statement(proposal.day, std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day),
                             proposal.manifest->weight);

@@ -41,6 +41,7 @@ Bytes encode(const DiskRecord& record) {
   out.put(record.held_since);
   out.put(record.caught_up_in);
   put_shards(out, record.moved);
+  put_stamp(out, record.found_at);
   for (const auto& [site, sightings] : record.seen) {
     out.put(site);
     for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) {
@@ -54,6 +55,7 @@ Bytes encode(const DiskRecord& record) {
 DiskRecord decode_disk_record(ByteReader in) {
   DiskRecord record{in.get<SiteId>(), get_shards(in), in.get<Incarnation>(), in.get<Incarnation>()};
   record.moved = get_shards(in);
+  record.found_at = get_stamp(in);
   if (record.site == kNoSite) record.site.reset();
   while (in.remaining() > 0) {
     const auto site = in.get<SiteId>();

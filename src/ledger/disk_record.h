@@ -59,6 +59,8 @@ struct DiskRecord {
   Incarnation caught_up_in{};
   std::map<SiteId, Sightings> seen;  // its own site's too
   ShardSet moved{};  // of those held, the ones that it has brought through the last change of the city
+  Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
+                     // count
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

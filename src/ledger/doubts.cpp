@@ -15,6 +15,17 @@ std::string Doubts::warning() const {
     reasons.push_back(fmt::format(
         "the bill of {} is too high: a day was closed twice, and an adjustment in {} repeats bytes of it",
         name_cars(unsettled.overbilled), to_string(unsettled.overbilled.begin()->first)));
+  if (!unsettled.unfounded.empty())
+    reasons.push_back(
+        fmt::format("the bill of {} may be too high: an adjustment in {} is for an earlier day whose "
+                    "statement the relays "
+                    "lack. Restore the earlier archives",
+                    name_cars(unsettled.unfounded), to_string(unsettled.unfounded.begin()->first)));
+  if (!unsettled.credited.empty())
+    reasons.push_back(
+        fmt::format("the bill of {} may be short: late bytes in {} were taken for ones that release 0.3.0 "
+                    "had billed in a sum",
+                    name_cars(unsettled.credited), to_string(unsettled.credited.begin()->first)));
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
@@ -43,12 +54,13 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
     const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
     if (!days) return fail(days.error());
     const Question question{layout.fingerprint(), shard, filter};
-    Result<Unsettled> unsettled = filter.due_is_stated ? read_stated_unsettled(question, ask)
-                                                       : read_unsettled(layout, question, *days, ask);
+    Result<Unsettled> unsettled =
+        filter.due_is_stated ? Unsettled{} : read_unsettled(layout, question, *days, ask);
     if (!unsettled) return fail(unsettled.error());
     return read_losses(layout, shard, ask).map([&](const Losses& losses) {
       const std::scoped_lock lock(mutex);
       doubts.unsettled.add(std::move(*unsettled));
+      doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {

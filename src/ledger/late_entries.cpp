@@ -27,19 +27,17 @@ class LateReader {
         .and_then([&] { return judge_all(); });
   }
 
-  // Compares each adjustment that is billed for one of those days, or for undated bytes, with all else that
-  // is.
-  Result<> audit(const std::set<Day>& suspects) {
+  // Looks again at the adjustments that closed days bill. One that rests on a day which was closed out of
+  // turn, or is for undated bytes, is compared with all else that is billed for its leg.
+  Result<> audit(const std::set<Day>& out_of_turn) {
     auditing_ = true;
-    Question question = about(std::max(asked_.filter.day_first, *suspects.begin()), asked_.filter.day_last);
+    Question question = about(asked_.filter.day_first, asked_.filter.day_last);
     question.filter.section = Section::kDetails;
     question.filter.closed = days_.statements(question.filter.day_first, question.filter.day_last);
-    if (question.filter.closed.empty()) return {};
-    const auto take = [&](const std::vector<Row>& packed) {
-      for (const Row& entry : unpack_entries(packed)) {
-        if (!is_plausible(entry.key.day()) || suspects.contains(entry.key.day()))
-          found_[branch(entry.key, Level::kCar).first].push_back(entry);
-      }
+    const auto take = [&](const std::vector<Row>& rows) {
+      for_each_branch(rows, Level::kCar, [&](std::span<const Row> packed) {
+        for (const Row& entry : unpack_entries(packed)) suspect(entry, packed.front().key.day(), out_of_turn);
+      });
       return Result<>{};
     };
     return read_rows(layout_, question, ask_, take).and_then([&] { return judge_all(); });
@@ -50,6 +48,41 @@ class LateReader {
  private:
   bool rivalled() const { return auditing_ || !rivals_.empty(); }
   bool wanted(Day day) const { return asked_.filter.day_first <= day && day <= asked_.filter.day_last; }
+
+  bool is_old(Day day) const { return days_.closed(day) && days_.state(day).statement < kFirstKeepingBallot; }
+
+  void suspect(const Row& entry, Day billed_in, const std::set<Day>& out_of_turn) {
+    const Day day = entry.key.day();
+    const RowKey car_day = branch(entry.key, Level::kCar).first;
+    const auto upset = out_of_turn.lower_bound(day);
+    const bool repeatable = !is_plausible(day) || (upset != out_of_turn.end() && *upset <= billed_in);
+    const bool creditable = is_old(day) && !is_old(billed_in);
+    if (is_plausible(day) && !is_old(billed_in) &&
+        days_.next_short_of(CloseStage::kDecided, day) < billed_in) {
+      unsettled.unfounded[billed_in].insert(to_entry_key(car_day).car);
+    } else if (repeatable || creditable) {
+      found_[car_day].push_back(entry);
+      if (repeatable) repeatable_.insert(car_day);
+      if (creditable) creditable_[car_day][billed_in].push_back(entry);
+    }
+  }
+
+  void judge_billed(CarId car, std::span<const Row> entries, std::span<const Row> packed) {
+    const RowKey car_day = branch(entries.front().key, Level::kCar).first;
+    if (repeatable_.contains(car_day)) note_overbilled(car, judge_late_entries(entries, packed, true));
+    for (const auto& [billed_in, billed] : creditable_[car_day]) {
+      std::vector<Row> earlier;
+      std::ranges::copy_if(packed, std::back_inserter(earlier),
+                           [&, limit = billed_in](const Row& row) { return row.key.day() < limit; });
+      if (judge_late_entries(billed, earlier).credited) unsettled.credited[billed_in].insert(car);
+    }
+  }
+
+  void note_overbilled(CarId car, const Judgement& judged) {
+    for (const Day day : judged.overbilled) {
+      if (wanted(day)) unsettled.overbilled[day].insert(car);
+    }
+  }
 
   Question about(Day first, Day last, std::optional<CarId> car = {}) const {
     const Filter& cars = asked_.filter;
@@ -164,11 +197,13 @@ class LateReader {
   }
 
   Result<> judge(CarId car, std::span<const Row> entries, std::span<const Row> packed) {
-    Judgement judged = judge_late_entries(entries, packed, rivalled());
-    for (const Day day : judged.overbilled) {
-      if (wanted(day)) unsettled.overbilled[day].insert(car);
+    if (auditing_) {
+      judge_billed(car, entries, packed);
+      return {};
     }
-    if (auditing_ || (judged.due.entries.empty() && judged.archives.empty())) return {};
+    Judgement judged = judge_late_entries(entries, packed, rivalled());
+    note_overbilled(car, judged);
+    if (judged.due.entries.empty() && judged.archives.empty()) return {};
     const Result<Day> found = day_due(car, entries.front().key.day());
     if (!found) return fail(found.error());
     const Day due = *found;
@@ -177,6 +212,7 @@ class LateReader {
       if (days_.state(day).statement >= kFirstKeepingBallot) return fail(statement_missing(day));
       unsettled.archives[day].insert(car);
     }
+    if (judged.credited) unsettled.credited[due].insert(car);
     if (judged.due.entries.empty()) return {};
     for (BillLine& line : judged.due.lines) {
       line.day = due;
@@ -202,6 +238,8 @@ class LateReader {
   std::map<RowKey, std::vector<Row>> found_;  // by car and day
   std::vector<Row> unheld_;                   // of those, the ones that too few homes hold
   std::set<RowKey> counting_;                 // and the ones that add something
+  std::set<RowKey> repeatable_;               // of the audit's cars and days
+  std::map<RowKey, std::map<Day, std::vector<Row>>> creditable_;  // their entries, by the day that bills them
 };
 
 // Each run's late entries are due in the day after it.
@@ -212,6 +250,22 @@ std::vector<std::pair<Day, Day>> runs_of_closed_days(const ClosedDays& days) {
       runs.emplace_back(days.previous_open(day) + kOneDay, day);
   }
   return runs;
+}
+
+// Whether the question's closed days need no audit: each was closed once, by a release that keeps its
+// entries, after all earlier days that have any.
+Result<bool> were_closed_in_turn(const Layout& layout, Question question, const ClosedDays& days,
+                                 const AskSite& ask) {
+  if (days.standing(question.filter.day_first, question.filter.day_last).empty()) return true;
+  const std::vector<std::pair<Day, Day>> runs = runs_of_closed_days(days);
+  if (runs.size() != 1 || !days.closed_out_of_turn().empty() ||
+      std::ranges::any_of(days.standing({}, kNoDay),
+                          [](const Proposal& each) { return each.statement < kFirstKeepingBallot; }))
+    return false;
+  question.filter = {kFirstPlausibleDay, runs.front().first - kOneDay, question.filter.car};
+  return list_car_days(layout, question, ask).map([](const std::vector<RowKey>& open) {
+    return open.empty();
+  });
 }
 
 }  // namespace
@@ -240,8 +294,9 @@ Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Questi
 }
 
 void Unsettled::add(Unsettled&& more) {
-  for (auto& [day, cars] : more.archives) archives[day].merge(cars);
-  for (auto& [day, cars] : more.overbilled) overbilled[day].merge(cars);
+  for (const auto kind : kKinds) {
+    for (auto& [day, cars] : more.*kind) (this->*kind)[day].merge(cars);
+  }
 }
 
 Result<Unsettled> read_unsettled(const Layout& layout, const Question& question, const ClosedDays& days,
@@ -264,10 +319,11 @@ Result<Unsettled> read_unsettled(const Layout& layout, const Question& question,
     if (Result<> read = reader.read_days(first, old->day); !read) return fail(read.error());
     all.add(std::move(reader.unsettled));
   }
-  const std::set<Day> suspects = days.closed_out_of_turn();
-  if (suspects.empty()) return all;
+  const Result<bool> regular = were_closed_in_turn(layout, question, days, ask);
+  if (!regular) return fail(regular.error());
+  if (*regular) return all;
   LateReader reader(layout, question, days, without_writing, unused);
-  return reader.audit(suspects).map([&] {
+  return reader.audit(days.closed_out_of_turn()).map([&] {
     all.add(std::move(reader.unsettled));
     return std::move(all);
   });

@@ -31,6 +31,12 @@ using ArchivesWanted = CarsByDay;  // the closed days whose archives late entrie
 struct Unsettled {
   ArchivesWanted archives;
   CarsByDay overbilled;  // see Judgement
+  CarsByDay credited;    // likewise
+  CarsByDay unfounded;   // an adjustment was worked out from a statement that the ledger no longer has
+
+  // Backups store them by their place here.
+  static constexpr std::array kKinds{&Unsettled::archives, &Unsettled::overbilled, &Unsettled::credited,
+                                     &Unsettled::unfounded};
 
   void add(Unsettled&& more);
 };

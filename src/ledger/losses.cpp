@@ -8,8 +8,9 @@ namespace {
 // A row's mark has the site and the time, and one of these tags.
 constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and the payload the life that was lost
 constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
-constexpr uint32_t kDated =
-    2 << 16;  // plus the home. `up` is its time, and `down` says that it is the only home
+constexpr uint32_t kMadeUp = 2;
+constexpr uint32_t kReach = kLastStatedTag;  // `up` is the first day that was open at its date
+constexpr uint32_t kDated = 2 << 16;   // plus the home. `up` is its time, and `down` a majority of the homes
 constexpr uint32_t kCopied = 1 << 16;  // plus the home. The site's own has the life that it is back in
 
 WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
@@ -44,6 +45,11 @@ bool closed_before(WallTime date, const ClosedDays& days, Day day) {
   });
 }
 
+Day first_open_at(WallTime date, const ClosedDays& days, Day day) {
+  while (closed_before(date, days, day)) day += kOneDay;
+  return day;
+}
+
 }  // namespace
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random) {
@@ -65,13 +71,15 @@ std::optional<WallTime> Losses::date_of(const Loss& loss) const {
   // Release 0.4.0 took the operator's word for it.
   if (loss.accepted && find(mark_for(loss), kAccepted)->payload.empty()) return loss.when;
   std::vector<WallTime> times;
+  uint64_t majority = UINT64_MAX;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
-    if (mark.tag >= kDated && mark.number == raw(loss.site) && time_of(mark) == loss.when)
-      times.insert(times.end(), row.down != 0 ? 2 : 1, WallTime{std::chrono::seconds(row.up)});
+    if (mark.tag < kDated || mark.number != raw(loss.site) || time_of(mark) != loss.when) continue;
+    times.emplace_back(std::chrono::seconds(row.up));
+    majority = std::clamp<uint64_t>(row.down, 1, majority);
   }
   std::ranges::sort(times);
-  return times.size() < 2 ? std::nullopt : std::optional(times[1]);
+  return times.size() < majority ? std::nullopt : std::optional(times[majority - 1]);
 }
 
 std::set<Loss> Losses::all() const {
@@ -97,13 +105,45 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
     });
     Count& count = counts[time_of(mark)];
     count.wanted = std::max(count.wanted, row.up);
-    count.back += copies >= layout.majority() ? 1 : 0;
+    // A lone site, as a backup is read, had no part in a loss that others accepted.
+    count.back += copies >= std::max<size_t>(layout.majority(), 2) ? 1 : 0;
   }
   std::set<Loss> losses = all();
   std::erase_if(losses, [&](const Loss& loss) {
-    return !loss.accepted || counts[loss.when].back < counts[loss.when].wanted;
+    return !loss.accepted ||
+           (counts[loss.when].back < counts[loss.when].wanted && find(mark_for(loss), kMadeUp) == nullptr);
   });
   return losses;
+}
+
+std::vector<Row> Losses::verdicts(const Layout& layout) const {
+  std::vector<Row> rows;
+  for (const Loss& loss : made_up(layout)) {
+    if (find(mark_for(loss), kMadeUp) == nullptr)
+      rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kMadeUp, 1, 0));
+  }
+  return rows;
+}
+
+std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
+                                    const ClosedDays& days) const {
+  std::vector<Row> rows = before.verdicts(layout);
+  std::ranges::copy_if(rows_, std::back_inserter(rows), [&](const Row& row) {
+    const Mark mark = mark_of(row.key);
+    const bool mends = mark.tag == kMadeUp || (kCopied <= mark.tag && mark.tag < kDated);
+    return !mends || std::ranges::count(before.rows_, row.key, &Row::key) > 0;
+  });
+  for (const Loss& loss : all()) {
+    if (const std::optional<WallTime> date = date_of(loss))
+      rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kReach,
+                            first_open_at(*date, days, day_of(*date)).time_since_epoch().count(), 0));
+  }
+  normalize(rows);
+  return rows;
+}
+
+bool Losses::all_dated() const {
+  return std::ranges::all_of(all(), [&](const Loss& loss) { return date_of(loss).has_value(); });
 }
 
 // A date only ever falls.
@@ -113,12 +153,12 @@ WallTime Losses::end() const {
   return end;
 }
 
-std::vector<Row> Losses::dates(SiteId home, WallTime now, bool only_home) const {
+std::vector<Row> Losses::dates(SiteId home, WallTime now, size_t majority) const {
   std::vector<Row> rows;
   for (const Loss& loss : all()) {
     if (!is_plausible(day_of(now)) || find(mark_for(loss), kDated + raw(home)) != nullptr) continue;
     rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kDated + raw(home),
-                          now.time_since_epoch().count(), only_home ? 1 : 0));
+                          now.time_since_epoch().count(), majority));
   }
   return rows;
 }
@@ -162,11 +202,10 @@ std::vector<SiteId> Losses::to_copy(SiteId home) const {
 bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
   const std::optional<WallTime> date = date_of(loss);
   if (!date) return true;
-  const auto open_from = [&](Day day) {
-    while (closed_before(*date, days, day)) day += kOneDay;
-    return day;
-  };
-  return open_from(first) <= std::min(last, open_from(day_of(*date)));
+  const Row* stated = find(mark_for(loss), kReach);
+  const Day reach =
+      stated != nullptr ? Day{std::chrono::days(stated->up)} : first_open_at(*date, days, day_of(*date));
+  return first_open_at(*date, days, first) <= std::min(last, reach);
 }
 
 std::string describe(const std::set<Loss>& losses) {

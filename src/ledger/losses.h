@@ -7,11 +7,12 @@
 //   a later day                        nothing had been acknowledged for it
 //   a day that was closed before it    its statement has a manifest, so a part that is missing shows
 //
-// Each home notes when it learnt of a loss, and the second earliest of those times is its date. So one wrong
-// clock neither hides a loss nor stretches it. Until it has a date, a loss touches every day.
+// Each home notes when it learnt of a loss, and its date is the time by which a majority had. So fewer wrong
+// clocks than that neither hide a loss nor stretch it. Until it has a date, a loss touches every day.
 //
 // A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
-// of the homes have each copied all that those hold.
+// of the homes have each copied all that those hold. The first home to see that says so in a row, since the
+// homes may change.
 #pragma once
 
 #include <set>
@@ -29,6 +30,10 @@ struct Loss {
   friend auto operator<=>(const Loss&, const Loss&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
+// Rows with tags from this one to the next are only for reading the backup that has them; see sections.h.
+inline constexpr uint32_t kFirstStatedTag = 1 << 8;
+inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
+
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the site's last known one. The loss is within the cover again once `disks_wanted` are back.
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
@@ -43,9 +48,17 @@ class Losses {
   bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
   // No statement that is made with these losses known may be dated earlier.
   WallTime end() const;
+  bool all_dated() const;
+
+  // The rows for a backup whose other rows were read after `before`. It may lack the ballots of the days that
+  // decide how far a loss reaches, and has no homes by which to tell whether one is made up.
+  std::vector<Row> for_backup(const Losses& before, const Layout& layout, const ClosedDays& days) const;
+
+  const std::vector<Row>& rows() const { return rows_; }
 
   // What a home has to add. The first gives its own time for each loss that lacks it.
-  std::vector<Row> dates(SiteId home, WallTime now, bool only_home) const;
+  std::vector<Row> dates(SiteId home, WallTime now, size_t majority) const;
+  std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
   // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
   // lost.
   std::vector<Row> returns(const SiteIncarnation& home, Incarnation file_began) const;

@@ -1,6 +1,7 @@
 #include "ledger/sections.h"
 
 #include "ledger/late_entries.h"
+#include "ledger/losses.h"
 #include "ledger/manifests.h"
 #include "ledger/read.h"
 
@@ -10,16 +11,18 @@ namespace {
 constexpr int kTriesMax = 5;
 
 // Among the losses, with the day and the car as their mark.
-constexpr uint32_t kArchiveWanted = 2;
-constexpr uint32_t kOverbilled = 3;
+constexpr uint32_t kUnsettled = kFirstStatedTag;  // plus the kind
+
+uint16_t number_of(Day day) { return static_cast<uint16_t>(day.time_since_epoch().count()); }
+Day day_numbered(uint64_t number) { return Day{std::chrono::days(number)}; }
 
 std::vector<Row> rows_of(Shard shard, const LateEntriesByCar& late, const Unsettled& unsettled) {
   std::vector<Row> rows;
-  for (const uint32_t tag : {kArchiveWanted, kOverbilled}) {
-    for (const auto& [day, cars] : tag == kOverbilled ? unsettled.overbilled : unsettled.archives) {
-      const auto number = static_cast<uint16_t>(day.time_since_epoch().count());
+  for (uint32_t kind = 0; kind < Unsettled::kKinds.size(); ++kind) {
+    for (const auto& [day, cars] : unsettled.*Unsettled::kKinds[kind]) {
       for (const CarId car : cars)
-        rows.push_back({marked_key(shard, Section::kLosses, {number, raw(car), tag}), 1});
+        rows.push_back(
+            {marked_key(shard, Section::kLosses, {number_of(day), raw(car), kUnsettled + kind}), 1});
     }
   }
   for (const auto& [car, due] : late) {
@@ -41,9 +44,12 @@ class ShardCopier {
   // In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
   Result<> run() {
     const Filter filter = question_.filter;
+    const Result<Losses> losses_before = read_losses(layout_, shard(), ask_);
+    if (!losses_before) return fail(losses_before.error());
     Result<> read = filter.section == Section::kEntries ? copy(Section::kEntries) : Result<>{};
     read = read.and_then([&] { return read_ballots(); });
-    if (read && is_part_of_the_ledger(filter)) read = copy_what_is_due();
+    if (read && has_period(filter)) read = copy_what_is_due();
+    const ClosedDays all_days(ballots_);
     std::erase_if(ballots_, [&](const Row& row) {
       return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
     });
@@ -53,8 +59,10 @@ class ShardCopier {
     for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
                                   Section::kOldTallies, Section::kStandings, Section::kLegs})
       read = read.and_then([&] { return copy(section); });
-    return read.and_then([&] { return read_marked_rows(layout_, shard(), Section::kLosses, ask_); })
-        .and_then(take_);
+    return read.and_then([&] { return read_losses(layout_, shard(), ask_); })
+        .and_then([&](const Losses& losses) {
+          return take_(losses.for_backup(*losses_before, layout_, all_days));
+        });
   }
 
  private:
@@ -103,25 +111,21 @@ bool states_what_is_due(const Row& row) {
 
 bool states_what_is_unsettled(const Row& row) {
   const uint32_t tag = mark_of(row.key).tag;
-  return row.key.section() == Section::kLosses && (tag == kArchiveWanted || tag == kOverbilled);
+  return row.key.section() == Section::kLosses && kFirstStatedTag <= tag && tag <= kLastStatedTag;
 }
 
-Result<Unsettled> read_stated_unsettled(const Question& question, const AskSite& ask) {
-  const Filter& filter = question.filter;
-  return read_marked_rows(lone_layout(), question.shard, Section::kLosses, ask)
-      .map([&](const std::vector<Row>& rows) {
-        Unsettled unsettled;
-        for (const Row& row : rows) {
-          const Mark mark = mark_of(row.key);
-          const Day day{std::chrono::days(mark.number)};
-          const auto car = static_cast<CarId>(mark.serial);
-          if (filter.car.value_or(car) != car) continue;
-          if (mark.tag == kArchiveWanted) unsettled.archives[day].insert(car);
-          if (mark.tag == kOverbilled && filter.day_first <= day && day <= filter.day_last)
-            unsettled.overbilled[day].insert(car);
-        }
-        return unsettled;
-      });
+Unsettled stated_unsettled(std::span<const Row> rows, const Filter& filter) {
+  Unsettled unsettled;
+  for (const Row& row : rows) {
+    const Mark mark = mark_of(row.key);
+    const Day day = day_numbered(mark.number);
+    const auto car = static_cast<CarId>(mark.serial);
+    if (mark.tag - kUnsettled >= Unsettled::kKinds.size() || filter.car.value_or(car) != car) continue;
+    const auto kind = Unsettled::kKinds[mark.tag - kUnsettled];
+    if (kind == &Unsettled::archives || (filter.day_first <= day && day <= filter.day_last))
+      (unsettled.*kind)[day].insert(car);
+  }
+  return unsettled;
 }
 
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,

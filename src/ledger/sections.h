@@ -2,7 +2,7 @@
 //
 // A period's bill has adjustments whose entries are of earlier days. Its backup holds those entries, for a
 // restore. It lacks the statements that they are judged against, so it also states what was due, as a
-// statement of no ballot, and what was unsettled.
+// statement of no ballot, and what was unsettled. So does an archive.
 #pragma once
 
 #include "ledger/late_entries.h"
@@ -14,15 +14,18 @@ namespace sidelink::ledger {
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
                        size_t threads = 1);
 
-// Whether read_sections() states what is due.
+inline bool has_period(const Filter& filter) {
+  return filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last;
+}
+// Whether it is for a period's backup, and not for a whole one or an archive.
 inline bool is_part_of_the_ledger(const Filter& filter) {
-  return filter.section == Section::kEntries &&
-         (filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last);
+  return filter.section == Section::kEntries && has_period(filter);
 }
 
 // These rows are only for reading that file, and are not restored.
 bool states_what_is_due(const Row& row);
 bool states_what_is_unsettled(const Row& row);
-Result<Unsettled> read_stated_unsettled(const Question& question, const AskSite& ask);
+// From a shard's rows of losses, as far as they concern the filter.
+Unsettled stated_unsettled(std::span<const Row> rows, const Filter& filter);
 
 }  // namespace sidelink::ledger

@@ -8,6 +8,7 @@
 
 #include "lab/disk/faulty_disk.h"
 #include "ledger/open_store.h"
+#include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/database.h"
 #include "support/scratch_folder.h"
 
@@ -350,6 +351,33 @@ TEST(FullDisk, AFileThatCouldNotBeMadeIsNotDamaged) {
   disk.set_full(false);
   EXPECT_TRUE(store.run({.rows = some_rows(5)}).ok);
   EXPECT_EQ(store->generation(), 0);
+}
+
+TEST(FullDisk, ABackupThatOtherThreadsFillFailsAndLeavesNoPartialFileEvenOfADeadRun) {
+  const ScratchFolder folder;
+  std::ofstream(folder / "day.db.partial-99999999") << "of a run that was killed";
+  const auto read = [](const RowSink& take) {
+    Result<> taken;
+    std::jthread([&] {
+      for (uint32_t car = 0; taken && car < 1000; ++car) {
+        std::vector<Row> rows(1000, {.up = 1, .payload = Bytes(kRowPayloadBytesMax, 1)});
+        for (uint32_t i = 0; i < rows.size(); ++i)
+          rows[i].key = to_key({.car = CarId{car}, .writer = WriterId{i}}, Section::kDetails);
+        taken = take(rows);
+      }
+    }).join();
+    EXPECT_FALSE(taken);
+    return taken;
+  };
+  rlimit room{};
+  getrlimit(RLIMIT_FSIZE, &room);
+  const rlimit little{1 << 20, room.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &little);
+  const bool written = write_backup(folder / "day.db", read).has_value();
+  setrlimit(RLIMIT_FSIZE, &room);
+  EXPECT_FALSE(written);
+  EXPECT_TRUE(fs::is_empty(folder.path()));
 }
 
 TEST(FullDisk, AfterACleanStopItStillOpensKnowsItsSitesAndSavesOnceThereIsRoom) {

@@ -123,28 +123,27 @@ TEST(LedgerModel, PastTheCoverABillWithoutADoubtIsNeverLow) {
 // says why not.
 class Restores {
  public:
-  explicit Restores(uint64_t seed) : entropy_(seed) {}
+  // With `archives`, single days come back too, and are closed in any order.
+  explicit Restores(uint64_t seed, bool archives = false) : entropy_(seed), archives_(archives) {}
 
   void run() {
     for (; today_ < kDays; ++today_) {
-      for (int step = 0; step < 6; ++step) act();
+      for (int step = 0; step < 6 && !testing::Test::HasFailure(); ++step) {
+        act();
+        if (archives_) act_on_one_day();
+      }
     }
     for (const MemoryDisk& copy : copies_) {
       for (size_t home = 0; home < disks_.size(); ++home) restore(home, copy);
     }
-    std::vector<Row> all;
-    all.reserve(writers_.entries.size());
-    for (const auto& [key, entry] : writers_.entries) all.push_back(to_row(entry));
-    normalize(all);
     for (const int last : {kDays, kDays + 1}) {
       ASSERT_TRUE(close_up_to(last, 3));
       const Filter filter{.car = kCar};
       const uint64_t billed = sum_of(read_bill(layout_, filter, kBySite, ask(3)).value()).billed.total();
-      const uint64_t sent = sum_of(lines_of(all, kBySite)).billed.total();
       if (read_doubts(layout_, filter, ask(3)).value().unsettled.overbilled.empty()) {
-        ASSERT_EQ(billed, sent);
+        ASSERT_EQ(billed, sent());
       } else {
-        ASSERT_GT(billed, sent);
+        ASSERT_GT(billed, sent());
       }
     }
   }
@@ -153,6 +152,14 @@ class Restores {
   static constexpr int kDays = 6;
 
   int draw(int bound) { return static_cast<int>(entropy_.next() % bound); }
+
+  uint64_t sent() const {
+    std::vector<Row> all;
+    all.reserve(writers_.entries.size());
+    for (const auto& [key, entry] : writers_.entries) all.push_back(to_row(entry));
+    normalize(all);
+    return sum_of(lines_of(all, kBySite)).billed.total();
+  }
 
   AskSite ask(int down) {
     return [this, down](SiteId home, const Question& question) -> Result<Answer> {
@@ -205,7 +212,27 @@ class Restores {
     }
   }
 
+  void act_on_one_day() {
+    const Day on = day(draw(today_ + 1));
+    if (draw(8) == 0) (void)close_days(layout_, kShard, std::array{on}, entropy_, ask(3), now_ += 1s);
+    if (draw(2) == 0 && !copies_.empty()) {
+      MemoryDisk archive = copies_[draw(static_cast<int>(copies_.size()))];
+      absl::erase_if(archive.totals, [&](const auto& row) {
+        const Section section = row.first.section();
+        return section == Section::kEntries ||
+               (section == Section::kBallots ? day_of_ballot(row.second) : row.first.day()) != on;
+      });
+      for (size_t home = 0; home < disks_.size(); ++home) restore(home, archive);
+    }
+    const auto lines = read_bill(layout_, {.car = kCar}, kBySite, ask(3));
+    const auto doubts = read_doubts(layout_, {.car = kCar}, ask(3));
+    if (lines && doubts && doubts->warning().empty()) {
+      ASSERT_LE(sum_of(*lines).billed.total(), sent());
+    }
+  }
+
   SeededEntropy entropy_;
+  const bool archives_;
   const Layout layout_{first_sites(3)};
   std::array<MemoryDisk, 3> disks_;
   std::vector<MemoryDisk> copies_;
@@ -216,6 +243,10 @@ class Restores {
 
 TEST(ClosingModel, WhateverIsClosedDuringARestoreEveryByteIsBilledOnce) {
   for_each_seed(300, [](uint64_t seed) { Restores(seed).run(); });
+}
+
+TEST(ClosingModel, WhicheverArchivesAreBackABillWithoutADoubtIsNeverHigh) {
+  for_each_seed(300, [](uint64_t seed) { Restores(seed, true).run(); });
 }
 
 }  // namespace

@@ -23,13 +23,15 @@ TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost
   known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
 }
 
-// The tally was for a leg whose entry never comes.
-TEST_F(KnownBug, WhatAnEarlierReleaseBilledByATallyHidesNewBytesOfThatDay) {
-  const BillLine by_tally{.stream = make_stream_id(day(0), 0), .site = kNoSite, .billed = {300, 0}};
-  const std::vector<Row> packed = pack(kCar, statement_id(day(1), 1), {}, {{by_tally}});
-  const Row other_leg = to_row(count(0, Side::kCar, 500, 0));
-  const Judgement judged = judge_late_entries({&other_leg, 1}, packed);
-  known_bug([&] { EXPECT_TRUE(sum_of(judged.due.lines).billed.up == 500 || !judged.archives.empty()); });
+TEST_F(KnownBug, ALossIsDatedByAMajorityOfSlowClocks) {
+  city_.run_for(1s);
+  for (const size_t i : {0, 1, 2}) {
+    restart_empty(city_, site(i));
+    city_.nodes[site(i)].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
+  }
+  city_.run_for(45s);
+  const Doubts doubts = read_doubts(layout_, {day(0), day(0), kCar}, city_.ask()).value();
+  known_bug([&] { EXPECT_FALSE(doubts.losses.empty()); });
 }
 
 TEST_F(KnownBug, BytesThatAreDatedYearsAheadAreInNoBillUntilThen) {

@@ -60,6 +60,11 @@ class Restoring : public Closing {
     const auto read = [&](const RowSink& take) { return read_sections(layout_, filter, city_.ask(), take); };
     ASSERT_TRUE(write_backup(folder_ / name, read, filter));
   }
+  Doubts doubts_in(const char* name, const Filter& filter) {
+    return read_doubts(lone_layout(), narrow_to_backup(folder_ / name, filter).value(),
+                       open_backup(folder_ / name).value())
+        .value();
+  }
 
   const ScratchFolder folder_;
   std::mutex mutex_;
@@ -139,6 +144,40 @@ TEST_F(Restoring, AnAdjustmentThatRepeatsBytesIsFoundThoughTheFirstStatementLack
   for (const Rows& restored : {second_archive, archives}) {
     restore_everywhere(restored);
     EXPECT_THAT(doubts(0, 9).warning(), HasSubstr("the bill of car 7 is too high"));
+  }
+}
+
+TEST_F(Restoring, AnAdjustmentWhoseOwnDayIsOpenAgainIsInDoubtUntilThatIsRestored) {
+  close_now(0);
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(1);
+  const Rows archives = rows();
+  Rows second_archive = archives;
+  absl::erase_if(second_archive, [](const auto& row) {
+    return row.first.section() == Section::kBallots && day_of_ballot(row.second) == day(0);
+  });
+  lose_every_disk_and_restore(second_archive);
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_EQ(total(0, 9).billed.up, 200);
+  EXPECT_THAT(doubts(0, 9).warning(), HasSubstr("the bill of car 7 may be too high"));
+  restore_everywhere(archives);
+  EXPECT_EQ(total(0, 9).billed.up, 100);
+  EXPECT_EQ(doubts(0, 9).warning(), "");
+}
+
+TEST_F(Restoring, BytesThatASumOfAnEarlierReleaseMayHideAreInDoubtBeforeAndAfterTheirClose) {
+  const BillLine by_tally{.stream = make_stream_id(day(0), 0), .site = kNoSite, .billed = {300, 0}};
+  std::vector<Row> old = pack(kCar, statement_id(day(1), 1), {}, {{by_tally}});
+  for (const int on : {0, 1}) old.push_back(ballot_row(kShard, 1, CloseStage::kDecided, {day(on), 1}));
+  normalize(old);
+  ASSERT_TRUE(write_rows(layout_, kShard, old, city_.ask()));
+  EXPECT_EQ(doubts(0, 9).warning(), "");
+  save({count(0, Side::kCar, 500, 0)});
+  for (const bool closed : {false, true}) {
+    if (closed) close_now(2);
+    EXPECT_EQ(total(2, 2).adjustment, 200);
+    EXPECT_THAT(doubts(2, 2).warning(), HasSubstr("the bill of car 7 may be short")) << closed;
+    EXPECT_EQ(doubts(0, 1).warning() + doubts(3, 9).warning(), "");
   }
 }
 
@@ -304,6 +343,32 @@ TEST_F(Restoring, APeriodsBackupHasItsAdjustmentsForReadingAndForRestoring) {
   for (const char* name : {"period.db", "before.db"})
     ASSERT_TRUE(restore_all(folder_ / name, folder_ / "relay"));
   EXPECT_EQ(bill_from_backup(folder_ / "relay/ledger.db", {}, kBySite).value(), lines(0, 9).value());
+}
+
+TEST_F(Restoring, ACopyOfTheDayAfterOneThatWasClosedEarlyHasTheDoubtOfALoss) {
+  close_now(0);
+  city_.wall += 1s;
+  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
+  ASSERT_TRUE(comes_up(city_, 5s));
+  city_.run_for(45s);
+  back_up("period.db", {day(1), day(5)});
+  std::filesystem::create_directory(folder_ / "archive");
+  ASSERT_TRUE(close_and_archive(layout_, day(1), day(1), folder_ / "archive/day.db", connect(), day(2)));
+  for (const char* name : {"period.db", "archive/day.db"}) {
+    EXPECT_THAT(doubts_in(name, {day(1), day(1), kCar}).losses, Not(IsEmpty())) << name;
+    EXPECT_THAT(doubts_in(name, {day(2), day(5), kCar}).losses, IsEmpty()) << name;
+  }
+}
+
+TEST_F(Restoring, NothingIsClosedUntilALossHasADate) {
+  ASSERT_TRUE(write_rows(layout_, kShard, std::array{emptied_row(kShard, site(2), 1)}, city_.ask()));
+  const auto close_day = [&] {
+    return close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect());
+  };
+  EXPECT_FALSE(close_day());
+  city_.run_for(45s);
+  EXPECT_TRUE(close_day());
+  EXPECT_LT(read_closed_days(layout_, kShard, city_.ask()).value().state(day(0)).manifest->made, day(1));
 }
 
 TEST_F(Restoring, ABackupThatOverlapsACloseHasThatDayOpen) {

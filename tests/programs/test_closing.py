@@ -1,7 +1,9 @@
 """`sidelink ledger close`, and a relay without room, on real relays."""
 
+import calendar
 import csv
 import datetime
+import re
 import resource
 import shutil
 import signal
@@ -105,6 +107,35 @@ class ClosingTest(FleetTest):
         for period in (day, day[:7]):
             self.sidelink("ledger", "close", period, "--early")
             self.assertEqual(self.bill("--backup", f"archive/{period}.db", *streams), self.bill(*streams))
+
+    def test_a_day_that_has_not_begun_can_be_finished_after_its_months_early_close_failed(self) -> None:
+        self.start_relays()
+        today = datetime.datetime.now(datetime.UTC).date()
+        last = today.replace(day=calendar.monthrange(today.year, today.month)[1])
+        in_the_way = self.folder / "archive" / f"{today:%Y-%m}.db"
+        in_the_way.mkdir(parents=True)
+        self.sidelink("ledger", "close", f"{today:%Y-%m}", "--early", expect=1)
+        self.sidelink("ledger", "close", str(last))
+        self.assertTrue((self.folder / "archive" / f"{last}.db").exists())
+
+    def test_status_counts_every_car_or_says_at_least_after_a_disk_is_replaced(self) -> None:
+        self.start_relays()
+        cars = [self.loopback_car(1, GENERATED).start(), self.loopback_car(2, watching(1)).start()]
+
+        def cars_seen() -> str:
+            words = [str(SIDELINK), "status"]
+            status = subprocess.run(words, cwd=self.folder, capture_output=True, text=True)
+            return "".join(re.findall(r"Cars seen with version .*: (.*)", status.stdout))
+
+        until("both cars are counted", lambda: cars_seen() == "2")
+        for car in cars:
+            car.stop()
+        for site, relay in enumerate(self.relays):
+            relay.stop()
+            shutil.rmtree(self.folder / f"data/relay-{site}")
+            until("it has caught up", relay.start().ready)
+            seen = until("the count is given as whole", lambda: re.fullmatch(r"\d+", cars_seen()))
+            self.assertEqual(seen[0], "2")
 
     def test_relays_start_and_serve_without_room_on_their_disks(self) -> None:
         self.start_relays()

@@ -303,6 +303,7 @@ void Recovery::advance(Shard shard) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
+    if (progress.vouched.size() < context_.layout.majority()) counted_disks_in_ = context_.incarnation;
     progress.complete = true;
     return finish(shard);
   }
@@ -354,7 +355,8 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
     if (outcome.page.rows.empty()) return;
     const Losses losses(std::move(outcome.page.rows));
     std::vector<Row> rows =
-        losses.dates(context_.self, context_.wall(context_.now), context_.layout.sites().size() == 1);
+        losses.dates(context_.self, context_.wall(context_.now), context_.layout.majority());
+    std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
     std::ranges::move(losses.returns(life, context_.record.held_since), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
     if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);

@@ -94,9 +94,11 @@ void Replica::step_down(Incarnation successor) {
 }
 
 // A witness that is no home of a shard, or that comes late, tells each disk that was put back by itself.
-// Until then those count each other as sound, and may have caught up on that.
+// Until then those count each other as sound, and may have caught up on that. One that has caught up wholly
+// from majorities must stay sound, or it would count as lost beside later losses.
 void Replica::start_over_if_others_may_not_know() {
-  if (context_.layout.sites().size() <= kHomesMax && context_.caught_up.none()) return;
+  const bool others_may_be_counting = context_.layout.sites().size() > kHomesMax && !context_.ready();
+  if (!others_may_be_counting && recovery_.counted_disks_in() != context_.incarnation) return;
   context_.give_up(~ShardSet());
   begin_life(context_.incarnation, context_.now + kPutBackSilence);
 }

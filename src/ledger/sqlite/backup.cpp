@@ -73,6 +73,7 @@ Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(c
   if (count && !rename_unless_taken(partial, path))
     count = fail("{}: {}", path.string(), std::strerror(errno));
   fs::remove(partial, error);
+  fs::remove(partial.string() + "-journal", error);
   if (count) remove_partial_files(path, true);
   return count.and_then([&](size_t rows) { return sync_folder(folder_of(path)).map([&] { return rows; }); });
 }

@@ -28,6 +28,9 @@ Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> day
                      WallTime now) {
   const Result<Losses> losses = read_losses(layout, shard, ask);
   if (!losses) return fail(losses.error());
+  // Its statement could not be dated either, and every later loss would seem to be older.
+  if (!losses->all_dated())
+    return fail("the relays have yet to date a loss of disks, which takes under a minute");
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
     const Result<bool> closed = close_days(layout, shard, days, entropy, ask, std::max(now, losses->end()));

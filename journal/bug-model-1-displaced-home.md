@@ -1,0 +1,29 @@
+# A displaced home reads as caught up while its former shards lack it
+
+**Found by** `LedgerModel`, at seed 4000062, in a search of fresh seeds.
+
+**How it showed.** Bills were in doubt, though never more than two relays were behind with a lost disk.
+
+**Cause.** Site 5 was being added, and displaced site 2 from a shard. Sites 3 and 2 lost their disks. Site 2 caught up on the shards that it now has, and was ready. Site 1
+then lost its disk too, before the shard had moved. So three of its earlier homes were lost, and the doubt is right. What is wrong is that site 2 said it was ready.
+
+**Wrong guess.** We first blamed the new start of a disk that learns late that it was put back. A trace showed that none had.
+
+**What is left.** It is not fixed. No sure bill was wrong, and `sidelink status` does not exit 0 during the change.
+
+**Test.** `KnownBugOfChanges.ADisplacedHomeThatHasCaughtUpIsStillLostToItsFormerShards`.
+
+## The search
+
+It ran on a loaded machine, just before the last small change to when a put-back disk starts again. The aim of 100,000 seeds was not met.
+
+| model | fresh seeds | failures |
+| --- | --- | --- |
+| closing during restores | 54,000 | none |
+| the same with single archives | 32,000 | none |
+| closing under faults | 180 | none |
+| past the cover | 1,350 | none |
+| faults within the cover | 720 | this one |
+
+Only the model of archives was shown to catch a bug with its fix taken out ([books-2](bug-books-2-repeat-unseen.md)). The model past the cover now puts disks back in
+cities of any size, but its 30 usual seeds pass without the witnesses that are no homes, so that fix rests on its own test.

@@ -1,0 +1,107 @@
+// Whether a loss past the cover is noticed and rightly dated, and whether its doubt ends for good.
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+bool in_doubt(const ModelCity& city, const std::vector<SiteId>& sites, const Filter& filter = {.car = kCar}) {
+  return !read_doubts(Layout(sites), filter, city.ask()).value().losses.empty();
+}
+
+TEST(PutBackDisks, AreFoundOutThoughTheyWriteAndRestartBeforeAWitnessIsBack) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  std::map<SiteId, MemoryDisk> copies;
+  for (const SiteId id : first_sites(3)) copies[id] = city.nodes[id].disk;
+  for (uint64_t up = 1; up <= 7; ++up) {
+    ASSERT_TRUE(saves(city, site(0), {count(0, Side::kCar, up, 0)}));
+    city.run_for(1s);
+  }
+  for (const SiteId id : first_sites(5)) city.stop(id);
+  city.run_for(1s);
+  uint64_t commits = 0;
+  for (const auto& [id, node] : city.nodes) commits = std::max(commits, node.disk.commits);
+  for (const auto& [id, copy] : copies) city.nodes[id].disk = copy;
+  for (int life = 0; life < 2; ++life) {
+    for (const SiteId id : first_sites(3)) ASSERT_TRUE(city.start(id));
+    for (uint64_t up = 1; up <= commits; ++up) EXPECT_FALSE(saves(city, site(0), {entry_of(1, up)}, 20ms));
+  }
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city.start(site(i)));
+  ASSERT_TRUE(comes_up(city, 5s));
+  EXPECT_TRUE(in_doubt(city, first_sites(5)));
+}
+
+TEST(LossDates, TwoWrongClocksOfFiveNeitherHideALossNorStretchIt) {
+  for (const int wrong_by : {-3, 200}) {
+    ModelCity city(5, 1);
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+    for (const SiteId id : first_sites(3)) restart_empty(city, id);
+    for (const SiteId id : first_sites(2))
+      city.nodes[id].replica->set_clock([&](Instant) { return WallTime{day(wrong_by)}; });
+    city.run_for(45s);
+    EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
+    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+  }
+}
+
+// In a city of three, site 1 has lost its disk and another is missing. That loss is accepted.
+class AcceptedLoss : public testing::Test {
+ protected:
+  void accept(SiteId missing) {
+    ASSERT_TRUE(comes_up(city_));
+    city_.run_for(1s);
+    city_.stop(missing);
+    restart_empty(city_, site(1));
+    for (int round = 0; round < 5; ++round) {
+      for (auto& [id, node] : city_.nodes)
+        ASSERT_TRUE(!node.replica || node.replica->write_off({&missing, 1}, day(0)));
+      city_.run_for(1s);
+    }
+    ASSERT_TRUE(in_doubt(city_, first_sites(3)));
+  }
+  bool backup_in_doubt() {
+    const ScratchFolder folder;
+    const auto read = [&](const RowSink& take) {
+      return read_sections(Layout(first_sites(3)), {.car = kCar}, city_.ask(), take);
+    };
+    EXPECT_TRUE(write_backup(folder / "all.db", read));
+    return !read_doubts(lone_layout(), {.car = kCar}, open_backup(folder / "all.db").value())
+                .value()
+                .losses.empty();
+  }
+
+  ModelCity city_{3, 1};
+};
+
+TEST_F(AcceptedLoss, ABackupIsInDoubtForJustAsLongAsTheBill) {
+  accept(site(0));
+  ASSERT_TRUE(city_.start(site(0)));
+  for (int step = 0; in_doubt(city_, first_sites(3)); ++step) {
+    ASSERT_LT(step, 2000);
+    ASSERT_TRUE(backup_in_doubt());
+    city_.run_for(50ms);
+  }
+  EXPECT_FALSE(backup_in_doubt());
+}
+
+TEST_F(AcceptedLoss, ADoubtThatHasEndedStaysSoWhenTheSitesChange) {
+  accept(site(2));
+  ASSERT_TRUE(city_.start(site(2)));
+  city_.run_for(60s);
+  ASSERT_FALSE(in_doubt(city_, first_sites(3)));
+  city_.stop(site(2));
+  std::vector<SiteId> sites = first_sites(2);
+  for (const size_t added : {3, 4, 5}) {
+    give_file(city_, sites);
+    city_.run_for(5s);
+    EXPECT_FALSE(in_doubt(city_, sites)) << added;
+    sites.push_back(site(added));
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
