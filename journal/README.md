@@ -431,4 +431,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A step across a short loss of fix, or a lag between two reports of one fix, put the car behind ahead](bug-wire-1-gpsd-dates-again.md)
 - [The fence cut a display off for good, and still let video through](bug-wire-3-fence-remembered-too-much.md)
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
+- [Lost adjustments passed for none](bug-vault-1-lost-adjustments.md)
+- [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
+- [Another fleet's list was remembered for good](bug-vault-6-foreign-list-remembered.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

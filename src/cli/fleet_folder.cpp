@@ -87,7 +87,19 @@ Result<> FleetFolder::load_known_keys() {
 Result<> FleetFolder::load_credentials() {
   if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
   return wire::load_credential_list(credentials_path()).map([&](const wire::CredentialList& list) {
-    for (const auto& [member, line] : list.members()) remember(line);
+    std::vector<wire::Credential> foreign;
+    for (const auto& [member, line] : list.members()) {
+      const wire::Credential& held = line.credential;
+      const wire::Listed* known = credentials_.find(held.role, held.id);
+      if ((known != nullptr && known->credential == held) || fleet_.trust().once_issued(held) ||
+          fleet_.trust().revoked(held.role, held.id, held.serial))
+        remember(line);
+      else
+        foreign.push_back(held);
+    }
+    if (foreign.empty()) return;
+    fmt::print(stderr, "sidelink: passed over in {}, since this fleet never signed them: {}\n",
+               credentials_path().string(), name_members(foreign));
   });
 }
 

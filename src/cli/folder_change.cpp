@@ -38,7 +38,8 @@ Result<> move_file(const std::filesystem::path& from, const std::filesystem::pat
 std::filesystem::path behind_link(const std::filesystem::path& path) {
   std::error_code error;
   if (!std::filesystem::is_symlink(path, error)) return path;
-  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  const std::filesystem::path named = path.parent_path() / std::filesystem::read_symlink(path, error);
+  const std::filesystem::path target = std::filesystem::weakly_canonical(named, error);  // it may be missing
   return error ? path : target;
 }
 

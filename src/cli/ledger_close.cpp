@@ -31,29 +31,15 @@ struct Relays {
   Witnesses witnesses;
 };
 
-bool in_any_shard(const Relays& relays, const std::function<bool(const ClosedDays&)>& holds) {
-  bool found = false;
-  const AskSite ask = relays.connect();
-  const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
-  const auto note = [&](const ClosedDays& days) { found |= holds(days); };
-  return gather_shards({}, QueryClient::kThreads, read, note) && found;
-}
-
 // As by an early close of its month that was interrupted.
 bool has_begun_to_close(const Relays& relays, const Period& period) {
-  return in_any_shard(relays, [&](const ClosedDays& days) {
-    return days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
-  });
-}
-
-// Such a day has no sure bill until its close is finished.
-bool has_unfinished_day(const Relays& relays, const Period& period) {
-  return in_any_shard(relays, [&](const ClosedDays& days) {
-    return std::ranges::any_of(days.begun(), [&](const auto& each) {
-      return period.first <= each.first && each.first <= period.last &&
-             each.second.stage != CloseStage::kArchived;
-    });
-  });
+  bool begun = false;
+  const AskSite ask = relays.connect();
+  const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
+  const auto note = [&](const ClosedDays& days) {
+    begun |= days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
+  };
+  return gather_shards({}, QueryClient::kThreads, read, note) && begun;
 }
 
 // A statement stands for good, so none is made while this machine knows that the relays lack some of its
@@ -63,10 +49,13 @@ Result<> check_with_witnesses(const Relays& relays, const Period& period) {
   Result<> restored =
       check_archives_restored(relays.layout, witnesses.archives, relays.connect(), QueryClient::kThreads);
   if (!restored) return restored;
-  const Result<std::string> lacking =
-      find_shortfall(relays.layout, relays.connect(), witnesses, {period.first, period.last});
-  if ((lacking && lacking->empty()) || has_unfinished_day(relays, period)) return {};
-  return lacking ? fail("the ledger cannot be sure: {}", *lacking) : fail(lacking.error());
+  const auto find = [&] {
+    return find_shortfall(relays.layout, relays.connect(), witnesses, {period.first, period.last});
+  };
+  // Another run may have begun to close these days while they were read.
+  return find().or_else([&](const Error&) { return find(); }).and_then([](const std::string& lacking) {
+    return lacking.empty() ? Result<>() : fail("the ledger cannot be sure: {}", lacking);
+  });
 }
 
 // Closes a period, and says where its details are.

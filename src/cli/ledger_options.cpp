@@ -53,7 +53,7 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   bill.warning = doubts->warning();
   if (bill.warning.empty()) bill.warning = earlier.shortfall(*doubts);
   if (bill.warning.empty()) {
-    earlier.note_as_sure();
+    earlier.note_as_sure(*doubts);
     return use(bill);
   }
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);

@@ -18,12 +18,11 @@ class EarlierBills {
   EarlierBills(std::filesystem::path path, const ledger::Filter& filter)
       : path_(std::move(path)), filter_(filter), earlier_(ledger::BillsSeen::load(path_)) {}
 
-  bool any() const { return earlier_.bears_on(filter_); }
   void add(const ledger::BillLine& line) { seen_.add(line); }
   // `added`: add() has had the whole shards' bill, by car and day.
   Result<> read(const ledger::Layout& layout, const ledger::AskSite& ask, size_t threads, bool added);
   std::string shortfall(const ledger::Doubts& doubts) const;  // in words, or empty
-  void note_as_sure() const;
+  void note_as_sure(const ledger::Doubts& doubts) const;
 
  private:
   std::filesystem::path path_;
@@ -31,8 +30,8 @@ class EarlierBills {
   ledger::BillsSeen earlier_, seen_;
 };
 
-// Says what the relays lack of those days, if only the earlier bills show it. It is empty otherwise, and
-// while the days are being closed.
+// Says what the relays lack of those days, where only the earlier bills show it. It passes over each day
+// whose close is unfinished, since that has no sure bill.
 Result<std::string> find_shortfall(const ledger::Layout& layout, const ledger::AskSite& ask,
                                    const Witnesses& witnesses, const ledger::Filter& filter);
 

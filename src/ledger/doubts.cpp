@@ -70,6 +70,10 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
         if (!days->state(each.day).rivals.empty() || std::ranges::any_of(before[shard].made_up, touched))
           doubts.moved_on.emplace(each.day, shard);
       }
+      if (const std::optional<Day> last = days->last_closed(); last && days->rivals().empty()) {
+        doubts.adjustments_stay.emplace(*last + kOneDay, shard);
+        if (days->closed(*last - kOneDay)) doubts.adjustments_stay.emplace(*last, shard);
+      }
       for (const Loss& loss : losses.all()) {
         if (!before[shard].made_up.contains(loss) &&
             losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))

@@ -13,6 +13,8 @@ struct Doubts {
   // Days that were closed a second time, or during a loss that has been made up. What they lack is in
   // adjustments.
   std::set<std::pair<Day, Shard>> moved_on;
+  // Days whose adjustments cannot have moved to another: the day before is closed, and no later one is.
+  std::set<std::pair<Day, Shard>> adjustments_stay;
 
   std::string warning() const;  // empty if the figures are exact
 };

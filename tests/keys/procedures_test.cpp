@@ -107,6 +107,26 @@ TEST_F(Procedures, AFileThatIsALinkIsChangedWhereItLies) {
             renewed);
 }
 
+TEST_F(Procedures, AListThatWasLostBehindALinkIsMadeAgainThere) {
+  std::filesystem::create_directory(folder / "served");
+  std::filesystem::remove(folder / "credentials.csv");
+  std::filesystem::create_symlink("served/credentials.csv", folder / "credentials.csv");
+  run({"renew"});
+  EXPECT_TRUE(load_credential_list(folder / "served/credentials.csv"));
+}
+
+TEST_F(Procedures, AnotherFleetsListIsNotRemembered) {
+  make_own_keys("van", 7);
+  run({"sign van.csv", "init other --cars 9", "revoke car 7 --fleet other", "enrol car 7 --fleet other"});
+  const std::string right = read_file(folder / "credentials.csv").value();
+  ASSERT_TRUE(
+      write_file_atomically(folder / "credentials.csv", read_file(folder / "other/credentials.csv").value()));
+  std::ignore = error_of("renew");
+  ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", right));
+  run({"renew", "sign van.csv"});
+  EXPECT_EQ(list().members().size(), 3 + 5 + 1);
+}
+
 TEST_F(Procedures, ACarThatMissedOneRotationIsStillCalledVoidDuringTheNext) {
   run({"rotate fleet", "renew --days 100", "renew car-1.key --days 110", "rotate fleet --finish",
        "rotate fleet", "renew"});

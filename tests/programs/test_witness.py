@@ -1,8 +1,13 @@
 """What the operator's commands say of losses that no relay can see or mend."""
 
+import fcntl
+import os
+import re
 import shutil
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 from dates import DAY_S, shifted
 from fleet import GENERATED, SIDELINK, FleetTest, until, watching
@@ -127,6 +132,42 @@ class WitnessTest(FleetTest):
         self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
         self.sidelink("ledger", "close", day, "--early", "--archive=elsewhere", expect=1)
         self.assertEqual(list(self.folder.glob("elsewhere/*")), [])
+
+    def test_lost_adjustments_are_missed_too(self) -> None:
+        day = self.go_to(TO_NOON)
+        self.sidelink("ledger", "close", day, "--early")
+        self.drive()
+        self.assertGreater(self.billed(), 0)
+        self.restore(f"archive/{day}.db", lose_disks=True)
+        self.assert_unsure()
+
+    def test_an_unfinished_close_excuses_no_other_day(self) -> None:
+        first = self.go_to(TO_NOON)
+        self.drive()
+        second = self.go_to(TO_NOON + DAY_S)
+        (self.folder / "archive" / f"{first}.db").mkdir(parents=True)  # so the close cannot finish
+        self.sidelink("ledger", "close", first, expect=1)
+        (self.folder / "archive" / f"{first}.db").rmdir()
+        self.sidelink("ledger", "backup", "night.db")
+        self.drive()
+        self.billed(f"--day={second}")
+        self.restore("night.db", lose_disks=True)
+        self.sidelink("ledger", "close", second[:7], "--early", expect=1)
+        self.assert_unsure(f"--day={second}")
+        self.assertEqual(list(self.folder.glob("archive/*.db")), [])
+
+    def test_a_bill_is_noted_only_while_no_other_is(self) -> None:
+        self.drive()
+        folder = os.open(self.folder, os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        with subprocess.Popen([SIDELINK, "ledger"], cwd=self.folder, stdout=subprocess.DEVNULL) as bill:
+            try:
+                waits = re.compile(rf"-> FLOCK +\S+ +WRITE {bill.pid} ")
+                until("it waits", lambda: bill.poll() is not None or waits.search(Path("/proc/locks").read_text()))
+                self.assertFalse((self.folder / "bills-seen.txt").exists())
+            finally:
+                os.close(folder)
+        self.assertTrue((self.folder / "bills-seen.txt").exists())
 
     def test_recover_refuses_to_leave_a_shard_without_a_majority(self) -> None:
         for relay in self.relays[1:]:

@@ -14,6 +14,7 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr std::string_view kStreamWord = "stream";
+constexpr std::string_view kAdjustmentsWord = "adjustments";
 
 bool admits(const Filter& filter, const BillsSeen::ShardDay& key) {
   return filter.day_first <= key.first && key.first <= filter.day_last &&
@@ -36,27 +37,32 @@ BillsSeen BillsSeen::load(const std::filesystem::path& path) {
     std::istringstream words(line);
     std::string word;
     words >> word;
-    const bool of_stream = word == kStreamWord;
-    if (of_stream) words >> word;
+    const std::string kind = word == kStreamWord || word == kAdjustmentsWord ? word : "";
+    if (!kind.empty()) words >> word;
     const Result<Period> day = parse_period(word);
+    if (!day) continue;
     uint64_t bytes = 0, stream = 0;
-    uint32_t car = 0;
-    if (day && of_stream && words >> car >> stream >> bytes)
-      seen.streams_[{day->first, shard_of(CarId{car})}][{CarId{car}, StreamId{stream}}] = bytes;
-    for (size_t shard = 0; day && !of_stream && shard < kShards && words >> bytes; ++shard) {
+    uint32_t number = 0;
+    if (kind == kStreamWord && words >> number >> stream >> bytes)
+      seen.streams_[{day->first, shard_of(CarId{number})}][{CarId{number}, StreamId{stream}}] = bytes;
+    if (kind == kAdjustmentsWord && words >> number >> bytes && number < kShards)
+      seen.adjustments_[{day->first, number}] = bytes;
+    for (size_t shard = 0; kind.empty() && shard < kShards && words >> bytes; ++shard) {
       if (bytes > 0) seen.bytes_[{day->first, shard}] = bytes;
     }
   }
   return seen;
 }
 
-Result<> BillsSeen::save(const std::filesystem::path& path) const {
+Result<> BillsSeen::save(const std::filesystem::path& path, const Doubts& doubts) const {
   BillsSeen all = load(path);
   bool changed = false;
-  for (const auto& [key, bytes] : bytes_) {
-    uint64_t& known = all.bytes_[key];
-    changed |= bytes > known;
-    known = std::max(known, bytes);
+  const auto raise = [&](uint64_t& known, uint64_t bytes) {
+    changed |= std::exchange(known, std::max(known, bytes)) < bytes;
+  };
+  for (const auto& [key, bytes] : bytes_) raise(all.bytes_[key], bytes);
+  for (const auto& [key, bytes] : adjustments_) {
+    if (doubts.adjustments_stay.contains(key)) raise(all.adjustments_[key], bytes);
   }
   for (const auto& [key, streams] : streams_) changed |= std::exchange(all.streams_[key], streams) != streams;
   if (!changed) return {};
@@ -70,17 +76,26 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
       text += fmt::format("{} {} {} {} {}\n", kStreamWord, to_string(key.first), raw(name.first),
                           raw(name.second), bytes);
   }
+  for (const auto& [key, bytes] : all.adjustments_)
+    text += fmt::format("{} {} {} {}\n", kAdjustmentsWord, to_string(key.first), key.second, bytes);
   return write_file_atomically(path, text);
 }
 
-bool BillsSeen::bears_on(const Filter& filter) const {
-  return std::ranges::any_of(bytes_, [&](const auto& each) { return admits(filter, each.first); });
+std::vector<Day> BillsSeen::days_in(const Filter& filter) const {
+  std::set<Day> days;
+  for (const auto* figures : {&bytes_, &adjustments_}) {
+    for (const auto& [key, bytes] : *figures) {
+      if (admits(filter, key)) days.insert(key.first);
+    }
+  }
+  return {days.begin(), days.end()};
 }
 
 void BillsSeen::add(const BillLine& line) {
   if (!is_plausible(line.day)) return;
   const ShardDay key{line.day, shard_of(line.car)};
   bytes_[key] += own_bytes(line);
+  if (line.adjustment > 0) adjustments_[key] += line.adjustment;
   if (line.open > 0) open_.insert(key);
 }
 
@@ -141,14 +156,19 @@ void BillsSeen::take_streams(const ShardDay& key, const std::vector<BillLine>& l
 }
 
 std::optional<BillsSeen::Shortfall> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter,
-                                                         const std::set<ShardDay>& moved_on) const {
+                                                         const Doubts& doubts) const {
   std::optional<Shortfall> lacking;
-  for (const auto& [key, before] : earlier.bytes_) {
-    const uint64_t bytes =
-        std::max(before - std::min(before, figure_in(bytes_, key)), figure_in(lacking_in_streams_, key));
-    if (bytes == 0 || !admits(filter, key) || moved_on.contains(key)) continue;
-    if (!lacking) lacking = {key.first};
-    lacking->bytes += bytes;
+  const auto note = [&](const ShardDay& key, uint64_t bytes) {
+    if (bytes == 0 || !admits(filter, key) || doubts.moved_on.contains(key)) return;
+    const Shortfall so_far = lacking.value_or(Shortfall{key.first});
+    lacking = {std::min(so_far.first, key.first), so_far.bytes + bytes};
+  };
+  for (const auto& [key, before] : earlier.bytes_)
+    note(key,
+         std::max(before - std::min(before, figure_in(bytes_, key)), figure_in(lacking_in_streams_, key)));
+  for (const auto& [key, before] : earlier.adjustments_) {
+    if (doubts.adjustments_stay.contains(key))
+      note(key, before - std::min(before, figure_in(adjustments_, key)));
   }
   return lacking;
 }
