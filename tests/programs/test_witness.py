@@ -163,7 +163,8 @@ class WitnessTest(FleetTest):
         with subprocess.Popen([SIDELINK, "ledger"], cwd=self.folder, stdout=subprocess.DEVNULL) as bill:
             try:
                 waits = re.compile(rf"-> FLOCK +\S+ +WRITE {bill.pid} ")
-                until("it waits", lambda: bill.poll() is not None or waits.search(Path("/proc/locks").read_text()))
+                locks = Path("/proc/locks")
+                until("it waits", lambda: bill.poll() is not None or waits.search(locks.read_text()))
                 self.assertFalse((self.folder / "bills-seen.txt").exists())
             finally:
                 os.close(folder)
