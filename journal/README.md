@@ -408,6 +408,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
 - [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)
+- [A killed sender's place is called taken](bug-J54-killed-senders-place.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
 - [A recorded offer displaced a sender that was being watched](bug-replaced-2-offer-of-an-unknown-run.md)
 - [`sign --out fleet.key` destroyed the fleet's key](bug-seal-8-sign-out-overwrites.md)

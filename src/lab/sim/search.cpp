@@ -32,7 +32,7 @@ constexpr const char* kCasesFile =
 
 enum ExitCode : uint8_t { kPassed = 0, kFailed = 20, kCouldNotRun = 21 };
 
-// Gives the cause of its failure, or nothing. The scenario goes through its file, so that the file repeats
+// Gives every cause of its failure, or nothing. The scenario goes through its file, so that the file repeats
 // the run.
 Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   std::ofstream(folder / kScenarioFile) << to_toml(random_scenario(seed));
@@ -51,9 +51,9 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
       cases << list << ' ' << each["promise"].get<std::string>() << '.' << each["clause"].get<std::string>()
             << ' ' << each["count"] << '\n';
   cases.close();
-  if (!judgement->passed) return judgement->verdict;
-  if (outcome->unsettled) return "healed: " + outcome->unsettled->message;
-  return options.overrides.policy.repair ? stalls : "";
+  std::string cause = judgement->passed ? "" : judgement->verdict;
+  if (outcome->unsettled) cause += "healed: " + outcome->unsettled->message + "\n";
+  return options.overrides.policy.repair ? cause + stalls : cause;
 }
 
 [[noreturn]] void run_child(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
