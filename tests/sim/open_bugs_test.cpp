@@ -99,5 +99,57 @@ TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
                       "failover.direct_video_interrupted", 10);
 }
 
+TEST(KnownBug, AViewerThatIsBackFromALongBlackoutMissesFramesWhileItRejoins) {
+  expect_known_breach(R"(
+    duration_s = 16
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 3, sites = [0]}]
+    events = [{at_s = 2, do = "blackout", site = [0], for_s = 13, level = 1}])",
+                      "failover.direct_video_interrupted", 10);
+}
+
+TEST(KnownBug, ASlowRejoinAfterAPauseSpoilsAGoodClockBound) {
+  expect_known_breach(R"(
+    duration_s = 5.4
+    video = {bitrate_mbps = 0.25, encode_ms = 25}
+    direct = {fade_loss = 0, burst_loss = 0, reorder_share = 0.5, reorder_ms = [25, 28]}
+    convoys = [{count = 2, channel = 2}]
+    events = [{at_s = 2, do = "pause_car", convoy = 0, car = 1, for_s = 3}])",
+                      "failover.direct_video_interrupted", 100);
+}
+
+TEST(KnownBug, ALateFrameHoldsUpTheDecoderForATimelyOne) {
+  expect_known_breach(R"(
+    duration_s = 3
+    video = {bitrate_mbps = 0.25, built_in = true, decode_ms = 8}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1}]
+    events = [{at_s = 2, do = "pause_car", convoy = 0, car = 0, for_s = 0.07}])",
+                      "failover.direct_video_interrupted", 30);
+}
+
+TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
+  expect_known_breach(R"(
+    duration_s = 10
+    video = {keyframe_every = 30, keyframe_on_request = false}
+    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])",
+                      "failover.stream_did_not_start", 40);
+}
+
+TEST(KnownBug, AThinStreamFailsOverLateWhenThreeRelaysFailTogether) {
+  expect_known_breach(R"(
+    duration_s = 8
+    city.sites = 5
+    video.bitrate_mbps = 0.5
+    direct = {burst_loss = 0.1, shared = 1}
+    cellular.leg_delay_ms = [1, 5]
+    convoys = [{count = 8, sites = [4, 3], start_s = [0, 3]}]
+    events = [{at_s = 0.4, do = "pause", site = [0], for_s = 2.8},
+              {at_s = 0.9, do = "lag", site = [1], for_s = 3.5, ms = 52},
+              {at_s = 1.4, do = "lag", site = [3], for_s = 3, ms = 215}])",
+                      "failover.no_repair_path", 20);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim
