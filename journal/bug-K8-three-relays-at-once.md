@@ -7,7 +7,8 @@ two lag, and a failover takes 2.4 s. In 61031131, all relays restart during a bl
 
 The test's scenario has the first seed's three faults and eight convoys. It fails in 22 of 40 seeds, and in none of 20 at 4 Mbps. Under the same checker, 0.4.0 fails in 9 of 40, so it has become more common.
 
-**Cause.** It is not traced. Since the rate matters, we suppose that the stream cannot pay for enough tries in time.
+**Cause.** We traced one case. Its relay began to lag at 1.4 s, and the stream moved to the other lagging relay, which it first tried at 1.9 s. It tried the paused one at 3.03 s, and a sound
+one only at 3.27 s. Since the rate matters, we suppose that it could not pay for those tries sooner. We did not find which change made this more common.
 
 **Fix.** None was tried.
 

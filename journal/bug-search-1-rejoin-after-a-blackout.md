@@ -6,6 +6,7 @@
 seeds. With a blackout of 11 s none does, and nor does 0.4.0 with 13 s.
 
 **Cause.** After 12 s of silence `Watch::tick` takes the sender to be out of range, and drops its keys and its clock bound. It can join again only once it hears an offer.
+Release 0.4.0 counted what came over cellular as hearing the sender, so this is a cost of the fix that made only the radio count.
 
 **Fix.** None was tried. The viewer could keep its session while its sender still answers over cellular, or the sender could offer with each frame while a viewer is missing.
 
