@@ -439,5 +439,6 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
 - [Lost adjustments passed for none](bug-vault-1-lost-adjustments.md)
 - [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
+- [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)
 - [Another fleet's list was remembered for good](bug-vault-6-foreign-list-remembered.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

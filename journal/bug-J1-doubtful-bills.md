@@ -17,7 +17,7 @@ days.
 
 **Witnesses that are no homes.** In a city of over five, all homes of a shard could be put back while another relay knew it and was never asked. A hello now tells
 its receiver if its disk began below what was seen. That home gives up all its shards, begins a new life, and is silent for 2 s, so that the others that were put
-back have been told before anyone counts. The same holds for a witness that returns later, unless the disk has caught up wholly from majorities. It would then
+back have been told before anyone counts. The same holds for a witness that returns later, except for [shards that were regained from a majority](bug-vault-3-late-witness.md). Those would
 count as lost beside later losses that are within the cover. Waiting for every witness before catching up would have missed that one,
 and delayed each start. The cost is those 2 s for a disk that was put back. The test is `PutBackDisks.AreFoundOutByARelayThatIsNoHomeOfTheirShardHoweverLate`.
 

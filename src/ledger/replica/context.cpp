@@ -34,6 +34,7 @@ void Context::read_record() {
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
   caught_up.reset();
+  counted.reset();
   if (record.found_at.life != record_on_disk.caught_up_in)
     record.found_at = {record_on_disk.caught_up_in, store_.commits()};
   at_start_ = record.found_at;

@@ -74,6 +74,8 @@ class Context {
   Layout layout;
   Incarnation incarnation{};
   ShardSet caught_up;  // the shards for which this replica votes and answers
+  // The shards on which this disk, as this life found it, may have been counted as sound, here or elsewhere.
+  ShardSet counted;
   DiskRecord record;
   DiskRecord record_on_disk;
   bool record_news = false;    // it is worth a write of its own

@@ -303,7 +303,7 @@ void Recovery::advance(Shard shard) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
-    if (progress.vouched.size() < context_.layout.majority()) counted_disks_in_ = context_.incarnation;
+    if (progress.vouched.size() < context_.layout.majority()) context_.counted.set(shard);
     progress.complete = true;
     return finish(shard);
   }

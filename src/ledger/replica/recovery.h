@@ -61,8 +61,6 @@ class Recovery {
   Testimony testimony(Shard shard) const;
   // For each shard here, enough other homes have sound disks that one of them is in every majority.
   bool others_hold_everything() const;
-  // The last life in which a shard caught up without a majority that had.
-  Incarnation counted_disks_in() const { return counted_disks_in_; }
   void forget_previous_layout() { previous_.reset(); }
 
  private:
@@ -113,7 +111,6 @@ class Recovery {
   std::array<Progress, kShards> progress_;
   std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time
   std::optional<WallTime> loss_accepted_;                     // for the sites that are written off now
-  Incarnation counted_disks_in_{};
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;

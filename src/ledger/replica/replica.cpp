@@ -94,12 +94,12 @@ void Replica::step_down(Incarnation successor) {
 }
 
 // A witness that is no home of a shard, or that comes late, tells each disk that was put back by itself.
-// Until then those count each other as sound, and may have caught up on that. One that has caught up wholly
-// from majorities must stay sound, or it would count as lost beside later losses.
+// Until then those count each other as sound, and may have caught up on that. Any other shard was regained
+// from a majority, and must stay sound, or it would count as lost beside later losses.
 void Replica::start_over_if_others_may_not_know() {
   const bool others_may_be_counting = context_.layout.sites().size() > kHomesMax && !context_.ready();
-  if (!others_may_be_counting && recovery_.counted_disks_in() != context_.incarnation) return;
-  context_.give_up(~ShardSet());
+  if (!others_may_be_counting && context_.counted.none()) return;
+  context_.give_up(context_.counted);
   begin_life(context_.incarnation, context_.now + kPutBackSilence);
 }
 
@@ -175,6 +175,7 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   if (context_.disk_behind()) return;
   note_lives();
   const Shard shard = request.range.first.shard();
+  if (!context_.caught_up[shard] && roster_.said_behind(from, shard)) context_.counted.set(shard);
   ListReply reply{request.id, request.level, context_.caught_up[shard], recovery_.former_home(shard)};
   reply.moving = !membership_.previous.empty();
   if (request.level == Level::kDay) {

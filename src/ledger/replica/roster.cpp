@@ -207,6 +207,10 @@ bool Roster::caught_up(SiteId site, Shard shard) const {
   return reachable(site) && peers_.at(site).caught_up[shard];
 }
 
+bool Roster::said_behind(SiteId site, Shard shard) const {
+  return met(site) && !peers_.at(site).caught_up[shard];
+}
+
 Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);

@@ -48,6 +48,7 @@ class Roster {
   // Each has heard the other lately, in its present life and with the same layout: it will help with catching
   // up.
   bool reachable(SiteId site) const;
+  bool said_behind(SiteId site, Shard shard) const;  // in its last hello
   bool caught_up(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site) const;
   bool takes_more(SiteId site) const;         // see Hello

@@ -1,0 +1,126 @@
+// Disks that were put back, and that catch up before the only relay that can tell is reached again.
+#include <gmock/gmock.h>
+
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "support/known_bug.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+class LateWitness {
+ public:
+  LateWitness(size_t sites, SiteId witness) : city(sites, 1), layout(first_sites(sites)), witness_(witness) {}
+
+  // They write while they are split from all but the witness, which is then cut off.
+  void put_back(const std::vector<SiteId>& sites) {
+    ASSERT_TRUE(comes_up(city, 5s));
+    ASSERT_TRUE(saves(city, sites[0], {count(0, Side::kCar, 100, 0)}));
+    const auto inside = [&](SiteId id) { return id == witness_ || std::ranges::count(sites, id) > 0; };
+    for (const SiteId from : layout.sites()) {
+      for (const SiteId to : layout.sites()) city.links[{from, to}].cut = inside(from) != inside(to);
+    }
+    city.run_for(1s);
+    std::map<SiteId, MemoryDisk> copies;
+    for (const SiteId id : sites) copies[id] = city.nodes[id].disk;
+    city.submit(sites[0], {count(0, Side::kCar, 200, 0)});
+    city.run_for(2s);
+    for (const SiteId id : sites) city.stop(id);
+    city.run_for(100ms);
+    city.links.clear();
+    cut_off(city, witness_, true);
+    for (const auto& [id, copy] : copies) {
+      city.nodes[id].disk = copy;
+      ASSERT_TRUE(city.start(id));
+    }
+  }
+  void do_without_witness(SiteId at) {
+    ASSERT_TRUE(city.nodes[at].replica->write_off(std::array{witness_}, std::nullopt));
+  }
+  void lose_two_disks_as_witness_returns(SiteId first, SiteId second) {
+    for (const SiteId id : {first, second}) city.stop(id);
+    witness_returns();
+    for (const SiteId id : {first, second}) restart_empty(city, id);
+    ASSERT_TRUE(comes_up(city, 5s));
+  }
+  void witness_returns() {
+    city.links.clear();
+    city.run_for(5s);
+  }
+  Result<Doubts> doubts() const { return read_doubts(layout, {.car = kCar}, city.ask()); }
+
+  ModelCity city;
+  const Layout layout;
+
+ private:
+  SiteId witness_;
+};
+
+LateWitness with_a_witness_that_is_no_home() {
+  const Layout layout(first_sites(6));
+  return {6, *std::ranges::find_if(layout.sites(), [&](SiteId id) { return !layout.is_home(id, kShard); })};
+}
+
+TEST(LateWitnesses, DoNotMakeADiskThatHasCaughtUpCountAsLostBesideTwoOthers) {
+  LateWitness scene(5, site(4));
+  scene.put_back({site(0)});
+  ASSERT_TRUE(comes_up(scene.city, 5s));
+  scene.lose_two_disks_as_witness_returns(site(1), site(2));
+  EXPECT_THAT(scene.doubts().value().losses, IsEmpty());
+}
+
+TEST(LateWitnesses, DoNotStopBillsWhileTwoRelaysAreDown) {
+  LateWitness scene(5, site(4));
+  scene.put_back({site(0)});
+  ASSERT_TRUE(comes_up(scene.city, 5s));
+  for (const size_t i : {1, 2}) scene.city.stop(site(i));
+  scene.witness_returns();
+  EXPECT_TRUE(scene.city.all_ready());
+  EXPECT_TRUE(scene.doubts().has_value());
+}
+
+TEST(LateWitnesses, LeaveAShardThatAMajorityVouchedForThoughOthersCaughtUpByCounting) {
+  LateWitness scene = with_a_witness_that_is_no_home();
+  const std::span<const SiteId> homes = scene.layout.homes(kShard);
+  scene.put_back({homes[0]});
+  ASSERT_TRUE(scene.city.start(homes[3]));
+  for (const SiteId id : {homes[0], homes[3]}) scene.do_without_witness(id);
+  ASSERT_TRUE(comes_up(scene.city, 5s));
+  scene.lose_two_disks_as_witness_returns(homes[1], homes[2]);
+  EXPECT_THAT(scene.doubts().value().losses, IsEmpty());
+}
+
+TEST(LateWitnesses, FindOutThreeDisksThoughTheThirdCaughtUpFromThoseThatHadCountedIt) {
+  LateWitness scene = with_a_witness_that_is_no_home();
+  const std::span<const SiteId> homes = scene.layout.homes(kShard);
+  ModelCity& city = scene.city;
+  scene.put_back({homes[0], homes[1], homes[2]});
+  ASSERT_EQ(city.acknowledged.begin()->second, to_row(count(0, Side::kCar, 200, 0)));
+  const auto cut_third_from_fifth = [&](bool cut) {
+    city.links[{homes[2], homes[4]}].cut = city.links[{homes[4], homes[2]}].cut = cut;
+  };
+  cut_third_from_fifth(true);
+  for (const SiteId id : {homes[0], homes[1]}) scene.do_without_witness(id);
+  city.run_for(5s);
+  cut_third_from_fifth(false);
+  ASSERT_TRUE(comes_up(city, 5s));
+  scene.witness_returns();
+  ASSERT_TRUE(city.all_ready());
+  EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+}
+
+TEST(KnownBugOfWitnesses, ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns) {
+  LateWitness scene(5, site(4));
+  scene.put_back({site(0)});
+  for (const size_t i : {1, 2, 3}) ASSERT_TRUE(scene.city.start(site(i)));
+  for (const size_t i : {0, 1, 2, 3}) scene.do_without_witness(site(i));
+  ASSERT_TRUE(comes_up(scene.city, 5s));
+  scene.lose_two_disks_as_witness_returns(site(1), site(2));
+  known_bug([&] { EXPECT_THAT(scene.doubts().value().losses, IsEmpty()); });
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
