@@ -441,4 +441,6 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
 - [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)
 - [Another fleet's list was remembered for good](bug-vault-6-foreign-list-remembered.md)
+- [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
+- [Three finds in cameras, positions and the queue that are left open](bug-lens-1-3-4-left-open.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

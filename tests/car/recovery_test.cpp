@@ -449,8 +449,6 @@ TEST_F(Recovery, ANewStreamMakesDoWithAStoppingRelayIfThereIsNoOther) {
 
 using KnownBugOfRepairs = Recovery;
 
-// A repair takes 16 ms and has 29, but the sender goes by its own round trip, and its bound on the relay's
-// clock.
 TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
   begin_with(1);
   trip->extra_delay = [&](const Datagram& datagram) {

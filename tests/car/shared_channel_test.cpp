@@ -318,10 +318,13 @@ TEST_F(Sharing, AStreamThatCannotNarrowTakesTheLastRoomButYieldsToOneThatWaits) 
   EXPECT_EQ(channel.claim(now).standing, Standing::kSending);
   EXPECT_GE(channel.claim(now).age, 40s);
   EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
+  bool yielded = false;
   run(8s, [&] {
     full();
     hear_offers(30, 1, Standing::kWaiting);
+    yielded = yielded || channel.standing() == Standing::kWaiting;
   });
+  EXPECT_TRUE(yielded);
   run(10s, [&] { hear_offers(1, 8, Standing::kSending); });
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
   hear_offers(1, 8, Standing::kIdle);

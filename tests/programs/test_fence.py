@@ -119,6 +119,12 @@ class Fence(NamespaceTest):
         car.await_more("frames_received_total", 60)
         self.assertEqual(self.strays(), 0)
 
+    def test_nor_is_it_if_that_subnet_is_as_narrow(self) -> None:
+        car = self.display_behind_a_modem_that_answers_for_it(link_up=True)
+        self.shell(car.prefix, "ip route add 10.55.0.0/24 dev modem0 metric 9; ip link set screen0 down")
+        car.await_more("frames_received_total", 60)
+        self.assertEqual(self.strays(), 0)
+
     def test_known_bug_a_display_whose_link_was_never_up_is_sought_on_the_modems_subnet(self) -> None:
         self.display_behind_a_modem_that_answers_for_it(link_up=False).await_more("frames_received_total", 60)
         with known_bug():

@@ -111,7 +111,7 @@ TEST(SharedChannel, StreamsThatKeepBeginningHoldNoOtherUp) {
     events = [{at_s = 0, do = "pause", site = [3], for_s = 8}]
     video = {bitrate_mbps = 2, adaptive = true, built_in = true}
     convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])");
-  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 60; ++scenario.seed) {
     const check::Judgement judgement = judged_run(scenario, 1);
     EXPECT_EQ(judgement.verdict.find("[failover.stream_did_not_start]"), std::string::npos)
         << judgement.verdict;

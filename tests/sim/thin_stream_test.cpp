@@ -52,9 +52,7 @@ TEST(SwampedChannel, ReceiversGetTheirCreditThoughTheEndOfEachFrameIsDropped) {
       site = [0, 1, 2]
       from = "cars")",
                                                                             seed)));
-    // Some receivers never get in on such a channel, which is a known bug with a test of its own.
-    for (const auto& broken : judgement.summary["violation_details"])
-      EXPECT_EQ(broken["clause"], "no_path_before_joining") << judgement.verdict;
+    EXPECT_TRUE(judgement.passed) << judgement.verdict;
   }
 }
 

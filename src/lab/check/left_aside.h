@@ -12,7 +12,7 @@ bool car_keeps_count(const Convoy& convoy, CarId car, Instant counted);
 bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const record::MeteredDatagram& datagram);
 
 // Whether neither end's count of it survived. Its car never had it, or lost it with its process or its disk
-// before it had a second's reach to a relay.// Its relay never had it, or never had a second in which it
+// before it had a second's reach to a relay. Its relay never had it, or never had a second in which it
 // could write it to a disk that survived.
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults,
                           const record::MeteredDatagram& datagram);

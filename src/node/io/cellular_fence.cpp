@@ -28,15 +28,15 @@ struct Fence {
   std::vector<Address> relays;
 };
 
-// The narrowest route that an address has had. A link takes its routes with it when it goes down, and a wider
-// route by another then takes over, though the address has not moved.
+// The narrowest route that an address has had. A link takes its routes with it when it goes down, and
+// another's that is as wide or wider then takes over, though the address has not moved.
 struct Home {
   bool radio = false;
   std::string interface;
   int prefix_bits = 0;
 
   bool is_left_for(const Routes::Way& way) const {
-    return way.name != interface && way.prefix_bits < prefix_bits;
+    return way.name != interface && way.prefix_bits <= prefix_bits;
   }
 };
 
