@@ -34,7 +34,7 @@ class Storm {
   // catching up takes long.
   void grind(Duration span) {
     for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
-      if (draw(4) == 0) disturb_links(any_site(), draw(2) == 0);
+      if (draw(4) == 0) at_any_site(&Storm::disturb_links, draw(2) == 0);
       if (draw(8) == 0 && lost_.size() < losses_covered()) crash(any_site(), true);
       step();
       city_.check_everything();
@@ -48,7 +48,7 @@ class Storm {
       if (draw(6) == 0) disturb_links(any_site(), true);
       if (draw(8) == 0) swap_process();
       if (draw(16) == 0) disturb_disk(any_site());
-      if (draw(16) == 0) crash(any_site(), draw(2) == 0);
+      if (draw(16) == 0) at_any_site(&Storm::crash, draw(2) == 0);
       if (draw(80) == 0) restart_all();
       if (draw(4) == 0)
         city_.query(static_cast<CarId>(draw(16)), Layout(sites_), [&](SiteId) { return draw(4) > 0; });
@@ -66,7 +66,7 @@ class Storm {
     }
     for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
       if (draw(12) == 0) disturb_links(any_site(), true);
-      if (draw(12) == 0) reopen(any_site(), draw(2) == 0);
+      if (draw(12) == 0) at_any_site(&Storm::reopen, draw(2) == 0);
       if (const SiteId id = any_site(); draw(12) == 0) snapshots_[id] = node(id).disk;
       if (draw(40) == 0) add_too_many();
       if (draw(20) == 0) change_city();
@@ -97,6 +97,8 @@ class Storm {
  private:
   uint64_t draw(uint64_t bound) { return city_.entropy.next() % bound; }
   SiteId any_site() { return sites_[draw(sites_.size())]; }
+  // No call has two draws among its arguments, because processors differ in which of them comes first.
+  void at_any_site(void (Storm::*fault)(SiteId, bool), bool worse) { (this->*fault)(any_site(), worse); }
   ModelCity::Node& node(SiteId id) { return city_.nodes.at(id); }
   void after(Duration span_max, std::function<void()> action) {
     later_.emplace(city_.now + Duration{draw(span_max.count())}, std::move(action));
@@ -122,7 +124,9 @@ class Storm {
   void write() {
     const SiteId id = any_site();
     if (!node(id).replica) return;
-    LedgerEntry entry = entry_of(draw(16), 0, 0, draw(4), 21'000 + static_cast<int>(draw(2)));
+    const int day = 21'000 + static_cast<int>(draw(2));
+    const uint64_t stream = draw(4);
+    LedgerEntry entry = entry_of(draw(16), 0, 0, stream, day);
     entry.key.site = site(draw(2));
     Row& total = totals_[to_key(entry.key)];
     entry.up = total.up += 1 + draw(1000);
