@@ -10,17 +10,30 @@ export PATH := $(PATH):$(CURDIR)/build/tools/prometheus/usr/bin
 NATIVE := $(shell dpkg --print-architecture 2> /dev/null)
 ARCH ?= $(NATIVE)
 PACKAGED := $(if $(filter-out $(NATIVE),$(ARCH)),$(ARCH),release)
-ARM64_TESTS := base_tests wire_tests car_tests relay_tests security_tests ledger_tests
+ARM64_TESTS := car_tests ledger_tests relay_tests security_tests base_tests wire_tests
 TOO_LONG_TO_EMULATE := LedgerModel.*:ClosingModel.*:LongOutage.*:*ForAnHour*
 THREADED := sidelink node_tests library_tests media_tests example_sender example_row_sender example_receiver
 EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 
+# TIME=virtual or TIME=real runs only the tests of that kind. The former can share a machine with other work.
+TIME := virtual real
+in_time = $(if $(filter $(1),$(TIME)),$(2),true)
+
 # The tests that take real time come last, so that no other work stalls them. Each takes at least four of the
 # jobs, so with four they run one at a time, as they must where each cannot have a network of its own.
-run_tests = ctest --preset $(1) -j $(JOBS) -LE realtime; status=$$?; \
-  ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime && exit $$status
+run_tests = $(call in_time,virtual,ctest --preset $(1) -j $(JOBS) -LE realtime); status=$$?; \
+  $(call in_time,real,ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime) && \
+  exit $$status
 
-.PHONY: all demo test test-arm64 earlier test-upgrade sanitize races test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
+run_arm64_units = $(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gtest_filter='Vp8.*:PlainVp8.*' && \
+  for tests in $(ARM64_TESTS); do for shard in $$(seq 0 23); do \
+    echo GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1 \
+      "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \
+  done; done | xargs -L 1 -P $(JOBS) env
+run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
+  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
+
+.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -40,12 +53,14 @@ sanitize: build/sanitize/build.ninja $(TEST_TOOLS)  ## Run the tests under ASan 
 	cmake --build --preset sanitize -j $(JOBS)
 	$(call run_tests,sanitize)
 
-races: build/races/build.ninja  ## Run what has threads under ThreadSanitizer
-	@packages/install build test
-	cmake --build build/races -j $(JOBS) --target $(THREADED)
+races: races-programs  ## Run what has threads under ThreadSanitizer
 	JOBS=$(JOBS) .ci/races
 
-test-programs: all build/sanitize/build.ninja $(TEST_TOOLS)  ## Build what those two need, and run nothing
+races-programs: build/races/build.ninja
+	@packages/install build test
+	cmake --build build/races -j $(JOBS) --target $(THREADED)
+
+test-programs: all build/sanitize/build.ninja $(TEST_TOOLS)  ## Build what `test` and `sanitize` need, and run nothing
 	@packages/install test
 	cmake --build --preset release -j $(JOBS)
 	cmake --build --preset sanitize -j $(JOBS)
@@ -63,16 +78,13 @@ package: build/$(PACKAGED)/build.ninja  ## Build a .deb in build/package; ARCH=a
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
 
-test-arm64: all build/arm64/build.ninja  ## Run the cores' and the codec's tests for ARM64 under emulation, and a stream to and from it
+test-arm64: all arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation, and a stream to and from it
+	$(call in_time,virtual,$(run_arm64_units))
+	$(call in_time,real,$(run_arm64_stream))
+
+arm64-programs: build/arm64/build.ninja
 	@packages/install test
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
-	$(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gtest_filter='Vp8.*:PlainVp8.*'
-	for tests in $(ARM64_TESTS); do for shard in $$(seq 0 7); do \
-	  echo GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1 \
-	    "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \
-	done; done | xargs -L 1 -P $(JOBS) env
-	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
-	  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
 earlier: build/earlier  ## Build the last release from the history, after which `make test` also upgrades a fleet of it
 	$(MAKE) -C build/earlier
@@ -80,6 +92,7 @@ earlier: build/earlier  ## Build the last release from the history, after which 
 test-upgrade: all earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
 	@packages/install test
 	ctest --preset release -R rolling_upgrade
+	@test -z "$$(tests/say_skipped build/release)"
 
 benchmarks: all
 	@packages/install bench
