@@ -301,6 +301,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Thin streams spent their rescues on handoffs](bug-K7-thin-streams-followed-their-senders.md)
 - [Failover took up to 4.7 s in a slow cell](bug-K8-failover-in-a-slow-cell.md)
 - [The checker misread one seed, and missed two kinds of fault](bug-K10-checker-misread-and-missed.md)
+- [A computer that was quick again kept reduced pictures for too long](bug-K10-slow-return-to-full-pictures.md)
 - [A source with no floor had a negative sum to lend](bug-K11-negative-lendable.md)
 - [After a suspend, a camera whose stamps ran ahead was withheld for good](bug-K14-stamps-ahead.md)
 - [A slow decoder was blamed on the camera's clock](bug-K15-slow-decoder.md)

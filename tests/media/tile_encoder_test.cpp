@@ -62,10 +62,10 @@ TEST(TileEncoder, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
       stream.horizon = Horizon{};
       stream.interval = interval;
       size_t bytes = 0;
-      for (int n = 0; n < 180; ++n) {
+      for (int n = 0; n < 120; ++n) {
         const SentFrame frame = stream.encode(*pictures->read().value());
         if (acknowledged && !frame.pieces.empty()) stream.acknowledge(frame);
-        if (n >= 100) bytes += frame.bytes.size();
+        if (n >= 40) bytes += frame.bytes.size();
       }
       EXPECT_NEAR(static_cast<double>(bytes) * 8e-6 / to_seconds(80 * interval), 0.4, 0.03)
           << to_ms(interval) << acknowledged;
@@ -222,7 +222,7 @@ TEST(TileEncoder, ASlowComputerReducesThePictureUntilItIsQuickAgain) {
     if (n >= 13 && n < 40) {
       EXPECT_EQ(coverage.cause, Narrowing::kSlowComputer) << n;
       EXPECT_LE(taken, 20ms) << n;
-    } else if ((n > 2 && n < 10) || n > 90) {
+    } else if ((n > 2 && n < 10) || n > 75) {
       EXPECT_TRUE(coverage.whole()) << n;
     }
   }

@@ -22,7 +22,7 @@ constexpr double kSurpriseMax = 0.7;  // a repeated picture or a cut says little
 
 // A finer grade must have fitted for this many frames, or the picture would flicker. That doubles whenever
 // one has to be given up. Bytes that change by more than this factor are followed at once.
-constexpr int kPatienceMin = 45;
+constexpr int kPatienceMin = 30;
 constexpr int kPatienceMax = 1800;
 constexpr double kRequestChangeMin = 1.25;
 // What a finer grade adds has a blurred reference now, and will cost about this share once it has a sharp
