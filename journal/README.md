@@ -296,6 +296,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One stale frame under a lying clock, and six that were missed](bug-K2-stale-frame-under-a-lying-clock.md)
 - [Frames were called fresh with no evidence](bug-K3-lags-without-evidence.md)
 - [A car that reversed or shunted was taken to face the wrong way](bug-K4-reversing-and-shunting.md)
+- [A car whose position source hung while it stood was shown after it had left](bug-K4-hung-at-a-standstill.md)
 - [A bill was short when one end forgot and the other had no keys](bug-K5-one-end-forgets.md)
 - [A restarted receiver was barred by its earlier run](bug-K6-restarted-receiver-was-barred.md)
 - [Thin streams spent their rescues on handoffs](bug-K7-thin-streams-followed-their-senders.md)
@@ -443,5 +444,6 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)
 - [Another fleet's list was remembered for good](bug-vault-6-foreign-list-remembered.md)
 - [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
+- [A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted](bug-lens-3-clock-set-back-unseen.md)
 - [Three finds in cameras, positions and the queue that are left open](bug-lens-1-3-4-left-open.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

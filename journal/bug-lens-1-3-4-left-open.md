@@ -5,7 +5,6 @@ because the old bugs showed a frozen road or the wrong car, and these show nothi
 
 - **lens-1.** With bands of 5% from lamps that flicker at 100 Hz painted over a real clip, 0 of 150 pictures were shown, where 0.4.0 shows 149. At night a strobe left 58, and a
   wiper 119. `StillDetector::nears_older` takes any periodic light for a loop, because such a picture is nearer to an older one than to the last, however far the road has moved.
-- **lens-3.** A receiver that sets its clock back by 1 s at a standstill, or in a gap of 5 to 9 s, has no position until the car restarts. The doubt in `report_ages.h` never expires.
 - **lens-4.** The three oldest streams began about 0.1 s apart, with falling names. They passed the warning to yield round, and a waiting stream had no place after 119 s.
   `Place::is_older` goes by name within `kSameAge` and by time beyond it, so it is not transitive. Release 0.4.0 does the same.
 

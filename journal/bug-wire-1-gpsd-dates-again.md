@@ -11,6 +11,6 @@ fixes took that much longer. It is a lag only if that way fits the dates. Otherw
 
 **Cost.** A clock that is set back at under 8 m/s, by no more than the time since its last fix, gives no position until the car restarts, and the
 status says so. After over 10 s without a fix the source is taken as new, so a lag that begins just then and stands is not noticed, like one that is
-there from the start.
+there from the start. [lens-3](bug-lens-3-clock-set-back-unseen.md) has since lifted most of the first cost.
 
 **Test.** Those of `ReportAges`, and the tester's cases.

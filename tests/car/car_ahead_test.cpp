@@ -54,6 +54,8 @@ struct Driver {
   std::pair<Duration, Duration> unheard{};
   Duration hangs_at = 1h;  // Its source then repeats its last fix.
   Offset error;            // of its fixes, which lasts
+  double late_s = 0;       // Its fixes are that much older than they say,
+  Duration age_doubt{};    // and say that they may be this much older.
 };
 
 // What the cars' GNSS receivers give.
@@ -99,7 +101,7 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
     const Position at =
         moved(kOrigin, place + driver.error + Offset{normal(random), normal(random)} * gnss.noise);
     const double course = std::fmod(heading_of(velocity) + shaky * normal(random) + 360, 360);
-    Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms};
+    Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms, .age_doubt = driver.age_doubt};
     if (gnss.heading) fix.heading = velocity.length() < 0.5 ? 0 : course;
     if (gnss.speed) fix.speed = std::abs(velocity.length() + 0.2 * shaky * normal(random));
     if (gnss.accuracy) fix.accuracy = std::max(gnss.noise, gnss.stated_min);
@@ -120,7 +122,7 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
       for (size_t car = 0; car < drivers.size(); ++car) {
         const Driver& driver = drivers[car];
         if ((time + car * 300ms) % gnss.gap == 0us && time < driver.fixes_until) {
-          if (time < driver.hangs_at) given[car] = fix_of(driver, seconds - 0.1);
+          if (time < driver.hangs_at) given[car] = fix_of(driver, seconds - 0.1 - driver.late_s);
           EXPECT_TRUE(fixes[car].take(given[car], now));
         }
         if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
@@ -254,6 +256,13 @@ TEST_P(Road, WhenOurSourceHangsTheCarBehindIsNotTaken) {
   EXPECT_LT(changed_at[1], 33);
 }
 
+TEST_P(Road, FixesThatMayBeLateShowTheLeaderAndNeverTheCarBehind) {
+  const Driver prompt{.far = steady(0, 25), .age_doubt = 1s};
+  const Driver late{.far = steady(0, 25), .late_s = 1, .age_doubt = 1s};
+  EXPECT_THAT(drive({prompt, {steady(40, 25)}, {steady(-12, 25)}}, 40s), ElementsAre(1));
+  EXPECT_THAT(drive({late, {steady(40, 25)}, {steady(-12, 25)}}, 40s), testing::Each(testing::Ne(2)));
+}
+
 TEST_P(Road, ALeaderWhoseSourceHangsIsNotReplacedByOneFurtherOn) {
   EXPECT_THAT(drive({{steady(0, 25)}, {.far = steady(15, 25), .hangs_at = 30s}, {steady(90, 25)}}, 40s),
               ElementsAre(1, kNone));
@@ -264,6 +273,14 @@ TEST_P(Road, ALeaderIsNotShownOnAPositionSoOldThatItCouldHaveTurnedRound) {
               ElementsAre(1, kNone));
   EXPECT_LT(changed_at[1], 36.5);
 }
+
+TEST_P(Road, ASourceWhoseSpeedWaversIsSeenToHangAtAStandstill) {
+  gnss.speed = true;
+  gnss.noise = std::max(gnss.noise, 0.1);
+  const Driver leaving{.far = stopping(12), .left = shift(0, 80, 50, 10), .hangs_at = 45s};
+  ASSERT_THAT(drive({{stopping(0)}, leaving}, 74s), ElementsAre(1, kNone));
+  EXPECT_LT(changed_at[1], 51.5);
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
 class ExactFixes : public Road {};
 class KnownBug : public Road {};

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -62,6 +64,52 @@ TEST(ReportAges, AClockThatIsSetBackWhileThereIsNoFixGivesNoPositionForTenSecond
   for (int second = 60; second < 90; ++second)
     EXPECT_EQ(ages.of(kDate + second * 1s - 1s, Instant{second * 1s}),
               second > 70 ? std::optional(0us) : std::nullopt);
+}
+
+// The age of the last of 20 fixes, each of which has `reports`. Those from the tenth on come a second later.
+std::optional<Duration> age_after_a_second_is_lost(int reports, int reports_of_the_ninth) {
+  ReportAges ages;
+  std::optional<Duration> age;
+  for (int second = 1; second <= 20; ++second) {
+    for (int n = 0; n < (second == 9 ? reports_of_the_ninth : reports); ++n) {
+      const Duration date = kDate + second * 1s;
+      if (!ages.is_repeat(date)) age = ages.of(date, Instant{second * 1s + (second > 9 ? 1s : 0s)});
+    }
+  }
+  return age;
+}
+
+TEST(ReportAges, ADateThatHasTheReportsOfTwoFixesShowsAStepAtAStandstill) {
+  for (const int reports : {1, 2, 3}) {
+    EXPECT_EQ(age_after_a_second_is_lost(reports, 2 * reports), 0us) << reports;
+    EXPECT_EQ(age_after_a_second_is_lost(reports, reports), std::nullopt) << reports;
+  }
+}
+
+// Its reports come `lost` later after a gap.
+ReportAges after_a_gap(Duration gap, Duration lost, std::optional<Duration> driven = {}) {
+  ReportAges ages;
+  ages.of(kDate, Instant{});
+  for (Duration time = gap; time < 1h; time += 1s)
+    ages.of(kDate + time - lost, Instant{time}, time == gap ? driven : 1s);
+  return ages;
+}
+
+TEST(ReportAges, WholeSecondsThatAreLostInAGapLeaveBothAgesOpen) {
+  for (const Duration gap : {5s, 7s, 9s}) {
+    for (const Duration lost : {1s, 2s, 3s}) {
+      const auto bounds = after_a_gap(gap, lost).bounds();
+      ASSERT_TRUE(bounds);
+      EXPECT_EQ(std::pair(bounds->least, bounds->doubt), std::pair(0us, lost));
+    }
+    EXPECT_FALSE(after_a_gap(gap, 1500ms).bounds()) << "no receiver steps by that";
+  }
+  EXPECT_TRUE(after_a_gap(9s, 1s, 8s).bounds()) << "it may have slowed in so long a gap";
+}
+
+TEST(KnownBug, AClockThatIsSetBackByFourSecondsInAGapGivesNoPosition) {
+  ReportAges ages = after_a_gap(7s, 4s);
+  known_bug([&] { EXPECT_TRUE(ages.of(kDate + 1h - 4s, Instant{1h}) || ages.bounds()); });
 }
 
 }  // namespace

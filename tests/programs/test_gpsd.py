@@ -1,6 +1,7 @@
 """Cars that take their positions from the real gpsd, which reads made-up NMEA from a terminal."""
 
 import functools
+import itertools
 import operator
 import os
 import random
@@ -17,14 +18,14 @@ SPEED = 14
 KNOTS = 1.94384
 
 
-def sentences(second: int, east: float, north: float, course: float) -> bytes:
+def sentences(second: int, east: float, north: float, course: float, speed: float = SPEED) -> bytes:
     """One fix of an ordinary receiver, a little north-east of 50 N, 0 E."""
-    clock = f"1200{second:02}.00"
+    clock = f"12{second // 60:02}{second % 60:02}.00"
     place = f"50{30 + north / 1855.3:08.5f},N,000{30 + east / 1180.1:08.5f},E"
     bodies = [
         f"GPGGA,{clock},{place},1,09,1.0,40.0,M,47.0,M,,",
         "GPGSA,A,3,02,05,07,09,13,15,20,28,30,,,,1.8,1.0,1.5",
-        f"GPRMC,{clock},A,{place},{SPEED * KNOTS:.2f},{course:.1f},060125,,,A",
+        f"GPRMC,{clock},A,{place},{speed * KNOTS:.2f},{course:.1f},060125,,,A",
     ]
     return "".join(f"${b}*{functools.reduce(operator.xor, b.encode()):02X}\r\n" for b in bodies).encode()
 
@@ -78,3 +79,26 @@ class Gpsd(FleetTest):
         self.assertIn([2], shown[:10])
         self.assertEqual({car for cars_shown in shown for car in cars_shown}, {2})
         self.assertAlmostEqual(ours.api("GET", "status")["ahead"]["metres"], 40, delta=5)
+
+    def test_a_clock_that_is_set_back_in_a_gap_does_not_end_the_position(self) -> None:
+        self.found_city(1)
+        port = free_port()
+        outputs = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'
+        car = self.loopback_car(1, "[cellular]\nrepair = false\n" + outputs, f'gpsd = "127.0.0.1:{port}"')
+        terminal = self.start_gpsd(port)
+        car.start()
+        until("it has found gpsd", lambda: "has no fix" in car.log.read_text())
+        began, seconds = time.monotonic(), itertools.count(1)
+
+        def stand_until_it_has_said(times: int, set_back: int) -> None:
+            for second in itertools.islice(seconds, 20):
+                time.sleep(max(0, began + second - time.monotonic()))
+                os.write(terminal, sentences(second - set_back, 0, 0, 0, speed=0))
+                if second > 3 and car.log.read_text().count("gives fixes\n") >= times:
+                    return
+            self.fail(car.log.read_text())
+
+        stand_until_it_has_said(1, set_back=0)
+        said = car.log.read_text().count("gives fixes\n")
+        list(itertools.islice(seconds, 6))
+        stand_until_it_has_said(said + 1, set_back=1)

@@ -130,7 +130,7 @@ bool CarAhead::can_keep(const Track& track, Instant now) const {
 // The nearest car that may be in our lane decides: it is shown, or else none is. The present choice gets the
 // benefit of every doubt, and is kept on an old position for as long as it cannot have fallen behind
 // or turned round.
-std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(Instant now) const {
+std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own, Instant now) const {
   const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
   const bool keeping = chosen != tracks_.end() && chosen->second.ahead && can_keep(chosen->second, now);
   std::optional<std::pair<double, CarId>> nearest;
@@ -147,6 +147,7 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(Instant now) co
 
   const auto [metres, car] = *nearest;
   const Track& track = tracks_.at(car);
+  if (*track.ahead < own.speed * to_seconds(own.age_doubt)) return {std::nullopt, Doubt::kOwnAge};
   const Pose& pose = track.trail.newest();
   // How far it is behind where we reckon it to be, if it braked as soon as it was last placed.
   const double age = to_seconds(now - pose.at);
@@ -181,7 +182,7 @@ void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOff
   const double heading = *own->heading;
   for (auto& [car, track] : tracks_) place(track, *own, heading, seconds, now);
   watch_overtake(now);
-  const auto [best, doubt] = judge(now);
+  const auto [best, doubt] = judge(*own, now);
   if (std::exchange(favourite_, best) != best) favourite_since_ = now;
   // The view goes as soon as its car is not the one, and the next comes only once that is settled.
   if (best != choice_) {
@@ -201,14 +202,16 @@ std::optional<Whereabouts> CarAhead::whereabouts() const {
 }
 
 std::string_view explain(CarAhead::Doubt doubt) {
-  return std::array{"",
-                    "this car has no current position",
-                    "this car's direction is not known until it drives forward",
-                    "no car ahead in our lane offers video with a position",
-                    "the position of the nearest car ahead has expired",
-                    "the direction of the nearest car ahead is not known until it drives forward",
-                    "the positions do not yet show whether the nearest car ahead is in our lane",
-                    "the car ahead has just changed"}
+  return std::array{
+      "",
+      "this car has no current position",
+      "this car's direction is not known until it drives forward",
+      "no car ahead in our lane offers video with a position",
+      "the position of the nearest car ahead has expired",
+      "the direction of the nearest car ahead is not known until it drives forward",
+      "the positions do not yet show whether the nearest car ahead is in our lane",
+      "the car ahead has just changed",
+      "this car's fixes may be late, so it may have passed the nearest car: if they are not late, restart it"}
       .at(static_cast<size_t>(doubt));
 }
 

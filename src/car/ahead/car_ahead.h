@@ -31,7 +31,8 @@ class CarAhead {
     kPositionLost,
     kHeading,
     kLane,
-    kSettling
+    kSettling,
+    kOwnAge
   };
 
   // Call it about ten times a second.
@@ -69,7 +70,7 @@ class CarAhead {
                          double seconds, Instant now);
   void watch_overtake(Instant now);
   bool can_keep(const Track& track, Instant now) const;
-  std::pair<std::optional<CarId>, Doubt> judge(Instant now) const;
+  std::pair<std::optional<CarId>, Doubt> judge(const Pose& own, Instant now) const;
 
   std::map<CarId, Track> tracks_;
   Instant updated_ = kLongAgo;

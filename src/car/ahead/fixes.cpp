@@ -1,6 +1,8 @@
 #include "car/ahead/fixes.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 namespace sidelink::car {
 namespace {
@@ -72,6 +74,16 @@ void Fixes::Scatter::see(const Seen& fix) {
 
 double Fixes::Scatter::metres() const { return std::sqrt(variance_); }
 
+// A receiver that holds its position at a standstill gives a speed of zero. Any other's speed wavers.
+bool Fixes::has_hung(const Fix& fix) {
+  const Fix last = std::exchange(last_, fix);
+  speed_wavers_ =
+      fix.speed && *fix.speed < kMovingSpeed && (speed_wavers_ || (last.speed && fix.speed > last.speed));
+  return speed_wavers_ && fix.speed > 0.0 &&
+         std::tie(fix.latitude, fix.longitude, fix.speed) ==
+             std::tie(last.latitude, last.longitude, last.speed);
+}
+
 // The filter starts afresh after a pause in the fixes, or a jump that no car could have made.
 MotionFilter& Fixes::track(const Seen& fix, double error, bool has_course) {
   const bool paused = !filter_ || !newest_ || newest_->expired(fix.at);
@@ -97,7 +109,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   double error = std::max(kScatterMin, scatter_.metres());
   if (fix.accuracy)
     error = std::max(kErrorMin, std::clamp(error, kOwnErrorShare * *fix.accuracy, *fix.accuracy));
-  if (!judge_.believes(seen.position, fix.speed, error, seen.at) && newest_) {
+  if ((has_hung(fix) || !judge_.believes(seen.position, fix.speed, error, seen.at)) && newest_) {
     disbelieved_at_ = now;
     return *newest_;
   }
@@ -124,7 +136,8 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
                               .speed = fix.speed.value_or(seen_speed),
                               .at = seen.at,
                               .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
-                              .heading_error = facing.value_or(Course{}).error});
+                              .heading_error = facing.value_or(Course{}).error,
+                              .age_doubt = fix.age_doubt});
 }
 
 }  // namespace sidelink::car

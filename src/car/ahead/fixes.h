@@ -19,6 +19,7 @@ struct Fix {
   std::optional<double> speed;     // metres a second
   std::optional<double> accuracy;  // the standard error on each axis, in metres
   Duration age{};
+  Duration age_doubt{};  // it may be older by this much
 };
 
 class Fixes {
@@ -47,9 +48,12 @@ class Fixes {
     int samples_ = 1;
   };
 
+  bool has_hung(const Fix& fix);
   MotionFilter& track(const Seen& fix, double error, bool has_course);
 
   std::optional<MotionFilter> filter_;
+  Fix last_;
+  bool speed_wavers_ = false;  // since the car last moved
   FixJudge judge_;
   Instant disbelieved_at_ = kLongAgo;
   Scatter scatter_;

@@ -23,7 +23,7 @@ constexpr double kRadiusBound = 2.45;
 constexpr double kBriskSpeed = 8;  // metres a second
 constexpr double kSteadyRatio = 1.25;
 constexpr double kStraight = 20;  // degrees
-constexpr Duration kDrivenMax = 6s;
+constexpr Duration kDrivenMax = 12s;
 
 std::optional<double> known(double value) {
   return std::isfinite(value) ? std::optional(value) : std::nullopt;
@@ -140,9 +140,11 @@ std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
     return std::nullopt;
   }
   const std::optional<Duration> age = ages_.of(date, now, time_driven(std::exchange(last_, fix), fix));
-  undated_ = !age;
-  if (!age) return std::nullopt;
-  fix.age = *age;
+  const std::optional<ReportAges::Bounds> bounds = age ? ReportAges::Bounds{*age, 0us} : ages_.bounds();
+  undated_ = !bounds;
+  if (!bounds) return std::nullopt;
+  fix.age = bounds->least;
+  fix.age_doubt = bounds->doubt;
   return fix;
 }
 

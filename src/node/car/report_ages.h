@@ -1,9 +1,10 @@
 // How long each report of a source was held up, from its own dates. Neither clock need be right: the report
 // that came soonest after its date is taken as fresh. Reports that suddenly come later may be held up, or
-// their clock may have been set back. Until something shows which, they have no age. It has no clock.
+// their clock may have been set back. Until something shows which, they have no one age. It has no clock.
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <utility>
 
@@ -14,8 +15,12 @@ namespace sidelink::node {
 class ReportAges {
  public:
   // One fix may be reported for each of the receiver's sentences. Only its first report says anything of
-  // time.
-  bool is_repeat(Duration date) const { return origin_ != kNever && date == last_date_; }
+  // time. Ask once for each report.
+  bool is_repeat(Duration date) {
+    const bool repeat = origin_ != kNever && date == last_date_;
+    if (repeat) ++reports_;
+    return repeat;
+  }
 
   // For a report that is no repeat. `driven` is the time since the last such fix, by the way that the car has
   // gone.
@@ -29,10 +34,11 @@ class ReportAges {
     const auto took = [&](Duration span) {
       return driven && std::chrono::abs(*driven - span) < kDrivenError;
     };
+    const bool twice = came_twice() && std::chrono::abs(lost - advance) < kBehind;
     if (lost >= kStepMin) {
-      if (advance < 0us || took(advance + lost))  // No queue puts dates out of order.
+      if (advance < 0us || twice || took(advance + lost))  // No queue reorders reports, or makes more.
         origin_ += lost;
-      else if (!took(advance) && !doubt_)
+      else if (!(advance < kLagSeenMax && took(advance)) && !doubt_)
         doubt_ = {age_, advance > kFreshStart ? arrived + kFreshStart : kNever};
     }
     if (doubt_ && arrived > doubt_->until) origin_ = origin - doubt_->age_before;
@@ -42,7 +48,30 @@ class ReportAges {
     return doubt_ ? std::nullopt : std::optional(age_);
   }
 
+  // For a report that was given no age. If a step of the clock could explain it, it is at least `least` old,
+  // and older by `doubt` if there was no step.
+  struct Bounds {
+    Duration least;
+    Duration doubt;
+  };
+  std::optional<Bounds> bounds() const {
+    if (!doubt_) return {};
+    const Duration lost = age_ - doubt_->age_before;
+    const Duration step = std::chrono::round<std::chrono::seconds>(lost);
+    if (step > kDoubtMax || std::chrono::abs(lost - step) > kBehind) return {};
+    return Bounds{std::max(0us, age_ - step), step};
+  }
+
  private:
+  // Whether the last date had the reports of two fixes. It begins the count for the next.
+  bool came_twice() {
+    const int reports = std::exchange(reports_, 1);
+    const bool twice = usual_reports_.size() == kDatesKept && reports >= 2 * std::ranges::max(usual_reports_);
+    usual_reports_.push_back(reports);
+    if (usual_reports_.size() > kDatesKept) usual_reports_.pop_front();
+    return twice;
+  }
+
   struct Doubt {
     Duration age_before;
     Instant until;
@@ -52,6 +81,9 @@ class ReportAges {
   static constexpr Duration kBehind = 200ms;
   static constexpr Duration kStepMin = 750ms;  // receivers correct their time by whole seconds
   static constexpr Duration kDrivenError = 300ms;
+  static constexpr Duration kLagSeenMax = 5s;  // In a longer gap, a car may have slowed and sped up again.
+  static constexpr Duration kDoubtMax = 3s;    // An older fix may be from before the car turned round.
+  static constexpr size_t kDatesKept = 5;      // Some sentences come only every fifth second.
   // After so long without a fix, as in a suspension, the source is taken as new once any backlog has had as
   // long.
   static constexpr Duration kFreshStart = 10s;
@@ -60,6 +92,8 @@ class ReportAges {
   Duration age_{};  // of the last report
   Instant last_arrived_ = kNever;
   Duration last_date_{};
+  int reports_ = 1;  // of the last date
+  std::deque<int> usual_reports_;
   std::optional<Doubt> doubt_;
 };
 

@@ -1,0 +1,26 @@
+# A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted
+
+**Found by** a model that tested from outside, as lens-3. Our mend of [wire-1](bug-wire-1-gpsd-dates-again.md) had caused it.
+
+**How it showed.** The receiver's time went back by 1 s while the car stood, or in a gap of 5 to 9 s. The car never had a position again.
+
+**Cause.** Such reports may also be held up by a second, and while that was in doubt they were all dropped. Nothing ended the doubt.
+
+**Fix.** There is more evidence, and the doubt that remains is carried along.
+
+- A date that has the reports of two fixes is a step, since no queue makes reports. That settles a standstill.
+- The way driven now shows a step across a gap of up to 12 s. It shows a lag only across one of under 5 s, because a car that slows in a long gap looks the same.
+- Otherwise, if 1 to 3 whole seconds were lost, the fix is taken as fresh and marked as perhaps that much older. `CarAhead` then shows nothing while the nearest car
+  is within the way that we drive in that time. Other cars need no mark, since they can only take us to be further back than we are.
+
+**Cost.** In that last case a leader that is under a second ahead, for each second lost, is not shown, and the status says why. If the reports really are late by whole
+seconds, distances are out by that way, and the car that is shown may be one further on in the lane. It is never one behind.
+
+**What lost, and wrong guesses.** Ending the doubt after 10 s brings dash-4 back, which showed the car behind. A quick answer from gpsd proves only that its
+connection has no lag, and the car's own clock is often set from the same receiver.
+
+**What is left.** A step of 4 to 9 s in a longer gap gives the same reports as a lag of that length, and so old a fix may be from before a U-turn. It still gives no
+position, as `KnownBug.AClockThatIsSetBackByFourSecondsInAGapGivesNoPosition` shows.
+
+**Test.** `ReportAges.ADateThatHasTheReportsOfTwoFixes...`, `ReportAges.WholeSecondsThatAreLostInAGap...`, `Road.FixesThatMayBeLate...`, and with the real gpsd
+`test_a_clock_that_is_set_back_in_a_gap_does_not_end_the_position`.
