@@ -146,6 +146,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 
 - [A relay still billed a few datagrams that its queue had dropped](bug-old-drops-bill-a-dropped-datagram.md)
 - [A car would not start on a kernel without transmit stamps](bug-kernel-without-stamps.md)
+- [An expected failure did not show on ARM64](bug-draws-in-argument-order.md)
 - [An empty machine passed for the disk that was written off](bug-books-1-empty-machine-returns.md)
 - [A repeated adjustment went unseen](bug-books-2-repeat-unseen.md)
 - [A restart hid a rolled-back disk](bug-books-3-restart-hides-rollback.md)
