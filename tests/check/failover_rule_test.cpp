@@ -345,6 +345,18 @@ TEST(FailoverRule, RescuesAreOwedWhileTheCapCanPayForOneAndForAFailover) {
   EXPECT_THAT(drive_that_spends(3'750).broken(), only(kRescuesStopped));
 }
 
+// This cap earns 500 bytes in each 200 ms, so a repair and a failover take over 15% of it.
+TEST(FailoverRule, RescuesAreOwedUntilMostOfASmallCapIsSpent) {
+  for (const uint32_t bytes : {410, 440}) {
+    Drive drive(30s);
+    drive.run.budget_share = 0.01;
+    drive.round_trip(at(1s));
+    for (FrameNumber loss = 0; loss < 40; ++loss) drive.lose(400 + 5 * loss);
+    for (Duration when = 200ms; when < 30s; when += 200ms) drive.spend(at(when), bytes);
+    EXPECT_EQ(testing::Value(drive.broken(), testing::Contains("failover.rescues_stopped")), bytes == 410);
+  }
+}
+
 TEST(FailoverRule, AChanceIsEasyOnlyIfTheEncoderLeavesTimeForARepair) {
   Drive drive = drive_with_easy_losses(20);
   drive.run.groups[0].capture_time = 6ms;

@@ -19,6 +19,8 @@ constexpr Duration kRescuesWatchedFor = 3s;
 constexpr uint64_t kChancesOfOne = 20;
 constexpr uint64_t kChancesOfAll = 50;
 
+constexpr double kCapUsedMax = 0.85;  // with less of it spent, there is always room for a rescue
+
 // Whether the car is served by that site, or last sent to its relay, or last heard from it.
 bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId relay, Instant at) {
   if (site_of(convoy, car, at) == relay) return true;
@@ -148,7 +150,8 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
   demand_rescues(spans, "any of the faults");
 }
 
-// Whether the cap could pay for the frame's repair, on both legs, and still for a failover.
+// Whether much of the cap is unspent, or it could pay for the frame's repair, on both legs, and still for a
+// failover.
 bool has_room(const Convoy& convoy, const Viewing& viewing, const Frame& lossy) {
   const Stream& stream = *viewing.stream;
   const Instant at = lossy.capture();
@@ -166,7 +169,8 @@ bool has_room(const Convoy& convoy, const Viewing& viewing, const Frame& lossy) 
     if (billed(**next)) spent += (*next)->bytes;
   double video = 0;
   for (const Frame& frame : stream.frames_in(from, at)) video += frame.bytes_sent();
-  return spent + needed < convoy.run().budget_share * video;
+  const double cap = convoy.run().budget_share * video;
+  return spent < kCapUsedMax * cap || spent + needed < cap;
 }
 
 // Whatever stopped them, known to the checker or not: a relay that answers and serves nothing, a session gone
