@@ -412,9 +412,10 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)
 - [A killed sender's place is called taken](bug-J54-killed-senders-place.md)
-- [A viewer misses frames while it rejoins after a blackout](bug-search-1-rejoin-after-a-blackout.md)
+- [A viewer missed frames while it rejoined after a blackout](bug-search-1-rejoin-after-a-blackout.md)
 - [A slow rejoin spoils a good clock bound](bug-search-2-slow-rejoin.md)
-- [A thin stream fails over late among three failed relays](bug-K8-three-relays-at-once.md)
+- [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
+- [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)
 - [A late frame holds up the decoder, and a swamped road shows nothing](bug-K9-what-is-left.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
 - [A recorded offer displaced a sender that was being watched](bug-replaced-2-offer-of-an-unknown-run.md)

@@ -1,13 +1,19 @@
-# A viewer misses frames while it rejoins after a blackout
+# A viewer missed frames while it rejoined after a blackout
 
 **Found by** a model, with the simulator and the fault search's checker.
 
-**How it showed.** After 13 s without radio, a viewer does not show the first frame that reaches it whole, which breaks `direct_video_interrupted`. The test's scenario shows it in 4 of 5
-seeds. With a blackout of 11 s none does, and nor does 0.4.0 with 13 s.
+**How it showed.** After 13 s without radio, a viewer did not show the first frames that reached it whole, which breaks `direct_video_interrupted`. Release 0.4.0 showed them.
 
-**Cause.** After 12 s of silence `Watch::tick` takes the sender to be out of range, and drops its keys and its clock bound. It can join again only once it hears an offer.
-Release 0.4.0 counted what came over cellular as hearing the sender, so this is a cost of the fix that made only the radio count.
+**Cause.** Since the fix of [core-4](bug-core-4-distant-receivers-never-left.md), a viewer leaves after 12 s of silence. It could join again only once it heard an offer, which took up to 230 ms.
 
-**Fix.** None was tried. The viewer could keep its session while its sender still answers over cellular, or the sender could offer with each frame while a viewer is missing.
+**Fix.** It joins at the first packet of that stream, with the offer that it had. The sender takes such a join only from the same run of a car that it has not heard for 6 s. The welcome
+vouches for the frame that has just gone out, so that one is shown. In 100 drawn blackouts of 8 to 35 s, failures fell from 22 to 1.
 
-**Test.** `KnownBug.AViewerThatIsBackFromALongBlackoutMissesFramesWhileItRejoins` is expected to fail.
+**What is left.** In that one case a fade hid the welcome and its repeats. Only a session that both ends keep for ever would need no handshake.
+
+**Options that lost.** An offer with each frame would cost airtime for as long as a viewer stays away, and one lost offer would still cost a frame. A session that sleeps would need a place
+among the three tags of each frame, and its clock bound would be 6.5 ms looser after 13 s. We built neither.
+
+**Cost.** A recorded join that the sender does not remember can draw one welcome while its car is away. A sender of 0.4.0 refuses the early joins, and counts them as unauthentic.
+
+**Test.** `OutOfRange.AViewerThatIsBackShowsTheFirstWholeFrame` and `RadioRange.AReceiverThatReturnsNeedsNoNewOffer`. `KnownBugOfRange` is expected to fail.

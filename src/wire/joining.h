@@ -28,7 +28,7 @@ bool is_signed(const Offer& offer, ByteView datagram);  // by the holder of its 
 inline constexpr Duration kOfferSignedFor = 3s;
 
 // A receiver repeats one join for this long. A sender takes it only while the offer that it answers was on
-// the air lately, and only once, so a recorded join is worth nothing.
+// the air lately, or its car is out of range, and only once, so a recorded join is worth nothing.
 inline constexpr Duration kJoinLife = 1s;
 inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 

@@ -447,7 +447,46 @@ TEST_F(Recovery, ANewStreamMakesDoWithAStoppingRelayIfThereIsNoOther) {
   EXPECT_EQ(trip->car(kNear).relay(), SiteId{0});
 }
 
+TEST_F(Recovery, AStreamPassesOverASlowRelayThatAnswersFirst) {
+  for (const uint16_t quick : {1, 3, 4}) {
+    begin(thin_plan(0.5, 0.9));
+    size_t invited = 0;
+    const auto is_slow = [=](const Datagram& datagram) {
+      return is_cellular(datagram) && !touches(datagram, SiteId(quick));
+    };
+    trip->stop_relay(SiteId{0});
+    trip->extra_delay = [&](const Datagram& datagram) {
+      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}))
+        invited += datagram.kind() != Kind::kAttach;
+      return is_slow(datagram) ? 20ms : 0ms;
+    };
+    trip->run(2s);
+    EXPECT_EQ(trip->car(kFar).relay(), SiteId(quick));
+    EXPECT_EQ(invited, 0);
+  }
+}
+
 using KnownBugOfRepairs = Recovery;
+
+// Each try waits for the frames that pay for it.
+TEST_F(KnownBugOfRepairs, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
+  Duration longest{};
+  for (const uint16_t quick : {0, 1, 2, 3, 5, 6, 7, 8}) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    trip.emplace(plan);
+    trip->add_car(CarId{4}, kSender, kMiddle);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return is_cellular(datagram) && !touches(datagram, SiteId(quick)) ? 25ms : 0ms;
+    };
+    while (trip->frames_shown(kFar) == 0) trip->run(1ms);
+    const Instant began = trip->now();
+    while (trip->car(kFar).relay() != SiteId(quick) && trip->now() < began + 6s) trip->run(1ms);
+    longest = std::max(longest, trip->now() - began);
+  }
+  known_bug([&] { EXPECT_LE(longest, 2s); });
+}
 
 TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
   begin_with(1);
@@ -551,6 +590,28 @@ TEST_F(RadioRange, AReceiverThatReturnsAsItsStreamWindsDownHasRepairsAgain) {
   lose_a_packet_of_every(5);
   expect_repairs_to_resume_for(5s);
   EXPECT_EQ(trip->car(kSender).own_stream(), stream);
+}
+
+// The sender gives up on it a second after it has left.
+TEST_F(RadioRange, AReceiverThatReturnsNeedsNoNewOffer) {
+  for (const Duration away : {12500ms, 14000ms, 40000ms}) {
+    begin();
+    drive_off({kFar});
+    trip->run(away);
+    trip->hears = [](CarId, const Datagram& datagram) { return datagram.kind() != Kind::kOffer; };
+    EXPECT_EQ(trip->run_counting_missed(1s), 0) << to_ms(away);
+  }
+}
+
+using KnownBugOfRange = RadioRange;
+
+TEST_F(KnownBugOfRange, AReceiverThatReturnsShowsWholeFramesThoughItsWelcomesAreLost) {
+  begin();
+  drive_off({kFar});
+  trip->run(14s);
+  trip->hears = [](CarId, const Datagram& datagram) { return datagram.kind() != Kind::kWelcome; };
+  const size_t missed = trip->run_counting_missed(200ms);
+  known_bug([&] { EXPECT_EQ(missed, 0); });
 }
 
 TEST_F(RadioRange, AStreamPaysForItsLastRepairsIfAViewerThatIsOutOfRangeMayStillWantIt) {

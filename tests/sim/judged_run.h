@@ -24,4 +24,13 @@ inline check::Judgement judged_run(const Scenario& scenario, unsigned threads = 
   return check::judge(folder / "out", 1).value();
 }
 
+// No seed, from the first on, may break that clause.
+inline void expect_no_breach(const std::string& text, const std::string& clause, uint64_t seeds) {
+  Scenario scenario = scenario_from(text);
+  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
+    const std::string verdict = judged_run(scenario, 1).verdict;
+    EXPECT_EQ(verdict.find("[" + clause + "]"), std::string::npos) << verdict;
+  }
+}
+
 }  // namespace sidelink::lab::sim

@@ -99,16 +99,6 @@ TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
                       "failover.direct_video_interrupted", 10);
 }
 
-TEST(KnownBug, AViewerThatIsBackFromALongBlackoutMissesFramesWhileItRejoins) {
-  expect_known_breach(R"(
-    duration_s = 16
-    video.bitrate_mbps = 1
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 3, sites = [0]}]
-    events = [{at_s = 2, do = "blackout", site = [0], for_s = 13, level = 1}])",
-                      "failover.direct_video_interrupted", 10);
-}
-
 TEST(KnownBug, ASlowRejoinAfterAPauseSpoilsAGoodClockBound) {
   expect_known_breach(R"(
     duration_s = 5.4
@@ -135,20 +125,6 @@ TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
     video = {keyframe_every = 30, keyframe_on_request = false}
     convoys = [{count = 7, channel = 7, road_spacing_m = 469}])",
                       "failover.stream_did_not_start", 40);
-}
-
-TEST(KnownBug, AThinStreamFailsOverLateWhenThreeRelaysFailTogether) {
-  expect_known_breach(R"(
-    duration_s = 8
-    city.sites = 5
-    video.bitrate_mbps = 0.5
-    direct = {burst_loss = 0.1, shared = 1}
-    cellular.leg_delay_ms = [1, 5]
-    convoys = [{count = 8, sites = [4, 3], start_s = [0, 3]}]
-    events = [{at_s = 0.4, do = "pause", site = [0], for_s = 2.8},
-              {at_s = 0.9, do = "lag", site = [1], for_s = 3.5, ms = 52},
-              {at_s = 1.4, do = "lag", site = [3], for_s = 3, ms = 215}])",
-                      "failover.no_repair_path", 20);
 }
 
 }  // namespace

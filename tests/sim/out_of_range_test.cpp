@@ -23,5 +23,15 @@ TEST(OutOfRange, TheCapHoldsAcrossTheGapOfAStreamWhoseViewerComesBack) {
   }
 }
 
+TEST(OutOfRange, AViewerThatIsBackShowsTheFirstWholeFrame) {
+  expect_no_breach(R"(
+    duration_s = 16
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 3, sites = [0]}]
+    events = [{at_s = 2, do = "blackout", site = [0], for_s = 13, level = 1}])",
+                   "failover.direct_video_interrupted", 10);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

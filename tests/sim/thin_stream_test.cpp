@@ -29,6 +29,20 @@ TEST(ThinStream, IsStillRescuedWithinTheCap) {
   }
 }
 
+TEST(ThinStream, FailsOverInTimeWhenThreeRelaysFailTogether) {
+  expect_no_breach(R"(
+    duration_s = 8
+    city.sites = 5
+    video.bitrate_mbps = 0.5
+    direct = {burst_loss = 0.1, shared = 1}
+    cellular.leg_delay_ms = [1, 5]
+    convoys = [{count = 8, sites = [4, 3], start_s = [0, 3]}]
+    events = [{at_s = 0.4, do = "pause", site = [0], for_s = 2.8},
+              {at_s = 0.9, do = "lag", site = [1], for_s = 3.5, ms = 52},
+              {at_s = 1.4, do = "lag", site = [3], for_s = 3, ms = 215}])",
+                   "failover.no_repair_path", 20);
+}
+
 // The welcome's credit goes on tries that no relay hears, and then the direct link fails altogether.
 TEST(SwampedChannel, ReceiversGetTheirCreditThoughTheEndOfEachFrameIsDropped) {
   for (int seed = 1; seed <= 2; ++seed) {

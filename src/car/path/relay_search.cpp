@@ -15,6 +15,19 @@ void RelaySearch::note_tried(SiteId site, Instant trouble_since, Instant now) {
   rival.answered = false;
 }
 
+Instant RelaySearch::all_tried(SiteId in_use, Instant since) const {
+  Instant last = kLongAgo;
+  for (const SiteId site : link_.candidates(stream_)) {
+    if (site != in_use) last = std::max(last, tried_since(site, since) ? rival(site).tried : kNever);
+  }
+  return last;
+}
+
+int64_t RelaySearch::slow_count(Instant since) const {
+  return std::ranges::count_if(
+      rivals_, [&](const auto& each) { return each.second.slow && tried_since(each.first, since); });
+}
+
 int64_t RelaySearch::reach(SiteId site) const {
   if (!link_.in_reach(link_.home(), site)) return -1;
   return std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });
@@ -38,8 +51,9 @@ std::pair<SiteId, Instant> RelaySearch::next_try(SiteId in_use, Trouble trouble,
                                                  Instant now) const {
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::ranges::stable_sort(sites, {}, [&](SiteId site) {
-    const Instant ignored = rival(site).answered ? kLongAgo : rival(site).tried + 2 * kRoundGap;
-    return std::tuple(site == in_use, -reach(site), std::max({rival(site).shunned, ignored, now}),
+    const Instant failed =
+        rival(site).answered && !rival(site).slow ? kLongAgo : rival(site).tried + kFailoverMax;
+    return std::tuple(site == in_use, -reach(site), std::max({rival(site).shunned, failed, now}),
                       site != left_last_);
   });
   // Only these two are sure to be the relay's own fault. The others may last for as long as the stream.

@@ -35,13 +35,19 @@ class RelaySearch {
     rivals_[site].suspicion = suspicion;
     left_last_ = site;
   }
-  void note_answered(SiteId site) { rivals_[site].answered = true; }
+  void note_answered(SiteId site, bool slowly) {
+    rivals_[site].answered = true;
+    rivals_[site].slow = slowly;
+  }
   void shun(SiteId site, Instant until) { rivals_[site].shunned = std::max(rival(site).shunned, until); }
 
   Suspicion suspicion(SiteId site) const { return rival(site).suspicion; }
   Instant tried_at() const { return tried_at_; }
   Instant tried_at(SiteId site) const { return rival(site).tried; }
-  int64_t reach(SiteId site) const;  // how many receivers can reach it, or -1 if we cannot
+  // When the last of the other relays was tried. It is kNever if one has not been since then.
+  Instant all_tried(SiteId in_use, Instant since) const;
+  int64_t slow_count(Instant since) const;  // of the relays that have been tried since then
+  int64_t reach(SiteId site) const;         // how many receivers can reach it, or -1 if we cannot
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
   // In trouble that began at `since`. It is kNever if no relay would do.
@@ -52,11 +58,15 @@ class RelaySearch {
     Instant tried = kLongAgo;
     Instant shunned = kLongAgo;  // until then it comes after the others
     bool answered = false;       // its last try, which therefore was not lost
+    bool slow = false;           // that answer left no time for a repair
     Suspicion suspicion = Suspicion::kNone;
     int padded_soundings = 0;  // in this trouble
   };
 
   Rival rival(SiteId site) const { return rivals_.contains(site) ? rivals_.at(site) : Rival{}; }
+  bool tried_since(SiteId site, Instant since) const {
+    return tried_at(site) != kLongAgo && tried_at(site) >= since;
+  }
 
   const RelayLink& link_;
   StreamId stream_;

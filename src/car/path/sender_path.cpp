@@ -22,6 +22,9 @@ constexpr double kLongSearchShare = 0.2;  // of the income
 // A notice names one relay, so a summons gets this long on the air before the next.
 constexpr Duration kSummonsGap = kTryGap / 3;
 
+// If so many are slow and none is quick, the car's own cell is taken to be the cause.
+constexpr int64_t kSlowRelaysMax = 3;
+
 bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
 
 }  // namespace
@@ -45,6 +48,7 @@ void SenderPath::end(Instant now) {
   trouble_ = kSilent;
   contact_ = {};
   leader_ = {};
+  standby_.reset();
   auditions_.clear();
 }
 
@@ -129,7 +133,7 @@ bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
     return session(relay_) != nullptr && peer.answered_counter != peer.owed->first &&
            peer.news.lateness.usual > 0us && session(relay_)->clock.is_early_for(peer.news.lateness.usual);
   });
-  if (!post_answers(relay_, answers, 0, now, timed != answers.end())) return false;
+  if (!post_answers(relay_, answers, kept_from_rounds(), now, timed != answers.end())) return false;
   if (timed != answers.end()) link_.sessions().clock_at(place(relay_)).time_answer(*timed, now);
   for (const wire::Answer& answer : answers) {
     Peer& peer = peers_.at(answer.car);
@@ -178,8 +182,8 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
                             .elsewhere = relay_,
                             .greeted = subject != nullptr,
                             .notice = notice};
-  const int64_t kept =
-      sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
+  const int64_t kept = sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0)
+                                       : kept_from_rounds();
   if (subject) subject->tried = false;
   if (!post_answers(sounding.site, {answer}, kept, now)) return {};
   if (subject == nullptr) return number;
@@ -199,6 +203,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
   const wire::Reply& reply = delivery.message.reply;
   wakeup_ = now;
+  if (delivery.round_trip && *delivery.round_trip < kFrameDeadline) quick_at_ = now;
   if (reply.unfit) search_.shun(site, now + kShunTime);
   for (Peer& peer : values(peers_)) {
     if (reply.strangers) peer.seats[site].introduced = false;
@@ -211,7 +216,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   contact_.replied_to = std::max(contact_.replied_to, delivery.asked);
   if (delivery.asked >= contact_.asked)
     contact_.asked = delivery.asked >= contact_.called ? kNever : contact_.called;
-  if (delivery.asked >= leader_.trip.sent) leader_ = {};
+  if (delivery.asked >= leader_.answer.trip.sent) leader_ = {};
   if (delivery.round_trip && delivery.asked >= contact_.began) {
     contact_.took = *delivery.round_trip;
     contact_.slow_since = contact_.took < kFrameDeadline  ? kNever
@@ -230,7 +235,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
 // A delay may be the car's own, so a relay that is slow or silent is left only when it loses a race.
 void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
-  search_.note_answered(site);
+  search_.note_answered(site, delivery.round_trip.value_or(0us) >= kFrameDeadline);
   if (delivery.kind != wire::Kind::kAttached) {
     if (Auditions::Audition* audition = auditions_.at(site)) {
       for (const wire::Probe& probe : delivery.message.probes)
@@ -241,22 +246,42 @@ void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
   if (!delivery.round_trip || !search_.would_do(site, relay_, trouble_, now)) return;
   const Duration took = *delivery.round_trip;
   const bool fit = !delivery.message.reply.unfit;
-  const bool has_none = session(relay_) == nullptr;
-  if (site == relay_ || (fit && (has_none || trouble_ == kUnfit))) return move_to(site, took, now);
+  const Answer answer{site, {delivery.asked, took}, fit};
+  if (site == relay_ || standby_ || session(relay_) == nullptr || (fit && trouble_ == kUnfit))
+    return on_winner(answer, now);
   if (trouble_ >= kDoubted) {
-    // A rival that is unfit, or far too slow itself, waits for a better one.
-    const bool poor = trouble_ == kSilent && (!fit || took > 2 * kFrameDeadline);
-    const Instant wins =
-        delivery.asked + std::max(kFrameDeadline, took + (poor ? kRepeatGap : kClearlySooner));
+    // The race is fair only from when the relay in use was called.
+    const Instant from = contact_.asked == kNever ? delivery.asked : std::max(delivery.asked, contact_.asked);
+    const Instant wins = from + std::max(kFrameDeadline, took + kClearlySooner);
     if (wins < leader_.wins && contact_.replied_to < delivery.asked &&
         (trouble_ == kSilent || contact_.asked != kNever))
-      leader_ = {site, {delivery.asked, took}, wins};
+      leader_ = {answer, wins};
   } else if (fit && took < std::max(kFrameDeadline, contact_.took + kClearlySooner)) {
     if (search_.suspicion(site) != Suspicion::kNone || !search_.would_do(site, relay_, kMisplaced, now))
       return audition(site, took, now);
     trouble_ = kMisplaced;
     move_to(site, took, now);
   }
+}
+
+// A move costs as much as four tries, and a poor relay would have to be left again. So such a winner stands
+// by until the other relays have had their turn.
+void SenderPath::on_winner(const Answer& winner, Instant now) {
+  leader_ = {};
+  if (!winner.poor()) return move_to(winner.site, winner.trip.took, now);
+  const auto rank = [&](const Answer& answer, Duration handicap) {
+    return std::tuple(!answer.fit, -search_.reach(answer.site), answer.trip.took + handicap);
+  };
+  if (!standby_) standby_ = {winner, std::max(trouble_, kDoubted)};
+  if (rank(winner, kClearlySooner) < rank(standby_->answer, 0us)) standby_->answer = winner;
+}
+
+// A stream that has no relay does not wait in a cell that has long been slow, where none will be quicker.
+Instant SenderPath::standby_ends(Instant now) const {
+  const bool slow_cell =
+      standby_->trouble == kSilent && standby_->answer.fit && now - quick_at_ > kFailoverMax;
+  if (slow_cell && search_.slow_count(quick_at_) >= kSlowRelaysMax) return now;
+  return search_.all_tried(relay_, slow_cell ? quick_at_ : trouble_since_) + kFrameDeadline;
 }
 
 // A relay that has failed a receiver before must serve all of them, if the stream has no need to move.
@@ -338,11 +363,12 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   }
   if (is_race(trouble_) || !link_.in_reach(link_.home(), serving_)) serving_ = site;
   relay_ = site;
-  contact_ = {now, took,
+  contact_ = {now, took, took,
               took < kFrameDeadline       ? kNever
               : took < 2 * kFrameDeadline ? now + kAnswerWait
                                           : kLongAgo};
   leader_ = {};
+  standby_.reset();
   auditions_.clear();
   if (contact_.slow_since > now) contact_.call_at = contact_.slow_since + kRepeatGap / 2;  // was it a spike?
   trouble_ = kNone;
@@ -391,7 +417,9 @@ void SenderPath::tick(Instant now) {
   }
   // The relay must hear from the car's new address before it can send anything more.
   if (moved && session(relay_) != nullptr) call(relay_, now);
-  if (is_due(leader_.wins, now)) move_to(leader_.site, leader_.trip.took, now);
+  if (is_due(leader_.wins, now)) on_winner(Answer(leader_.answer), now);
+  if (standby_ && is_due(standby_ends(now), now))
+    move_to(standby_->answer.site, standby_->answer.trip.took, now);
   auditions_.expire(now);
   if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
       won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
@@ -404,12 +432,12 @@ void SenderPath::tick(Instant now) {
   };
   if (std::ranges::none_of(values(peers_), awaited) || is_due(contact_.began + kMoveWait, now))
     serving_ = relay_;
-  const Trouble trouble = find_trouble(now);
+  const Trouble trouble = standby_ ? standby_->trouble : find_trouble(now);
   // A doubt that ends in silence is one trouble.
   if (trouble > trouble_ && (trouble != kSilent || trouble_ != kDoubted)) trouble_since_ = now;
   trouble_ = trouble;
   if (trouble != kNone) search(now);
-  if (trouble == kSilent) return;
+  if (trouble == kSilent || standby_) return;
   run_auditions(now);
   run_round(now);
   link_.fetch_revocations({place(relay_), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
@@ -476,6 +504,21 @@ bool SenderPath::is_worth_trying(SiteId site, Instant now) {
          now >= search_.tried_at() + from_seconds(audition_s);
 }
 
+// Rounds through a slow relay bring no repair, so they must not take what the search needs until it has tried
+// every other. But a relay that was slow from the start may be the best there is, so it first gets one round.
+bool SenderPath::searches_first() const {
+  if (standby_) return true;
+  if (trouble_ < kDoubted || contact_.took < kFrameDeadline) return false;
+  const auto unanswered = [](const Peer& peer) { return peer.answered == kLongAgo; };
+  return (contact_.took >= contact_.took_first + kClearlySooner ||
+          std::ranges::none_of(values(peers_), unanswered)) &&
+         search_.all_tried(relay_, trouble_since_) == kNever;
+}
+
+int64_t SenderPath::kept_from_rounds() const {
+  return searches_first() ? failover_bytes(context_.prices(budget_), peers_.size()) : 0;
+}
+
 void SenderPath::search(Instant now) {
   const auto [site, due] = search_.next_try(relay_, trouble_, trouble_since_, now);
   if (!is_due(due, now) || leader_.wins < now + kTryGap) return;
@@ -485,11 +528,17 @@ void SenderPath::search(Instant now) {
   // for the receivers' seats.
   const int64_t kept =
       failover_bytes(context_.prices(budget_), peers_.size()) / (contact_.took > 2 * kFrameDeadline ? 3 : 2);
-  if (!link_.attach({place(site), budget_, trouble_ == kSilent ? 0 : kept}, now)) return;
+  const auto call_bytes = static_cast<int64_t>(3 * message_bytes(context_.prices(budget_)));
+  if (!link_.attach({place(site), budget_,
+                     trouble_ == kSilent || standby_ ? 0
+                     : searches_first()              ? call_bytes
+                                                     : kept},
+                    now))
+    return;
   search_.note_tried(site, trouble_since_, now);
   const bool given_up =
       trouble_ == kSilent && (now >= trouble_since_ + kMoveWait || budget_.available(now) < 2 * kept);
-  if (is_race(trouble_) && site != relay_ && !given_up) call(relay_, now);
+  if (is_race(trouble_) && site != relay_ && !given_up && !standby_) call(relay_, now);
 }
 
 void SenderPath::run_round(Instant now) {
@@ -517,8 +566,9 @@ void SenderPath::run_round(Instant now) {
     contact_.summoned = now;
     contact_.collect_at = now + gathering_time();
   }
-  if (contact_.called != now && is_due(call_at, now)) call(relay_, now);
-  if (is_due(contact_.collect_at, now)) call(relay_, now);
+  if (contact_.called != now && is_due(call_at, now))
+    call(relay_, now, now >= contact_.call_at ? 0 : kept_from_rounds());
+  if (is_due(contact_.collect_at, now)) call(relay_, now, kept_from_rounds());
 }
 
 void SenderPath::run_auditions(Instant now) {
@@ -544,7 +594,7 @@ void SenderPath::summon(Peer& peer, SiteId site, Instant now) {
   peer.summoned = summoned_ = now;
 }
 
-void SenderPath::call(SiteId site, Instant now) {
+void SenderPath::call(SiteId site, Instant now, int64_t kept) {
   wire::UpMessage message{{.reply_wanted = true}};
   Auditions::Audition* audition = auditions_.at(site);
   for (auto& [car, peer] : peers_) {
@@ -555,7 +605,7 @@ void SenderPath::call(SiteId site, Instant now) {
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
   }
   is_due(now + kTryGap, now);
-  if (!link_.post({place(site), budget_}, message, now)) return;
+  if (!link_.post({place(site), budget_, kept}, message, now)) return;
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);

@@ -119,6 +119,7 @@ class SenderPath {
   // How things stand with the relay in use. A move begins it anew.
   struct Contact {
     Instant began = kLongAgo;
+    Duration took_first{};
     Duration took{};              // by the last round trip
     Instant slow_since = kNever;  // kLongAgo once that is known to be no spike
     Instant unfit_until = kLongAgo;
@@ -127,11 +128,23 @@ class SenderPath {
     Instant summoned = kLongAgo;
     Instant call_at = kNever, collect_at = kNever;  // calls besides the rounds. The second follows a summons
   };
-  // A rival that has answered before the relay has.
-  struct Leader {
+  // A relay's answer to an attach.
+  struct Answer {
     SiteId site = kNoSite;
     RoundTripSample trip{kNever};
+    bool fit = true;
+
+    bool poor() const { return !fit || trip.took >= kFrameDeadline; }
+  };
+  // A rival that has answered before the relay has.
+  struct Leader {
+    Answer answer;
     Instant wins = kNever;
+  };
+  // The best of the rivals that have won, while all of those are unfit or too slow for repairs.
+  struct Standby {
+    Answer answer;
+    Trouble trouble{};  // of the relay that it replaces
   };
 
   StreamAt place(SiteId site) const { return {site, stream_, context_.id()}; }
@@ -144,8 +157,12 @@ class SenderPath {
   void audition(SiteId site, Duration took, Instant now);
   void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
   void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
+  void on_winner(const Answer& winner, Instant now);
+  Instant standby_ends(Instant now) const;
   void move_to(SiteId site, Duration took, Instant now);
   Trouble find_trouble(Instant now);
+  bool searches_first() const;
+  int64_t kept_from_rounds() const;
   bool is_worth_trying(SiteId site, Instant now);
   void search(Instant now);
   void run_round(Instant now);
@@ -155,7 +172,7 @@ class SenderPath {
   bool is_late(const Peer& peer) const;
   bool has_lost_repair(const Peer& peer, Duration ago, Instant now);
   bool is_ill_served(const Peer& peer, Instant now);
-  void call(SiteId site, Instant now);
+  void call(SiteId site, Instant now, int64_t kept = 0);
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
 
   Context& context_;
@@ -168,10 +185,12 @@ class SenderPath {
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   Trouble trouble_ = Trouble::kSilent;
   Instant trouble_since_ = kLongAgo;
+  Instant quick_at_ = kLongAgo;  // the last round trip, to any relay, that left time for a repair
   SiteId relay_ = kNoSite;
   SiteId serving_ = kNoSite;  // the same, or the last one while it works and the receivers are on their way
   Contact contact_;
   Leader leader_;
+  std::optional<Standby> standby_;
   Auditions auditions_;
   Instant summoned_ = kLongAgo;  // anyone, to any relay
   uint8_t summons_count_ = 0;

@@ -61,6 +61,10 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
   } else if (datagram.kind == wire::Kind::kVideo &&
              (joining || (!join_ && (!receiver_ || receiver_->ended())))) {
     keep_early(datagram, arrived);
+    if (datagram.stream == lost_) {
+      lost_heard_at_ = arrived;
+      wakeup_ = std::min(wakeup_, now);
+    }
   }
   if (watching && !joining && receiver_ && receiver_->last_notice() == kLongAgo) wakeup_ = now;
   return joining || watching;
@@ -89,6 +93,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   wakeup_ = now;
   // The welcome's clock bound dates from the join, and drift loosens it.
   if (now - join.began > 2 * wire::kJoinLife) return;
+  lost_.reset();
   refused_at_ = welcome->full ? arrived : kLongAgo;
   if (welcome->full) return stop(now);
   context_.calendar.note_witness(welcome->wall, arrived);
@@ -137,7 +142,11 @@ void Watch::drop_invalid(Instant now) {
 }
 
 void Watch::tick(Instant now) {
-  if (receiver_ && now - receiver_->last_in_range() > kSilenceMax) stop(now);
+  if (receiver_ && now - receiver_->last_in_range() > kSilenceMax) {
+    lost_ = receiver_->stream();
+    lost_heard_at_ = kLongAgo;
+    stop(now);
+  }
   if (receiver_) receiver_->tick(now);
   if (receiver_ && now >= receiver_->over_at()) stop(now);
   if (now >= wakeup_) wakeup_ = keep_joining(now);
@@ -145,8 +154,10 @@ void Watch::tick(Instant now) {
 
 Instant Watch::keep_joining(Instant now) {
   const OfferBoard::Entry* entry = offers_.find(sender_);
+  // Frames may be whole again long before the next offer comes, so the old one serves a viewer that is back.
+  const bool back = entry != nullptr && entry->offer.stream == lost_ && now - lost_heard_at_ < kLiveFor;
   const bool offered =
-      entry != nullptr && now - entry->last_heard < kOfferLife && entry->offer.stream != ended_;
+      entry != nullptr && (back || now - entry->last_heard < kOfferLife) && entry->offer.stream != ended_;
   const bool settled = offered && receiver_ && receiver_->stream() == entry->offer.stream &&
                        entry->last_heard - receiver_->last_notice() < kForgottenAfter;
   const bool waits = offered && entry->offer.claim.standing == wire::Standing::kWaiting;

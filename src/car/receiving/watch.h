@@ -63,6 +63,8 @@ class Watch {
   std::unique_ptr<Receiver> receiver_;
   wire::Credential credential_;  // of the receiver's sender
   std::optional<StreamId> ended_;
+  std::optional<StreamId> lost_;      // we left it only because it was out of range
+  Instant lost_heard_at_ = kLongAgo;  // its video, since then
   bool channel_full_ = false;
   Instant refused_at_ = kLongAgo;
   Instant wakeup_ = kLongAgo;

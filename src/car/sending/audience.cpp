@@ -115,10 +115,12 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
   std::optional<wire::Responder> handshake = wire::Responder::read_first(
       context_.config.identity, context_.trust, context_.wall, join.header, message);
   const std::optional<wire::Join> said = handshake ? wire::parse_join(handshake->payload()) : std::nullopt;
-  const std::optional<wire::Stamp> sent =
-      handshake ? wire::open_join_stamp(join.body, handshake->first_key()) : std::nullopt;
-  if (!said || !sent || handshake->peer().role != wire::Role::kCar ||
-      CarId{handshake->peer().id} != join.receiver || !advertiser.is_recent(said->offer_number, arrived)) {
+  std::optional<wire::Stamp> sent{};
+  if (said) sent = wire::open_join_stamp(join.body, handshake->first_key());
+  const bool recent = said && advertiser.is_recent(said->offer_number, arrived);
+  const bool back = said && !said->withdrawn && was_out_of_range(join.receiver, said->writer, now);
+  if (!sent || !(recent || back) || handshake->peer().role != wire::Role::kCar ||
+      CarId{handshake->peer().id} != join.receiver) {
     context_.counters.add(Counter::kUnauthentic);
     return false;
   }
@@ -131,12 +133,19 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     return true;
   }
   asked_[join.receiver] = arrived;
-  context_.calendar.note_witness(said->wall, arrived);
+  if (recent) context_.calendar.note_witness(said->wall, arrived);
   Copies copies{Bytes(message.begin(), message.end()), handshake->first_key(), *sent};
   applicants_.push_back(
       {std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said, std::move(copies)});
   review_headers();
   return true;
+}
+
+// Such a car has heard no recent offer. A recording of its join is answered only once, and takes no place.
+bool Audience::was_out_of_range(CarId car, WriterId run, Instant now) {
+  if (const Watcher* watcher = find(car))
+    return watcher->writer == run && now - watcher->last_in_range > kSilenceYields;
+  return absent_.contains(car) && absent_.at(car) == run;
 }
 
 void Audience::review_headers() {
@@ -367,7 +376,7 @@ void Audience::remove(CarId car, Instant now) {
 }
 
 void Audience::drop_silent(CarId car, Instant now) {
-  absent_.insert(car);
+  absent_[car] = find(car)->writer;
   remove(car, now);
 }
 

@@ -5,7 +5,7 @@
 // all that are unproved share a little credit.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "car/common/context.h"
 #include "car/path/sender_path.h"
@@ -132,6 +132,7 @@ class Audience {
   };
 
   bool has_room_for(CarId car, Instant now) const;
+  bool was_out_of_range(CarId car, WriterId run, Instant now);
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   void review_headers();
@@ -156,8 +157,8 @@ class Audience {
   std::vector<Watcher> watchers_;
   std::vector<Pending> pending_;
   std::vector<Applicant> applicants_;
-  std::map<CarId, Instant> asked_;  // when each car last asked to join
-  std::set<CarId> absent_;          // they were dropped for their silence, and may still want the stream
+  std::map<CarId, Instant> asked_;    // when each car last asked to join
+  std::map<CarId, WriterId> absent_;  // they were dropped for their silence, and may still want the stream
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;
   std::vector<Debt> debts_;
