@@ -445,6 +445,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
 - [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)
 - [Another fleet's list was remembered for good](bug-vault-6-foreign-list-remembered.md)
+- [Streams passed the warning round, and a waiting one starved](bug-lens-4-streams-passed-the-warning-round.md)
 - [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
 - [A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted](bug-lens-3-clock-set-back-unseen.md)
 - [Three finds in cameras, positions and the queue that are left open](bug-lens-1-3-4-left-open.md)

@@ -42,7 +42,8 @@ constexpr Duration kOverdue = 15s;
 // A neighbour whose offers are seldom heard may have had room for a long time.
 constexpr Duration kListTrusted = 1s;
 
-// Cars know each other's ages only roughly, so of two that are this close, the lower name is the older.
+// Cars know each other's ages only roughly, so streams that follow each other this closely go by their names.
+// Two cars can still disagree, so no stream ever waits without limit for one that only seems older.
 constexpr Duration kSameAge = 150ms;
 
 // Older streams may not hear what we hear. If too few of them yield within this time, and a little more for
@@ -60,6 +61,11 @@ constexpr Duration kCautionMax = 2 * kSettling;  // or streams that keep beginni
 // A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
 constexpr double kBeyondWeight = 0.6;
 
+// How many of our own places that stream takes.
+int size_in_places(const Neighbour& other, const wire::Need& need) {
+  return std::max(1, static_cast<int>(std::lround(other.need.load_least / need.load_least)));
+}
+
 }  // namespace
 
 void Place::become(Standing standing, Instant now) {
@@ -72,8 +78,19 @@ void Place::become(Standing standing, Instant now) {
 // Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
 uint64_t Place::own_bits() const { return wire::bit_of(stream_) | wire::bit_of(claimant_.value_or(stream_)); }
 
-bool Place::is_older(const Neighbour& other) const {
-  return std::chrono::abs(other.since - since_) < kSameAge ? other.stream < offered_ : other.since < since_;
+// Among the streams that wait, or those that have places. A whole row of streams that each began just after
+// the last is of one age, or three could each be older than the next.
+bool Place::is_older(const Neighbour& other, Instant now) const {
+  auto [reached, last] = std::pair{std::min(other.since, since_), std::max(other.since, since_)};
+  while (last - reached >= kSameAge) {
+    const Instant from = reached;
+    for (const Neighbour& each : neighbours_.all()) {
+      if ((held() ? each.on_air(now) : each.waits(now)) && each.since < from + kSameAge)
+        reached = std::max(reached, each.since);
+    }
+    if (reached == from) return other.since < since_;
+  }
+  return other.stream < offered_;
 }
 
 bool Place::is_overdue(Instant now) const {
@@ -104,7 +121,7 @@ bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant n
   // Those that we do not hear are taken to be like the lesser of us two.
   taken += std::popcount(theirs) * std::min(need.load_least, other.need.load_least);
   if (taken <= share_) return false;
-  if (other.waits(now)) return is_older(other) && now - other.since >= kOverdue;
+  if (other.waits(now)) return since_ - other.since >= kSameAge && now - other.since >= kOverdue;
   return other.on_air(now) && now - other.offered_at < kListTrusted && !is_overdue(now);
 }
 
@@ -154,22 +171,41 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   int ahead = 0;
   for (const Neighbour& each : neighbours_.all()) {
     if (would_harm(each, need, now)) return;
-    ahead += each.waits(now) && is_older(each) ? 1 : 0;
+    ahead += each.waits(now) && is_older(each, now) ? 1 : 0;
   }
   const Duration least = now == since_ ? 0us : kRoomLasts;
   const Duration patience = ahead < places ? least : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
   if (now - room_since_ >= patience) become(Standing::kSending, now);
 }
 
-// Each stream that waits, and each that is one too many, needs a stream to yield. The oldest go first.
+// A large stream needs several to yield at once. One that went sooner would only wait for the others too. No
+// stream begins beside an overdue one, so there comes a time when all have had their tenure.
+int Place::places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const {
+  if (size_in_places(waiting, need) == 1) return 1;
+  double staying = waiting.need.load_least;
+  double leaving = need.load_least;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (each.on_air(now)) (each.since > now - kTenure ? staying : leaving) += each.need.load_least;
+  }
+  if (staying > std::max(share_, waiting.need.load_least) && now - waiting.since < kOverdue + kTenure)
+    return 0;
+  return std::max(1, static_cast<int>(std::ceil((staying + leaving - share_) / need.load_least)));
+}
+
+// Each stream that waits, and each that is one too many, needs a stream to yield. The oldest go first. If too
+// many have warned, their names say which of them go, since that is the one order on which all cars agree.
 bool Place::must_make_way(const wire::Need& need, Instant now) {
   const int places = places_free(need, now);
   int wanting = std::max(0, -places);
   int elders = 0;  // that have yet to yield
   for (const Neighbour& each : neighbours_.all()) {
-    if (each.waits(now)) ++wanting;
-    if (!each.on_air(now) || !is_older(each)) continue;
-    each.standing == Standing::kYielding ? --wanting : ++elders;
+    if (each.waits(now)) wanting += places_wanted_by(each, need, now);
+    if (!each.on_air(now)) continue;
+    if (each.standing != Standing::kYielding) {
+      elders += is_older(each, now) ? size_in_places(each, need) : 0;
+    } else if (each.stream < offered_ || (standing_ != Standing::kYielding && is_older(each, now))) {
+      wanting -= size_in_places(each, need);
+    }
   }
   wanting_since_ = wanting > 0 ? std::min(wanting_since_, now) : kNever;
   if (now - since_ < kTenure || wanting <= 0) return false;

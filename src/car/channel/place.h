@@ -44,11 +44,12 @@ class Place {
  private:
   uint64_t own_bits() const;
   int places_free(const wire::Need& need, Instant now) const;
-  bool is_older(const Neighbour& other) const;
+  bool is_older(const Neighbour& other, Instant now) const;
   bool is_overdue(Instant now) const;
   bool would_harm(const Neighbour& other, const wire::Need& need, Instant now) const;
   bool is_unsettled(const wire::Need& need, int places, Instant now) const;
   void review_wait(const wire::Need& need, Instant now);
+  int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
   bool must_make_way(const wire::Need& need, Instant now);
   void become(wire::Standing standing, Instant now);
 
