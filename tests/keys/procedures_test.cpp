@@ -195,6 +195,30 @@ TEST_F(Procedures, ACarThatLivesOnItsRenewalWaitsForASlowDisk) {
   EXPECT_TRUE(car_in("van", 150));
 }
 
+TEST_F(Procedures, ARenewalThatIsReadLateIsTakenInByACarWhoseFilesPredateARotation) {
+  make_own_keys("van", 17);
+  run({"sign van.csv --out van/credentials.csv", "rotate fleet", "renew .", "renew",
+       "rotate fleet --finish"});
+  const Credential renewed = list().find(Role::kCar, 17)->credential;
+  ASSERT_TRUE(node::store_renewal(folder / "van", renewed, city().trust));
+  const std::filesystem::path file = folder / "van/renewal";
+  const std::string stored = read_file(file).value();
+  std::filesystem::remove(file);
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+
+  const node::MemberConfig config{folder / "van/city.toml", folder / "van/car.key", folder / "van"};
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const node::MemberFiles started = node::load_member_files(config, Role::kCar, now).value();
+  EXPECT_FALSE(admits(started.identity, city()));
+  std::ofstream(file) << stored;
+  ASSERT_TRUE(started.late_renewal.valid());
+  started.late_renewal.wait();
+  const node::MemberFiles reloaded = node::load_member_files(config, Role::kCar, now, &started).value();
+  EXPECT_EQ(reloaded.identity.credential, renewed);
+  EXPECT_TRUE(reloaded.city->trust.accepts(renewed, now));
+  EXPECT_FALSE(reloaded.late_renewal.valid());
+}
+
 TEST_F(Procedures, AListWithoutTheNewKeyAsksForTheCityFile) {
   make_own_keys("van", 17);
   run({"rotate fleet", "sign van.csv"});

@@ -166,6 +166,10 @@ Instant CarService::look_for_trouble() {
   clock_monitor_.look(clock_.wall(), core.clock_error(), member_files_.identity.credential, core.trust(),
                       clock_.now());
   if (const auto& renewal = core.renewal()) keep_renewal(*renewal);
+  if (const LateRenewal& late = member_files_.late_renewal; late.valid() &&
+                                                            late.wait_for(0s) == std::future_status::ready &&
+                                                            !std::exchange(late_renewal_seen_, true))
+    reload_in_background();
   path_monitor_.look(core, process_->troubles().repairs, cellular_->counters().datagrams_in);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
@@ -270,6 +274,7 @@ Result<> CarService::reload() {
     reloaded_ = loaded.has_value();
     if (!loaded) return;
     member_files_ = *loaded;
+    late_renewal_seen_ = false;
     cellular_->set_relays(relay_addresses(*loaded->city));
     process_->set_city(loaded->city);
     if (loaded->identity.credential != running.identity.credential)

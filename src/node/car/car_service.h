@@ -133,6 +133,7 @@ class CarService {
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;
+  bool late_renewal_seen_ = false;  // a reload has been started for it
   bool closing_ = false;
   std::unique_ptr<Radio> direct_;
   std::unique_ptr<Modem> cellular_;

@@ -77,14 +77,24 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
   return fail("{}: not signed by the fleet of {}", name, config.city.string());
 }
 
-std::optional<wire::Credential> load_renewal_promptly(const std::filesystem::path& data, wire::Trust& trust) {
-  std::optional<wire::Credential> stored;
-  const auto load = [data, known = trust]() mutable {
+// A car waits for a slow disk only if it can do nothing without what is stored there. Gives the read if it is
+// still under way.
+LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& credential, wire::Trust& trust,
+                                WallTime wall, const MemberFiles* running) {
+  const auto load = [data = config.data, known = trust]() mutable {
     const std::optional<wire::Credential> found = load_renewal(data, known);
     return std::pair(found, known);
   };
-  std::tie(stored, trust) = ask_disk(load, std::pair(stored, trust));
-  return stored;
+  const bool begun = running != nullptr && running->late_renewal.valid();
+  LateRenewal read = begun ? running->late_renewal : ask_disk(load).share();
+  const bool late = read.wait_for(0s) != std::future_status::ready;
+  // What it runs on may have come from that file, or gone into it since the read began.
+  if (running != nullptr && (begun || late)) take_if_better(credential, running->identity.credential, trust);
+  if (late && trust.accepts(credential, wall)) return read;
+  const auto& [stored, known] = read.get();
+  trust.catch_up_with(known);
+  if (stored) take_if_better(credential, *stored, trust);
+  return {};
 }
 
 std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
@@ -204,12 +214,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
-  // A car waits for a slow disk only if it can do nothing without what is stored there.
-  const std::optional<wire::Credential> stored =
-      role == wire::Role::kCar && city->trust.accepts(credential, wall)
-          ? load_renewal_promptly(config.data, city->trust)
-          : load_renewal(config.data, city->trust);
-  if (stored) take_if_better(credential, *stored, city->trust);
+  const LateRenewal late = role == wire::Role::kCar
+                               ? take_stored_renewal(config, credential, city->trust, wall, running)
+                               : LateRenewal();
   // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good)
@@ -218,7 +225,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) *list = {};
   return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity,
-                     std::make_shared<const wire::CredentialList>(std::move(*list))};
+                     std::make_shared<const wire::CredentialList>(std::move(*list)), late};
 }
 
 }  // namespace sidelink::node

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -21,10 +22,14 @@ struct MemberConfig {
   std::optional<TomlTable> file;  // that it was read from
 };
 
+// A read of a car's stored renewal, and of the fleet's records with it.
+using LateRenewal = std::shared_future<std::pair<std::optional<wire::Credential>, wire::Trust>>;
+
 struct MemberFiles {
   std::shared_ptr<const wire::City> city;
   wire::Identity identity;
   std::shared_ptr<const wire::CredentialList> credentials;  // a car keeps none
+  LateRenewal late_renewal;  // if the disk was not waited for. A reload takes it in once it is ready
 };
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);
