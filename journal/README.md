@@ -440,7 +440,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [On a thin stream, a viewer that its sender could not hear never asked](bug-wheel-10-unheard-viewer-could-not-ask.md)
 - [A step across a short loss of fix, or a lag between two reports of one fix, put the car behind ahead](bug-wire-1-gpsd-dates-again.md)
 - [The fence cut a display off for good, and still let video through](bug-wire-3-fence-remembered-too-much.md)
+- [The fence let video through for a link that was never up, and was misled by new names](bug-wire-4-one-rule-for-the-fence.md)
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
+- [One slow read at the start shut a renewed car out for the whole drive](bug-port-4-renewal-read-late.md)
 - [Lost adjustments passed for none](bug-vault-1-lost-adjustments.md)
 - [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
 - [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)

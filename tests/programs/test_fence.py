@@ -9,6 +9,10 @@ from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
 ANSWER_FOR_OTHERS = "echo 1 > /proc/sys/net/ipv4/conf/all/proxy_arp"
+BRIDGED_VPN = """echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6
+    ip link add name depot up type bridge mcast_snooping 0
+    ip link add vpn0 up master depot type vxlan id 7 remote 10.53.2.1 dev modem0 dstport 4789
+    ip address add 10.55.200.2/16 dev depot"""
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n'
 
 
@@ -125,10 +129,79 @@ class Fence(NamespaceTest):
         car.await_more("frames_received_total", 60)
         self.assertEqual(self.strays(), 0)
 
-    def test_known_bug_a_display_whose_link_was_never_up_is_sought_on_the_modems_subnet(self) -> None:
+    def test_nor_is_it_if_its_link_was_never_up(self) -> None:
         self.display_behind_a_modem_that_answers_for_it(link_up=False).await_more("frames_received_total", 60)
+        self.assertEqual(self.strays(), 0)
+
+    def display_without_a_link(self, script: str) -> Member:
+        self.car(1, ROAD)
+        car = self.parked_car(2, watching(1) + 'rtp = "10.55.0.3:5004"\n')
+        self.shell(car.prefix, script)
+        car.start().await_more("frames_received_total", 90)
+        return car
+
+    def test_nor_is_it_if_it_has_no_link_at_all(self) -> None:
+        self.city()
+        self.shell(self.hub, "ip route add 10.55.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
+        self.shell(self.hub, "nft insert rule inet carrier door ip ttl 1 udp length 8 drop")  # as a router
+        car = self.display_without_a_link("ip route add 10.55.0.0/16 dev modem0")
+        until("it says why", lambda: "whose gateway answers for it" in car.log.read_text())
+        self.assertEqual(self.strays(), 0)
+
+    def test_nor_is_it_sought_in_a_bridge_that_hides_a_vpn(self) -> None:
+        self.city()
+        self.display_without_a_link(BRIDGED_VPN + "; ip link add screen0 type veth peer name far0\n"
+                                    "ip address add 10.55.0.1/24 dev screen0")
+        self.assertEqual(self.strays(), 0)
+
+    def test_known_bug_a_display_without_a_link_is_sought_on_a_bridged_vpns_subnet(self) -> None:
+        self.city()
+        self.display_without_a_link(BRIDGED_VPN)
         with known_bug():
             self.assertEqual(self.strays(), 0)
+
+    def test_nor_is_it_sought_by_a_modem_that_returns_under_another_name(self) -> None:
+        self.city()
+        car = self.display_without_a_link("")
+        self.shell(car.prefix, "ip link set modem0 down; ip link set modem0 name modem1 up")
+        self.shell(car.prefix, "ip route add default via 10.53.2.1")
+        car.await_more("frames_received_total", 60)
+        self.assertEqual(self.strays(), 0)
+
+    def test_a_radio_that_returns_under_another_name_is_used(self) -> None:
+        self.city()
+        sender, receiver = self.peer(1, MODEM + GENERATED).start(), self.peer(2, MODEM + watching(1)).start()
+        receiver.await_more("frames_received_total", 10)
+        self.shell(sender.prefix, "ip link set radio0 down")
+        until("it names its radio", lambda: "direct link is down" in sender.call("GET", "/ready")[1])
+        self.shell(sender.prefix, "ip link set radio0 name radio1 up")
+        receiver.await_more("frames_received_total", 30)
+
+    def test_a_display_beside_a_router_is_served_though_their_ethernet_changes_its_name(self) -> None:
+        self.city()
+        car, display = self.host("car2"), self.host("display")
+        self.plug_in(car, 2)
+        self.cable(display, "eth0", "screen")
+        self.shell(display, "ip address add 10.53.2.9/24 dev eth0")
+        self.shell(
+            self.hub,
+            """ip link add name lan up type bridge; ip address flush dev cell2
+            ip link set cell2 master lan; ip link set screen master lan
+            ip address add 10.53.2.1/24 dev lan""",
+        )
+
+        def received() -> int:
+            link = json.loads(self.shell(display, "ip -s -j link show eth0"))[0]
+            return int(link["stats64"]["rx"]["bytes"])
+
+        self.car(1, ROAD)
+        radio = '[direct]\ninterface = "radio0"\ngroup = "239.53.0.1:7401"\n'
+        self.member("car", 2, radio + watching(1) + 'rtp = "10.53.2.9:5004"\n', car).start()
+        until("it has had pictures", lambda: received() > 20_000)
+        self.shell(car, "ip link set modem0 down; ip link set modem0 name eth7 up")
+        self.shell(car, "ip route add default via 10.53.2.1")
+        before = received()
+        until("it has had more", lambda: received() > before + 100_000)
 
     def test_a_radio_that_is_routed_by_its_source_address_is_used(self) -> None:
         self.city()

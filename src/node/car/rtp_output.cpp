@@ -120,14 +120,18 @@ class RtpScreen final : public Screen {
     socket_->flush();
     const bool refused = !socket_->unsent().empty();
     if (refused) output_.note_unsent();
-    if (refused_.exchange(refused) != refused && refused)
-      spdlog::warn("cannot send RTP to {}: {}", to_string(player_), socket_->send_error());
+    refused_ = refused;
+    const std::string trouble = refused ? socket_->send_error() : "";
+    if (std::exchange(said_, trouble) == trouble) return;
+    refused ? spdlog::warn("cannot send RTP to {}: {}", to_string(player_), trouble)
+            : spdlog::info("sending RTP to {}", to_string(player_));
   }
 
   std::unique_ptr<UdpSocket> socket_;
   uint16_t port_ = socket_->local_address().port;
   Address player_;
   std::atomic<bool> refused_ = false;  // some of the last datagrams were
+  std::string said_;                   // why they were
   Codec codec_;
   Numbering numbering_;
   media::RtpOutput output_;

@@ -20,6 +20,7 @@ constexpr int kDefaultPrefixBitsMax = 3;
 // passes its carrier's address through may answer for all of 10.0.0.0/8.
 constexpr int kSubnetPrefixBitsMin = 16;
 
+constexpr int kIpv4Bits = 32;
 constexpr size_t kRelaysAskedMax = 4;  // of each family
 constexpr size_t kHomesMax = 1024;
 
@@ -28,16 +29,11 @@ struct Fence {
   std::vector<Address> relays;
 };
 
-// The narrowest route that an address has had. A link takes its routes with it when it goes down, and
-// another's that is as wide or wider then takes over, though the address has not moved.
+// What is known of an address. A link takes its routes with it when it goes down, and another's then takes
+// over, though the address has not moved.
 struct Home {
-  bool radio = false;
-  std::string interface;
-  int prefix_bits = 0;
-
-  bool is_left_for(const Routes::Way& way) const {
-    return way.name != interface && way.prefix_bits <= prefix_bits;
-  }
+  bool peer = false;
+  std::optional<Subnet> had;  // the narrowest route that it has had
 };
 
 struct Fences {
@@ -57,27 +53,97 @@ void change_home(const Address& address, const std::function<void(Home&)>& chang
     change(fences().homes[address.ip]);
 }
 
-// Why that way may lead over cellular, or nothing.
-std::optional<std::string> danger_of(const Routes::Way& way, const Home& home, const Fence& fence,
-                                     Routes& routes) {
-  const bool named = !fence.modem.empty();
-  const bool by_modem = way.translator || (named && way.name == main_name_of(fence.modem));
-  const bool on_subnet = way.neighbour && way.prefix_bits >= kSubnetPrefixBitsMin && !way.translator;
-  if (on_subnet && !home.is_left_for(way) && !(home.radio && (by_modem || way.tunnel))) return {};
+// How a way may lead over cellular.
+struct Risk {
+  std::string text;
+  bool known = true;  // it is the modem or a tunnel, and not only taken for the modem
+};
+
+std::optional<Risk> risk_of(const Routes::Way& way, const Fence& fence, Routes& routes) {
+  const bool named = if_nametoindex(fence.modem.c_str()) != 0;  // else it may be back under another name
   const auto leads_to = [&](const Address& relay) {
     const std::optional<Routes::Way> to_relay = routes.way_to(relay);
     return to_relay && !to_relay->neighbour && to_relay->interface == way.interface;
   };
-  if (by_modem || (!named && std::ranges::any_of(fence.relays, leads_to)))
-    return fmt::format("over cellular, by \"{}\"", way.name);
-  if (way.tunnel) return fmt::format("by the tunnel \"{}\", which may lead over cellular", way.name);
+  const std::string by_modem = fmt::format("over cellular, by \"{}\"", way.name);
+  if (way.translator || (named && way.name == main_name_of(fence.modem))) return Risk{by_modem};
+  if (!named && std::ranges::any_of(fence.relays, leads_to)) return Risk{by_modem, way.tunnel};
+  if (way.tunnel) return Risk{fmt::format("by the tunnel \"{}\", which may lead over cellular", way.name)};
   if (!named && way.prefix_bits <= kDefaultPrefixBitsMax)
-    return fmt::format("the default one, by \"{}\", which may lead over cellular", way.name);
-  if (home.radio && home.is_left_for(way))
-    return fmt::format("by \"{}\" in place of the radio \"{}\", and may lead over cellular", way.name,
-                       home.interface);
+    return Risk{fmt::format("the default one, by \"{}\", which may lead over cellular", way.name), false};
   return {};
 }
+
+// An address, and the way that the kernel would take to it.
+class Passage {
+ public:
+  Passage(const Address& to, const Routes::Way& way, const Home& home, Routes& routes)
+      : to_(to), way_(way), home_(home), routes_(routes) {}
+
+  // The rule: an address is sought only on the link where it belongs, and by one that may lead over cellular
+  // only if it is a neighbour there. Gives why this way breaks it.
+  std::optional<std::string> danger(const Fence& fence) const {
+    const std::optional<Risk> risk = risk_of(way_, fence, routes_);
+    const Subnet* elsewhere = other_home(risk.has_value());
+    if (risk) return elsewhere != nullptr ? risk->text : why_no_neighbour(*risk);
+    if (elsewhere == nullptr) return {};
+    return fmt::format("by \"{}\" in place of \"{}\", and may lead over cellular", way_.name,
+                       elsewhere->interface);
+  }
+
+  // What to remember of a way that may be taken.
+  Subnet as_home() const {
+    if (home_.had && takes_over_from(*home_.had, false)) return *home_.had;
+    const auto own = std::ranges::find(subnets_, way_.name, &Subnet::interface);
+    return {way_.name, own == subnets_.end() ? Address{} : own->own, way_.prefix_bits};
+  }
+
+ private:
+  // A link is known by its name or by our address on it, since a reset may change either. A route that is as
+  // narrow is a second link to the same subnet, unless it is at risk.
+  bool takes_over_from(const Subnet& home, bool at_risk) const {
+    const auto is_same = [&](const Subnet& each) {
+      return each.interface == way_.name && each.own == home.own;
+    };
+    if (home.interface == way_.name || std::ranges::any_of(subnets_, is_same)) return false;
+    return way_.prefix_bits < home.prefix_bits || (at_risk && way_.prefix_bits == home.prefix_bits);
+  }
+
+  const Subnet* other_home(bool at_risk) const {
+    // Only a display or a camera may move to another subnet, as when a depot's network has covered it.
+    const bool may_move = !at_risk && !home_.peer && way_.prefix_bits > kDefaultPrefixBitsMax;
+    if (home_.had && !may_move && takes_over_from(*home_.had, at_risk)) return &*home_.had;
+    const auto down = std::ranges::find_if(
+        subnets_, [&](const Subnet& each) { return !each.up && takes_over_from(each, at_risk); });
+    return down == subnets_.end() ? nullptr : &*down;
+  }
+
+  // A modem that answers ARP for others does so with its own hardware address. A route to one address says
+  // that it is there, as a router's second address is. A peer is not asked first, since it may be out of
+  // range, and gets no video before it answers.
+  std::optional<std::string> why_no_neighbour(const Risk& risk) const {
+    if (!way_.neighbour || way_.translator || way_.prefix_bits < kSubnetPrefixBitsMin ||
+        (home_.peer && risk.known))
+      return risk.text;
+    if (!is_ipv4(to_) || way_.prefix_bits == kIpv4Bits) return {};
+    const std::optional<Address> gateway = routes_.gateway_of(way_.interface);
+    if (!gateway || gateway->ip == to_.ip) return {};
+    const std::optional<HardwareAddress> own = hardware_address_of(to_, way_.name);
+    const std::optional<HardwareAddress> gateways = hardware_address_of(*gateway, way_.name);
+    if (own)
+      return own == gateways ? std::optional(risk.text + ", whose gateway answers for it") : std::nullopt;
+    if (home_.peer) return {};
+    if (!gateways) ask_for_hardware_address(*gateway, way_.interface);
+    ask_for_hardware_address(to_, way_.interface);
+    return fmt::format("by \"{}\", where it has not answered yet", way_.name);
+  }
+
+  const Address& to_;
+  const Routes::Way& way_;
+  const Home& home_;
+  Routes& routes_;
+  const std::vector<Subnet> subnets_ = subnets_covering(to_);
+};
 
 }  // namespace
 
@@ -102,7 +168,7 @@ void CellularFence::set_relays(const std::vector<Address>& relays) {
 }
 
 void note_radio_peer(const Address& address) {
-  change_home(address, [](Home& home) { home.radio = true; });
+  change_home(address, [](Home& home) { home.peer = true; });
 }
 
 Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
@@ -118,12 +184,12 @@ Result<unsigned> way_off_cellular(const Address& to, const Address& from) {
   const std::optional<Routes::Way> way = routes->way_to(to, from);
   if (!way) return fail("there is no route to {}", ip_to_string(to));
   if (way->local) return 0;
+  const Passage passage(to, *way, home, *routes);
   for (const auto& [owner, fence] : standing) {
-    if (const std::optional<std::string> danger = danger_of(*way, home, fence, *routes))
+    if (const std::optional<std::string> danger = passage.danger(fence))
       return fail("the only route to {} is {}", ip_to_string(to), *danger);
   }
-  if (!home.is_left_for(*way))
-    change_home(to, [&](Home& kept) { kept = {kept.radio, way->name, way->prefix_bits}; });
+  change_home(to, [had = passage.as_home()](Home& kept) { kept.had = had; });
   if (!has_carrier(way->name)) return fail("\"{}\" has no carrier", way->name);
   return way->interface;
 }

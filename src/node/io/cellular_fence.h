@@ -17,8 +17,8 @@ namespace sidelink::node {
 
 class CellularFence {
  public:
-  // `modem` is its interface. If that is empty, whatever has the default route or leads to the relays is
-  // taken for the modem.
+  // `modem` is its interface. While there is none of that name, whatever has the default route or leads to
+  // the relays is taken for the modem.
   explicit CellularFence(std::string modem);
   ~CellularFence();
   CellularFence(const CellularFence&) = delete;

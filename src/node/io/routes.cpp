@@ -7,15 +7,19 @@
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
+#include <bit>
 #include <cstring>
 #include <memory>
 #include <vector>
 
 #include "base/bytes.h"
 #include "node/io/socket_address.h"
+#include "node/io/socket_options.h"
 
 namespace sidelink::node {
 namespace {
+
+constexpr uint16_t kDiscardPort = 9;
 
 struct RouteQuestion {
   nlmsghdr header;
@@ -52,19 +56,34 @@ bool poses_as_ethernet(const Descriptor& socket, const std::string& interface) {
   return ioctl(socket.get(), SIOCETHTOOL, &question) == 0 && std::ranges::count(kDrivers, info.driver) > 0;
 }
 
-std::vector<std::pair<std::string, Address>> interface_addresses() {
-  std::vector<std::pair<std::string, Address>> all;
+Address address_in(const sockaddr& given) {
+  SocketAddress name{};
+  std::memcpy(&name, &given, given.sa_family == AF_INET ? sizeof name.v4 : sizeof name.v6);
+  return from_socket_address(name);
+}
+
+std::vector<Subnet> all_subnets() {
+  std::vector<Subnet> all;
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) return all;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
     const int family = each->ifa_addr == nullptr ? AF_UNSPEC : each->ifa_addr->sa_family;
     if (family != AF_INET && family != AF_INET6) continue;
-    SocketAddress name{};
-    std::memcpy(&name, each->ifa_addr, family == AF_INET ? sizeof name.v4 : sizeof name.v6);
-    all.emplace_back(each->ifa_name, from_socket_address(name));
+    Subnet subnet{each->ifa_name, address_in(*each->ifa_addr), 0, (each->ifa_flags & IFF_UP) != 0};
+    const Address mask = address_in(*each->ifa_netmask);
+    for (const uint8_t byte : ip_of(mask)) subnet.prefix_bits += std::popcount(byte);
+    all.push_back(std::move(subnet));
   }
   return all;
+}
+
+bool covers(const Subnet& subnet, const Address& address) {
+  if (is_ipv4(subnet.own) != is_ipv4(address)) return false;
+  const ByteView own = ip_of(subnet.own), other = ip_of(address);
+  for (int bit = 0; bit < subnet.prefix_bits; ++bit)
+    if (((own[bit / 8] ^ other[bit / 8]) & 0x80 >> bit % 8) != 0) return false;
+  return true;
 }
 
 }  // namespace
@@ -99,6 +118,11 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
     std::memcpy(&attribute, &answer.attributes[at], sizeof attribute);
     if (attribute.rta_len < sizeof attribute) break;
     for (const int type : {RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}) route.gateway |= attribute.rta_type == type;
+    if (attribute.rta_type == RTA_GATEWAY && is_ipv4(to)) {
+      SocketAddress gateway{.v4 = {.sin_family = AF_INET}};
+      std::memcpy(&gateway.v4.sin_addr, &answer.attributes[at + sizeof attribute], sizeof(in_addr));
+      route.ipv4_gateway = from_socket_address(gateway);
+    }
     if (attribute.rta_type == RTA_OIF)
       std::memcpy(&route.interface, &answer.attributes[at + sizeof attribute], sizeof route.interface);
   }
@@ -124,6 +148,12 @@ std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from
   way.translator = ask_about(probe, way.name, SIOCGIFADDR, device) &&
                    is_translator_address(from_socket_address({.any = device.ifr_addr}));
   return way;
+}
+
+std::optional<Address> Routes::gateway_of(unsigned interface) {
+  static const Address kFarAway = *parse_address("198.51.100.1:9");  // which no network has (RFC 5737)
+  const std::optional<Route> route = find(kFarAway, {}, interface, 0);
+  return route ? route->ipv4_gateway : std::nullopt;
 }
 
 std::optional<Routes::Source> Routes::source_for(const Address& to, const Address& from,
@@ -153,6 +183,33 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   return is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
 }
 
+std::vector<Subnet> subnets_covering(const Address& address) {
+  std::vector<Subnet> subnets = all_subnets();
+  std::erase_if(subnets, [&](const Subnet& each) { return !covers(each, address); });
+  return subnets;
+}
+
+std::optional<HardwareAddress> hardware_address_of(const Address& neighbour, const std::string& interface) {
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  SocketAddress name{};
+  to_socket_address(neighbour, AF_INET, name);
+  arpreq entry{.arp_pa = name.any};
+  interface.copy(entry.arp_dev, sizeof entry.arp_dev - 1);
+  if (ioctl(probe.get(), SIOCGARP, &entry) != 0 || (entry.arp_flags & ATF_COM) == 0) return {};
+  HardwareAddress found;
+  std::memcpy(found.data(), entry.arp_ha.sa_data, found.size());
+  return found;
+}
+
+void ask_for_hardware_address(const Address& neighbour, unsigned interface) {
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  SocketAddress name{};
+  const socklen_t length = to_socket_address({neighbour.ip, kDiscardPort}, AF_INET, name);
+  if (set_option(probe, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface)) &&
+      set_option(probe, IPPROTO_IP, IP_TTL, 1))
+    sendto(probe.get(), "", 0, 0, &name.any, length);
+}
+
 bool has_carrier(const std::string& interface) {
   if (interface.empty()) return true;
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -172,16 +229,16 @@ bool is_translator_address(const Address& address) {
 }
 
 std::optional<std::string> find_translator_interface() {
-  for (const auto& [name, address] : interface_addresses()) {
-    if (is_translator_address(address)) return name;
+  for (const Subnet& subnet : all_subnets()) {
+    if (is_translator_address(subnet.own)) return subnet.interface;
   }
   return {};
 }
 
 bool has_global_ipv6_address(const std::string& interface) {
   const std::string name = main_name_of(interface);
-  return std::ranges::any_of(interface_addresses(), [&](const auto& each) {
-    return each.first == name && !is_ipv4(each.second) && !is_link_local(each.second);
+  return std::ranges::any_of(all_subnets(), [&](const Subnet& each) {
+    return each.interface == name && !is_ipv4(each.own) && !is_link_local(each.own);
   });
 }
 

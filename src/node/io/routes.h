@@ -1,10 +1,11 @@
-// Asks the kernel where datagrams would go. Nothing is sent, so nothing is billed.
+// Asks the kernel where datagrams would go. But for one function, nothing is sent.
 #pragma once
 
 #include <linux/rtnetlink.h>
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/descriptor.h"
@@ -35,12 +36,15 @@ class Routes {
   };
   // The way that a socket would take which is bound to `from`, and to no interface. `from` may be left open.
   std::optional<Way> way_to(const Address& to, const Address& from = {});
+  // The router by which that interface leads to the Internet's IPv4 addresses.
+  std::optional<Address> gateway_of(unsigned interface);
 
  private:
   struct Route {
     rtmsg header;
     unsigned interface = 0;
     bool gateway = false;
+    std::optional<Address> ipv4_gateway;
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
@@ -48,6 +52,23 @@ class Routes {
 
   Descriptor netlink_;
 };
+
+// An interface's address, whose subnet covers another.
+struct Subnet {
+  std::string interface;
+  Address own;
+  int prefix_bits = 0;
+  bool up = false;
+};
+std::vector<Subnet> subnets_covering(const Address& address);
+
+// Of an IPv4 neighbour that has answered ARP.
+using HardwareAddress = std::array<char, 6>;
+std::optional<HardwareAddress> hardware_address_of(const Address& neighbour, const std::string& interface);
+
+// Makes the kernel ask for that. Without a capability it takes a datagram, which is empty, is for the discard
+// port, and may pass no router.
+void ask_for_hardware_address(const Address& neighbour, unsigned interface);
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
