@@ -443,6 +443,11 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The fence let video through for a link that was never up, and was misled by new names](bug-wire-4-one-rule-for-the-fence.md)
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
 - [One slow read at the start shut a renewed car out for the whole drive](bug-port-4-renewal-read-late.md)
+- [The earlier bills guessed which bytes may move](bug-till-2-which-adjustments-may-move.md)
+- [A sound archive was called unsure](bug-till-1-archives-called-unsure.md)
+- [A backup that could not be checked exited 0](bug-backup-1-unchecked-backup.md)
+- [Two closes kept overtaking each other](bug-close-1-two-closers.md)
+- [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)
 - [Lost adjustments passed for none](bug-vault-1-lost-adjustments.md)
 - [An unfinished close, a race or a dot switched the witness off](bug-vault-2-gaps-in-the-witness.md)
 - [A late witness made a disk that had caught up count as lost again](bug-vault-3-late-witness.md)

@@ -14,6 +14,6 @@ the one into which the timer's adjustments fall.
 **What lost, and wrong guesses.** Sums from each day on never fall, but a bill for one period cannot see them. Telling undated bytes from late ones
 needs every bill to be read by stream.
 
-**Cost.** Adjustments in an open day that lies before a closed one are not compared, nor are those of a shard that has had a day closed twice.
+**Cost.** Adjustments in an open day that lies before a closed one are not compared, nor are those of a shard that has had a day closed twice. [A later rule](bug-till-2-which-adjustments-may-move.md) compares both.
 
 **Test.** `test_lost_adjustments_are_missed_too` in `tests/programs/test_witness.py`, seen to fail without the fix. The tester's script holds.

@@ -9,7 +9,7 @@ notes. `--city ./city.toml` in `/etc/sidelink` looked for the witnesses in anoth
 lock. The folder was compared by its spelling.
 
 **Fix.** Only the unfinished days are passed over, and a period in which the relays have their own doubt is halved until the short day is found or is
-itself in doubt. The folder is locked while the file is merged, and is compared as a file.
+itself in doubt. The folder is locked while the file is merged, and is compared as a file. [Shards are now compared one by one](bug-backup-1-unchecked-backup.md), which needs no halving.
 
 **What lost, and wrong guesses.** Asking for each day apart would make a whole backup read hundreds of bills.
 

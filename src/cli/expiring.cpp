@@ -38,7 +38,7 @@ Result<int> run(const Options& options) {
     fmt::print(stderr, "sidelink: there is no {} beside {}, so cars that no relay has seen are left out\n",
                wire::kCredentialListName, options.city);
   const QueryClient client(*member->city, member->identity);
-  const Result<Standings> standings = read_standings(client.layout(), client.ask(), QueryClient::kThreads);
+  const Result<Standings> standings = read_standings(client.layout(), client.ask(), kShardThreads);
   if (!standings) return unsure(standings.error());
   const WallTime now = node::Clock().wall();
   const WallTime until = now + std::chrono::days(options.days);

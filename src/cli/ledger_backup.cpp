@@ -1,7 +1,7 @@
 // sidelink ledger backup, and restore.
 #include "cli/ledger_options.h"
 #include "ledger/sections.h"
-#include "ledger/sqlite/archives.h"
+#include "ledger/silent_sites.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/restore.h"
 #include "wire/city_file.h"
@@ -11,29 +11,20 @@ namespace {
 
 using namespace ledger;
 
-// A file cannot carry the doubt of this machine's witnesses. Days that are being closed give no bill to
-// compare.
-Result<> check_with_witnesses(const QueryClient& client, const Witnesses& witnesses, const Filter& filter) {
-  const std::string lacking = find_shortfall(client.layout(), client.ask(), witnesses, filter).value_or("");
-  if (!lacking.empty()) return fail("the ledger cannot be sure: {}", lacking);
-  return check_against_archives(client.layout(), filter, witnesses.archives, client.ask(),
-                                QueryClient::kThreads);
-}
-
 // A period's backup stands for its bill, so it is not made in doubt. A whole one is wanted then most of all.
 Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   const Result<Filter> filter = filter_of(options);
   if (!filter) return fail(filter.error());
   const Result<QueryClient> client = client_of(options);
   if (!client) return fail(client.error());
-  const Result<> sure = check_with_witnesses(*client, witnesses_of(options.city), *filter);
-  if (!sure && is_part_of_the_ledger(*filter)) return unsure(sure.error());
+  SilentSites silent;
+  const auto connect = [&] { return silent.asking_last(client->ask()); };
+  const Result<> sure = check_before_backup(client->layout(), connect(), witnesses_of(options.city), *filter);
+  if (!sure && has_period(*filter)) return unsure(sure.error());
   Result<> read;
   const Result<size_t> count = write_backup(
       out,
-      [&](const RowSink& take) {
-        return read = read_sections(client->layout(), *filter, client->ask(), take);
-      },
+      [&](const RowSink& take) { return read = read_sections(client->layout(), *filter, connect(), take); },
       *filter);
   if (!read) return unsure(read.error());
   if (!count) return fail(count.error());

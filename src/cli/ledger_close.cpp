@@ -6,7 +6,6 @@
 #include "cli/relay_reports.h"
 #include "ledger/read.h"
 #include "ledger/silent_sites.h"
-#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {
@@ -32,40 +31,26 @@ struct Relays {
 };
 
 // As by an early close of its month that was interrupted.
-bool has_begun_to_close(const Relays& relays, const Period& period) {
+Result<bool> has_begun_to_close(const Relays& relays, const Period& period) {
   bool begun = false;
   const AskSite ask = relays.connect();
   const auto read = [&](Shard shard) { return read_closed_days(relays.layout, shard, ask); };
   const auto note = [&](const ClosedDays& days) {
     begun |= days.next_short_of(CloseStage::kPrepared, period.first) > period.last;
   };
-  return gather_shards({}, QueryClient::kThreads, read, note) && begun;
-}
-
-// A statement stands for good, so none is made while this machine knows that the relays lack some of its
-// bytes.
-Result<> check_with_witnesses(const Relays& relays, const Period& period) {
-  const Witnesses& witnesses = relays.witnesses;
-  Result<> restored =
-      check_archives_restored(relays.layout, witnesses.archives, relays.connect(), QueryClient::kThreads);
-  if (!restored) return restored;
-  const auto find = [&] {
-    return find_shortfall(relays.layout, relays.connect(), witnesses, {period.first, period.last});
-  };
-  // Another run may have begun to close these days while they were read.
-  return find().or_else([&](const Error&) { return find(); }).and_then([](const std::string& lacking) {
-    return lacking.empty() ? Result<>() : fail("the ledger cannot be sure: {}", lacking);
-  });
+  return gather_shards({}, kShardThreads, read, note).map([&] { return begun; });
 }
 
 // Closes a period, and says where its details are.
 Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
                       const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived = check_with_witnesses(relays, period).and_then([&] {
-    return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
-                             node::Clock().wall());
-  });
+  const Result<bool> archived = check_before_close(relays.layout, relays.connect(), relays.witnesses,
+                                                   {period.first, period.last}, options.archive)
+                                    .and_then([&] {
+                                      return close_and_archive(relays.layout, period.first, period.last,
+                                                               archive, relays.connect, node::Clock().wall());
+                                    });
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
   if (!*archived) {
@@ -134,7 +119,7 @@ Result<Day> today_by_all(const QueryClient& client, const wire::City& city, Sile
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
 void warn_of_future_days(const Relays& relays, Day today) {
   const auto lines = read_bill(relays.layout, {today + 2 * kOneDay, kLastPlausibleDay},
-                               {false, false, false, true}, relays.connect(), QueryClient::kThreads);
+                               {false, false, false, true}, relays.connect(), kShardThreads);
   if (!lines || lines->empty()) return;
   uint64_t bytes = 0;
   for (const BillLine& line : *lines) bytes += line.billed.total();
@@ -159,10 +144,12 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
       today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
   const Day today = *agreed;
-  const bool finishing = period->last >= today && has_begun_to_close(relays, *period);
-  if (period->first > today && !finishing)
+  const bool may_close = period->last < today || (options.early && period->first <= today);
+  const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);
+  if (!allowed) return unsure(allowed.error());
+  if (!*allowed && period->first > today)
     return fail("{} has not begun; it is {} in UTC", options.period, to_string(today));
-  if (period->last >= today && !options.early && !finishing)
+  if (!*allowed)
     return fail(
         "{} is not over in UTC. With --early it is closed now, and the rest of its bytes become adjustments",
         options.period);

@@ -51,7 +51,7 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
   bill.warning = doubts->warning();
-  if (bill.warning.empty()) bill.warning = earlier.shortfall(*doubts);
+  if (bill.warning.empty()) bill.warning = earlier.warning(*doubts);
   if (bill.warning.empty()) {
     earlier.note_as_sure(*doubts);
     return use(bill);
@@ -107,7 +107,7 @@ int unsure(const Error& error) {
 
 Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
                       const Filter& filter, const Grouping& grouping, const BillUse& use) {
-  return read_and_use({layout, ask, QueryClient::kThreads, false, witnesses}, filter, grouping, use);
+  return read_and_use({layout, ask, kShardThreads, false, witnesses}, filter, grouping, use);
 }
 
 Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, const BillUse& use) {

@@ -6,6 +6,7 @@
 #include "ledger/billing/statement.h"
 #include "ledger/read.h"
 #include "ledger/service/query_client.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/folder.h"
 #include "node/io/clock.h"
 
@@ -15,15 +16,88 @@ using namespace ledger;
 
 namespace {
 
-Result<std::set<Day>> unfinished_days(const Layout& layout, const AskSite& ask) {
-  std::set<Day> unfinished;
-  const auto read = [&](Shard shard) { return read_closed_days(layout, shard, ask); };
-  const auto note = [&](const ClosedDays& days) {
-    for (const auto& [day, state] : days.begun()) {
-      if (state.stage != CloseStage::kArchived) unfinished.insert(day);
-    }
+constexpr int kTriesMax = 4;
+
+Day today() { return day_of(node::Clock().wall()); }
+
+std::string describe(const std::map<Day, uint64_t>& lacking, const std::filesystem::path& bills_seen) {
+  uint64_t total = 0;
+  for (const auto& [day, bytes] : lacking) total += bytes;
+  return fmt::format(
+      "the relays lack at least {} bytes that an earlier bill had, from {} on. Disks were lost or put back, "
+      "so restore a later backup. If there is none, or {} is another city's, move that file away",
+      total, to_string(lacking.begin()->first), bills_seen.string());
+}
+
+std::string describe_unread(const Error& error) {
+  return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
+                     error.message);
+}
+
+// The runs of those days that have none among them which is being closed, and so has no bill.
+std::vector<Period> periods_of(const std::vector<Day>& days, const ClosedDays& closed) {
+  std::set<Day> closing;
+  for (const auto& [day, state] : closed.begun()) {
+    if (!closed.closed(day)) closing.insert(day);
+  }
+  std::vector<Period> periods;
+  for (const Day day : days) {
+    if (closing.contains(day)) continue;
+    if (periods.empty() || closing.upper_bound(periods.back().last) != closing.upper_bound(day))
+      periods.push_back({day, day});
+    periods.back().last = day;
+  }
+  return periods;
+}
+
+// What one shard lacks in the first of those days for which only the earlier bills show it.
+Result<std::map<Day, uint64_t>> find_shortfall(const Layout& layout, const AskSite& ask,
+                                               const BillsSeen& earlier, Shard shard,
+                                               const std::vector<Day>& days) {
+  const auto read = [&](BillsSeen& seen, const Filter& filter) {
+    return seen.read_totals(layout, filter, ask, 1).and_then([&] {
+      return seen.read_details(earlier, today(), layout, filter, ask, 1);
+    });
   };
-  return gather_shards({}, QueryClient::kThreads, read, note).map([&] { return std::move(unfinished); });
+  const Result<ClosedDays> closed = read_closed_days(layout, shard, ask);
+  if (!closed) return fail(closed.error());
+  for (const auto& [first, last] : periods_of(days, *closed)) {
+    const Filter period{.day_first = first, .day_last = last, .shard = shard};
+    BillsSeen seen;
+    if (const Result<> done = read(seen, period); !done) return fail(done.error());
+    for (const auto& [day, bytes] : seen.shortfall(earlier, period, {})) {
+      const Filter one_day{.day_first = day, .day_last = day, .shard = shard};
+      BillsSeen again;
+      const Result<Doubts> doubts =
+          read_with_doubts(layout, one_day, ask, 1, [&] { return read(again, one_day); });
+      if (!doubts) return fail(doubts.error());
+      std::map<Day, uint64_t> lacking = again.shortfall(earlier, one_day, *doubts);
+      if (!lacking.empty() && doubts->losses.empty()) return lacking;
+    }
+  }
+  return {};
+}
+
+Result<> check_with_earlier_bills(const Layout& layout, const AskSite& ask,
+                                  const std::filesystem::path& bills_seen, const Filter& filter) {
+  const Result<BillsSeen> earlier = BillsSeen::load(bills_seen);
+  if (!earlier) return fail("the ledger cannot be sure: {}", describe_unread(earlier.error()));
+  const auto find = [&](Shard shard) {
+    const std::vector<Day> days = earlier->days_in(filter, shard);
+    Result<std::map<Day, uint64_t>> found;
+    // Another run may begin to close these days while they are read.
+    for (int tries = 0; !days.empty() && tries < kTriesMax && (tries == 0 || !found); ++tries)
+      found = find_shortfall(layout, ask, *earlier, shard, days);
+    return found;
+  };
+  std::map<Day, uint64_t> lacking;
+  const auto keep = [&](const std::map<Day, uint64_t>& found) {
+    for (const auto& [day, bytes] : found) lacking[day] += bytes;
+  };
+  return gather_shards(filter, kShardThreads, find, keep).and_then([&] {
+    return lacking.empty() ? Result<>()
+                           : fail("the ledger cannot be sure: {}", describe(lacking, bills_seen));
+  });
 }
 
 }  // namespace
@@ -39,20 +113,16 @@ Witnesses witnesses_of(const std::filesystem::path& city_file) {
 }
 
 Result<> EarlierBills::read(const Layout& layout, const AskSite& ask, size_t threads, bool added) {
-  if (path_.empty()) return {};
+  if (path_.empty() || !earlier_) return {};
   return (added ? Result<>() : seen_.read_totals(layout, filter_, ask, threads)).and_then([&] {
-    return seen_.read_streams(earlier_, day_of(node::Clock().wall()), layout, filter_, ask, threads);
+    return seen_.read_details(*earlier_, today(), layout, filter_, ask, threads);
   });
 }
 
-std::string EarlierBills::shortfall(const Doubts& doubts) const {
-  const auto lacking = seen_.shortfall(earlier_, filter_, doubts);
-  if (!lacking) return {};
-  return fmt::format(
-      "the relays lack at least {} bytes that an earlier bill had, from {} on. Disks were lost or put back, "
-      "so "
-      "restore a later backup. If there is none, or {} is another city's, move that file away",
-      lacking->bytes, to_string(lacking->first), path_.string());
+std::string EarlierBills::warning(const Doubts& doubts) const {
+  if (!earlier_) return describe_unread(earlier_.error());
+  const std::map<Day, uint64_t> lacking = seen_.shortfall(*earlier_, filter_, doubts);
+  return lacking.empty() ? "" : describe(lacking, path_);
 }
 
 // Several bills may be made at once. One that cannot be noted is right all the same.
@@ -65,35 +135,20 @@ void EarlierBills::note_as_sure(const Doubts& doubts) const {
                saved.error().message);
 }
 
-Result<std::string> find_shortfall(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
-                                   const Filter& filter) {
-  const std::vector<Day> noted = BillsSeen::load(witnesses.bills_seen).days_in(filter);
-  if (noted.empty()) return {};
-  const Result<std::set<Day>> unfinished = unfinished_days(layout, ask);
-  if (!unfinished) return fail(unfinished.error());
-  std::vector<Period> periods;
-  for (const Day day : noted) {
-    if (unfinished->contains(day)) continue;
-    if (periods.empty() || unfinished->upper_bound(periods.back().last) != unfinished->upper_bound(day))
-      periods.push_back({day, day});
-    periods.back().last = day;
-  }
-  // The relays' own doubt about some days is no reason to pass over the others.
-  while (!periods.empty()) {
-    const auto [first, last] = periods.back();
-    periods.pop_back();
-    const Filter days{first, last};
-    EarlierBills earlier(witnesses.bills_seen, days);
-    const auto read = [&] { return earlier.read(layout, ask, QueryClient::kThreads, false); };
-    const Result<Doubts> doubts = read_with_doubts(layout, days, ask, QueryClient::kThreads, read);
-    if (!doubts) return fail(doubts.error());
-    std::string lacking = earlier.shortfall(*doubts);
-    if (lacking.empty()) continue;
-    if (doubts->warning().empty() && !doubts->half_closed) return lacking;
-    if (const Day middle = first + (last - first) / 2; first < last)
-      periods.insert(periods.end(), {{first, middle}, {middle + kOneDay, last}});
-  }
-  return {};
+Result<> check_before_backup(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
+                             const Filter& days) {
+  return check_with_earlier_bills(layout, ask, witnesses.bills_seen, days).and_then([&] {
+    return check_against_archives(layout, days, witnesses.archives, ask, kShardThreads);
+  });
+}
+
+Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
+                            const Filter& days, const std::filesystem::path& archives) {
+  std::error_code error;
+  return (std::filesystem::equivalent(archives, witnesses.archives, error)
+              ? Result<>()
+              : check_archives_restored(layout, witnesses.archives, ask, kShardThreads))
+      .and_then([&] { return check_with_earlier_bills(layout, ask, witnesses.bills_seen, days); });
 }
 
 }  // namespace sidelink::cli

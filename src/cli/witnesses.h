@@ -21,18 +21,23 @@ class EarlierBills {
   void add(const ledger::BillLine& line) { seen_.add(line); }
   // `added`: add() has had the whole shards' bill, by car and day.
   Result<> read(const ledger::Layout& layout, const ledger::AskSite& ask, size_t threads, bool added);
-  std::string shortfall(const ledger::Doubts& doubts) const;  // in words, or empty
+  std::string warning(const ledger::Doubts& doubts) const;  // empty if they show no loss
   void note_as_sure(const ledger::Doubts& doubts) const;
 
  private:
   std::filesystem::path path_;
   ledger::Filter filter_;
-  ledger::BillsSeen earlier_, seen_;
+  Result<ledger::BillsSeen> earlier_;
+  ledger::BillsSeen seen_;
 };
 
-// Says what the relays lack of those days, where only the earlier bills show it. It passes over each day
-// whose close is unfinished, since that has no sure bill.
-Result<std::string> find_shortfall(const ledger::Layout& layout, const ledger::AskSite& ask,
-                                   const Witnesses& witnesses, const ledger::Filter& filter);
+// A backup cannot carry the doubt of this machine's witnesses, and a statement stands for good. So these fail
+// if the witnesses show that the relays lack bytes of those days, or if that cannot be found out.
+Result<> check_before_backup(const ledger::Layout& layout, const ledger::AskSite& ask,
+                             const Witnesses& witnesses, const ledger::Filter& days);
+// `archives` is the folder that the close writes to, and checks by itself.
+Result<> check_before_close(const ledger::Layout& layout, const ledger::AskSite& ask,
+                            const Witnesses& witnesses, const ledger::Filter& days,
+                            const std::filesystem::path& archives);
 
 }  // namespace sidelink::cli

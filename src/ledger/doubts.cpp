@@ -7,6 +7,11 @@
 
 namespace sidelink::ledger {
 
+size_t Doubts::rivals_up_to(Day day, Shard shard) const {
+  const auto [first, end] = rivals.equal_range(shard);
+  return std::count_if(first, end, [&](const auto& rival) { return rival.second <= day; });
+}
+
 std::string Doubts::warning() const {
   std::vector<std::string> reasons;
   if (!losses.empty()) reasons.push_back(describe(losses));
@@ -63,17 +68,7 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
-      for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {
-        const auto touched = [&](const Loss& loss) {
-          return losses.touches(loss, *days, each.day, each.day);
-        };
-        if (!days->state(each.day).rivals.empty() || std::ranges::any_of(before[shard].made_up, touched))
-          doubts.moved_on.emplace(each.day, shard);
-      }
-      if (const std::optional<Day> last = days->last_closed(); last && days->rivals().empty()) {
-        doubts.adjustments_stay.emplace(*last + kOneDay, shard);
-        if (days->closed(*last - kOneDay)) doubts.adjustments_stay.emplace(*last, shard);
-      }
+      for (const Proposal& each : days->rivals()) doubts.rivals.emplace(shard, each.day);
       for (const Loss& loss : losses.all()) {
         if (!before[shard].made_up.contains(loss) &&
             losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
@@ -86,7 +81,7 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       .and_then([&] { return for_each_shard(filter, threads, read_after); })
       .map([&] {
         for (const auto& [day, shards] : shards_closed) {
-          if (!filter.car && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
+          if (!filter.only_shard() && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
         }
         return std::move(doubts);
       });

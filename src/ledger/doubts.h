@@ -9,13 +9,11 @@ namespace sidelink::ledger {
 struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
   Unsettled unsettled;
-  std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
-  // Days that were closed a second time, or during a loss that has been made up. What they lack is in
-  // adjustments.
-  std::set<std::pair<Day, Shard>> moved_on;
-  // Days whose adjustments cannot have moved to another: the day before is closed, and no later one is.
-  std::set<std::pair<Day, Shard>> adjustments_stay;
+  std::optional<Day> half_closed;    // the first of its days that is closed in only some shards
+  std::multimap<Shard, Day> rivals;  // the day of each rival statement
 
+  // Each new one may change which statements that day's adjustments are worked out from.
+  size_t rivals_up_to(Day day, Shard shard) const;
   std::string warning() const;  // empty if the figures are exact
 };
 

@@ -9,9 +9,12 @@
 
 #include "base/parallel.h"
 #include "ledger/bill.h"
+#include "ledger/in_flight.h"
 
 namespace sidelink::ledger {
 namespace {
+
+constexpr size_t kCarDaysInMemoryMax = 8 * kCarDaysAtOnce;  // however many threads read rows
 
 struct Reply {
   SiteId home{};
@@ -134,34 +137,40 @@ Result<> read_car_days(const Layout& layout, const Question& question, const Ask
   });
 }
 
+Result<> merge_batch(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
+                     std::vector<Row>* unheld) {
+  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+  if (!answers) return fail(answers.error());
+  const std::vector<Row>& first = answers->front().rows;
+  const std::span<const Answer> others = std::span(*answers).subspan(1);
+  if (std::ranges::all_of(others, [&](const Answer& other) { return other.rows == first; }))
+    return take(first);
+  std::vector<Row> merged;
+  for (const Answer& answer : *answers) merged.insert(merged.end(), answer.rows.begin(), answer.rows.end());
+  normalize(merged);
+  std::vector<Row> weak = not_held_by_all(merged, *answers);
+  if (unheld != nullptr) {
+    std::ranges::move(weak, std::back_inserter(*unheld));
+  } else if (Result<> held = write_rows(layout, question.shard, weak, ask); !held) {
+    return held;
+  }
+  return take(merged);
+}
+
 }  // namespace
 
 Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
                     const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {
+  static InFlight in_this_process(kCarDaysInMemoryMax);
   question.want = Question::Want::kRows;
+  const auto merge = [&] { return merge_batch(layout, question, ask, take, unheld); };
   while (!car_days.empty()) {
     const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), kCarDaysAtOnce));
     car_days = car_days.subspan(batch.size());
     question.car_days.assign(batch.begin(), batch.end());
-    const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
-    if (!answers) return fail(answers.error());
-    const std::vector<Row>& first = answers->front().rows;
-    const std::span<const Answer> others = std::span(*answers).subspan(1);
-    const bool agreed = std::ranges::all_of(others, [&](const Answer& other) { return other.rows == first; });
-    std::vector<Row> merged;
-    std::vector<Row> weak;
-    if (!agreed) {
-      for (const Answer& answer : *answers)
-        merged.insert(merged.end(), answer.rows.begin(), answer.rows.end());
-      normalize(merged);
-      weak = not_held_by_all(merged, *answers);
-    }
-    if (unheld != nullptr) {
-      std::ranges::move(weak, std::back_inserter(*unheld));
-    } else if (Result<> held = write_rows(layout, question.shard, weak, ask); !held) {
-      return held;
-    }
-    if (Result<> taken = take(agreed ? first : merged); !taken) return taken;
+    if (Result<> taken = batch.size() == 1 ? merge() : in_this_process.hold_during(batch.size(), merge);
+        !taken)
+      return taken;
   }
   return {};
 }
@@ -200,7 +209,7 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
 }
 
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
-  if (filter.car) return work(shard_of(*filter.car));
+  if (const std::optional<Shard> shard = filter.only_shard()) return work(*shard);
   return for_each_index(kShards, threads, [&](size_t shard) { return work(static_cast<Shard>(shard)); });
 }
 

@@ -29,7 +29,9 @@ struct Filter {
   CarId car_last{UINT32_MAX};
   // The asker's own: it reads a period's backup, which states the adjustments that were due.
   bool due_is_stated = false;
+  std::optional<Shard> shard{};  // the asker's own too: it reads no other
 
+  std::optional<Shard> only_shard() const { return car ? shard_of(*car) : shard; }
   bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
   // A stream is filed under each day on which it ran, so the day in its id does not count.
@@ -77,6 +79,9 @@ struct BillLine {
 inline constexpr size_t kCarDaysMax = 256;
 inline constexpr size_t kCarDaysAtOnce = 64;  // in one for rows
 inline constexpr size_t kWriteBytesMax = 256 << 10;
+
+// For work on all shards over the network. The more questions wait for a relay, the more travel together.
+inline constexpr size_t kShardThreads = 64;
 
 // What one home is asked about one shard.
 struct Question {
@@ -137,7 +142,8 @@ using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 RowSink append_to(std::vector<Row>& all);
 
 // Gives `take` whole cars' days, in key order, and stops at its first error. Rows that too few homes hold are
-// written back first; but if there is an `unheld`, they are only added to that.
+// written back first; but if there is an `unheld`, they are only added to that. `take` must read no rows
+// itself.
 Result<> read_rows(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
                    std::vector<Row>* unheld = nullptr);
 // Its two halves.
@@ -149,7 +155,7 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
 Result<std::vector<Row>> read_marked_rows(const Layout& layout, Shard shard, Section section,
                                           const AskSite& ask, std::launch launch = std::launch::deferred);
 
-// Does the work for the filter's car's shard, or for every shard, and stops at the first error.
+// Does the work for the filter's only shard, or for every shard, and stops at the first error.
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work);
 
 // The same, for a `read` that gives a result. `keep` gets each, on one thread at a time.

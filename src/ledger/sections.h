@@ -17,10 +17,6 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
 inline bool has_period(const Filter& filter) {
   return filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last;
 }
-// Whether it is for a period's backup, and not for a whole one or an archive.
-inline bool is_part_of_the_ledger(const Filter& filter) {
-  return filter.section == Section::kEntries && has_period(filter);
-}
 
 // These rows are only for reading that file, and are not restored.
 bool states_what_is_due(const Row& row);

@@ -171,6 +171,21 @@ TEST_F(Service, AnswersWithAMajorityAndOtherwiseSaysWhyNot) {
                              HasSubstr("site 1: still catching up")));
 }
 
+// Asked together, so some travel in one request.
+TEST_F(Service, EachOfManyQuestionsGetsItsOwnAnswerOrRefusal) {
+  const QueryClient client(city, operator_identity);
+  const AskSite ask = client.ask();
+  const uint64_t layout = client.layout().fingerprint();
+  const auto in_words = [](const Result<Answer>& answer) {
+    return answer ? encode(*answer) : answer.error().message;
+  };
+  EXPECT_TRUE(for_each_shard({}, kShardThreads, [&](Shard shard) {
+    const Question question{shard % 3 == 0 ? layout + 1 : layout, shard};
+    EXPECT_EQ(in_words(ask(site(0), question)), in_words(model.ask()(site(0), question)));
+    return Result<>{};
+  }));
+}
+
 TEST_F(Service, AdmitsOnlyThisFleetsOperators) {
   wire::Identity borrowed = fleet.issue(wire::Role::kCar, 1, entropy);
   borrowed.credential = operator_identity.credential;  // without its secret key

@@ -194,6 +194,11 @@ TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
   EXPECT_TRUE(OpenStore(folder_ / "killed-relay")->membership().record.held.all());
 }
 
+TEST_F(Version4, AnArchiveWithAdjustmentsIsNotBlamedForLackingTheDayBefore) {
+  const fs::path archive = folder_ / "archive.db";
+  EXPECT_EQ(read_doubts(lone_layout(), {}, open_backup(archive).value())->warning(), "");
+}
+
 TEST_F(Version4, ARestoredArchiveGetsTheManifestsThatItLacks) {
   const Day archived{std::chrono::year{2027} / 1 / 8};
   const auto manifest = [&] {

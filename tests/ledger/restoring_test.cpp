@@ -230,6 +230,17 @@ TEST_F(Restoring, NothingIsClosedOrSureWhileAnArchiveHasWhatTheLedgerLacks) {
   EXPECT_TRUE(close_and_archive(layout_, day(2), day(2), folder_ / "day.db", connect()));
 }
 
+TEST_F(Restoring, AnArchiveWithAnAdjustmentIsSureByItselfAndOnlyOfItsOwnDays) {
+  save({count(0, Side::kCar, 50, 0)});
+  close_now(0);
+  save({count(0, Side::kCar, 60, 0), count(1, Side::kCar, 5, 0)});
+  ASSERT_TRUE(close_and_archive(layout_, day(1), day(1), folder_ / "day.db", connect()));
+  EXPECT_EQ(doubts_in("day.db", {}).warning(), "");
+  EXPECT_EQ(bill_from_backup(folder_ / "day.db", {}, {}).value(), lines(1, 1, {}).value());
+  EXPECT_THAT(bill_from_backup(folder_ / "day.db", {day(0), day(0)}, {}).error().message,
+              HasSubstr("holds only the days"));
+}
+
 TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {
   save({count(-3, Side::kCar, 1, 0), count(-1, Side::kCar, 2, 0)});
   close_now(-3);
@@ -353,7 +364,7 @@ TEST_F(Restoring, ACopyOfTheDayAfterOneThatWasClosedEarlyHasTheDoubtOfALoss) {
   city_.run_for(45s);
   back_up("period.db", {day(1), day(5)});
   std::filesystem::create_directory(folder_ / "archive");
-  ASSERT_TRUE(close_and_archive(layout_, day(1), day(1), folder_ / "archive/day.db", connect(), day(2)));
+  ASSERT_TRUE(close_and_archive(layout_, day(1), day(5), folder_ / "archive/day.db", connect(), day(2)));
   for (const char* name : {"period.db", "archive/day.db"}) {
     EXPECT_THAT(doubts_in(name, {day(1), day(1), kCar}).losses, Not(IsEmpty())) << name;
     EXPECT_THAT(doubts_in(name, {day(2), day(5), kCar}).losses, IsEmpty()) << name;

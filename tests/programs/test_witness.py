@@ -133,6 +133,33 @@ class WitnessTest(FleetTest):
         self.sidelink("ledger", "close", day, "--early", "--archive=elsewhere", expect=1)
         self.assertEqual(list(self.folder.glob("elsewhere/*")), [])
 
+    def test_a_short_backup_is_unsure_though_the_relays_are_silent_while_it_is_checked(self) -> None:
+        self.drive()
+        self.billed()
+        self.restore(lose_disks=True)
+        for relay in self.relays:
+            relay.send(signal.SIGSTOP)
+        with subprocess.Popen([SIDELINK, "ledger", "backup", "all.db"], cwd=self.folder) as backup:
+            # It has its file open only once the check is over.
+            until("it copies", lambda: backup.poll() is not None or list(self.folder.glob("all.db*")))
+            for relay in self.relays:
+                relay.send(signal.SIGCONT)
+        self.assertEqual(backup.returncode, 1)
+
+    def test_a_backup_that_cannot_be_compared_with_the_earlier_bills_is_unsure(self) -> None:
+        day = self.go_to(TO_NOON)
+        self.drive()
+        self.billed()
+        (seen := self.folder / "bills-seen.txt").rename(kept := self.folder / "kept")
+        seen.mkdir()  # not even root can read it
+        self.assertIn("cannot be compared", self.sidelink("ledger", "--format=json", expect=1))
+        self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
+        self.sidelink("ledger", "backup", "all.db", expect=1)
+        self.sidelink("ledger", "close", day, "--early", expect=1)
+        seen.rmdir()
+        kept.rename(seen)
+        self.sidelink("ledger", "backup", "day.db", f"--day={day}")
+
     def test_lost_adjustments_are_missed_too(self) -> None:
         day = self.go_to(TO_NOON)
         self.sidelink("ledger", "close", day, "--early")

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
+#include <charconv>
 
 #include "base/file.h"
 #include "base/random.h"
@@ -13,90 +13,128 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr std::string_view kStreamWord = "stream";
+constexpr std::string_view kStreamsWord = "streams";
 constexpr std::string_view kAdjustmentsWord = "adjustments";
 
-bool admits(const Filter& filter, const BillsSeen::ShardDay& key) {
-  return filter.day_first <= key.first && key.first <= filter.day_last &&
-         (!filter.car || shard_of(*filter.car) == key.second);
+uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
+uint64_t lack(uint64_t before, uint64_t now) { return before - std::min(before, now); }
+uint64_t name_of_stream(const BillLine& line) { return mix(mix(raw(line.stream)) + raw(line.car)); }
+
+std::string_view take_until(char end, std::string_view& text) {
+  const std::string_view taken = text.substr(0, text.find(end));
+  text.remove_prefix(std::min(taken.size() + 1, text.size()));
+  return taken;
 }
 
-uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
+bool take_number(std::string_view& words, uint64_t& number) {
+  const std::string_view word = take_until(' ', words);
+  return std::from_chars(word.data(), word.data() + word.size(), number).ec == std::errc{};
+}
 
-uint64_t figure_in(const auto& figures, const auto& key) {
-  const auto found = figures.find(key);
-  return found == figures.end() ? 0 : found->second;
+auto within(const Filter& filter, auto& days) {
+  return std::ranges::subrange(days.lower_bound(filter.day_first), days.upper_bound(filter.day_last));
 }
 
 }  // namespace
 
-BillsSeen BillsSeen::load(const std::filesystem::path& path) {
+// A user who may not look into the folder has noted nothing there.
+Result<BillsSeen> BillsSeen::load(const std::filesystem::path& path) {
   BillsSeen seen;
-  std::istringstream text(read_file(path).value_or(""));
-  for (std::string line; std::getline(text, line);) {
-    std::istringstream words(line);
-    std::string word;
-    words >> word;
-    const std::string kind = word == kStreamWord || word == kAdjustmentsWord ? word : "";
-    if (!kind.empty()) words >> word;
-    const Result<Period> day = parse_period(word);
-    if (!day) continue;
-    uint64_t bytes = 0, stream = 0;
-    uint32_t number = 0;
-    if (kind == kStreamWord && words >> number >> stream >> bytes)
-      seen.streams_[{day->first, shard_of(CarId{number})}][{CarId{number}, StreamId{stream}}] = bytes;
-    if (kind == kAdjustmentsWord && words >> number >> bytes && number < kShards)
-      seen.adjustments_[{day->first, number}] = bytes;
-    for (size_t shard = 0; kind.empty() && shard < kShards && words >> bytes; ++shard) {
-      if (bytes > 0) seen.bytes_[{day->first, shard}] = bytes;
+  if (std::error_code error; !std::filesystem::exists(path, error) && !is_disk_fault(error.value()))
+    return seen;
+  return read_file(path).map([&](const std::string& text) {
+    for (std::string_view rest = text; !rest.empty();) seen.parse(take_until('\n', rest));
+    return std::move(seen);
+  });
+}
+
+void BillsSeen::parse(std::string_view line) {
+  std::string_view word = take_until(' ', line);
+  const std::string_view kind = word == kStreamsWord || word == kAdjustmentsWord ? word : "";
+  if (!kind.empty()) word = take_until(' ', line);
+  const Result<Period> day = parse_period(std::string(word));
+  if (!day) return;
+  uint64_t shard = 0, name = 0, bytes = 0;
+  if (kind.empty()) {
+    for (; shard < kShards && take_number(line, bytes); ++shard) {
+      if (bytes > 0) shards_[shard][day->first].bytes = bytes;
+    }
+    return;
+  }
+  if (!take_number(line, shard) || shard >= kShards) return;
+  Figures& figures = shards_[shard][day->first];
+  if (kind == kAdjustmentsWord) {
+    for (uint64_t* figure : {&figures.adjustments, &figures.undated, &figures.rivals})
+      take_number(line, *figure);
+    return;
+  }
+  while (take_number(line, name) && take_number(line, bytes)) figures.streams.emplace_back(name, bytes);
+}
+
+std::string BillsSeen::text() const {
+  std::map<Day, std::array<uint64_t, kShards>> totals;
+  std::string text =
+      "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
+  const auto out = std::back_inserter(text);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    for (const auto& [day, figures] : shards_[shard]) {
+      if (figures.bytes > 0) totals[day][shard] = figures.bytes;
+      if (figures.adjustments + figures.undated > 0)
+        fmt::format_to(out, "{} {} {} {} {} {}\n", kAdjustmentsWord, to_string(day), shard,
+                       figures.adjustments, figures.undated, figures.rivals);
+      if (figures.streams.empty()) continue;
+      fmt::format_to(out, "{} {} {}", kStreamsWord, to_string(day), shard);
+      for (const auto& [name, bytes] : figures.streams) fmt::format_to(out, " {} {}", name, bytes);
+      text += '\n';
     }
   }
-  return seen;
+  for (const auto& [day, bytes] : totals)
+    fmt::format_to(out, "{} {}\n", to_string(day), fmt::join(bytes, " "));
+  return text;
 }
 
 Result<> BillsSeen::save(const std::filesystem::path& path, const Doubts& doubts) const {
-  BillsSeen all = load(path);
+  Result<BillsSeen> all = load(path);
+  if (!all) return fail(all.error());
   bool changed = false;
   const auto raise = [&](uint64_t& known, uint64_t bytes) {
     changed |= std::exchange(known, std::max(known, bytes)) < bytes;
   };
-  for (const auto& [key, bytes] : bytes_) raise(all.bytes_[key], bytes);
-  for (const auto& [key, bytes] : adjustments_) {
-    if (doubts.adjustments_stay.contains(key)) raise(all.adjustments_[key], bytes);
-  }
-  for (const auto& [key, streams] : streams_) changed |= std::exchange(all.streams_[key], streams) != streams;
-  if (!changed) return {};
-  std::map<Day, std::array<uint64_t, kShards>> days;
-  for (const auto& [key, bytes] : all.bytes_) days[key.first][key.second] = bytes;
-  std::string text =
-      "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
-  for (const auto& [day, bytes] : days) text += fmt::format("{} {}\n", to_string(day), fmt::join(bytes, " "));
-  for (const auto& [key, streams] : all.streams_) {
-    for (const auto& [name, bytes] : streams)
-      text += fmt::format("{} {} {} {} {}\n", kStreamWord, to_string(key.first), raw(name.first),
-                          raw(name.second), bytes);
-  }
-  for (const auto& [key, bytes] : all.adjustments_)
-    text += fmt::format("{} {} {} {}\n", kAdjustmentsWord, to_string(key.first), key.second, bytes);
-  return write_file_atomically(path, text);
-}
-
-std::vector<Day> BillsSeen::days_in(const Filter& filter) const {
-  std::set<Day> days;
-  for (const auto* figures : {&bytes_, &adjustments_}) {
-    for (const auto& [key, bytes] : *figures) {
-      if (admits(filter, key)) days.insert(key.first);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    for (const auto& [day, figures] : shards_[shard]) {
+      Figures& known = all->shards_[shard][day];
+      // What has moved on is in later days' figures, and need not be sought again.
+      if (figures.later_bytes + figures.later_adjustments > 0) {
+        known.bytes = known.adjustments = 0;
+        changed = true;
+      }
+      raise(known.bytes, figures.bytes);
+      raise(known.undated, figures.undated);
+      if (const size_t rivals = doubts.rivals_up_to(day, shard); rivals > known.rivals) {
+        changed |= std::exchange(known.adjustments, 0) > 0;
+        known.rivals = rivals;
+      }
+      raise(known.adjustments, figures.adjustments);
+      // A bill that was read earlier can be noted later.
+      if (figures.streams_read && figures.bytes == known.bytes)
+        changed |= std::exchange(known.streams, figures.streams) != figures.streams;
     }
   }
-  return {days.begin(), days.end()};
+  return changed ? write_file_atomically(path, all->text()) : Result<>();
+}
+
+std::vector<Day> BillsSeen::days_in(const Filter& filter, Shard shard) const {
+  std::vector<Day> days;
+  for (const auto& [day, figures] : within(filter, shards_[shard])) days.push_back(day);
+  return days;
 }
 
 void BillsSeen::add(const BillLine& line) {
   if (!is_plausible(line.day)) return;
-  const ShardDay key{line.day, shard_of(line.car)};
-  bytes_[key] += own_bytes(line);
-  if (line.adjustment > 0) adjustments_[key] += line.adjustment;
-  if (line.open > 0) open_.insert(key);
+  Figures& figures = shards_[shard_of(line.car)][line.day];
+  figures.bytes += own_bytes(line);
+  figures.adjustments += line.adjustment;
+  figures.open |= line.open > 0;
 }
 
 Result<> BillsSeen::read_totals(const Layout& layout, const Filter& filter, const AskSite& ask,
@@ -107,68 +145,109 @@ Result<> BillsSeen::read_totals(const Layout& layout, const Filter& filter, cons
     for (const BillLine& line : lines) add(line);
     return Result<>();
   };
-  if (!filter.car) return read_bill_in_slices(layout, days, by_car_and_day, ask, keep, threads);
-  return read_shard_bill(layout, {layout.fingerprint(), shard_of(*filter.car), days, by_car_and_day}, ask)
-      .and_then(keep);
+  const std::optional<Shard> shard = filter.only_shard();
+  if (!shard) return read_bill_in_slices(layout, days, by_car_and_day, ask, keep, threads);
+  return read_shard_bill(layout, {layout.fingerprint(), *shard, days, by_car_and_day}, ask).and_then(keep);
 }
 
-// Yesterday may be today by the cars' clocks.
-Result<> BillsSeen::read_streams(const BillsSeen& earlier, Day today, const Layout& layout,
+const BillsSeen::Figures& BillsSeen::figures_of(Shard shard, Day day) const {
+  static const Figures kNone;
+  const auto found = shards_[shard].find(day);
+  return found == shards_[shard].end() ? kNone : found->second;
+}
+
+// Each thread touches only its own shard's figures.
+Result<> BillsSeen::read_details(const BillsSeen& earlier, Day today, const Layout& layout,
                                  const Filter& filter, const AskSite& ask, size_t threads) {
-  const auto is_running = [&](const ShardDay& key) {
-    return open_.contains(key) && key.first >= today - kOneDay;
-  };
-  std::vector<std::set<Day>> wanted(kShards);
-  for (const ShardDay& key : open_) {
-    if (is_running(key)) wanted[key.second].insert(key.first);
-  }
-  for (const auto& [key, streams] : earlier.streams_) {
-    if (admits(filter, key)) wanted[key.second].insert(key.first);
-  }
-  std::mutex mutex;
-  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
-    for (const Day day : wanted[shard]) {
-      const Result<std::vector<BillLine>> lines =
-          read_shard_bill(layout, {layout.fingerprint(), shard, {day, day}, {.site = false}}, ask);
-      if (!lines) return fail(lines.error());
-      const std::scoped_lock lock(mutex);
-      take_streams({day, shard}, *lines, earlier, is_running({day, shard}));
-    }
-    return {};
+  return for_each_shard(filter, threads, [&](Shard shard) {
+    return read_shard_details(earlier, today, layout, filter, shard, ask);
   });
 }
 
-void BillsSeen::take_streams(const ShardDay& key, const std::vector<BillLine>& lines,
-                             const BillsSeen& earlier, bool running) {
-  Streams all;
-  for (const BillLine& line : lines) {
-    if (own_bytes(line) > 0) all[{line.car, line.stream}] += own_bytes(line);
+Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout,
+                                       const Filter& filter, Shard shard, const AskSite& ask) {
+  Days& days = shards_[shard];
+  for (const Day day : earlier.days_in(filter, shard)) days.try_emplace(day);
+  std::vector<Day> with_undated, short_days;
+  for (auto& [day, figures] : within(filter, days)) {
+    const Figures& before = earlier.figures_of(shard, day);
+    // Yesterday may be today by the cars' clocks.
+    const bool running = figures.open && day >= today - kOneDay;
+    bool undated_due = false;
+    if (running || !before.streams.empty() || (figures.open && figures.adjustments > 0)) {
+      const Result<std::vector<BillLine>> lines =
+          read_shard_bill(layout, {layout.fingerprint(), shard, {day, day}, {.site = false}}, ask);
+      if (!lines) return fail(lines.error());
+      undated_due = figures.take_streams(*lines, before.streams);
+      if (!running) figures.streams = Streams();
+    }
+    if (undated_due || before.undated > 0) with_undated.push_back(day);
+    if (!figures.open && figures.lack_of_bytes(before) + figures.lack_of_adjustments(before) > 0)
+      short_days.push_back(day);
   }
-  if (const auto kept = earlier.streams_.find(key); kept != earlier.streams_.end()) {
-    for (const auto& [name, before] : kept->second)
-      lacking_in_streams_[key] += before - std::min(before, figure_in(all, name));
-  }
-  std::vector<std::pair<Streams::key_type, uint64_t>> chosen(all.begin(), all.end());
-  std::ranges::sort(
-      chosen, {}, [](const auto& each) { return mix(mix(raw(each.first.second)) + raw(each.first.first)); });
-  chosen.resize(running ? std::min(chosen.size(), kStreamsKept) : 0);
-  streams_[key] = {chosen.begin(), chosen.end()};
+  const Result<uint64_t> undated = with_undated.empty() ? 0 : read_undated_bytes(layout, shard, ask);
+  if (!undated) return fail(undated.error());
+  for (const Day day : with_undated) days[day].undated = *undated;
+  return short_days.empty() ? Result<>() : read_what_moved_on(short_days, layout, shard, ask);
 }
 
-std::optional<BillsSeen::Shortfall> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter,
-                                                         const Doubts& doubts) const {
-  std::optional<Shortfall> lacking;
-  const auto note = [&](const ShardDay& key, uint64_t bytes) {
-    if (bytes == 0 || !admits(filter, key) || doubts.moved_on.contains(key)) return;
-    const Shortfall so_far = lacking.value_or(Shortfall{key.first});
-    lacking = {std::min(so_far.first, key.first), so_far.bytes + bytes};
-  };
-  for (const auto& [key, before] : earlier.bytes_)
-    note(key,
-         std::max(before - std::min(before, figure_in(bytes_, key)), figure_in(lacking_in_streams_, key)));
-  for (const auto& [key, before] : earlier.adjustments_) {
-    if (doubts.adjustments_stay.contains(key))
-      note(key, before - std::min(before, figure_in(adjustments_, key)));
+Result<> BillsSeen::read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
+                                       const AskSite& ask) {
+  return read_adjustments_after(layout, shard, short_days.front(), ask, [&](const BillLine& line) {
+    const Day own = day_of(line.stream);
+    for (auto day = std::ranges::lower_bound(short_days, own);
+         is_plausible(own) && day != short_days.end() && *day < line.day; ++day) {
+      Figures& figures = shards_[shard][*day];
+      (*day == own ? figures.later_bytes : figures.later_adjustments) += line.billed.total();
+      const auto stream = figures.lacking_in_streams.find(name_of_stream(line));
+      if (stream != figures.lacking_in_streams.end())
+        stream->second = lack(stream->second, line.billed.total());
+    }
+  });
+}
+
+// Says whether undated bytes are due.
+bool BillsSeen::Figures::take_streams(const std::vector<BillLine>& lines, const Streams& kept) {
+  std::map<uint64_t, uint64_t> all;
+  bool undated_due = false;
+  adjustments = 0;
+  for (const BillLine& line : lines) {
+    if (own_bytes(line) > 0) all[name_of_stream(line)] += own_bytes(line);
+    const bool may_move = line.open > 0 && !is_plausible(day_of(line.stream));
+    if (!may_move) adjustments += line.adjustment;
+    undated_due |= may_move;
+  }
+  streams.assign(all.begin(), all.end());
+  streams_read = true;
+  for (const auto& [name, before] : kept) {
+    if (before > all[name]) lacking_in_streams[name] = before - all[name];
+  }
+  return undated_due;
+}
+
+uint64_t BillsSeen::Figures::lack_of_bytes(const Figures& before) const {
+  uint64_t in_streams = 0;
+  for (const auto& [name, lacking] : lacking_in_streams) in_streams += lacking;
+  return std::max(in_streams, lack(before.bytes, bytes + later_bytes));
+}
+
+uint64_t BillsSeen::Figures::lack_of_adjustments(const Figures& before) const {
+  return lack(before.adjustments, adjustments + later_adjustments);
+}
+
+std::map<Day, uint64_t> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter,
+                                             const Doubts& doubts) const {
+  std::map<Day, uint64_t> lacking;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (filter.only_shard().value_or(shard) != shard) continue;
+    for (const auto& [day, before] : within(filter, earlier.shards_[shard])) {
+      const Figures& now = figures_of(shard, day);
+      const bool comparable = doubts.rivals_up_to(day, shard) <= before.rivals;
+      const uint64_t bytes =
+          now.lack_of_bytes(before) +
+          std::max(comparable ? now.lack_of_adjustments(before) : 0, lack(before.undated, now.undated));
+      if (bytes > 0) lacking[day] += bytes;
+    }
   }
   return lacking;
 }

@@ -2,11 +2,13 @@
 // no relay can see, as when every disk was lost or put back at once.
 //
 // It keeps each shard's total for each day. New bytes would hide a loss in a day that is still running, so
-// for such a day it also keeps some of each shard's streams, chosen by their hashes. Adjustments are kept
-// apart, and only where closing cannot move them.
+// for such a day it also keeps each stream's. Adjustments are kept apart. Closing can move undated ones to
+// another day, so a day in which some were due keeps the shard's total of undated bytes instead.
 //
-// The file has a line for each day, with its date and a number for each shard, one for each stream, and one
-// for each shard's adjustments in a day.
+// A day that was closed while the relays lacked bytes has them made up by later days' adjustments.
+//
+// The file has a line for each day, with its date and a number for each shard. Further lines have the streams
+// or the adjustments of one shard's day.
 #pragma once
 
 #include <filesystem>
@@ -18,43 +20,58 @@ namespace sidelink::ledger {
 
 class BillsSeen {
  public:
-  using ShardDay = std::pair<Day, Shard>;
-  static constexpr size_t kStreamsKept = 32;  // of one shard's day
-
-  // A file that is missing or cannot be read has seen nothing.
-  static BillsSeen load(const std::filesystem::path& path);
-  // Keeps the higher of its own totals and the file's.
+  // A file that is missing has seen nothing. One that is there and cannot be read is an error.
+  static Result<BillsSeen> load(const std::filesystem::path& path);
+  // Keeps the higher of its own figures and the file's.
   Result<> save(const std::filesystem::path& path, const Doubts& doubts) const;
-  std::vector<Day> days_in(const Filter& filter) const;  // that it has figures for, ascending
+  std::vector<Day> days_in(const Filter& filter, Shard shard) const;  // that it has figures for, ascending
 
-  // The figures are those of whole shards, for the days and the car's shard of a filter. A bill with a filter
-  // that covers shards gives them to add(), if it is read by car and day. For any other they are read apart.
+  // The figures are those of whole shards, for the days and the shards of a filter. A bill with a filter that
+  // covers shards gives them to add(), if it is read by car and day. For any other they are read apart.
   static bool covers_shards(const Filter& filter) { return !filter.car && !filter.site && !filter.stream; }
   void add(const BillLine& line);
   Result<> read_totals(const Layout& layout, const Filter& filter, const AskSite& ask, size_t threads);
-  // After the totals: the streams of the days that may still be running, and those that `earlier` has kept.
-  Result<> read_streams(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
+  // After the totals: the streams and the undated bytes that are to be kept, or that `earlier` has kept.
+  Result<> read_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
                         const AskSite& ask, size_t threads);
 
-  struct Shortfall {
-    Day first;
-    uint64_t bytes = 0;
-  };
-  // What these figures lack of earlier ones. Doubts::moved_on gives the days that may rightly be lower.
-  std::optional<Shortfall> shortfall(const BillsSeen& earlier, const Filter& filter,
-                                     const Doubts& doubts) const;
+  // The bytes that these figures lack of earlier ones, by day. The doubts say which may rightly be lower.
+  std::map<Day, uint64_t> shortfall(const BillsSeen& earlier, const Filter& filter,
+                                    const Doubts& doubts) const;
 
  private:
-  using Streams = std::map<std::pair<CarId, StreamId>, uint64_t>;
+  // A hash of the car and the stream, and its bytes. They ascend.
+  using Streams = std::vector<std::pair<uint64_t, uint64_t>>;
 
-  void take_streams(const ShardDay& key, const std::vector<BillLine>& lines, const BillsSeen& earlier,
-                    bool running);
+  struct Figures {
+    uint64_t bytes = 0;        // without adjustments
+    uint64_t adjustments = 0;  // those that stay in this day
+    uint64_t rivals = 0;       // see Doubts::rivals_up_to()
+    uint64_t undated = 0;      // the whole shard's, in whichever day they are billed
+    Streams streams{};
 
-  std::map<ShardDay, uint64_t> bytes_;
-  std::map<ShardDay, uint64_t> adjustments_;
-  std::set<ShardDay> open_;
-  std::map<ShardDay, Streams> streams_;  // empty for a day that was read and is over
-  std::map<ShardDay, uint64_t> lacking_in_streams_;
+    // These are not in the file.
+    bool open = false;
+    bool streams_read = false;
+    std::map<uint64_t, uint64_t> lacking_in_streams{};
+    uint64_t later_bytes = 0;        // of this day's entries, which later days bill. Read only if it is short
+    uint64_t later_adjustments = 0;  // the same for earlier days' entries
+
+    bool take_streams(const std::vector<BillLine>& lines, const Streams& kept);
+    uint64_t lack_of_bytes(const Figures& before) const;
+    uint64_t lack_of_adjustments(const Figures& before) const;
+  };
+  using Days = std::map<Day, Figures>;
+
+  void parse(std::string_view line);
+  std::string text() const;
+  const Figures& figures_of(Shard shard, Day day) const;
+  Result<> read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
+                              Shard shard, const AskSite& ask);
+  Result<> read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
+                              const AskSite& ask);
+
+  std::vector<Days> shards_ = std::vector<Days>(kShards);
 };
 
 }  // namespace sidelink::ledger

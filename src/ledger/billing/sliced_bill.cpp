@@ -1,9 +1,9 @@
 #include "ledger/billing/sliced_bill.h"
 
-#include <condition_variable>
 #include <map>
 #include <mutex>
 
+#include "ledger/in_flight.h"
 #include "ledger/read.h"
 
 namespace sidelink::ledger {
@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kSlicesAtOnce = 6;
 // With one line for each car and day, a shard's answer for this long is small.
 constexpr std::chrono::days kShortPeriod{62};
+constexpr uint64_t kCarsGuessed = 100;  // in a shard that is not weighed
 
 struct Slice {
   CarId first{};
@@ -50,7 +51,7 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
   std::vector<Slice> slices(1);
   if (!question.grouping.stream && !question.grouping.site && !filter.stream &&
       filter.day_last - filter.day_first < kShortPeriod)
-    return slices;
+    return {{.lines = kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1)}};
   for (const auto& [car, lines] : weigh_cars(layout, question, ask)) {
     if (slices.back().lines > 0 && slices.back().lines + lines > slice_lines) {
       slices.back().last = CarId{raw(car) - 1};
@@ -60,30 +61,6 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
   }
   return slices;
 }
-
-// Bounds the lines that all threads are reading. A slice that is over the bound is read alone.
-class LinesInFlight {
- public:
-  explicit LinesInFlight(uint64_t lines_max) : lines_max_(lines_max) {}
-
-  Result<> hold_during(uint64_t lines, const std::function<Result<>()>& work) {
-    std::unique_lock lock(mutex_);
-    freed_.wait(lock, [&] { return lines_ == 0 || lines_ + lines <= lines_max_; });
-    lines_ += lines;
-    lock.unlock();
-    Result<> outcome = work();
-    lock.lock();
-    lines_ -= lines;
-    freed_.notify_all();
-    return outcome;
-  }
-
- private:
-  const uint64_t lines_max_;
-  std::mutex mutex_;
-  std::condition_variable freed_;
-  uint64_t lines_ = 0;
-};
 
 }  // namespace
 
@@ -95,7 +72,7 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
     const std::scoped_lock lock(mutex);
     return take(lines);
   };
-  LinesInFlight in_flight(kSlicesAtOnce * slice_lines);
+  InFlight in_flight(kSlicesAtOnce * slice_lines);
   return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
     const auto read = [&] { return read_shard_bill(layout, question, ask).and_then(take_in_turn); };

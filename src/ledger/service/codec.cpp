@@ -144,4 +144,26 @@ Result<Answer> decode_answer(std::string_view body) {
   return answer;
 }
 
+void put_part(std::string& batch, const Result<std::string>& part) {
+  const std::string& body = part ? *part : part.error().message;
+  Bytes head;
+  ByteWriter out(head);
+  out.put(static_cast<uint8_t>(part.has_value()));
+  out.put_varint(body.size());
+  batch.append(head.begin(), head.end()).append(body);
+}
+
+Result<std::vector<Result<std::string>>> decode_parts(std::string_view batch) {
+  ByteReader in(bytes_of(batch));
+  std::vector<Result<std::string>> parts;
+  while (in.remaining() > 0) {
+    const bool given = in.get<uint8_t>() != 0;
+    const ByteView bytes = in.get_bytes(in.get_varint());
+    std::string body(bytes.begin(), bytes.end());
+    parts.push_back(given ? Result<std::string>(std::move(body)) : fail(Error{std::move(body)}));
+  }
+  if (!in.finished() || parts.empty()) return fail("the batch is malformed");
+  return parts;
+}
+
 }  // namespace sidelink::ledger

@@ -7,6 +7,7 @@ namespace sidelink::ledger {
 
 // The paths carry the format's version.
 inline constexpr const char* kQuestionPath = "/v4/ledger";
+inline constexpr const char* kBatchPath = "/v4/ledger-batch";  // release 0.4.0 lacks it
 inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kBodyType = "application/octet-stream";
@@ -24,5 +25,11 @@ std::string encode(const WriteOff& order);
 Result<WriteOff> decode_write_off(std::string_view body);
 Result<Question> decode_question(std::string_view body);
 Result<Answer> decode_answer(std::string_view body);
+
+// A batch has the bodies of several questions. Its reply has a part for each of the first few: the body of
+// its answer, or why there is none.
+inline constexpr size_t kPartOverheadMax = 11;
+void put_part(std::string& batch, const Result<std::string>& part);
+Result<std::vector<Result<std::string>>> decode_parts(std::string_view batch);
 
 }  // namespace sidelink::ledger

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "ledger/read.h"
+#include "ledger/service/batcher.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kConnectTimeout = 3s;
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
+constexpr std::string_view kOtherRelease = "it runs another release of sidelink";
 
 }  // namespace
 
@@ -43,20 +45,49 @@ class QueryClient::Session {
       lane.failure = Error{fmt::format("{} at {}", explain(response.error(), lane), to_string(site->query))};
       return fail(*lane.failure);
     }
-    if (response->status == kNotFound) return fail("it runs another release of sidelink");
+    if (response->status == kNotFound) return fail("{}", kOtherRelease);
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
     return std::move(response->body);
   }
 
+  Result<std::string> ask(SiteId id, std::string question) {
+    const auto found = sites_.find(id);
+    if (found == sites_.end()) return fail("it is not in the city file");
+    Lane& lane = found->second;
+    return lane.batcher.ask(std::move(question), [&](std::span<const std::string_view> questions) {
+      return send(id, lane, questions);
+    });
+  }
+
  private:
   struct Lane {
+    Batcher batcher;
+    bool takes_batches = true;
     std::mutex mutex;
     Admit admit;
     bool impostor = false;
     std::unique_ptr<httplib::SSLClient> http;
     std::optional<Error> failure;
   };
+
+  std::vector<Result<std::string>> send(SiteId id, Lane& lane, std::span<const std::string_view> questions) {
+    const auto post = [&](const char* path, std::string_view body) {
+      return call(
+          id, [&](httplib::SSLClient& http) { return http.Post(path, body.data(), body.size(), kBodyType); });
+    };
+    if (questions.size() > 1 && lane.takes_batches) {
+      std::string batch;
+      for (const std::string_view question : questions) put_part(batch, std::string(question));
+      Result<std::vector<Result<std::string>>> parts = post(kBatchPath, batch).and_then(decode_parts);
+      if (parts) return std::move(*parts);
+      if (parts.error().message != kOtherRelease) return {questions.size(), fail(parts.error())};
+      lane.takes_batches = false;
+    }
+    std::vector<Result<std::string>> answers;
+    answers.push_back(post(kQuestionPath, questions.front()));
+    return answers;
+  }
 
   static const char* explain(httplib::Error error, const Lane& lane) {
     if (lane.impostor) return "something other than this fleet's relay answers";
@@ -93,15 +124,12 @@ QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Dura
 
 AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this)](SiteId site, const Question& question) {
-    const auto post = [body = encode(question)](httplib::SSLClient& http) {
-      return http.Post(kQuestionPath, body, kBodyType);
-    };
-    return session->call(site, post).and_then(decode_answer);
+    return session->ask(site, encode(question)).and_then(decode_answer);
   };
 }
 
 Result<std::vector<BillLine>> QueryClient::bill(const Filter& filter, const Grouping& grouping) const {
-  return read_bill(layout_of(city_), filter, grouping, ask(), kThreads);
+  return read_bill(layout_of(city_), filter, grouping, ask(), kShardThreads);
 }
 
 Result<> QueryClient::write_off(SiteId site, const WriteOff& order) const {

@@ -9,8 +9,6 @@ namespace sidelink::ledger {
 
 class QueryClient {
  public:
-  static constexpr size_t kThreads = 16;  // for a query of all shards
-
   // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard.
   QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout = 60s);
 

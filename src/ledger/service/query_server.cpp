@@ -18,6 +18,10 @@ constexpr int kNiceness = 10;
 // Memory for an answer this large goes back to the system once the answer is sent.
 constexpr int kLargeBytes = 1 << 20;
 
+// The rest of a batch is left for its client to ask again, so that it takes no more than one question would.
+constexpr size_t kBatchBytesEnough = 256 << 10;
+constexpr Duration kBatchTimeEnough = 50ms;
+
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
 constexpr int kNotFound = 404;
@@ -55,14 +59,33 @@ struct QueryServer::State {
       const Result<> done = decode_write_off(request.body).and_then(options.write_off);
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
+    if (request.method == "POST" && request.path == kBatchPath) return answer_batch(request.body);
     if (request.method != "POST" || request.path != kQuestionPath)
       return refuse(kNotFound, "there is no such path");
     const Result<Question> question = decode_question(request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
-    Result<std::string> body = options.answer(*question).map([](const Answer& made) { return encode(made); });
+    Result<std::string> body = body_for(*question);
     if (!body) return refuse(kUnavailable, body.error().message);
-    if (body->size() >= kLargeBytes) malloc_trim(0);
     return {.body = std::move(*body), .type = kBodyType};
+  }
+
+  http::Response answer_batch(std::string_view batch) const {
+    const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
+    if (!parts) return refuse(kBadRequest, parts.error().message);
+    const auto enough = std::chrono::steady_clock::now() + kBatchTimeEnough;
+    std::string reply;
+    for (const Result<std::string>& part : *parts) {
+      put_part(reply,
+               part.and_then(decode_question).and_then([&](const Question& each) { return body_for(each); }));
+      if (reply.size() >= kBatchBytesEnough || std::chrono::steady_clock::now() >= enough) break;
+    }
+    return {.body = std::move(reply), .type = kBodyType};
+  }
+
+  Result<std::string> body_for(const Question& question) const {
+    Result<std::string> body = options.answer(question).map([](const Answer& made) { return encode(made); });
+    if (body && body->size() >= kLargeBytes) malloc_trim(0);
+    return body;
   }
 
   std::mutex mutex;  // guards the trust and the certificate

@@ -20,7 +20,7 @@ Result<size_t> fill(const fs::path& path, const std::function<Result<>(const Row
   LedgerFile file(path, Database::Access::kWrite);
   file.database().execute("PRAGMA journal_mode = DELETE");  // one file, which a read-only folder can hold
   Transaction transaction(file.database());
-  if (is_part_of_the_ledger(filter)) file.set_period(filter.day_first, filter.day_last);
+  if (has_period(filter)) file.set_period(filter.day_first, filter.day_last);
   size_t count = 0;
   const RowSink take = [&](const std::vector<Row>& rows) {
     count += rows.size();

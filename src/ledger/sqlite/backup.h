@@ -16,7 +16,7 @@ Result<size_t> write_backup(const std::filesystem::path& path,
 // Checks the whole file, and gives what answers for it as the one site of lone_layout(), to one thread. A day
 // that was still being closed when the file was made is open in it.
 Result<AskSite> open_backup(const std::filesystem::path& backup);
-// The filter with which to read it. A period's backup has a bill for that period alone.
+// The filter with which to read it. An archive or a period's backup has a bill for that period alone.
 Result<Filter> narrow_to_backup(const std::filesystem::path& backup, Filter filter);
 
 // By shard, and with no check of the rest of the file. Given a car, the other shards have none.

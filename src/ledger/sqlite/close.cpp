@@ -18,12 +18,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kThreads = 8;
-constexpr int kTriesMax = 12;
-constexpr Duration kPauseFirst = 50ms;  // doubles with each try
+constexpr int kTriesMax = 8;
+constexpr Duration kPatienceMin = 1s;
+constexpr int kAttemptsOfPatience = 4;  // an attempt that is overtaken may have had only its first steps
+constexpr Duration kPollGapMin = 50ms;
 constexpr std::chrono::days kEmptyDaysMax{31};
 
-// Two closers that keep overtaking each other wait longer and longer, until one has time to finish.
+// Returns once the days are closed, or the patience is spent.
+Result<> await_rival(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
+                     Duration patience) {
+  const auto end = std::chrono::steady_clock::now() + patience;
+  for (auto now = std::chrono::steady_clock::now(); now < end; now = std::chrono::steady_clock::now()) {
+    const Result<ClosedDays> known = read_closed_days(layout, shard, ask);
+    if (!known) return fail(known.error());
+    if (std::ranges::all_of(days, [&](Day day) { return known->closed(day); })) break;
+    std::this_thread::sleep_for(kPollGapMin + (std::chrono::steady_clock::now() - now));
+  }
+  return {};
+}
+
+// A closer that is overtaken would spoil its rival's attempt by trying again. So it lets that one finish, and
+// takes its own attempt as the measure of how long that may need.
 Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
                      WallTime now) {
   const Result<Losses> losses = read_losses(layout, shard, ask);
@@ -33,11 +48,13 @@ Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> day
     return fail("the relays have yet to date a loss of disks, which takes under a minute");
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
+    const auto began = std::chrono::steady_clock::now();
     const Result<bool> closed = close_days(layout, shard, days, entropy, ask, std::max(now, losses->end()));
     if (!closed) return fail(closed.error());
     if (*closed) return {};
-    const Duration pause = kPauseFirst * (1 << tries);
-    std::this_thread::sleep_for(pause + Duration(entropy.next() % pause.count()));
+    const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
+    const Duration patience = (kPatienceMin + kAttemptsOfPatience * took) * (1 << tries);
+    if (Result<> waited = await_rival(layout, shard, days, ask, patience); !waited) return waited;
   }
   return fail("other runs keep closing the same days; let one of them finish");
 }
@@ -61,13 +78,13 @@ Result<> check_archive(const fs::path& archive, std::span<const std::vector<Stre
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const fs::path& archive,
                                const Connect& connect, WallTime now) {
   const fs::path folder = folder_of(archive);
-  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kThreads); !whole)
+  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads); !whole)
     return fail(whole.error());
   std::vector<Day> days;
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
   const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
     const AskSite ask = connect();
-    return for_each_shard({}, kThreads, [&](Shard shard) { return work(shard, ask); });
+    return for_each_shard({}, kShardThreads, [&](Shard shard) { return work(shard, ask); });
   };
   std::vector<std::vector<StreamId>> statements(kShards);
   std::atomic<bool> archived = true;
@@ -82,10 +99,11 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   if (!closed) return fail(closed.error());
   if (archived) return false;
 
-  const Result<size_t> written = write_backup(archive, [&](const RowSink& take) {
-    return read_sections(layout, {.day_first = first, .day_last = last, .section = Section::kBallots},
-                         connect(), take, kThreads);
-  });
+  const Filter period{.day_first = first, .day_last = last, .section = Section::kBallots};
+  const Result<size_t> written = write_backup(
+      archive,
+      [&](const RowSink& take) { return read_sections(layout, period, connect(), take, kShardThreads); },
+      period);
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   // An earlier run may have left the file without syncing its name, and its folder may be new.
   return check_archive(archive, statements, first, last)
@@ -102,7 +120,7 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
   std::mutex mutex;
   std::set<Day> used;
   std::map<Day, size_t> shards_archived;
-  const Result<> read = for_each_shard({}, kThreads, [&](Shard shard) {
+  const Result<> read = for_each_shard({}, kShardThreads, [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
       const Filter period{kFirstPlausibleDay, last};
       return list_car_days(layout, {layout.fingerprint(), shard, period}, ask)

@@ -1,0 +1,37 @@
+#include "ledger/service/batcher.h"
+
+#include "ledger/service/codec.h"
+
+namespace sidelink::ledger {
+
+Result<std::string> Batcher::ask(std::string question, const Send& send) {
+  Call call{std::move(question)};
+  std::unique_lock lock(mutex_);
+  calls_.push_back(&call);
+  call.changed.wait(lock, [&] { return call.outcome || calls_.front() == &call; });
+  if (call.outcome) return std::move(*call.outcome);
+
+  std::vector<std::string_view> questions;
+  size_t bytes = 0;
+  for (const Call* each : calls_) {
+    bytes += kPartOverheadMax + each->question.size();
+    if (bytes > kQuestionBytesMax && !questions.empty()) break;
+    questions.emplace_back(each->question);
+  }
+  lock.unlock();
+  std::vector<Result<std::string>> outcomes = send(questions);
+  lock.lock();
+  for (size_t i = 0; i < std::min(outcomes.size(), questions.size()); ++i, calls_.pop_front()) {
+    calls_.front()->outcome = std::move(outcomes[i]);
+    calls_.front()->changed.notify_one();
+  }
+  if (!calls_.empty()) calls_.front()->changed.notify_one();
+  return std::move(call.outcome.value());
+}
+
+size_t Batcher::waiting() const {
+  const std::scoped_lock lock(mutex_);
+  return calls_.size();
+}
+
+}  // namespace sidelink::ledger

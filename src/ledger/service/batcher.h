@@ -1,0 +1,39 @@
+// Gathers the questions that threads have for one relay. Those that come while a request is under way travel
+// together in the next, since a request costs far more than most answers.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace sidelink::ledger {
+
+// Any thread may call it.
+class Batcher {
+ public:
+  // Gives the outcomes of the first few, and of one at least. One thread at a time calls it.
+  using Send = std::function<std::vector<Result<std::string>>(std::span<const std::string_view>)>;
+
+  // A question is sent only after it was asked, so its answer is as fresh as if it had gone alone.
+  Result<std::string> ask(std::string question, const Send& send);
+  size_t waiting() const;  // those that are under way too
+
+ private:
+  struct Call {
+    std::string question;
+    std::optional<Result<std::string>> outcome{};
+    std::condition_variable changed{};
+  };
+
+  mutable std::mutex mutex_;
+  std::deque<Call*> calls_;  // the first one's thread sends
+};
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,201 @@
+// What a machine's earlier bills show once every disk is lost, and that they raise no doubt otherwise.
+#include "ledger/billing/bills_seen.h"
+
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "support/known_bug.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kUndated = -20'000;
+
+class EarlierBills : public Closing {
+ protected:
+  using Rows = absl::btree_map<RowKey, Row>;
+
+  // What the car's bill lacks of the earlier ones. If that is nothing, it is noted.
+  uint64_t lacking(int first = 0, int last = 99) {
+    const Filter filter{day(first), day(last), kCar};
+    const BillsSeen earlier = BillsSeen::load(folder_ / "seen").value();
+    BillsSeen seen;
+    const auto read = [&] {
+      return seen.read_totals(layout_, filter, city_.ask(), 1).and_then([&] {
+        return seen.read_details(earlier, today_, layout_, filter, city_.ask(), 1);
+      });
+    };
+    const Doubts doubts = read_with_doubts(layout_, filter, city_.ask(), 1, read).value();
+    EXPECT_EQ(doubts.warning(), "");
+    uint64_t bytes = 0;
+    for (const auto& [day, some] : seen.shortfall(earlier, filter, doubts)) bytes += some;
+    EXPECT_TRUE(bytes > 0 || seen.save(folder_ / "seen", doubts));
+    return bytes;
+  }
+  void close_now(int number) {
+    city_.wall += 1s;
+    ASSERT_TRUE(
+        close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask(), city_.wall).value());
+  }
+  Rows back_up() {
+    city_.run_for(100ms);
+    Rows all;
+    for (const auto& [id, node] : city_.nodes) add(all, node.disk.totals);
+    return all;
+  }
+  static void add(Rows& all, const Rows& more) {
+    for (const auto& [key, row] : more) merge(all.try_emplace(key, row).first->second, row);
+  }
+  void lose_every_disk_and_restore(const Rows& backup) {
+    city_.acknowledged.clear();
+    for (const SiteId id : first_sites(5)) city_.stop(id);
+    city_.run_for(1s);
+    for (auto& [id, node] : city_.nodes) node.disk = {.totals = backup};
+    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+    ASSERT_TRUE(comes_up(city_, 5s));
+  }
+  // One stream of a hundred is lost, and another brings as many bytes.
+  uint64_t lacking_when_a_stream_is_replaced(uint64_t lost) {
+    std::vector<LedgerEntry> others;
+    for (uint64_t stream = 1; stream <= 100; ++stream) {
+      if (stream != lost) others.push_back(count(0, Side::kCar, 70, 0, stream));
+    }
+    lose_every_disk_and_restore({});
+    save(others);
+    const Rows backup = back_up();
+    save({count(0, Side::kCar, 70, 0, lost)});
+    EXPECT_EQ(lacking(), 0);
+    lose_every_disk_and_restore(backup);
+    save({count(0, Side::kCar, 70, 0, 1000)});
+    return lacking();
+  }
+
+  const ScratchFolder folder_;
+  Day today_ = day(0);
+};
+
+TEST_F(EarlierBills, NewStreamsHideNoLostOne) {
+  for (uint64_t lost = 1; lost <= 4; ++lost) EXPECT_EQ(lacking_when_a_stream_is_replaced(lost), 70);
+}
+
+class KnownBugOfEarlierBills : public EarlierBills {};
+
+TEST_F(KnownBugOfEarlierBills, LateStreamsHideALostOneInAnOpenDayThatIsLongOver) {
+  today_ = day(2);
+  const uint64_t found = lacking_when_a_stream_is_replaced(1);
+  known_bug([&] { EXPECT_EQ(found, 70); });
+}
+
+TEST_F(EarlierBills, LostAdjustmentsAreMissedWhicheverDaysAreClosed) {
+  today_ = day(9);
+  for (const int on : {0, 2, 4}) close_now(on);
+  const Rows backup = back_up();
+  save({count(0, Side::kCar, 100, 0), count(2, Side::kCar, 20, 0)});
+  close_now(3);
+  EXPECT_EQ(lacking(), 0);
+  lose_every_disk_and_restore(backup);
+  EXPECT_EQ(lacking(1, 1), 100);
+  EXPECT_EQ(lacking(3, 3), 20);
+}
+
+TEST_F(EarlierBills, LostAdjustmentsAreMissedAfterADayWasClosedTwice) {
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(0);
+  Rows both = back_up();
+  lose_every_disk_and_restore({});
+  close_now(0);
+  add(both, back_up());
+  lose_every_disk_and_restore(both);
+  save({count(0, Side::kCar, 130, 0)});
+  EXPECT_EQ(lacking(), 0);
+  lose_every_disk_and_restore(both);
+  EXPECT_EQ(lacking(), 30);
+}
+
+TEST_F(EarlierBills, AnAdjustmentThatALaterStatementOfItsOwnDayTakesOverIsNoLoss) {
+  close_now(0);
+  Rows both = back_up();
+  lose_every_disk_and_restore({});
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(0);
+  const Rows later = back_up();
+  lose_every_disk_and_restore(both);
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  add(both, later);
+  lose_every_disk_and_restore(both);
+  EXPECT_EQ(total(1, 1).adjustment, 0);
+  EXPECT_EQ(lacking(), 0);
+}
+
+TEST_F(EarlierBills, LostAdjustmentsAreStillMissedOnceLaterDaysAreClosed) {
+  close_now(0);
+  const Rows backup = back_up();
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  lose_every_disk_and_restore(backup);
+  for (const int on : {1, 2, 3}) close_now(on);
+  EXPECT_EQ(lacking(), 100);
+}
+
+TEST_F(EarlierBills, ARestoreMakesUpADayThatWasClosedShort) {
+  for (const int on : {0, 10}) {
+    today_ = day(on);
+    close_now(on);
+    const Rows older = back_up();
+    save({count(on, Side::kCar, 100, 0), count(on + 1, Side::kCar, 20, 0)});
+    EXPECT_EQ(lacking(), 0);
+    Rows later = back_up();
+    lose_every_disk_and_restore(older);
+    close_now(on + 1);
+    EXPECT_EQ(lacking(), 120);
+    add(later, back_up());
+    lose_every_disk_and_restore(later);
+    if (on > 0) close_now(on + 2);
+    EXPECT_EQ(lacking(on + 1, on + 1), 0);
+    EXPECT_EQ(lacking(), 0);
+  }
+}
+
+TEST_F(EarlierBills, UndatedBytesMayMoveToTheirCarsFirstDay) {
+  close_now(0);
+  save({count(kUndated, Side::kCar, 7, 0)});
+  EXPECT_EQ(lacking(1, 1), 0);
+  save({count(5, Side::kCar, 100, 0)});
+  EXPECT_EQ(total(1, 1).adjustment, 0);
+  EXPECT_EQ(lacking(1, 1), 0);
+}
+
+TEST_F(EarlierBills, UndatedBytesMayMoveOnButNotVanish) {
+  close_now(0);
+  save({count(0, Side::kCar, 100, 0)});
+  const Rows backup = back_up();
+  save({count(kUndated, Side::kCar, 7, 0)});
+  EXPECT_EQ(total(1, 1).adjustment, 107);
+  EXPECT_EQ(lacking(1, 1), 0);
+  for (const int on : {3, 4, 1}) {
+    close_now(on);
+    EXPECT_EQ(total(1, 1).adjustment, 100);
+    EXPECT_EQ(lacking(1, 1), 0);
+    city_.run_for(25s);
+    EXPECT_EQ(lacking(1, 1), 0);
+  }
+  lose_every_disk_and_restore(backup);
+  close_now(3);
+  EXPECT_EQ(lacking(1, 1), 7);
+}
+
+TEST_F(EarlierBills, NoOrderOfEntriesClosesAndBillsRaisesADoubt) {
+  for (uint64_t step = 1; step <= 150; ++step) {
+    const int on = static_cast<int>(city_.entropy.next() % 12);
+    const uint64_t stream = 1 + city_.entropy.next() % 3;
+    const uint64_t choice = city_.entropy.next() % 12;
+    if (choice == 0) close_now(on);
+    if (choice == 1) today_ = day(on);
+    if (choice > 1) save({count(choice < 5 ? kUndated : on, Side::kCar, step, 0, stream)});
+    ASSERT_EQ(choice % 2 == 0 ? lacking() : lacking(on, on + 1), 0) << step;
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
