@@ -304,6 +304,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Failover took up to 4.7 s in a slow cell](bug-K8-failover-in-a-slow-cell.md)
 - [The checker misread one seed, and missed two kinds of fault](bug-K10-checker-misread-and-missed.md)
 - [A computer that was quick again kept reduced pictures for too long](bug-K10-slow-return-to-full-pictures.md)
+- [The library kept showing passed-through video of a car that had turned off](bug-port-6-library-keeps-a-turned-car.md)
+- [A car among its own peers noticed neither a dead radio nor a slow one](bug-port-7-own-address-among-peers.md)
 - [A source with no floor had a negative sum to lend](bug-K11-negative-lendable.md)
 - [After a suspend, a camera whose stamps ran ahead was withheld for good](bug-K14-stamps-ahead.md)
 - [A slow decoder was blamed on the camera's clock](bug-K15-slow-decoder.md)

@@ -10,6 +10,7 @@
 #include <cmath>
 #include <fstream>
 #include <map>
+#include <numbers>
 #include <span>
 #include <thread>
 
@@ -264,6 +265,37 @@ TEST_F(CInterface, SaysWhichCarIsAheadAndHowFarFromFixesWithNoHeading) {
 
   const SidelinkLocation fix{.fix_ns = sidelink_now_ns()};
   EXPECT_THAT(refusal(sidelink_set_fix(sender_, &fix, -1)), HasSubstr("accuracy must be"));
+}
+
+TEST_F(CInterface, DropsACarThatTurnsOffAtOnceIfItsVideoIsPassedThrough) {
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));
+  const SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);
+  ASSERT_TRUE(sidelink_watch_ahead(receiver_, &viewer));
+
+  // Both drive east at 10 m/s. The one that is 80 m ahead turns right on a radius of 8 m.
+  const int64_t began = sidelink_now_ns();
+  const auto driven = [&](int64_t now) { return 10e-9 * static_cast<double>(now - began); };
+  double corner = INFINITY;
+  const auto drive = [&](SidelinkVehicle* vehicle, double start) {
+    const int64_t now = sidelink_now_ns();
+    const double past = std::max(0.0, start + driven(now) - corner);
+    const double angle = std::min(past / 8, std::numbers::pi / 2);
+    const double east = start + driven(now) - past + 8 * std::sin(angle);
+    const double south = 8 - 8 * std::cos(angle) + past - 8 * angle;
+    const SidelinkLocation fix{-south / 111'320, east / 111'320, 90 + angle * 180 / std::numbers::pi, 10,
+                               now};
+    return sidelink_set_fix(vehicle, &fix, 0.5);
+  };
+  const auto ahead = [&] {
+    int64_t car = 0;
+    double metres = 0;
+    EXPECT_TRUE(drive(sender_, 80) && drive(receiver_, 0) && sidelink_car_ahead(receiver_, &car, &metres));
+    return car;
+  };
+  ASSERT_TRUE(stream_until([&] { return ahead() == 1 && decoder_.shown > 0; }));
+  corner = 80 + driven(sidelink_now_ns());
+  ASSERT_TRUE(stream_until([&] { return ahead() == -1; }));
+  EXPECT_LT(80 + driven(sidelink_now_ns()) - corner, 70) << "it was kept as if it had a warning";
 }
 
 TEST_F(CInterface, CarriesAnyCodecOnlyWhileWatchedAndMendsAFailedDecoder) {

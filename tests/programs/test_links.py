@@ -45,14 +45,38 @@ class Links(NamespaceTest):
         receiver.await_more("frames_shown_total", 30)
         until("it is well", lambda: not sender.api("GET", "status")["streaming"]["trouble"])
 
-    def test_an_absent_peer_holds_up_no_other(self) -> None:
+    def pair_of_peers(self, also: str) -> tuple[Member, Member]:
         self.build_city(ipv6=False)
         hosts = [self.host(f"car{number}") for number in (1, 2)]
         for number, host in enumerate(hosts, 1):
             self.plug_in(host, number)
-        peers = '[direct]\npeers = ["10.54.0.9:7401", "10.54.0.{}:7401"]\n'
+        peers = f'[direct]\npeers = ["{also}:7401", "10.54.0.{{}}:7401"]\n'
         sender = self.member("car", 1, peers.format(2) + GENERATED, hosts[0]).start()
-        receiver = self.member("car", 2, peers.format(1) + watching(1), hosts[1]).start()
+        return sender, self.member("car", 2, peers.format(1) + watching(1), hosts[1]).start()
+
+    def check_a_peer_hides_no_trouble(self, peer: str) -> None:
+        sender, receiver = self.pair_of_peers(peer)
+        receiver.await_more("frames_received_total", 10)
+
+        def says(words: str) -> bool:
+            return words in (sender.api("GET", "status")["radio_trouble"] or "")
+
+        self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 200kbit burst 3k limit 10m")
+        until("it says that the radio is slow", lambda: says("too slow"))
+        self.shell(sender.prefix, "ip link set radio0 down")
+        until("it says that the radio is down", lambda: says("is down"))
+        counted = sender.metric("stream_bytes_total")
+        time.sleep(1)
+        self.assertEqual(sender.metric("stream_bytes_total"), counted)
+
+    def test_a_car_among_its_own_peers_hides_no_trouble_of_its_radio(self) -> None:
+        self.check_a_peer_hides_no_trouble("10.54.0.1")
+
+    def test_a_peer_that_no_radio_leads_to_hides_no_trouble(self) -> None:
+        self.check_a_peer_hides_no_trouble("10.55.0.9")
+
+    def test_an_absent_peer_holds_up_no_other(self) -> None:
+        sender, receiver = self.pair_of_peers("10.54.0.9")
         receiver.await_more("frames_received_total", 60)
         self.assertGreater(receiver.metric("frames_received_total"), 0.7 * sender.metric("frames_sent_total"))
         self.assertNotIn("too slow", sender.log.read_text())

@@ -9,9 +9,10 @@ namespace {
 
 constexpr Duration kLookGap = 100ms;
 
-// Video that is passed through to a player has no room for the words that its car has turned.
+// Video that is passed through to a player or a program has no room for the words that its car has turned.
 bool can_warn(const Screen& screen, Codec codec) {
-  return screen.takes() != Screen::Takes::kBitstream || !screen.wants_caption() || codec == Codec::kVp8Tiles;
+  return codec == Codec::kVp8Tiles || codec == Codec::kGenerated ||
+         (codec == Codec::kVp8 && screen.takes() != Screen::Takes::kBitstream);
 }
 
 }  // namespace

@@ -49,7 +49,9 @@ Radio::Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps)
     : lanes_(std::move(lanes)),
       stream_mbps_(stream_mbps),
       judged_at_(system_now()),
-      task_(loop, [this] { return pump(); }) {}
+      task_(loop, [this] { return pump(); }) {
+  find_itself();
+}
 
 void Radio::send(const Address& to, ByteView bytes, Instant send_by) {
   const auto lane = std::ranges::find(lanes_, to, &Lane::to);
@@ -68,6 +70,7 @@ Instant Radio::pump() {
   for (Lane& lane : lanes_) pump(lane, now);
   if (now - judged_at_ >= kRateJudgedOver) {
     judged_at_ = now;
+    find_itself();
     judge_link();
     judge_rate();
   }
@@ -107,12 +110,34 @@ void Radio::pump(Lane& lane, Instant now) {
   lane.busy_at = in_kernel > 0 ? now : kNever;
 }
 
+// A convoy may share one list of peers. The radio's address can come and go, so this is asked again and
+// again.
+void Radio::find_itself() {
+  if (lanes_.size() < 2) return;
+  const Address own = listener().local_address();
+  Result<Routes> routes = Routes::open();
+  for (Lane& lane : lanes_) {
+    if (lane.to.port != own.port || is_destination(own)) {
+      lane.itself = lane.to == own;
+    } else if (routes) {
+      const std::optional<Routes::Way> way = routes->way_to(lane.to);
+      lane.itself = way && way->local;
+    }
+  }
+}
+
+// A lane whose datagrams never meet the radio is always empty, which says nothing while there is another.
+bool Radio::speaks_for_radio(const Lane& lane) const {
+  const auto remoteness = [](const Lane& each) { return std::pair(each.itself, each.dead); };
+  return remoteness(lane) == remoteness(*std::ranges::min_element(lanes_, {}, remoteness));
+}
+
 // A car that only listens sends nothing that could fail.
 Result<> Radio::reach_a_peer() const {
   Result<> outcome;
   if (!listener().interface().empty()) return outcome;
   for (const Lane& lane : lanes_) {
-    if (!is_destination(lane.to)) continue;
+    if (!is_destination(lane.to) || lane.itself) continue;
     outcome = way_off_cellular(lane.to, lane.socket->local_address()).map([](unsigned) {});
     if (outcome) break;
   }
@@ -147,7 +172,8 @@ void Radio::judge_rate() {
   for (Lane& lane : lanes_) {
     const Duration busy = std::exchange(lane.busy_for, 0us);
     const double bits = 8.0 * static_cast<double>(std::exchange(lane.sent_bytes, 0));
-    best_mbps = std::max(best_mbps, busy < kBusyMin ? INFINITY : bits / 1e6 / to_seconds(busy));
+    if (speaks_for_radio(lane))
+      best_mbps = std::max(best_mbps, busy < kBusyMin ? INFINITY : bits / 1e6 / to_seconds(busy));
   }
   const bool was_slow = !slow_.empty();
   slow_.clear();
@@ -165,15 +191,18 @@ void Radio::judge_rate() {
 
 size_t Radio::queued_bytes() const {
   size_t least = SIZE_MAX;
-  for (const Lane& lane : lanes_) least = std::min(least, lane.waiting_bytes + lane.socket->queued_bytes());
+  for (const Lane& lane : lanes_)
+    if (speaks_for_radio(lane)) least = std::min(least, lane.waiting_bytes + lane.socket->queued_bytes());
   return least;
 }
 
 // Video counts once, however many peers it is sent to, so the best lane speaks for the radio.
 Port::Unaired Radio::take_unaired() {
   Unaired all{SIZE_MAX, true};
-  for (Lane& lane : lanes_)
-    all = {std::min(all.video_bytes, std::exchange(lane.unaired_bytes, 0)), all.dead && lane.dead};
+  for (Lane& lane : lanes_) {
+    const size_t unaired = std::exchange(lane.unaired_bytes, 0);
+    if (speaks_for_radio(lane)) all = {std::min(all.video_bytes, unaired), all.dead && lane.dead};
+  }
   return all;
 }
 

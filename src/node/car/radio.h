@@ -48,12 +48,15 @@ class Radio final : public Port {
     size_t sent_bytes = 0;     // likewise
     size_t unaired_bytes = 0;  // of video
     bool dead = false;
+    bool itself = false;  // it leads back to this car, and so never meets the radio
   };
 
   Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps);
   UdpSocket& listener() const { return *lanes_.front().socket; }
   Instant pump();
   void pump(Lane& lane, Instant now);
+  void find_itself();
+  bool speaks_for_radio(const Lane& lane) const;
   Result<> reach_a_peer() const;
   void judge_link();
   void judge_rate();
