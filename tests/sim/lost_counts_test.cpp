@@ -25,6 +25,19 @@ TEST_P(LostCounts, HideNoLostDownlinkAndNoneIsBilledTwice) {
   }
 }
 
+TEST(LostUplinks, AreBilledThoughTheirCarForgetsThemASecondAfterItsRelayIsBack) {
+  expect_no_breach(R"(
+    duration_s = 8
+    city.sites = 1
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 1, do = "cut", site = [0], from = "cars", for_s = 4},
+              {at_s = 6.1, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5100},
+              {at_s = 6.1, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5100}])",
+                   "ledger.incomplete", 30);
+}
+
 // The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.
 INSTANTIATE_TEST_SUITE_P(, LostCounts,
                          testing::Values(

@@ -30,19 +30,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
-TEST(KnownBug, LostUplinksGoUnbilledIfTheirCarForgetsThemASecondAfterItsRelayIsBack) {
-  expect_known_breach(R"(
-    duration_s = 8
-    city.sites = 1
-    video.bitrate_mbps = 1
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 1, do = "cut", site = [0], from = "cars", for_s = 4},
-              {at_s = 6.1, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5100},
-              {at_s = 6.1, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5100}])",
-                      "ledger.incomplete", 30);
-}
-
 TEST(KnownBug, TheLedgerLacksFramesThatWereDueWhileAStreamWaited) {
   expect_known_breach(R"(
     duration_s = 12

@@ -73,6 +73,9 @@ void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now
     if (relay_ != kNoSite && via != relay_)
       context_.counters.add(now < relay_silent_from_ && now < overdue_at_ ? Counter::kHandoffs
                                                                           : Counter::kFailovers);
+    if (relay_ != kNoSite && (via != relay_ || now >= overdue_at_))
+      link_.report_if_overdue({place(via), credit_, context_.prices(credit_).for_headers(kCreditKept) / 2},
+                              now);
     relay_ = named_ = via;
     overdue_at_ = relay_silent_from_ = kNever;
     // The answer has come down, and the probe must go up, before the sender calls.

@@ -126,6 +126,13 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   return send(route, message, 0, now);
 }
 
+void RelayLink::report_if_overdue(const Route& route, Instant now) {
+  wire::UpMessage message;
+  if (now - reported_at_ >= (awaited_in_ ? kRepeatGap : 2 * kReportGap) &&
+      sessions_.find(route.place) != nullptr)
+    send(route, message, wire::kReportEntriesMax, now);
+}
+
 bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now) {
   const StreamAt& place = route.place;
   if (place.sender != context_.id() && !message.probe) message.probe.emplace();

@@ -38,6 +38,9 @@ class RelayLink {
   bool attach(const Route& route, Instant now);
   bool post(const Route& route, wire::UpMessage message, Instant now);
 
+  // For a path that has just come back, whose next message is a round away.
+  void report_if_overdue(const Route& route, Instant now);
+
   // Asks for the relay's next revocation record, or else this car's renewal, if it has one and none was just
   // asked for.
   void fetch_revocations(const Route& route, Instant now);
