@@ -13,7 +13,10 @@ a window of a 0.7 Mbps stream reached 12.6%. It is 6.6% now.
 small messages, which is more than a thin stream has to spare. Our first test had three sites, whose search never outran the uplink, and passed on the
 old code.
 
-**Cost.** The rule needs a driver that stamps what it sends. Without one, the queue is bounded only if it stops.
+**Without stamps.** At first the rule needed a driver that stamps what it sends, since any movement of another's queue counted all of its datagrams as gone. They now count
+as held until the queue is empty, or over 256 are waiting, as at a busy relay.
+
+**Cost.** With such a driver, a modem whose queue is never empty for 300 ms takes no more until it is.
 
 **Test.** `test_no_backlog_grows_behind_a_slow_uplink` in `tests/programs/test_bills.py`: 194 datagrams waited without the fix, and 8 with it. The
-tester's script holds.
+tester's script holds. `Modem.NoBacklogGrowsBehindASlowUplinkWhoseDriverStampsNothing` covers the other drivers.

@@ -23,6 +23,10 @@ constexpr Duration kReviewGap = 1ms;
 constexpr Duration kDriverKnownFor = 10s;
 // A busy socket's queue may never be empty. No datagram waits this long while later ones pass it.
 constexpr Duration kOvertakenMax = 10s;
+// Without stamps, a queue that moves does not say which have left it, so they count as held until it is
+// empty. A car that knows of its backlog stops long before it has this many. A busy relay's queue may never
+// be empty.
+constexpr size_t kUnstampedMax = 256;
 // A queue that only delays, as netem does, takes a datagram off the socket's account before its stamp.
 constexpr Duration kStampLateMax = 2s;
 
@@ -142,13 +146,14 @@ void Departures::review(const Descriptor& socket, const std::function<bool()>& h
       memory[SK_MEMINFO_WMEM_ALLOC] < std::exchange(queue_bytes_, memory[SK_MEMINFO_WMEM_ALLOC]);
   const Instant reviewed_before = std::exchange(reviewed_at_, now);
   const bool carried = (empty || moved) && has_carrier();
+  const bool crowded = open_.size() > kUnstampedMax;
   for (auto each = open_.begin(); each != open_.end();) {
     Open& open = each->second;
     if (empty) open.missed = std::min(open.missed, now);
     const bool unstamped = open.queued && !open.driver_stamps && !driver_stamps(now);
     if (deaf && open.missed >= now)
       each = close(each, true);
-    else if (unstamped && (empty || (moved && open.sent < reviewed_before)))
+    else if (unstamped && (empty || (crowded && moved && open.sent < reviewed_before)))
       each = close(each, carried);
     else if (open.missed < now - kStampLateMax || newest_left_ - open.sent > kOvertakenMax)
       each = close(each, unstamped);

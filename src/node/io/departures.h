@@ -3,7 +3,7 @@
 // datagram enters the interface's queue, and for another as the driver takes it.
 //
 // A datagram that the driver has stamped has left. If the driver is known to stamp, any other was dropped
-// once the queue is empty. If it is not, one that was queued has left once the queue moves with a carrier.
+// once the queue is empty. If it is not, one that was queued has left once the queue empties with a carrier.
 //
 // A full receive buffer has no room for stamps, so what was under way then is taken to have left.
 #pragma once
