@@ -19,7 +19,13 @@ void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, 
   Try* place = std::ranges::find_if(shelf, [&](const Try& each) {
     return each.stream == parsed.stream && each.car == parsed.car && each.from == from;
   });
-  if (place == shelf.end()) place = std::ranges::min_element(shelf, {}, &Try::arrived);
+  // A flood pushes out its own: the oldest goes, of the host that would have the most here.
+  const auto claim = [&](const Try& kept) {
+    const auto same_host = [&](const Try& each) { return each.from.ip == kept.from.ip; };
+    const ptrdiff_t held = std::ranges::count_if(shelf, same_host) + (kept.from.ip == from.ip ? 1 : 0);
+    return std::tuple(kept.arrived > arrived - kProbeLife, -held, kept.arrived);
+  };
+  if (place == shelf.end()) place = std::ranges::min_element(shelf, {}, claim);
   *place = {parsed.stream, parsed.car, from, arrived, static_cast<uint8_t>(datagram.size())};
   std::ranges::copy(datagram, place->buffer.begin());
 }

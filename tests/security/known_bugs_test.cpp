@@ -35,16 +35,30 @@ TEST(KnownBugOfSecurity, RecordedOffersDoNotMakeAnEmptyChannelFull) {
   EXPECT_GT(street.frames_shown(kNear), 60);
 }
 
-TEST(KnownBugOfSecurity, ForgedTriesDoNotPushOutARealOne) {
+// How many are left of car 0's one try, after 40,000 others from that many hosts.
+size_t left_after_a_flood(uint32_t hosts) {
   const Instant now{1h};
   relay::WaitingRoom room(1);
   for (uint32_t car = 0; car < 40'000; ++car) {
     Bytes datagram(26);
     ByteWriter(datagram).put(car);
-    room.keep({.stream = StreamId{1}, .car = CarId{car}}, datagram, loopback_address(9), now + car * 1us);
+    const uint32_t host = car == 0 ? 0 : 1 + car % hosts;
+    Address from{.port = static_cast<uint16_t>(car)};
+    from.ip[0] = static_cast<uint8_t>(host >> 8);
+    from.ip[1] = static_cast<uint8_t>(host);
+    room.keep({.stream = StreamId{1}, .car = CarId{car}}, datagram, from, now + car * 1us);
   }
   EXPECT_EQ(room.take(StreamId{1}, CarId{39'999}, now + 40ms).size(), 1);
-  known_bug([&] { EXPECT_EQ(room.take(StreamId{1}, CarId{0}, now + 40ms).size(), 1); });
+  return room.take(StreamId{1}, CarId{0}, now + 40ms).size();
+}
+
+TEST(WaitingRoom, ForgedTriesFromAFewHostsDoNotPushOutARealOne) {
+  for (const uint32_t hosts : {1, 7}) EXPECT_EQ(left_after_a_flood(hosts), 1) << hosts;
+}
+
+TEST(KnownBugOfSecurity, ForgedTriesFromManyHostsDoNotPushOutARealOne) {
+  const size_t left = left_after_a_flood(40'000);
+  known_bug([&] { EXPECT_EQ(left, 1); });
 }
 
 // It sends its own packet under the stream's key, just before the genuine one.
