@@ -271,7 +271,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A bill that waited for an old archive exited 0](bug-J2-earlier-releases.md)
 - [Whoever sent to the `rtp` port was the camera, and any local program could drive the API](bug-J23-strangers-at-the-port.md)
 - [A car that was switched off with a stuck modem overbilled](bug-J3-stuck-modem.md)
-- [A recorded attach can add to a car's bill](bug-J4-replayed-attach.md)
+- [A recorded attach added to a car's bill on each day of its replay](bug-J4-replayed-attach.md)
+- [One host's forged tries pushed out real ones](bug-J26-forged-tries.md)
 - [A car that never reached a relay stopped counting frames](bug-J6-frames-uncounted.md)
 - [Narrow frames of 0.3.0 hid road users](bug-J8-narrow-windows.md)
 - [A frozen camera that compresses was shown for ever](bug-J9-frozen-passed-through.md)
@@ -285,6 +286,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A stream that could not shrink started on a full channel](bug-J41-fixed-stream-started-when-full.md)
 - [A refused watch wrote "nothing has been shown yet"](bug-J43-refused-watch-writes-a-line.md)
 - [The checker left delivered bytes aside](bug-J47-delivered-bytes-left-aside.md)
+- [A receiver reported its lost uplinks too late after an outage](bug-J47-lost-uplinks-reported-late.md)
+- [Delivered bytes go unbilled when every count of them is lost](bug-checker-2-every-count-lost.md)
 - [The checker allowed 100 downlink bytes too many](bug-J48-acknowledgement-in-advance.md)
 - [The checker allowed what the promises do not](bug-J49-checker-allowances.md)
 - [The checker hardly demanded rescues](bug-J50-rescues-hardly-demanded.md)
@@ -410,6 +413,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A start with an older city file overwrote the relay's kept copy](bug-seal-3-kept-city-overwritten.md)
 - [`reconcile` missed some headings of dates, and refused some good input](bug-seal-4-and-9-date-headings.md)
 - [Three finds in the mends of keys that are left open](bug-seal-5-7-10-left-open.md)
+- [`expiring` listed a working car whose key file had been renewed for less time](bug-seal-7-shorter-renewal.md)
 - [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
 - [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)

@@ -5,9 +5,6 @@
 
 - **seal-5.** Viewers of a sender whose repairs are off pay for their inquiries by their own cap. With a sender's cap of 1% at 0.1 Mbps, the stream cost 1.36%. No
   breach of 8% was seen. The welcome could carry the sender's cap. `KnownBugOfInquiries.ViewersKeepToTheLowerCapOfASenderWithoutRepairs` shows it.
-- **seal-7.** `expiring` tells a void credential by its date, so it lists a working car whose key file was renewed for less time under the new key. A car's standing
-  could carry its issuer. `KnownBugOfStandings.ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsNotListed` shows it.
-  We tried making every credential of a new key outlast the old key's, as the list's do. Then `renew . --days 30` no longer gives 30 days, which 0.4.0 promises and
-  a test demands, so that was undone. The relays' entry has no room for the issuer.
+- **seal-7** has since been [mended](bug-seal-7-shorter-renewal.md).
 - **seal-10.** Each inquiry leaves the car one more entry to report, and `close` names that car as unreported. The bill still equalled the bytes on the wire, so no
   promise is broken. An inquiry could keep its session.

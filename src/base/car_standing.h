@@ -2,6 +2,8 @@
 // and no relay's death forgets it. Copies merge by taking the larger totals, which are the newer facts.
 #pragma once
 
+#include <optional>
+
 #include "base/ledger_entry.h"
 #include "base/time.h"
 #include "base/version.h"
@@ -15,22 +17,37 @@ struct CarStanding {
   Version version{};
   std::chrono::sys_time<std::chrono::hours> seen{};
 
+  // A credential from a later fleet key may end sooner than the old one, whose date then hides it. So a relay
+  // that has seen the car use such a key adds an entry for that key alone.
+  struct Signed {
+    uint8_t issuer = 0;
+    WallTime expiry{};
+
+    friend bool operator==(const Signed&, const Signed&) = default;
+  };
+  std::optional<Signed> by_later_key;
+
   friend bool operator==(const CarStanding&, const CarStanding&) = default;
 };
 
-inline LedgerEntry to_entry(const CarStanding& standing) {
+inline LedgerEntry to_entry(const CarStanding& standing, uint8_t issuer = 0) {
   const auto hours = static_cast<uint64_t>(standing.seen.time_since_epoch().count());
-  return {.key = {.car = standing.car, .side = Side::kStanding, .writer = WriterId{standing.serial}},
+  return {.key = {.car = standing.car,
+                  .side = Side::kStanding,
+                  .writer = WriterId{uint64_t{issuer} << 32 | standing.serial}},
           .up = static_cast<uint64_t>(standing.expiry.time_since_epoch().count()),
           .down = hours << kVersionBits | raw(standing.version)};
 }
 
 inline CarStanding to_standing(const LedgerEntry& entry) {
+  const WallTime expiry{std::chrono::seconds(entry.up)};
+  const auto issuer = static_cast<uint8_t>(raw(entry.key.writer) >> 32);
   return {.car = entry.key.car,
           .serial = static_cast<uint32_t>(raw(entry.key.writer)),
-          .expiry = WallTime{std::chrono::seconds(entry.up)},
+          .expiry = expiry,
           .version = Version{static_cast<uint32_t>(entry.down % (1 << kVersionBits))},
-          .seen = std::chrono::sys_time<std::chrono::hours>{std::chrono::hours(entry.down >> kVersionBits)}};
+          .seen = std::chrono::sys_time<std::chrono::hours>{std::chrono::hours(entry.down >> kVersionBits)},
+          .by_later_key = issuer == 0 ? std::nullopt : std::optional(CarStanding::Signed{issuer, expiry})};
 }
 
 }  // namespace sidelink

@@ -120,8 +120,8 @@ void Accounts::count_video(Video& known, const Video& reported) {
   follow(&Video::stream_bytes, Counter::kStreamBytes);
 }
 
-void Accounts::submit_report(const Payer& payer, uint32_t counter, const wire::UsageReport& report,
-                             const Receipt& receipt, Instant now) {
+void Accounts::submit_report(const Payer& payer, const wire::Credential& held, uint32_t counter,
+                             const wire::UsageReport& report, const Receipt& receipt, Instant now) {
   if (report.clock) note_clock_check(payer.car, *report.clock, now);
   if (report.entries.empty()) return;
   const wire::ReportEntry& first = report.entries.front();
@@ -156,6 +156,8 @@ void Accounts::submit_report(const Payer& payer, uint32_t counter, const wire::U
     standing->car = payer.car;
     standing->seen = std::chrono::floor<std::chrono::hours>(agreed_time(now));
     submission.entries.push_back(to_entry(*standing));
+    if (held.issuer != 0 && held.serial == standing->serial && held.expiry == standing->expiry)
+      submission.entries.push_back(to_entry(*standing, held.issuer));
   }
   tickets_.push_back({now, receipt, key_of(payer, first.stream), own ? first.up : 0});
 }

@@ -57,9 +57,9 @@ class Accounts {
                     Instant now);
   void note_session_ended(uint32_t id);
 
-  // `counter` is that of the datagram which brought it.
-  void submit_report(const Payer& payer, uint32_t counter, const wire::UsageReport& report,
-                     const Receipt& receipt, Instant now);
+  // `counter` is that of the datagram which brought it, and `held` the credential of its session.
+  void submit_report(const Payer& payer, const wire::Credential& held, uint32_t counter,
+                     const wire::UsageReport& report, const Receipt& receipt, Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
   void tick(Instant now);

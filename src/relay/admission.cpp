@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kAttachesMax = 2048;
 constexpr size_t kInvitationsMax = 16'384;
-constexpr size_t kAnsweredMax = 200'000;
 
 // Half of the least time between two attaches of one car.
 constexpr Duration kAttachGapMin = 30ms;
@@ -76,7 +75,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
   const Tariff said = attach.tariff.value_or(Tariff{0});
   const auto count = [&](const Payer& payer) {
-    remember(name);
+    answered_.add(name, parsed.day != kNoDay);
     accounts_.count_attach(payer, parsed.stream_on_day(),
                            uplink.bytes.size() + context_.tariff(uplink.from, said).header_bytes,
                            attach.counted_up, now);
@@ -117,15 +116,6 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   session->echo = UINT16_MAX;
   const Charge charge = sessions_.charge(*session, datagram.size());
   context_.send({.to = uplink.from, .bytes = std::move(datagram), .charge = charge});
-}
-
-void Admission::remember(uint64_t name) {
-  if (answered_order_.size() == kAnsweredMax) {
-    answered_.erase(answered_order_.front());
-    answered_order_.pop_front();
-  }
-  answered_.insert(name);
-  answered_order_.push_back(name);
 }
 
 void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment) {

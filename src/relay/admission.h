@@ -5,8 +5,7 @@
 // after that, it does the same work ahead for the cars in the fleet's list, which then never queue.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include "relay/answered_attaches.h"
 #include "relay/forwarder.h"
 #include "relay/known_cars.h"
 #include "relay/waiting_room.h"
@@ -28,6 +27,7 @@ class Admission {
   Session* on_unopened_probe(const Uplink& uplink);
 
   KnownCars& known_cars() { return known_cars_; }
+  std::vector<uint64_t> take_undated_answered() { return answered_.take_undated(); }
   void forget_secrets();                    // the relay's keys have changed
   void review_list() { listed_next_ = 0; }  // the list of credentials has changed
 
@@ -68,7 +68,6 @@ class Admission {
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);
   bool open_with_new_keys(Session& seat, const Uplink& uplink);
-  void remember(uint64_t name);
 
   Context& context_;
   Accounts& accounts_;
@@ -85,8 +84,7 @@ class Admission {
   bool attach_was_last_ = false;
   std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared
   Instant worked_at_ = kLongAgo;
-  absl::flat_hash_set<uint64_t> answered_;  // attaches, so that a copy gets no second answer
-  std::deque<uint64_t> answered_order_;
+  AnsweredAttaches answered_{std::exchange(context_.config.undated_answered, {})};
 };
 
 }  // namespace sidelink::relay

@@ -17,6 +17,9 @@ namespace sidelink::relay {
 
 inline constexpr size_t kLedgerMessageBytesMax = 1180;
 
+// A relay remembers this many attaches that it has answered, and as many more of those without a date.
+inline constexpr size_t kAnsweredMax = 200'000;
+
 struct Config {
   SiteId site{};
   wire::Identity identity;
@@ -25,6 +28,8 @@ struct Config {
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   size_t cars_max = 50'000;
   size_t cache_bytes_max = 64 << 20;
+  std::vector<uint64_t>
+      undated_answered;          // the names that Relay::take_undated_answered() gave in earlier runs
   bool overload_control = true;  // off only to measure what it is worth
 };
 

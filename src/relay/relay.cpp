@@ -112,7 +112,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (heartbeat.report) {
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
-    accounts.submit_report(session.payer(), datagram.counter, *heartbeat.report,
+    accounts.submit_report(session.payer(), session.credential, datagram.counter, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived,
                             !closing_echo && heartbeat.report->entries.size() == 1},
                            moment.now);
@@ -256,6 +256,8 @@ Load Relay::load(Instant now) const {
           .cache_bytes = parts_->forwarder.cache_bytes(),
           .room = static_cast<double>(parts_->context.room(now)) / wire::kRoomFull};
 }
+
+std::vector<uint64_t> Relay::take_undated_answered() { return parts_->admission.take_undated_answered(); }
 
 std::vector<Address> Relay::take_old_version_senders() {
   return std::exchange(parts_->old_version_senders, {});

@@ -57,6 +57,8 @@ class Relay {
   Load load(Instant now) const;
   // Who has spoken an older version of the wire since the last call; of a crowd, only the first few.
   std::vector<Address> take_old_version_senders();
+  // The names of the undated attaches that it has answered since the last call, for Config::undated_answered.
+  std::vector<uint64_t> take_undated_answered();
   const Counters<Counter>& counters() const;
 
  private:

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "ledger/model_city.h"
-#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::ledger {
@@ -63,7 +62,7 @@ TEST(Standings, ACarThatMissedARotationOfTheFleetsKeyIsListedWhateverItsDate) {
   EXPECT_EQ(found, (decltype(found){{2, true}, {3, false}}));
 }
 
-TEST(KnownBugOfStandings, ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsNotListed) {
+TEST(Standings, ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsNotListed) {
   SeededEntropy entropy(1);
   wire::Fleet fleet(entropy);
   wire::CredentialList list;
@@ -72,8 +71,17 @@ TEST(KnownBugOfStandings, ACarWhoseKeyFileWasRenewedForLessTimeUnderTheNewKeyIsN
   fleet.rotate_key(entropy);
   list.add(fleet.renew(first, day(200) + 1s));
   fleet.retire_old_keys();
-  const Standings standings{{CarId{1}, {CarId{1}, 0, day(90)}}};
-  known_bug([&] { EXPECT_TRUE(expiring_cars(list, standings, fleet.trust(), day(14)).empty()); });
+
+  // It drove with its first credential, and then with the one in its renewed key file.
+  ModelCity city(3, 1);
+  ASSERT_TRUE(city.run_until([&] { return city.all_ready(); }, 1s));
+  const CarStanding before{CarId{1}, 0, day(200)}, after{CarId{1}, 0, day(90)};
+  const Ticket ticket = city.submit(site(0), {to_entry(before), to_entry(after), to_entry(after, 1)});
+  ASSERT_TRUE(city.run_until([&] { return city.saved(ticket); }, 1s));
+  const Standings standings = read_standings(Layout(first_sites(3)), city.ask()).value();
+  EXPECT_THAT(expiring_cars(list, standings, fleet.trust(), day(14)), testing::IsEmpty());
+  const ExpiringCar later = expiring_cars(list, standings, fleet.trust(), day(100)).at(0);
+  EXPECT_EQ(std::pair(later.expiry, later.is_void), std::pair(day(90), false));
 }
 
 }  // namespace

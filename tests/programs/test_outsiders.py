@@ -6,9 +6,10 @@ import select
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from dates import DAY_S, shifted
 from fleet import GENERATED, FleetTest, Member, free_port, until, watching
 
 Address = tuple[str, int]
@@ -101,12 +102,25 @@ class Outsiders(FleetTest):
     def found_fleet(self, folder: Path) -> None:
         self.sidelink("init", str(folder), "--sites", "1", "--cars", "2", "--addresses", self.site_address)
 
-    def start_car(self, folder: Path, number: int, tables: str) -> Member:
+    def start_car(self, folder: Path, number: int, tables: str, prefix: Sequence[str] = ()) -> Member:
         port = free_port()
         self.tap.listeners.append(("127.0.0.1", port))
         direct = f'listen = "127.0.0.1:{port}"\npeers = ["127.0.0.1:{self.tap.radio.getsockname()[1]}"]'
-        self.members.append(Member(folder, "car", number, f"site = 0\n[direct]\n{direct}\n{tables}", ()))
-        return self.members[-1].start()
+        self.members.append(Member(folder, "car", number, f"site = 0\n[direct]\n{direct}\n{tables}", prefix))
+        self.members[-1].start().prefix = []
+        return self.members[-1]
+
+    def test_a_relay_that_has_restarted_refuses_a_recorded_attach_without_a_date(self) -> None:
+        self.start_car(self.folder, 1, GENERATED, shifted(-11 * DAY_S))
+        self.start_car(self.folder, 2, watching(1))
+        until("the relay has noted it", (self.folder / "data/relay-0/answered").exists)
+        self.tap.open = False
+        self.relay.stop()
+        until("the relay is back", self.relay.start().ready)
+        with bound() as outsider:
+            for datagram in [datagram for datagram, _ in self.tap.carried if kind(datagram) == ATTACH]:
+                outsider.sendto(datagram, self.tap.relay)
+            until("it has refused one", lambda: self.relay.metric("unauthentic_total") > 0)
 
     def test_another_fleets_cars_show_no_frame_and_get_no_answer(self) -> None:
         foreign = self.folder / "foreign"

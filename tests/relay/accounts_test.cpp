@@ -77,7 +77,7 @@ TEST(Accounts, ASilentCarsDownlinksMoveOnAtMidnightByTheCarsClocksAlone) {
   relay::Accounts accounts(context);
   const Instant now{};
   EXPECT_EQ(accounts.day_after_midnight(kDay, now), kDay);
-  accounts.submit_report({}, {}, {.clock = wire::ClockCheck{kDay + 24h - 2s}}, {}, now);
+  accounts.submit_report({}, {}, {}, {.clock = wire::ClockCheck{kDay + 24h - 2s}}, {}, now);
   EXPECT_EQ(accounts.day_after_midnight(kDay, now + 1s), kDay);
   EXPECT_EQ(accounts.day_after_midnight(kDay, now + 3s), kDay + 24h);
   EXPECT_EQ(accounts.day_after_midnight(kDay - std::chrono::days{9}, now + 3s), kDay - std::chrono::days{9});
@@ -88,7 +88,7 @@ TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy, .wall = kDay + std::chrono::days{60}};
   relay::Accounts accounts(context);
-  accounts.submit_report({}, {},
+  accounts.submit_report({}, {}, {},
                          {.entries = {{}}, .clock = wire::ClockCheck{kDay + 1h}, .standing = CarStanding{}},
                          {}, Instant{});
   EXPECT_EQ(to_standing(context.output.submissions.at(0).entries.back()).seen, kDay + 1h);
@@ -107,7 +107,8 @@ TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {
   };
   const auto report = [&](uint32_t counter, uint64_t up) {
     receive(counter);
-    accounts.submit_report(session, counter, {.entries = {{stream, context.config.site, {}, up}}}, {}, now);
+    accounts.submit_report(session, {}, counter, {.entries = {{stream, context.config.site, {}, up}}}, {},
+                           now);
     return context.output.submissions.back().ticket;
   };
   const auto carried_on = [&] {

@@ -1,5 +1,5 @@
 // A crowd of newcomers at one relay: who waits for public-key work, and what that work waits for.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "relay/relay.h"
 #include "support/known_bug.h"
@@ -420,11 +420,27 @@ TEST(UndatedAttach, CarriesOnWhatItsCarHasCountedAsUndatedForGood) {
             std::tuple(kNoDay, Side::kCarriedOn, 900));
 }
 
-TEST(KnownBug, ARecordedAttachWithoutADateIsBilledAnAnswerOnEachDayOfItsReplay) {
-  const LoneAttach first(kNoDay, kWall);
+TEST(UndatedAttach, IsNotAnsweredAgainByTheRelaysNextRun) {
+  LoneAttach first(kNoDay, kWall);
+  const std::vector<uint64_t> kept = first.relay.take_undated_answered();
+  EXPECT_THAT(first.relay.take_undated_answered(), testing::IsEmpty());
+  const auto answers = [&](const std::vector<uint64_t>& remembered) {
+    Relay next(
+        {.site = kSite, .identity = first.identity, .city = first.city(), .undated_answered = remembered},
+        first.entropy, kWall + 24h, first.now);
+    next.on_datagram(loopback_address(9), first.datagram, first.now, first.now);
+    next.tick(first.now);
+    return next.output().sends.size();
+  };
+  EXPECT_EQ(answers({}), 1);
+  EXPECT_EQ(answers(kept), 0);
+  EXPECT_THAT(LoneAttach(day_of(kWall), kWall).relay.take_undated_answered(), testing::IsEmpty());
+}
+
+// The network may as well have held it up, and then lost its answer, which the carrier would bill.
+TEST(KnownBug, ARecordedAttachThatNeverArrivedIsBilledOneAnswer) {
   const LoneAttach replayed(kNoDay, kWall + 24h);
-  ASSERT_EQ(wire::attach_name(first.datagram), raw(first.entry.key.writer));
-  known_bug([&] { EXPECT_EQ(day_of(replayed.entry.key.stream), day_of(first.entry.key.stream)); });
+  known_bug([&] { EXPECT_EQ(replayed.entry.down, 0); });
 }
 
 TEST(KnownBug, OnlyItsCarCountsAnAttachWithoutADate) {

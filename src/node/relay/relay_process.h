@@ -28,6 +28,7 @@ class RelayProcess {
   Result<> set_city(const std::shared_ptr<const wire::City>& city);
   Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted);
   std::vector<Address> take_old_version_senders() { return core_->relay().take_old_version_senders(); }
+  std::vector<uint64_t> take_undated_answered() { return core_->relay().take_undated_answered(); }
   void set_credentials(std::shared_ptr<const wire::CredentialList> list) {
     core_->relay().set_credentials(std::move(list));
   }

@@ -8,6 +8,7 @@
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
 #include "node/io/usage.h"
+#include "node/relay/answered_file.h"
 #include "node/service/monitoring.h"
 #include "wire/city_file.h"
 
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
+constexpr Duration kKeepAnsweredEvery = 500ms;
 constexpr Duration kCensusEvery = 10s;
 constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
 
@@ -67,7 +69,8 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles memb
       sampler_(loop, [this] { return keep_sample(); }),
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
       open_day_seeker_(loop, [this] { return look_for_open_days(); }),
-      census_taker_(loop, [this] { return count_cars(); }) {}
+      census_taker_(loop, [this] { return count_cars(); }),
+      answered_keeper_(loop, [this] { return keep_answered(); }) {}
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
   Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kRelay, Clock().wall());
@@ -116,6 +119,7 @@ Result<> RelayService::start_core() {
   core.identity = member_files_.identity;
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
+  core.undated_answered = load_answered(config_.member.data);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_);
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
@@ -183,6 +187,20 @@ void RelayService::finish_reload(const Result<MemberFiles>& loaded,
   keep_city_in_use();
   log_reload(reloaded_);
   if (std::exchange(reloads_asked_, 0) > 1) reload();
+}
+
+// No answer waits for this. A failure costs only what a lost disk would, and the ledger tells of a bad disk.
+Instant RelayService::keep_answered() {
+  std::vector<uint64_t> names =
+      keeping_answered_ ? std::vector<uint64_t>() : process_->take_undated_answered();
+  if (!names.empty()) {
+    keeping_answered_ = true;
+    files_.loop().post([this, names = std::move(names)] {
+      std::ignore = add_answered(config_.member.data, names);
+      keeping_answered_ = false;
+    });
+  }
+  return system_now() + kKeepAnsweredEvery;
 }
 
 void RelayService::keep_city_in_use() {

@@ -55,6 +55,7 @@ class RelayService {
   Instant review_alarms();
   Instant look_for_open_days();
   Instant count_cars();
+  Instant keep_answered();
   Result<> readiness() const;
   RelayStatus status() const;
   Metrics metrics() const;
@@ -81,6 +82,8 @@ class RelayService {
   CarCensus census_;
   bool counted_cars_ = false;
   Task census_taker_;
+  std::atomic<bool> keeping_answered_ = false;  // a write is under way
+  Task answered_keeper_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
   LoopThread files_;
