@@ -16,4 +16,18 @@ is set right would let its date rise, and a day that was closed in between would
 
 **Test.** `LossDates.TwoWrongClocksOfFiveNeitherHideALossNorStretchIt` and `Restoring.NothingIsClosedUntilALossHasADate`.
 
-**What is left.** A majority of slow clocks still dates a loss too early. `KnownBug.ALossIsDatedByAMajorityOfSlowClocks` shows it.
+## A majority of slow clocks
+
+**Fix.** Each sighting of a disk now has that site's time, and is stored and passed on as before. The home that records a loss writes with it the time that a majority had
+reached while their disks were whole. The loss reaches at least that far, whatever its date.
+
+**What lost,** on paper. A surviving home's highest time would stretch the doubt after a long absence, and one wrong car could raise it for good. A row that survivors add
+later would leave bills sure for up to 10 s.
+
+**Cost.** Four bytes for each sighting, on disk and in a catch-up's first reply.
+
+**Test.** `LossDates.ALossReachesTheDayOnWhichItsDisksWereLastSeenHoweverSlowTheClocksAreSince`, seen to fail without the fix, and
+`LossDates.ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss`.
+
+**What is left.** The lost disks may have worked on past midnight, unheard by any survivor. Three clocks that are slow then look like two that are fast, and to believe
+the two would let them put all bills in doubt. `KnownBug.ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay` shows it.

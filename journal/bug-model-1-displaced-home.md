@@ -9,9 +9,13 @@ then lost its disk too, before the shard had moved. So three of its earlier home
 
 **Wrong guess.** We first blamed the new start of a disk that learns late that it was put back. A trace showed that none had.
 
-**What is left.** It is not fixed. No sure bill was wrong, and `sidelink status` does not exit 0 during the change.
+**Fix.** A relay whose disk was lost is not ready while the sites are changing. One that was emptied learns of the change from the homes that it catches up from.
+It votes and answers as before.
 
-**Test.** `KnownBugOfChanges.ADisplacedHomeThatHasCaughtUpIsStillLostToItsFormerShards`.
+**Cost.** Such a relay is ready only once every relay has caught up. A first rule held the new site back too, though it has no former shards. A relay that restarts again during the same change is ready as early as before.
+
+**Test.** `ADisplacedHome.ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved`, seen to fail without the fix. The seed, which was an expected failure, is now
+`LedgerModel.TheSameWhenADisplacedHomeLosesItsDisk`.
 
 ## The search
 

@@ -2,10 +2,20 @@
 
 namespace sidelink::ledger {
 
+namespace {
+
+// The later time is not kept, or a clock that was once fast would stay so.
+Sighting joined(const Sighting& known, const Sighting& other) {
+  const bool newer = other.stamp >= known.stamp && other.time != WallTime{};
+  return {std::max(known.stamp, other.stamp), known.shards | other.shards, newer ? other.time : known.time};
+}
+
+}  // namespace
+
 bool Sightings::add(const Sighting& sighting) {
   const auto join = [](Sighting& into, const Sighting& other) {
     const bool news = other.stamp.life > into.stamp.life || (other.shards & ~into.shards).any();
-    into = {std::max(into.stamp, other.stamp), into.shards | other.shards};
+    into = joined(into, other);
     return news;
   };
   if (sighting.stamp.life > newest.stamp.life) join(earlier, std::exchange(newest, {}));
@@ -15,14 +25,13 @@ bool Sightings::add(const Sighting& sighting) {
 Sighting Sightings::before(Incarnation life) const {
   Sighting all;
   for (const Sighting* sighting : {&earlier, &newest}) {
-    if (sighting->stamp.life < life)
-      all = {std::max(all.stamp, sighting->stamp), all.shards | sighting->shards};
+    if (sighting->stamp.life < life) all = joined(all, *sighting);
   }
   return all;
 }
 
 ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
-  const auto [reached, had] = before(life);
+  const auto [reached, had, time] = before(life);
   return claim.at_start < reached ? (had | claim.held) & ~claim.regained : had & ~claim.held;
 }
 
@@ -32,6 +41,12 @@ void put_stamp(ByteWriter& out, const Stamp& stamp) {
 }
 
 Stamp get_stamp(ByteReader& in) { return {in.get<Incarnation>(), in.get<uint64_t>()}; }
+
+void put_time(ByteWriter& out, WallTime time) {
+  out.put(static_cast<uint32_t>(time.time_since_epoch().count()));
+}
+
+WallTime get_time(ByteReader& in) { return WallTime{std::chrono::seconds(in.get<uint32_t>())}; }
 
 Bytes encode(const DiskRecord& record) {
   Bytes bytes;
@@ -49,6 +64,10 @@ Bytes encode(const DiskRecord& record) {
       put_shards(out, sighting->shards);
     }
   }
+  out.put(kNoSite);
+  for (const auto& [site, sightings] : record.seen) {
+    for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) put_time(out, sighting->time);
+  }
   return bytes;
 }
 
@@ -59,7 +78,12 @@ DiskRecord decode_disk_record(ByteReader in) {
   if (record.site == kNoSite) record.site.reset();
   while (in.remaining() > 0) {
     const auto site = in.get<SiteId>();
+    if (site == kNoSite) break;
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
+  }
+  for (auto& [site, sightings] : record.seen) {
+    for (Sighting* sighting : {&sightings.newest, &sightings.earlier})
+      sighting->time = in.remaining() > 0 ? get_time(in) : WallTime{};
   }
   return record;
 }

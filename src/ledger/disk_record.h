@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/time.h"
 #include "ledger/incarnation.h"
 #include "ledger/shards.h"
 
@@ -32,6 +33,7 @@ struct Claim {
 struct Sighting {
   Stamp stamp;
   ShardSet shards;  // that had caught up
+  WallTime time{};  // by that site's clock, when it was last seen with this stamp
 
   friend bool operator==(const Sighting&, const Sighting&) = default;
 };
@@ -67,6 +69,8 @@ struct DiskRecord {
 
 void put_stamp(ByteWriter& out, const Stamp& stamp);
 Stamp get_stamp(ByteReader& in);
+void put_time(ByteWriter& out, WallTime time);
+WallTime get_time(ByteReader& in);
 Bytes encode(const DiskRecord& record);
 DiskRecord decode_disk_record(ByteReader in);
 

@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and the payload the life that was lost
 constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
 constexpr uint32_t kMadeUp = 2;
+constexpr uint32_t kLastSeen = 3;            // `up` is the time
 constexpr uint32_t kReach = kLastStatedTag;  // `up` is the first day that was open at its date
 constexpr uint32_t kDated = 2 << 16;   // plus the home. `up` is its time, and `down` a majority of the homes
 constexpr uint32_t kCopied = 1 << 16;  // plus the home. The site's own has the life that it is back in
@@ -58,6 +59,12 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random) {
 
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted) {
   return with_life(row_of(shard, site, when, kAccepted, disks_wanted, 0), life);
+}
+
+Row last_seen_row(const Row& loss, WallTime time) {
+  const Mark mark = mark_of(loss.key);
+  return row_of(loss.key.shard(), SiteId{mark.number}, time_of(mark), kLastSeen,
+                time.time_since_epoch().count(), 0);
 }
 
 const Row* Losses::find(Mark mark, uint32_t tag) const {
@@ -136,7 +143,7 @@ std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
   for (const Loss& loss : all()) {
     if (const std::optional<WallTime> date = date_of(loss))
       rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kReach,
-                            first_open_at(*date, days, day_of(*date)).time_since_epoch().count(), 0));
+                            reach_of(loss, *date, days).time_since_epoch().count(), 0));
   }
   normalize(rows);
   return rows;
@@ -199,12 +206,17 @@ std::vector<SiteId> Losses::to_copy(SiteId home) const {
 }
 
 // Late entries that were lost had been due in the first day that was still open.
+Day Losses::reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const {
+  if (const Row* seen = find(mark_for(loss), kLastSeen))
+    date = std::max(date, WallTime{std::chrono::seconds(seen->up)});
+  return first_open_at(date, days, day_of(date));
+}
+
 bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
   const std::optional<WallTime> date = date_of(loss);
   if (!date) return true;
   const Row* stated = find(mark_for(loss), kReach);
-  const Day reach =
-      stated != nullptr ? Day{std::chrono::days(stated->up)} : first_open_at(*date, days, day_of(*date));
+  const Day reach = stated != nullptr ? Day{std::chrono::days(stated->up)} : reach_of(loss, *date, days);
   return first_open_at(*date, days, first) <= std::min(last, reach);
 }
 

@@ -8,7 +8,8 @@
 //   a day that was closed before it    its statement has a manifest, so a part that is missing shows
 //
 // Each home notes when it learnt of a loss, and its date is the time by which a majority had. So fewer wrong
-// clocks than that neither hide a loss nor stretch it. Until it has a date, a loss touches every day.
+// clocks than that neither hide a loss nor stretch it. Until it has a date, a loss touches every day. More
+// slow clocks do not hide it either, as it reaches at least the time at which its disks were last seen.
 //
 // A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
 // of the homes have each copied all that those hold. The first home to see that says so in a row, since the
@@ -37,6 +38,8 @@ inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the site's last known one. The loss is within the cover again once `disks_wanted` are back.
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
+// `loss` is one of those two rows.
+Row last_seen_row(const Row& loss, WallTime time);
 
 // One shard's rows of that section.
 class Losses {
@@ -70,6 +73,7 @@ class Losses {
  private:
   const Row* find(Mark mark, uint32_t tag) const;
   std::optional<WallTime> date_of(const Loss& loss) const;
+  Day reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const;
 
   std::vector<Row> rows_;
 };

@@ -169,8 +169,6 @@ Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const AskSite& ask, size_t threads) {
-  // With threads to spare, as for one car, a shard's homes are asked at the same time.
-  const std::launch launch = filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
   Bill bill(grouping);
   const auto read = [&](Shard shard) {
     return read_shard_bill(layout,
@@ -178,7 +176,7 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
                             .shard = shard,
                             .filter = filter,
                             .grouping = grouping,
-                            .launch = launch},
+                            .launch = launch_for(filter, threads)},
                            ask);
   };
   const auto keep = [&](const std::vector<BillLine>& lines) {

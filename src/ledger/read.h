@@ -12,6 +12,11 @@ Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask
 
 Error being_closed(Day day);
 
+// With threads to spare, as for one car, a shard's homes are asked at the same time.
+inline std::launch launch_for(const Filter& filter, size_t threads) {
+  return filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
+}
+
 // The bill of the one shard that the question names, as read_bill() would give it.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
                                               const AskSite& ask);

@@ -1,5 +1,4 @@
 // Bugs of the ledger that are still open. The README's known issues name each.
-#include "ledger/billing/sliced_bill.h"
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "support/known_bug.h"
@@ -23,35 +22,38 @@ TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost
   known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
 }
 
-TEST_F(KnownBug, ALossIsDatedByAMajorityOfSlowClocks) {
+TEST_F(KnownBug, ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay) {
   city_.run_for(1s);
+  for (const size_t i : {3, 4}) cut_off(city_, site(i), true);
+  city_.wall = day(1);
+  save({count(1, Side::kCar, 100, 0)});
   for (const size_t i : {0, 1, 2}) {
     restart_empty(city_, site(i));
     city_.nodes[site(i)].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
   }
+  city_.links.clear();
   city_.run_for(45s);
-  const Doubts doubts = read_doubts(layout_, {day(0), day(0), kCar}, city_.ask()).value();
+  const Doubts doubts = read_doubts(layout_, {day(1), day(1), kCar}, city_.ask()).value();
   known_bug([&] { EXPECT_FALSE(doubts.losses.empty()); });
+}
+
+TEST_F(KnownBug, TwoRelaysThatRestartOnFullDisksKeepAThirdFromCatchingUp) {
+  for (const size_t i : {0, 1}) {
+    ASSERT_TRUE(city_.start(site(i)));
+    city_.nodes[site(i)].store->set_full(true);
+  }
+  restart_empty(city_, site(2));
+  city_.run_for(30s);
+  known_bug([&] { EXPECT_TRUE(lines(0, 0).has_value()); });
+  city_.nodes[site(0)].store->set_full(false);
+  city_.run_for(5s);
+  EXPECT_TRUE(lines(0, 0).has_value());
 }
 
 TEST_F(KnownBug, BytesThatAreDatedYearsAheadAreInNoBillUntilThen) {
   save({count(9000, Side::kCar, 100, 0)});
   close(0, 1);
   known_bug([&] { EXPECT_EQ(total(0, 30).billed.up, 100); });
-}
-
-TEST_F(KnownBug, OneCarsBillIsReadInOnePieceHoweverLong) {
-  std::vector<LedgerEntry> entries;
-  entries.reserve(100);
-  for (int on = 0; on < 100; ++on) entries.push_back(count(on, Side::kCar, 1, 0));
-  save(entries);
-  size_t largest = 0;
-  const auto take = [&](const std::vector<BillLine>& lines) {
-    largest = std::max(largest, lines.size());
-    return Result<>{};
-  };
-  ASSERT_TRUE(read_bill_in_slices(layout_, {.car = kCar}, {}, city_.ask(), take, 1, 10));
-  known_bug([&] { EXPECT_LE(largest, 20); });
 }
 
 TEST_F(KnownBug, RelaysThatAllRestartWithoutOneSiteWaitForAPerson) {

@@ -48,6 +48,58 @@ TEST(LossDates, TwoWrongClocksOfFiveNeitherHideALossNorStretchIt) {
   }
 }
 
+TEST(LossDates, ALossReachesTheDayOnWhichItsDisksWereLastSeenHoweverSlowTheClocksAreSince) {
+  for (const size_t slow : {3, 5}) {
+    ModelCity city(5, 1);
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+    ASSERT_TRUE(saves(city, site(0), {count(0, Side::kCar, 100, 0)}));
+    city.run_for(6s);
+    for (const SiteId id : first_sites(3)) restart_empty(city, id);
+    for (const SiteId id : first_sites(slow)) {
+      ASSERT_TRUE(city.start(id));
+      city.nodes[id].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
+    }
+    ASSERT_TRUE(comes_up(city, 5s));
+    for (int second = 0; second < 30; ++second, city.run_for(1s))
+      ASSERT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar})) << second;
+    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+  }
+}
+
+TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
+  ModelCity city(5, 1);
+  for (const int today : {200, 0}) {
+    city.wall = day(today);
+    city.run_for(3s);
+  }
+  for (const SiteId id : first_sites(3)) restart_empty(city, id);
+  city.run_for(30s);
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
+  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+}
+
+// Its former shards still count its disk as lost, so nobody may take it for mended.
+TEST(ADisplacedHome, ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  const std::vector<SiteId> sites = first_sites(6);
+  give_file(city, sites);
+  city.stop(site(5));
+  city.run_for(1s);
+  restart_empty(city, site(2));
+  ASSERT_TRUE(city.start(site(5)));
+  city.nodes[site(5)].store->set_full(true);
+  city.run_for(10s);
+  const LedgerStatus status = city.nodes[site(2)].replica->status();
+  ASSERT_EQ(status.shards_caught_up, status.shards);
+  EXPECT_FALSE(status.ready());
+  EXPECT_TRUE(city.nodes[site(1)].replica->status().ready());
+  city.nodes[site(5)].store->set_full(false);
+  EXPECT_TRUE(comes_up(city, 5s));
+}
+
 // In a city of three, site 1 has lost its disk and another is missing. That loss is accepted.
 class AcceptedLoss : public testing::Test {
  protected:

@@ -73,7 +73,8 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {
   DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{7}, Incarnation{8}};
-  record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)}, {{Incarnation{1}, 2}, ShardSet(3)}};
+  record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)},
+                            {{Incarnation{1}, 2}, ShardSet(3), WallTime{9s}}};
   for (const DiskRecord& each : {record, DiskRecord{}})
     EXPECT_EQ(decode_disk_record(ByteReader(encode(each))), each);
 }

@@ -7,7 +7,6 @@
 #include "ledger/model_city.h"
 #include "ledger/seeds.h"
 #include "ledger/whole_reads.h"
-#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -303,10 +302,10 @@ void search(uint64_t count, void (Storm::*faults)(Duration)) {
 
 TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) { search(100, &Storm::rage); }
 
-TEST(KnownBugOfChanges, ADisplacedHomeThatHasCaughtUpIsStillLostToItsFormerShards) {
+TEST(LedgerModel, TheSameWhenADisplacedHomeLosesItsDisk) {
   Storm storm(4'000'062);
   storm.rage(12s);
-  known_bug([&] { storm.heal_and_demand_progress(); });
+  storm.heal_and_demand_progress();
 }
 
 TEST(LedgerModel, TheSameWhileDisksAreLostOneAfterAnother) { search(20, &Storm::grind); }

@@ -5,7 +5,7 @@
 
 #include "ledger/billing/bill_spool.h"
 #include "ledger/closer.h"
-#include "ledger/model_city.h"
+#include "ledger/closing_city.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -56,6 +56,39 @@ TEST_P(SlicedBill, EqualsTheWholeBillUnderEveryGrouping) {
     EXPECT_EQ(spool.all().value(), whole) << "a table reads it twice";
     EXPECT_LE(largest, 160) << "no slice is larger than the largest car";
   }
+}
+
+class OneLongBill : public Closing {
+ protected:
+  void SetUp() override {
+    Closing::SetUp();
+    std::vector<LedgerEntry> entries{count(-20'000, Side::kCar, 1000, 0)};
+    for (int on = 0; on < 100; ++on) entries.push_back(count(on, Side::kCar, 1, 0));
+    save(entries);
+  }
+};
+
+TEST_F(OneLongBill, IsReadAFewDaysAtATimeAloneAndAmongTheFleets) {
+  close(0, 1);
+  save({count(1, Side::kCar, 5, 0)});
+  for (const Filter& filter : {Filter{.car = kCar}, Filter{day(1), day(80)}}) {
+    for (const Grouping& by : {Grouping{}, Grouping{.stream = false, .day = false, .month = true}}) {
+      BillSpool spool(by);
+      const auto take = [&](const std::vector<BillLine>& lines) {
+        EXPECT_LE(lines.size(), 20);
+        return spool.add(lines);
+      };
+      ASSERT_TRUE(read_bill_in_slices(layout_, filter, by, city_.ask(), take, 1, 10));
+      EXPECT_EQ(spool.all().value(), read_bill(layout_, filter, by, city_.ask()).value());
+    }
+  }
+}
+
+TEST_F(OneLongBill, IsUnsureIfUndatedBytesMoveFromOneOfItsSlicesToAnother) {
+  const auto take = [&](const std::vector<BillLine>&) {
+    return close_days(layout_, kShard, std::array{day(200)}, city_.entropy, city_.ask()).map([](bool) {});
+  };
+  EXPECT_FALSE(read_bill_in_slices(layout_, {.car = kCar}, {}, city_.ask(), take, 1, 10));
 }
 
 TEST_P(SlicedBill, IsUnsureIfAMajorityIsLostAfterTheFirstSlice) {

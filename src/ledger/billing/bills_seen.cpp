@@ -139,15 +139,13 @@ void BillsSeen::add(const BillLine& line) {
 
 Result<> BillsSeen::read_totals(const Layout& layout, const Filter& filter, const AskSite& ask,
                                 size_t threads) {
-  const Filter days{filter.day_first, filter.day_last};
+  const Filter days{.day_first = filter.day_first, .day_last = filter.day_last, .shard = filter.only_shard()};
   const Grouping by_car_and_day{.stream = false, .site = false};
   const auto keep = [&](const std::vector<BillLine>& lines) {
     for (const BillLine& line : lines) add(line);
     return Result<>();
   };
-  const std::optional<Shard> shard = filter.only_shard();
-  if (!shard) return read_bill_in_slices(layout, days, by_car_and_day, ask, keep, threads);
-  return read_shard_bill(layout, {layout.fingerprint(), *shard, days, by_car_and_day}, ask).and_then(keep);
+  return read_bill_in_slices(layout, days, by_car_and_day, ask, keep, threads);
 }
 
 const BillsSeen::Figures& BillsSeen::figures_of(Shard shard, Day day) const {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "ledger/in_flight.h"
+#include "ledger/late_entries.h"
 #include "ledger/read.h"
 
 namespace sidelink::ledger {
@@ -18,16 +19,19 @@ struct Slice {
   CarId first{};
   CarId last{UINT32_MAX};
   uint64_t lines = 0;
+  bool weighed = true;
 };
 
-// About how many lines each car has. It only guides the slicing, so one home's word is enough, and if none
-// answers, the read that follows says why.
-std::map<CarId, uint64_t> weigh_cars(const Layout& layout, Question question, const AskSite& ask) {
+// About how many lines each car or each day has. It only guides the slicing, so one home's word is enough,
+// and if none answers, the read that follows says why.
+template <typename Key>
+std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const AskSite& ask,
+                              Key (*key_of)(const RowKey&)) {
   const Grouping& by = question.grouping;
   const bool detailed = by.stream || question.filter.stream;
   const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
   question.want = Question::Want::kDigests;
-  std::map<CarId, uint64_t> lines;
+  std::map<Key, uint64_t> lines;
   for (const Section section :
        {Section::kEntries, Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kLegs}) {
     if (section > Section::kStatements && !detailed) continue;
@@ -37,7 +41,7 @@ std::map<CarId, uint64_t> weigh_cars(const Layout& layout, Question question, co
       const Result<Answer> answer = ask(homes[(question.shard + i) % homes.size()], question);
       if (!answer) continue;
       for (const Answer::CarDay& each : answer->car_days)
-        lines[to_entry_key(each.summary.key).car] += std::min(each.weight, car_day_lines_max);
+        lines[key_of(each.summary.key)] += std::min(each.weight, car_day_lines_max);
       break;
     }
   }
@@ -49,10 +53,12 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
                                uint64_t slice_lines) {
   const Filter& filter = question.filter;
   std::vector<Slice> slices(1);
-  if (!question.grouping.stream && !question.grouping.site && !filter.stream &&
-      filter.day_last - filter.day_first < kShortPeriod)
-    return {{.lines = kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1)}};
-  for (const auto& [car, lines] : weigh_cars(layout, question, ask)) {
+  const bool one_line_a_day = !question.grouping.stream && !question.grouping.site && !filter.stream;
+  if (one_line_a_day && filter.car) return slices;
+  if (one_line_a_day && filter.day_last - filter.day_first < kShortPeriod)
+    return {{.lines = kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1), .weighed = false}};
+  for (const auto& [car, lines] : weigh(
+           layout, question, ask, +[](const RowKey& key) { return to_entry_key(key).car; })) {
     if (slices.back().lines > 0 && slices.back().lines + lines > slice_lines) {
       slices.back().last = CarId{raw(car) - 1};
       slices.push_back({.first = car});
@@ -62,24 +68,75 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
   return slices;
 }
 
+// Only undated bytes can change their day, and only if this changes.
+using Placing = std::pair<std::vector<StreamId>, std::set<std::pair<CarId, Day>>>;
+
+Result<Placing> read_placing(const Layout& layout, const Question& question, const AskSite& ask) {
+  return read_closed_days(layout, question.shard, ask, question.launch).and_then([&](const ClosedDays& days) {
+    LateEntriesByCar undated;
+    return read_undated_entries(layout, question, days, ask, undated).map([&] {
+      Placing placing{days.statements({}, question.filter.day_last), {}};
+      for (const auto& [car, due] : undated) {
+        for (const BillLine& line : due.lines) placing.second.emplace(car, line.day);
+      }
+      return placing;
+    });
+  });
+}
+
+using PartReader = std::function<Result<>(const Question&, uint64_t lines)>;
+
+// For a slice that is one car's, and too long.
+Result<> read_day_by_day(const Layout& layout, const Question& question, const AskSite& ask,
+                         uint64_t slice_lines, const PartReader& read) {
+  const Result<Placing> before = read_placing(layout, question, ask);
+  if (!before) return fail(before.error());
+  Question part = question;
+  uint64_t part_lines = 0;
+  for (const auto& [day, lines] : weigh(
+           layout, question, ask, +[](const RowKey& key) { return key.day(); })) {
+    if (part_lines > 0 && part_lines + lines > slice_lines) {
+      part.filter.day_last = day - kOneDay;
+      if (Result<> done = read(part, std::exchange(part_lines, 0)); !done) return done;
+      part.filter.day_first = day;
+    }
+    part_lines += lines;
+  }
+  part.filter.day_last = question.filter.day_last;
+  return read(part, part_lines)
+      .and_then([&] { return read_placing(layout, question, ask); })
+      .and_then([&](const Placing& after) {
+        return after == *before ? Result<>()
+                                : fail(
+                                      "the ledger cannot be sure: days were closed, or undated bytes came or "
+                                      "moved, while it was read. Ask again");
+      });
+}
+
 }  // namespace
 
 Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const Grouping& grouping,
                              const AskSite& ask, const LineSink& take, size_t threads, uint64_t slice_lines) {
-  if (filter.car) return read_bill(layout, filter, grouping, ask, threads).and_then(take);
   std::mutex mutex;
   const auto take_in_turn = [&](const std::vector<BillLine>& lines) {
     const std::scoped_lock lock(mutex);
     return take(lines);
   };
   InFlight in_flight(kSlicesAtOnce * slice_lines);
+  const PartReader read = [&](const Question& part, uint64_t lines) {
+    return in_flight.hold_during(lines,
+                                 [&] { return read_shard_bill(layout, part, ask).and_then(take_in_turn); });
+  };
   return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
-    const auto read = [&] { return read_shard_bill(layout, question, ask).and_then(take_in_turn); };
+    question.launch = launch_for(filter, threads);
     for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;
-      if (Result<> done = in_flight.hold_during(slice.lines, read); !done) return done;
+      const Result<> done = slice.weighed && slice.lines > slice_lines
+                                ? read_day_by_day(layout, question, ask, slice_lines, read)
+                                : read(question, slice.lines);
+      if (!done) return fail(done.error());
     }
     return {};
   });

@@ -37,7 +37,7 @@ constexpr uint8_t kDeaf = 16;
 constexpr uint8_t kHasTestimony = 128;
 constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
 constexpr size_t kTestimonyBytesMax =
-    2 + kHomesMax * sizeof(SiteId) + kSightingsMax * (sizeof(SiteId) + sizeof(Stamp));
+    2 + kHomesMax * sizeof(SiteId) + kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(uint32_t));
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
@@ -76,9 +76,10 @@ void put(ByteWriter& out, const Testimony& testimony) {
   out.put(static_cast<uint8_t>(testimony.previous_homes.size()));
   for (const SiteId site : testimony.previous_homes) out.put(site);
   out.put(static_cast<uint8_t>(testimony.sightings.size()));
-  for (const auto& [site, stamp] : testimony.sightings) {
+  for (const auto& [site, stamp, time] : testimony.sightings) {
     out.put(site);
     put_stamp(out, stamp);
+    put_time(out, time);
   }
 }
 
@@ -87,7 +88,8 @@ void get(ByteReader& in, Testimony& testimony) {
     testimony.previous_homes.push_back(in.get<SiteId>());
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
-    testimony.sightings.emplace_back(site, get_stamp(in));
+    const Stamp stamp = get_stamp(in);
+    testimony.sightings.emplace_back(site, stamp, get_time(in));
   }
   if (testimony.previous_homes.size() > kHomesMax) in.reject();
 }

@@ -63,7 +63,7 @@ struct ListRequest {
 // What the sender has seen of one shard. It is not sent to release 0.4.0.
 struct Testimony {
   std::vector<SiteId> previous_homes;  // while a change is under way
-  std::vector<std::pair<SiteId, Stamp>> sightings;
+  std::vector<std::tuple<SiteId, Stamp, WallTime>> sightings;
 };
 
 struct ListReply {

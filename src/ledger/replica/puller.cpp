@@ -111,8 +111,8 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   if (reply.former != kNoSite) pull.result.former = reply.former;
   if (reply.testimony) {
     pull.result.previous_homes = reply.testimony->previous_homes;
-    for (const auto& [site, stamp] : reply.testimony->sightings)
-      context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
+    for (const auto& [site, stamp, time] : reply.testimony->sightings)
+      context_.sight(site, {stamp, ShardSet().set(pull.result.shard), time});
   }
 
   Page& page = reply.page;

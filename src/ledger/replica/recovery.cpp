@@ -59,7 +59,7 @@ Testimony Recovery::testimony(Shard shard) const {
   for (const SiteId site : sites) {
     const Sightings& seen = context_.sightings_of(site);
     for (const Sighting* sighting : {&seen.earlier, &seen.newest}) {
-      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp);
+      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp, sighting->time);
     }
   }
   return testimony;
@@ -99,6 +99,7 @@ void Recovery::on_result(const PullResult& result) {
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
   progress.moving |= result.moving;
+  heard_of_change_ |= std::ranges::count(result.previous_homes, context_.self) > 0;
   // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
   // of the sources remembering it, one that does survives the other losses that are covered. So only the last
   // forgetful one counts, and the one before it is tried again, as it may have room by now.
@@ -146,6 +147,10 @@ bool Recovery::is_written_off(SiteId site) const {
 
 bool Recovery::out_of_patience() const { return behind_since_ <= context_.now - kPatience; }
 
+Incarnation Recovery::life_of(SiteId site) const {
+  return site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
+}
+
 // A source is taken as it was when its pull began.
 Claim Recovery::claim_of(SiteId site, Shard shard) const {
   return progress_[shard].has_merged(site) ? progress_[shard].claims.at(site) : roster_.claim_of(site);
@@ -159,9 +164,7 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
   const bool merged = progress.has_merged(site);
   if (merged ? progress.vouched.contains(site) : roster_.caught_up(site, shard)) return Disk::kSound;
   const Claim claim = claim_of(site, shard);
-  const Incarnation life =
-      site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
-  if (seen.lost_by(life, claim)[shard]) return Disk::kLost;
+  if (seen.lost_by(life_of(site), claim)[shard]) return Disk::kLost;
   return claim.held[shard] ? Disk::kSound : Disk::kEmpty;
 }
 
@@ -242,10 +245,26 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
       rows.push_back(accepted_row(shard, site, *loss_accepted_,
                                   roster_.incarnation_of(site).value_or(Incarnation{}), disks_wanted));
   }
-  if (!rows.empty() || !lost.majority) return rows;
-  const uint64_t random = context_.entropy.next();
-  for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, random));
+  if (rows.empty() && lost.majority) {
+    const uint64_t random = context_.entropy.next();
+    for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, random));
+  }
+  const WallTime seen = last_seen(shard, lost.emptied);
+  for (size_t i = 0, losses = rows.size(); i < losses && is_plausible(day_of(seen)); ++i)
+    rows.push_back(last_seen_row(rows[i], seen));
   return rows;
+}
+
+// The time that a majority of the homes' clocks had reached, each while its disk was still whole.
+WallTime Recovery::last_seen(Shard shard, const std::vector<SiteId>& emptied) const {
+  std::vector<WallTime> times;
+  for (const SiteId site : context_.layout.homes(shard)) {
+    const Sightings& seen = context_.sightings_of(site);
+    times.push_back(std::ranges::count(emptied, site) > 0 ? seen.before(life_of(site)).time
+                                                          : seen.newest.time);
+  }
+  std::ranges::sort(times, std::greater{});
+  return times[context_.layout.majority() - 1];
 }
 
 // Gives true once the shard may go on: it is within the cover, or the loss is on this disk.

@@ -61,7 +61,11 @@ class Recovery {
   Testimony testimony(Shard shard) const;
   // For each shard here, enough other homes have sound disks that one of them is in every majority.
   bool others_hold_everything() const;
-  void forget_previous_layout() { previous_.reset(); }
+  bool heard_of_change() const { return heard_of_change_; }  // and that it was a home before it
+  void forget_previous_layout() {
+    previous_.reset();
+    heard_of_change_ = false;
+  }
 
  private:
   struct Progress {
@@ -87,12 +91,14 @@ class Recovery {
   void advance(Shard shard);
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
+  Incarnation life_of(SiteId site) const;
   Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
   LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
   bool is_held(Shard shard) const;
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
+  WallTime last_seen(Shard shard, const std::vector<SiteId>& emptied) const;
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
   void review_losses(Shard shard, std::optional<SiteIncarnation> copied = {});
@@ -107,6 +113,7 @@ class Recovery {
   Roster& roster_;
   Puller puller_;
   std::optional<Layout> previous_;
+  bool heard_of_change_ = false;
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;
   std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time

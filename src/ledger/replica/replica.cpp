@@ -58,6 +58,7 @@ Result<> Replica::set_layout(const Layout& layout) {
   Result<Membership> membership = admit(context_.self, membership_, layout);
   if (!membership) return fail(membership.error());
   if (layout.fingerprint() == context_.layout.fingerprint()) return {};
+  if (status().ready()) whole_before_change_ = context_.incarnation;
   membership_ = std::move(*membership);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (!std::ranges::equal(layout.homes(shard), context_.layout.homes(shard)))
@@ -237,13 +238,16 @@ Instant Replica::next_wakeup() const {
                    roster_.next_wakeup(), next_membership_check_});
 }
 
+// A disk that was emptied has forgotten the change.
+bool Replica::in_a_change() const { return !membership_.previous.empty() || recovery_.heard_of_change(); }
+
 void Replica::keep_membership() {
   next_membership_check_ = context_.now + kMembershipCheckInterval;
-  if (!membership_.previous.empty() && context_.ready() && roster_.all_ready()) {
+  if (in_a_change() && context_.ready() && roster_.all_ready()) {
     membership_.finish_change();
     recovery_.forget_previous_layout();
   }
-  if (!membership_.previous.empty()) {
+  if (in_a_change()) {
     roster_.watch_all();
   } else if (context_.ready()) {
     roster_.watch_only_fellow_homes();
@@ -354,6 +358,8 @@ LedgerStatus Replica::status() const {
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
           .moving = !membership_.previous.empty(),
+          .lost_in_change = in_a_change() && context_.record.held_since == context_.incarnation &&
+                            whole_before_change_ != context_.incarnation,
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),

@@ -18,15 +18,17 @@ struct LedgerStatus {
   size_t shards_caught_up = 0;
   size_t peers = 0;  // the other homes of those shards
   size_t peers_reachable = 0;
-  size_t entries_waiting = 0;   // accepted here, and not yet saved
-  size_t shards_stalled = 0;    // in which those have had no majority for a while
-  bool moving = false;          // a site was added or retired, and some relay has not caught up since
+  size_t entries_waiting = 0;  // accepted here, and not yet saved
+  size_t shards_stalled = 0;   // in which those have had no majority for a while
+  bool moving = false;         // a site was added or retired, and some relay has not caught up since
+  // Its disk was lost, and shards that are leaving it may still count on what it had.
+  bool lost_in_change = false;
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
   bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
   Counters counters;
 
-  bool ready() const { return shards_caught_up == shards; }
+  bool ready() const { return shards_caught_up == shards && !lost_in_change; }
 };
 
 class Replica {
@@ -82,6 +84,7 @@ class Replica {
   void start_over_if_others_may_not_know();
   void begin_life(Incarnation after, Instant silent_until);
   void take_new_file();
+  bool in_a_change() const;
   void keep_membership();
   void forget_former_homes();
   void replace_file_if_safe();
@@ -96,7 +99,8 @@ class Replica {
   Acceptor acceptor_;
   Recovery recovery_;
   Membership membership_;
-  Membership remembered_;  // by the disk
+  Incarnation whole_before_change_{};  // the last life that was ready when a change began
+  Membership remembered_;              // by the disk
   Instant next_membership_check_ = kLongAgo;
   Instant stepped_down_ = kLongAgo;
   Instant damaged_since_ = kNever;

@@ -99,7 +99,7 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
     if (hello.more->put_back_from) context_.sight(context_.self, *hello.more->put_back_from);
     times_[site] = hello.more->time;
     if (hello.more->commits > 0)
-      context_.sight(site, {{peer.incarnation, hello.more->commits}, hello.caught_up});
+      context_.sight(site, {{peer.incarnation, hello.more->commits}, hello.caught_up, hello.more->time});
   } else if (!hello.takes_more) {
     peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
     context_.sight(site, {{peer.incarnation}, hello.caught_up});

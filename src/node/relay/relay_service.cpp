@@ -296,7 +296,8 @@ Result<> RelayService::readiness() const {
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
   if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
-  if (!ledger.ready()) return fail("catching up");
+  if (ledger.shards_caught_up < ledger.shards) return fail("catching up");
+  if (!ledger.ready()) return fail("its disk was lost, and counts so until the change of sites has finished");
   return {};
 }
 
