@@ -417,8 +417,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
 - [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)
-- [A killed sender's place is called taken](bug-J54-killed-senders-place.md)
 - [A viewer missed frames while it rejoined after a blackout](bug-search-1-rejoin-after-a-blackout.md)
+- [A killed sender's place was called taken](bug-J54-killed-senders-place.md)
+- [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
 - [A slow rejoin spoils a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)

@@ -1,18 +1,28 @@
-# A killed sender's place is called taken
+# A killed sender's place was called taken
 
-**Found by** a model, with the fault search, once [the checker's allowance](bug-J55-last-allowances.md) had gone.
+**Found by** a model, with the fault search, once [the checker's allowance](bug-J55-last-allowances.md) had gone. It is J54.
 
-**How it showed.** Seed 117 breaks `waited_though_channel_had_room`. Two senders share a channel that has one place. The one that has it is dead from 1.907 s to
-4.388 s, and at 3.013 s the other still says that the channel is full.
+**How it showed.** In seed 117, two senders share a channel that has one place. The one that has it is dead from 1.907 s to 4.388 s, and at 3.013 s the other still said
+that the channel was full.
 
-**Cause.** A killed sender announces nothing, and `Neighbour::keeps_place` keeps a silent stream's place for 4 s, the length of the longest collision burst.
+**Cause.** A killed sender announces nothing, and a silent stream kept its place for 4 s, the length of the longest collision burst.
 
-**Why it is open.** A burst can take every packet for 4 s. In that time, a waiting car hears the same from a live neighbour as from a dead one: nothing. Promise 5 wants it to start
-in one case, and forbids that in the other, so no rule that goes by the radio can keep both halves. A limit of 1 s would mostly satisfy the checker, which convicts a start only beside
-streams that the car heard. But a long burst would then overfill the channel, until a stream had had its 30 s and yielded. We prefer a wait of 4 s, and did not build that limit.
-Relays could tell the two cases apart, but places must work without relays, and neighbours need not share one.
+**Fix.** A place is free after 600 ms of silence. Nearly every burst lets one of the 70 or more packets of that time through. A car that hears nothing at all, after several
+streams that it heard well fell silent together, takes itself for deaf and still waits for 4 s. A stream keeps its own place through a break for the same 600 ms, where it was 1 s.
 
-**Fix.** None. A seed that breaks a promise now also reports its stalls after healing, which the verdict used to hide.
+| runs | before | after |
+| --- | --- | --- |
+| one place, and its sender is killed: seeds of 30 that break a promise | 16 | 0 |
+| 6 streams on 3 places, 10% lost in bursts, 36 runs of 80 s: frames missed in all, and by streams that have places | 57.1%, 15.5% | 55.7%, 15.6% |
+| 24 streams 60 m apart, 6 runs of 70 s: the same | 59.8%, 5.7% | 59.1%, 6.6% |
 
-**Test.** `KnownBug.ThePlaceOfAKilledSenderIsCalledTakenForSeconds` is the small case. `KnownBug.ThePlaceOfAKilledSenderIsCalledTakenInSeed117OfTheSearch` runs that seed, unchanged, in place of
-the plain search. It fails if the seed passes, breaks this clause twice, breaks another, stalls or crashes.
+**Cost.** On a road, a stream at the edge of range counts less often, so those that have places miss a point more. A camera that stalls for 0.6 to 1 s on a full channel loses its place.
+
+**What is left.** If a burst takes every packet of just one stream, a waiting car hears what it would from a dead one. Promise 5 wants it to start in one case and forbids that in the
+other, so no rule that goes by the radio keeps both. It now starts, and the channel has one stream too many until one yields. We used to prefer the wait, but a sender that is switched
+off or drives away is far commoner than such a burst.
+
+**What lost.** Neighbours' offers name the streams that they hear, but go on naming a dead one for up to 1.4 s. Relays could tell, but places must work without them.
+
+**Test.** `SharedChannel.ThePlaceOfAKilledSenderIsFreeWithinASecond` was an expected failure, and seed 117 is back in the plain search. `Sharing.AStreamThatFallsSilentKeepsItsPlaceForAsLongAsABurstLasts`
+demanded the 4 s. It became one test of the 600 ms, and one of the 4 s for a deaf car. The rest is `KnownBugOfSharing.NoStreamBeginsBesideOneThatABurstHidesAltogether`.

@@ -5,14 +5,13 @@
 namespace sidelink::car {
 namespace {
 
-TEST_F(KnownBugOfSharing, TheChannelIsNotCalledFullOnceAStreamHasFallenSilent) {
+TEST_F(Sharing, TheChannelIsNotCalledFullOnceAStreamHasFallenSilent) {
   for (int frame = 0; frame < 60; ++frame, now += kPeriod) {
     hear_offers(1, frame < 40 ? kPlaces : kPlaces - 1, Standing::kSending, 5s);
     if (frame < 40) hear_video(StreamId{kPlaces}, {});
   }
   run(kPeriod, [] {});
-  ASSERT_LT(channel.status(now).streams, kPlaces);
-  known_bug([&] { EXPECT_NE(channel.trouble(), SenderTrouble::kChannelFull); });
+  EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
 TEST_F(Sharing, AStreamWaitsWhileTheChannelIsFullAndBehindThoseThatWaitedLonger) {
@@ -69,13 +68,50 @@ TEST_F(Sharing, RoomThatWasOnlyAStallOrDeafnessAdmitsNoStream) {
   EXPECT_GT(channel.claim(now).age, 6s) << "it keeps its place in the queue";
 }
 
-TEST_F(Sharing, AStreamThatFallsSilentKeepsItsPlaceForAsLongAsABurstLasts) {
+TEST_F(Sharing, AStreamThatFallsSilentKeepsItsPlaceThroughAFadeButNotForASecond) {
   run(2s, [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); });
   const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); };
-  run(3900ms, others);
+  run(600ms, others);
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
-  run(300ms, others);
+  run(200ms, others);
   EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, StreamsThatAllFallSilentKeepTheirPlacesForAsLongAsABurstLasts) {
+  run(2s, [&] {
+    hear_offers(1, kPlaces, Standing::kSending, 5s);
+    for (uint64_t stream = 1; stream <= kPlaces; ++stream) hear_video(StreamId{stream}, {});
+  });
+  run(3900ms, [] {});
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  run(300ms, [] {});
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(KnownBugOfSharing, NoStreamBeginsBesideOneThatABurstHidesAltogether) {
+  const auto full = [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); };
+  run(2s, full);
+  run(2s, [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); });
+  run(1s, full);
+  known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
+}
+
+TEST_F(Sharing, AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped) {
+  hear_offers(30, 1, Standing::kWaiting, 5s);
+  now += 1s;
+  run(600ms, [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); });
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, AStreamKeepsItsTurnIfItsViewerIsNotHeardJustWhenItGetsAPlace) {
+  const auto full = [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); };
+  const Instant began = now;
+  run(2s, full);
+  hear_offers(kPlaces, 1, Standing::kIdle);
+  for (const Instant until = now + 2s; now < until; now += kPeriod) channel.note_picture(now, now);
+  ASSERT_EQ(channel.standing(), Standing::kIdle);
+  run(1s, full);
+  EXPECT_EQ(channel.claim(now).age, now - began);
 }
 
 TEST_F(Sharing, OnAnOverfullChannelTheOldestStreamYieldsThoughNobodyWaits) {

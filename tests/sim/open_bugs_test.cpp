@@ -1,7 +1,6 @@
 // Runs of the whole product that break a promise today. The README's known issues name each test.
 #include <gmock/gmock.h>
 
-#include "lab/sim/search.h"
 #include "sim/judged_run.h"
 #include "support/known_bug.h"
 
@@ -36,34 +35,6 @@ TEST(KnownBug, TheLedgerLacksFramesThatWereDueWhileAStreamWaited) {
     video = {bitrate_mbps = 2, adaptive = true, built_in = true}
     convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])",
                       "ledger.video_figures", 30);
-}
-
-TEST(KnownBug, ThePlaceOfAKilledSenderIsCalledTakenForSeconds) {
-  expect_known_breach(R"(
-    duration_s = 10
-    video = {adaptive = true, built_in = true}
-    direct.channel_share = 0.12
-    convoys = [{count = 2, channel = 2}]
-    events = [{at_s = 3, do = "kill_car", convoy = 0, car = 0, for_s = 5}])",
-                      "failover.waited_though_channel_had_room", 20);
-}
-
-// The rest of the search's first 200 seeds must pass. So must this one, but for one case of one clause.
-TEST(KnownBug, ThePlaceOfAKilledSenderIsCalledTakenInSeed117OfTheSearch) {
-  const std::string clause = "failover.waited_though_channel_had_room";
-  const ScratchFolder folder;
-  std::string cause;
-  const Result<SearchTotals> totals =
-      search({.folder = folder / "out", .seed_first = 117, .found = [&](const Finding& finding) {
-                cause = finding.cause;
-              }});
-  ASSERT_TRUE(totals);
-  known_bug([&] { EXPECT_FALSE(totals->broken.contains(clause)); });
-  EXPECT_THAT(totals->broken,
-              testing::ElementsAre(testing::Pair(clause, testing::Field(&CaseCount::cases, 1))));
-  EXPECT_THAT(cause,
-              testing::StartsWith("FAIL: "));  // nothing, such as an assertion, came before the verdict
-  EXPECT_THAT(cause, testing::Not(testing::ContainsRegex("healed: |stopped by a signal")));
 }
 
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {

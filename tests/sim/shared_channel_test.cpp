@@ -84,6 +84,19 @@ TEST(SharedChannel, StreamsThatComeAndGoQuicklyLeaveNoPlaceUnused) {
   }
 }
 
+TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 10
+    video = {adaptive = true, built_in = true}
+    direct.channel_share = 0.12
+    convoys = [{count = 2, channel = 2}]
+    events = [{at_s = 3, do = "kill_car", convoy = 0, car = 0, for_s = 5}])");
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    const check::Judgement judgement = judged_run(scenario, 1);
+    EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  }
+}
+
 TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) {
   const check::Judgement judgement = judged_run(
       channel_of(3, 42, "direct.channel_share = 0.2", R"({at_s = 10, do = "kill", site = 0, for_s = 5})"));

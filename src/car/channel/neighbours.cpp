@@ -56,7 +56,7 @@ bool Neighbour::is_foreseen(Instant now) const {
 
 bool Neighbour::is_in_touch(Instant now) const {
   if (standing == wire::Standing::kWaiting && ended_at > offered_at) return false;
-  return now - offered_at < kInTouchFor || (on_air(now) && overheard_every < need.period * 3 / 2);
+  return now - offered_at < kInTouchFor || (on_air(now) && is_heard_well());
 }
 
 Neighbour* Neighbours::find(StreamId stream) {
@@ -198,6 +198,20 @@ int Neighbours::count_beyond(uint64_t own_bits, Hearsay hearsay, Instant now) co
 int Neighbours::count_strangers(Instant now) const {
   return static_cast<int>(
       std::ranges::count_if(strangers_, [&](const auto& each) { return now - each.second < kSilenceMin; }));
+}
+
+bool Neighbours::is_silent(const Neighbour& neighbour, Instant now) const {
+  return now - last_news(neighbour) >= kUnusedMax && !is_deaf(now);
+}
+
+// Several streams that were heard well fell silent together, and nothing has been heard since.
+bool Neighbours::is_deaf(Instant now) const {
+  Instant newest = kLongAgo;
+  for (const Neighbour& each : all_) newest = std::max(newest, last_news(each));
+  const auto went_last = [&](const Neighbour& each) {
+    return each.keeps_place(now) && each.is_heard_well() && newest - last_news(each) < kSilenceMin;
+  };
+  return now - newest >= kSilenceMin && std::ranges::count_if(all_, went_last) > 1;
 }
 
 size_t Neighbours::count_on_air(Instant now) const {

@@ -27,8 +27,9 @@ struct Turn {
 // Cameras are regular, so a turn that was heard of only once is expected again for this long.
 inline constexpr Duration kForeseenFor = 5s;
 
-// A car keeps its place through a break in its stream for this long.
-inline constexpr Duration kUnusedMax = 1s;
+// A stream keeps its place through a break, or a silence, for this long. A sender that dies announces
+// nothing, and within a second no car may still call its place taken.
+inline constexpr Duration kUnusedMax = 600ms;
 
 struct Neighbour {
   StreamId stream{};
@@ -47,7 +48,8 @@ struct Neighbour {
   Duration overheard_every = 1s;  // smoothed: a distant stream is decoded only now and then
 
   bool has_place() const { return standing >= wire::Standing::kSending; }
-  bool keeps_place(Instant now) const;  // its silence may be only a burst, or a short break
+  bool keeps_place(Instant now) const;  // as of its last word, which may have announced a short break
+  bool is_heard_well() const { return overheard_every < need.period * 3 / 2; }
   bool on_air(Instant now) const;       // it has a place, and has lately shown that it uses it
   bool is_foreseen(Instant now) const;  // its turns are still expected
   bool is_in_touch(Instant now) const;  // it is heard well, so it would hear our offers
@@ -78,6 +80,8 @@ class Neighbours {
   void set_latency(Duration latency) { latency_ = latency; }
 
   std::span<const Neighbour> all() const { return all_; }
+  // For so long that its place is free. None is if we seem to have gone deaf.
+  bool is_silent(const Neighbour& neighbour, Instant now) const;
   size_t count_on_air(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;
@@ -87,6 +91,7 @@ class Neighbours {
   int count_beyond(uint64_t own_bits, Hearsay hearsay, Instant now) const;
 
  private:
+  bool is_deaf(Instant now) const;
   Neighbour* find(StreamId stream);
   Neighbour& add(StreamId stream, Instant now);
   void forget_stranger(StreamId stream);

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/frame.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -12,6 +14,9 @@ using wire::Standing;
 
 // A stream whose viewers are heard again within this time has kept its turn in the queue.
 constexpr Duration kTurnKeptFor = 3 * kWantedFor;
+
+// A new place is kept this long for a viewer to hear of it and join.
+constexpr Duration kFirstUseMax = 1s;
 
 // A warning that the stream will yield is given this long to reach every viewer.
 constexpr Duration kWarningFlight = 300ms;
@@ -33,6 +38,9 @@ constexpr Duration kRoomLasts = 100ms;
 // A free place is left for this long to the streams that have waited longer, and a little longer for each of
 // them. They may not take it, because the channel is full where they stand.
 constexpr Duration kFirstRefusal = 1s;
+
+// One whose offers have stopped may have left the queue unheard, so it has less time.
+constexpr Duration kFirstRefusalUnheard = 500ms;
 constexpr Duration kFirstRefusalEach = 50ms;
 
 // A stream that has waited this long is overdue. It then minds only the streams in its own range that can
@@ -101,7 +109,7 @@ bool Place::is_overdue(Instant now) const {
 int Place::places_free(const wire::Need& need, Instant now) const {
   double taken = 0;
   for (const Neighbour& each : neighbours_.all()) {
-    const bool counts = held() ? each.on_air(now) : each.keeps_place(now);
+    const bool counts = (held() ? each.on_air(now) : each.keeps_place(now)) && !neighbours_.is_silent(each, now);
     taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? each.need.load_least : 0;
   }
   const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
@@ -116,13 +124,13 @@ bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant n
   for (const Neighbour& each : neighbours_.all()) {
     if (!each.on_air(now) || (theirs & wire::bit_of(each.stream)) == 0) continue;
     theirs &= ~wire::bit_of(each.stream);
-    taken += each.need.load_least;
+    taken += neighbours_.is_silent(each, now) ? 0 : each.need.load_least;
   }
   // Those that we do not hear are taken to be like the lesser of us two.
   taken += std::popcount(theirs) * std::min(need.load_least, other.need.load_least);
   if (taken <= share_) return false;
   if (other.waits(now)) return since_ - other.since >= kSameAge && now - other.since >= kOverdue;
-  return other.on_air(now) && now - other.offered_at < kListTrusted && !is_overdue(now);
+  return other.on_air(now) && !neighbours_.is_silent(other, now) && now - other.offered_at < kListTrusted && !is_overdue(now);
 }
 
 // Whether the channel may be fuller than it seems, for a moment yet.
@@ -171,6 +179,7 @@ void Place::review_wait(const wire::Need& need, Instant now) {
   int ahead = 0;
   for (const Neighbour& each : neighbours_.all()) {
     if (would_harm(each, need, now)) return;
+    if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
     ahead += each.waits(now) && is_older(each, now) ? 1 : 0;
   }
   const Duration least = now == since_ ? 0us : kRoomLasts;
@@ -221,7 +230,12 @@ void Place::review(const wire::Need& need, Instant now) {
     lapsed_since_ = waiting_since;
   }
   if (!held()) return;
-  if (now - used_at_ > kUnusedMax) return become(Standing::kIdle, now);
+  if (now - used_at_ > (waited_since_ ? kFirstUseMax : kUnusedMax)) {
+    const bool unheard = waited_since_ && now - wanted_at_ > kCaptureGapMax;
+    become(Standing::kIdle, now);
+    if (unheard) lapsed_since_ = *waited_since_;
+    return;
+  }
   // The room may have been only a spell of deafness, or another stream may have taken it at the same moment.
   if (waited_since_ && places_free(need, now) < 0) {
     become(Standing::kWaiting, now);
