@@ -6,6 +6,7 @@
 #include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
 #include "car/usage/frame_counter.h"
+#include "car/usage/wait_counter.h"
 #include "wire/renewal.h"
 
 namespace sidelink::car {
@@ -14,6 +15,7 @@ struct Car::Parts {
   Context context;
   UsageLog usage{context};
   FrameCounter frames{context, usage};
+  WaitCounter waits{usage};
   RelayLink link{context, usage};
   OfferBoard offers{context};
   std::optional<SourceInfo> source;
@@ -61,6 +63,7 @@ struct Car::Parts {
     const size_t handed_before = context.output.frames.size();
     watch.tick(now);
     const Receiver* receiver = watch.receiver();
+    if (receiver != nullptr) waits.note_joined(watch.sender(), receiver->stream(), now);
     if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
       frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
@@ -128,7 +131,10 @@ struct Car::Parts {
       if (watch.is_live(arrived)) live.push_back(watch.receiver()->stream());
     }
     const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched, live);
-    if (Watch* watch = car ? find_watch(*car) : nullptr) watch->note_offer();
+    Watch* watch = car ? find_watch(*car) : nullptr;
+    if (watch == nullptr) return;
+    watch->note_offer();
+    waits.note_offer(*car, offers.find(*car)->offer, arrived);
   }
 
   void on_direct(ByteView datagram, Instant arrived, Instant now);
@@ -256,16 +262,19 @@ void Car::skip_frame(Instant now) {
   parts_->through_channel(now, [&] { parts_->open_stream().skip_frame(now); });
 }
 
-Result<> Car::watch(CarId sender, Instant /*now*/) {
+Result<> Car::watch(CarId sender, Instant now) {
   if (sender == parts_->context.id()) return fail("car {} cannot watch itself", raw(sender));
   if (parts_->find_watch(sender) != nullptr) return {};
   if (parts_->watches.size() == kWatchesMax) return fail("a car can watch at most {} others", kWatchesMax);
   parts_->watches.emplace_back(parts_->context, parts_->link, parts_->offers, sender);
+  const OfferBoard::Entry* heard = parts_->offers.find(sender);
+  parts_->waits.note_asking(sender, heard != nullptr ? std::optional(heard->offer.stream) : std::nullopt, now);
   return {};
 }
 
 void Car::unwatch(CarId sender, Instant now) {
   parts_->frames.forget(sender);
+  parts_->waits.forget(sender);
   if (Watch* watch = parts_->find_watch(sender)) {
     watch->stop(now);
     watch->withdraw(now);

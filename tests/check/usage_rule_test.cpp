@@ -320,6 +320,21 @@ TEST(VideoRule, OnlyFramesFromBeforeTheStreamBeganMayBeLeftOut) {
   }
 }
 
+TEST(VideoRule, FramesBetweenTwoOffersThatWereHeardAreOwedHoweverBadTheLink) {
+  Drive drive(20s);
+  drive.keep_back(0, 299);
+  const uint64_t sent = drive.all<Captured>().size() - 300;
+  drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
+  const Instant first = drive.all<Captured>().front().at;
+  const auto offer = [&](Duration after) {
+    drive.add(DirectMessage{first + after, kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, first + after + 2ms, true}}});
+  };
+  offer(100ms);
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+  offer(9s);
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
 TEST(VideoRule, AStartThatIsLateOnAGoodLinkExcusesNothing) {
   Drive drive(20s);
   drive.keep_back(0, 99);

@@ -29,14 +29,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
-TEST(KnownBug, TheLedgerLacksFramesThatWereDueWhileAStreamWaited) {
-  expect_known_breach(R"(
-    duration_s = 12
-    video = {bitrate_mbps = 2, adaptive = true, built_in = true}
-    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])",
-                      "ledger.video_figures", 30);
-}
-
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
   expect_known_breach(R"(
     duration_s = 6

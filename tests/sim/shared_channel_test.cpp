@@ -97,6 +97,17 @@ TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
   }
 }
 
+TEST(SharedChannel, TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 12
+    video = {bitrate_mbps = 2, adaptive = true, built_in = true}
+    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])");
+  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
+    const check::Judgement judgement = judged_run(scenario, 1);
+    EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
+  }
+}
+
 TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) {
   const check::Judgement judgement = judged_run(
       channel_of(3, 42, "direct.channel_share = 0.2", R"({at_s = 10, do = "kill", site = 0, for_s = 5})"));
@@ -105,6 +116,7 @@ TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) 
   EXPECT_NEAR(channel["waiting_share"], 1.0 / 3, 0.03);
   EXPECT_LT(channel["served_missed_share"], 0.01);
   EXPECT_GE(channel["yields"], 1);
+  EXPECT_NEAR(judgement.summary["ledger"]["frames_due"].get<double>() / judgement.summary["frames"]["due"].get<double>(), 1, 0.02);
 }
 
 TEST(SharedChannel, StreamsOfAFixedSizeTakeTurnsAtTheRoomThatThereIs) {

@@ -12,16 +12,6 @@ constexpr Duration kLookGap = 30ms;
 // If no notice comes for this long, the last one has to do.
 constexpr Duration kExplanationWaitMax = 1s;
 
-Video missed_for(MissCause cause, uint64_t frames) {
-  constexpr std::array kCounts{&Video::missed_cap,      &Video::missed_slow_cell,
-                               &Video::missed_no_relay, &Video::missed_full_channel,
-                               &Video::missed_camera,   &Video::missed_repairs_off};
-  Video video;
-  // Any other cause is from a later release.
-  if (cause != MissCause::kNone && raw(cause) <= kCounts.size()) video.*kCounts.at(raw(cause) - 1) = frames;
-  return video;
-}
-
 }  // namespace
 
 FrameCounter::Progress& FrameCounter::progress_of(CarId sender, StreamId stream, FrameNumber counted) {

@@ -1,5 +1,7 @@
 #include "car/usage/miss_judge.h"
 
+#include <array>
+
 namespace sidelink::car {
 namespace {
 
@@ -39,6 +41,16 @@ MissCause plain_cause(const Circumstances& now, Narrowing narrowing) {
   if (now.channel_full || narrowing == Narrowing::kSharedChannel || narrowing == Narrowing::kSlowRadio)
     return MissCause::kFullChannel;
   return cause_of(now.path);
+}
+
+Video missed_for(MissCause cause, uint64_t frames) {
+  constexpr std::array kCounts{&Video::missed_cap,      &Video::missed_slow_cell,
+                               &Video::missed_no_relay, &Video::missed_full_channel,
+                               &Video::missed_camera,   &Video::missed_repairs_off};
+  Video video;
+  // Any other cause is from a later release.
+  if (cause != MissCause::kNone && raw(cause) <= kCounts.size()) video.*kCounts.at(raw(cause) - 1) = frames;
+  return video;
 }
 
 MissCause repair_cause(const Circumstances& after) {

@@ -5,6 +5,7 @@
 #include "base/miss_cause.h"
 #include "base/time.h"
 #include "base/trouble.h"
+#include "base/video_counts.h"
 #include "car/common/path_state.h"
 
 namespace sidelink::car {
@@ -22,6 +23,8 @@ struct Circumstances {
 // A cause that holds whatever became of the receiver's requests, or kNone. `narrowing` is that of the last
 // frame.
 MissCause plain_cause(const Circumstances& now, Narrowing narrowing);
+
+Video missed_for(MissCause cause, uint64_t frames);
 
 // Otherwise a repair was not bought, or came too late. Only a notice from after the miss can say which.
 MissCause repair_cause(const Circumstances& after);

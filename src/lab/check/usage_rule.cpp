@@ -22,6 +22,8 @@ constexpr double kVideoSlackShare = 0.01;
 constexpr double kRescuedSlackShare = 0.15;
 constexpr double kFramesSlack = 60;  // for each convoy
 
+constexpr Duration kInRangeFor = 12s;  // after a sender was last heard
+
 // A car whose clock differs from its peer's has no date until a relay has answered it. The first
 // acknowledgement of a report of its present run proves such an answer. It cannot read one that was meant for
 // an earlier run.
@@ -103,6 +105,27 @@ Instant first_feedback(const Convoy& convoy, const Viewing& viewing) {
   return kNever;
 }
 
+// When the offers were sent that the receiver heard meanwhile, and for which streams.
+std::vector<const DirectMessage*> offers_heard(const Convoy& convoy, const Viewing& viewing) {
+  std::vector<const DirectMessage*> heard;
+  for (const DirectMessage& message : convoy.all<DirectMessage>()) {
+    if (message.kind != DirectKind::kOffer || message.car != viewing.stream->sender ||
+        message.at < viewing.from || message.at > viewing.until)
+      continue;
+    const auto fate = std::ranges::find(message.fates, viewing.receiver, &DirectFate::listener);
+    if (fate != message.fates.end() && fate->arrival < viewing.closed) heard.push_back(&message);
+  }
+  return heard;
+}
+
+// A receiver that heard a stream offered before a frame and after it knows that the frame was due.
+bool is_between_offers(const Frame& frame, std::span<const DirectMessage* const> offers) {
+  const auto next = std::ranges::upper_bound(offers, frame.capture(), {}, &DirectMessage::at);
+  if (next == offers.begin() || next == offers.end()) return false;
+  const DirectMessage& before = **std::prev(next);
+  return before.stream == (*next)->stream && (*next)->at - before.at < kInRangeFor;
+}
+
 // A held entry is a running total, of which the ledger may have most already.
 void add_held_video(const Convoy& convoy, LedgerSums& sums) {
   const auto lacking = [&](uint64_t LedgerVideo::*count) {
@@ -152,15 +175,18 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
   add_held_video(convoy, findings.ledger);
   // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
   // while it waits for a place on the channel. Nor can a stream begin with a frame that is late once it is
-  // encoded. And on a bad link a receiver may be let in long after others.
+  // encoded. And on a bad link a receiver may be let in long after others. It must count all those frames,
+  // but for the ones of which no offer told it.
   const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
   for (const Stream& stream : convoy.streams()) {
     add_forgotten_video(convoy, stream, findings.ledger);
     for (const Viewing& viewing : stream.viewings) {
       findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       const Instant let_in = std::min(viewing.first_shown, first_feedback(convoy, viewing));
-      findings.ledger.frames_due_before_stream +=
+      const std::vector<const DirectMessage*> offers = offers_heard(convoy, viewing);
+      findings.ledger.frames_due_unheard_of +=
           std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
+            if (is_between_offers(frame, offers)) return false;
             const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
             return (before && too_slow) ||
                    ((before || frame.capture() < let_in) && !link_good(convoy, frame, viewing.receiver));
@@ -186,7 +212,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
   compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
-          meter.frames.due_in_burst + ledger.frames_due_before_stream + ledger.held_due,
+          meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
           ledger.joins_under_way);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,
           ledger.joins_under_way);
