@@ -268,7 +268,8 @@ Result<> Car::watch(CarId sender, Instant now) {
   if (parts_->watches.size() == kWatchesMax) return fail("a car can watch at most {} others", kWatchesMax);
   parts_->watches.emplace_back(parts_->context, parts_->link, parts_->offers, sender);
   const OfferBoard::Entry* heard = parts_->offers.find(sender);
-  parts_->waits.note_asking(sender, heard != nullptr ? std::optional(heard->offer.stream) : std::nullopt, now);
+  parts_->waits.note_asking(sender, heard != nullptr ? std::optional(heard->offer.stream) : std::nullopt,
+                            now);
   return {};
 }
 

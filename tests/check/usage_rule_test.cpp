@@ -327,7 +327,8 @@ TEST(VideoRule, FramesBetweenTwoOffersThatWereHeardAreOwedHoweverBadTheLink) {
   drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
   const Instant first = drive.all<Captured>().front().at;
   const auto offer = [&](Duration after) {
-    drive.add(DirectMessage{first + after, kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, first + after + 2ms, true}}});
+    drive.add(DirectMessage{
+        first + after, kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, first + after + 2ms, true}}});
   };
   offer(100ms);
   EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));

@@ -116,7 +116,9 @@ TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) 
   EXPECT_NEAR(channel["waiting_share"], 1.0 / 3, 0.03);
   EXPECT_LT(channel["served_missed_share"], 0.01);
   EXPECT_GE(channel["yields"], 1);
-  EXPECT_NEAR(judgement.summary["ledger"]["frames_due"].get<double>() / judgement.summary["frames"]["due"].get<double>(), 1, 0.02);
+  EXPECT_NEAR(judgement.summary["ledger"]["frames_due"].get<double>() /
+                  judgement.summary["frames"]["due"].get<double>(),
+              1, 0.02);
 }
 
 TEST(SharedChannel, StreamsOfAFixedSizeTakeTurnsAtTheRoomThatThereIs) {

@@ -109,7 +109,8 @@ bool Place::is_overdue(Instant now) const {
 int Place::places_free(const wire::Need& need, Instant now) const {
   double taken = 0;
   for (const Neighbour& each : neighbours_.all()) {
-    const bool counts = (held() ? each.on_air(now) : each.keeps_place(now)) && !neighbours_.is_silent(each, now);
+    const bool counts =
+        (held() ? each.on_air(now) : each.keeps_place(now)) && !neighbours_.is_silent(each, now);
     taken += counts && (each.is_in_touch(now) || !is_overdue(now)) ? each.need.load_least : 0;
   }
   const auto places = static_cast<int>(std::floor((share_ - taken) / need.load_least));
@@ -130,7 +131,8 @@ bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant n
   taken += std::popcount(theirs) * std::min(need.load_least, other.need.load_least);
   if (taken <= share_) return false;
   if (other.waits(now)) return since_ - other.since >= kSameAge && now - other.since >= kOverdue;
-  return other.on_air(now) && !neighbours_.is_silent(other, now) && now - other.offered_at < kListTrusted && !is_overdue(now);
+  return other.on_air(now) && !neighbours_.is_silent(other, now) && now - other.offered_at < kListTrusted &&
+         !is_overdue(now);
 }
 
 // Whether the channel may be fuller than it seems, for a moment yet.

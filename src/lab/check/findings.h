@@ -140,7 +140,7 @@ struct LedgerSums {
   uint64_t cars_unanswered = 0;
   // What the entries that cars hold would add to the ledger, and what killed cars forgot.
   uint64_t held_due = 0, held_shown = 0, held_rescued = 0, held_stream_bytes = 0;
-  uint64_t joins_under_way = 0;           // viewings that began after their stream had
+  uint64_t joins_under_way = 0;        // viewings that began after their stream had
   uint64_t frames_due_unheard_of = 0;  // by the meter: before a late join, and not between two offers heard
   // As the cars reported them.
   uint64_t video_answers = 0;

@@ -184,13 +184,12 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
       findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       const Instant let_in = std::min(viewing.first_shown, first_feedback(convoy, viewing));
       const std::vector<const DirectMessage*> offers = offers_heard(convoy, viewing);
-      findings.ledger.frames_due_unheard_of +=
-          std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
-            if (is_between_offers(frame, offers)) return false;
-            const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
-            return (before && too_slow) ||
-                   ((before || frame.capture() < let_in) && !link_good(convoy, frame, viewing.receiver));
-          });
+      findings.ledger.frames_due_unheard_of += std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
+        if (is_between_offers(frame, offers)) return false;
+        const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
+        return (before && too_slow) ||
+               ((before || frame.capture() < let_in) && !link_good(convoy, frame, viewing.receiver));
+      });
     }
   }
 }
@@ -212,8 +211,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
   compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
-          meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
-          ledger.joins_under_way);
+          meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due, ledger.joins_under_way);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,
           ledger.joins_under_way);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued, kRescuedSlackShare, 1,
