@@ -205,6 +205,13 @@ TEST_F(Sharing, AStreamKeepsItsTurnInTheQueueThoughItsViewerIsNotHeardForAWhile)
   EXPECT_EQ(channel.claim(now).age, now - began);
 }
 
+TEST_F(Sharing, AStreamThatHasKeptItsTurnDoesNotCallAnEmptyChannelFull) {
+  run(2s, [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); });
+  now += 13s;
+  run(kPeriod, [] {});
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, OneNeighbourWithAFastCameraDoesNotMakeTheChannelFull) {
   constexpr wire::Need kFast{0.173, 0.35, kPeriod / 2};
   const uint64_t named = wire::bit_of(StreamId{1}) | wire::bit_of(StreamId{2}) | wire::bit_of(StreamId{3});

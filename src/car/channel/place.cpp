@@ -162,7 +162,7 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
   }
   become(Standing::kWaiting, now);
   since_ = waiting_since;
-  review_wait(need, now);
+  review_wait(need, 0us, now);
   cautious_since_ = kNever;
 }
 
@@ -172,7 +172,7 @@ void Place::note_used(StreamId stream, Instant now) {
   waited_since_.reset();
 }
 
-void Place::review_wait(const wire::Need& need, Instant now) {
+void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now) {
   int places = places_free(need, now);
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   if (places > 0 && now - room_since_ < kStrangersHeeded) places -= neighbours_.count_strangers(now);
@@ -184,8 +184,7 @@ void Place::review_wait(const wire::Need& need, Instant now) {
     if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
     ahead += each.waits(now) && is_older(each, now) ? 1 : 0;
   }
-  const Duration least = now == since_ ? 0us : kRoomLasts;
-  const Duration patience = ahead < places ? least : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
+  const Duration patience = ahead < places ? room_lasts : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
   if (now - room_since_ >= patience) become(Standing::kSending, now);
 }
 
@@ -226,7 +225,7 @@ bool Place::must_make_way(const wire::Need& need, Instant now) {
 
 void Place::review(const wire::Need& need, Instant now) {
   if (standing_ == Standing::kWaiting) {
-    if (now - wanted_at_ <= kWantedFor) return review_wait(need, now);
+    if (now - wanted_at_ <= kWantedFor) return review_wait(need, kRoomLasts, now);
     const Instant waiting_since = since_;
     become(Standing::kIdle, now);
     lapsed_since_ = waiting_since;
