@@ -14,11 +14,12 @@
 
 With all three, none of 300 seeds on the road and none of 200 at the crossing break a promise.
 
-We also found that a stream lost its turn in the queue if its viewer was not heard during the second for which it was given a place. It now keeps it.
+We also found that a stream lost its turn in the queue if its viewer was not heard during the second for which it was given a place. It now keeps it. Seed 134 then showed that a stream which
+had kept its turn called even an empty channel full for 100 ms, and it now starts at once.
 
 **Cost.** A waiting stream whose offers are lost for 1 s may be passed over if it is slow to see that a place is free.
 
 **Wrong guess.** We first took any two streams that fell silent together for deafness. On a road, two distant ones often end together, so they must have been heard well.
 
-**Test.** `Sharing.TheChannelIsNotCalledFullOnceAStreamHasFallenSilent` was an expected failure. `Sharing.AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped` and
-`Sharing.AStreamKeepsItsTurnIfItsViewerIsNotHeardJustWhenItGetsAPlace` are new.
+**Test.** `Sharing.TheChannelIsNotCalledFullOnceAStreamHasFallenSilent` was an expected failure. `Sharing.AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped`,
+`Sharing.AStreamThatHasKeptItsTurnDoesNotCallAnEmptyChannelFull` and `Sharing.AStreamKeepsItsTurnIfItsViewerIsNotHeardJustWhenItGetsAPlace` are new.

@@ -16,6 +16,9 @@ of range, nor while the sender says that its camera's pictures are missing.
 **Cost.** The ledger's missed share rises, by the waits and by the few frames that each join takes. A stream that never begins now has an entry. The car's own counter `frames_due` still
 has only frames that were sent.
 
+One missed frame makes a report a few bytes longer. That cost a blind receiver its last try in `Recovery.ABlindReceiverThatHasSpentItsCredit...`, whose credit then lasted for 7.7 s of an
+outage, where it had lasted for over 8.5 s. Its last tries are now 1.25 s apart, which makes that 8.7 s. Keeping two fifths of the credit gave 10.5 s, but was late after outages of 4 to 5 s.
+
 **What lost.** An offer gives the age of its wait, which could date the frames before the first offer heard. But that age runs on through breaks in the camera, so it would count frames that
 never were.
 

@@ -11,6 +11,10 @@ using enum PathState;
 constexpr Duration kSearchGapMin = 400ms;
 constexpr Duration kSearchGapMax = kFailoverMax / 2;
 
+// Once a search has lasted this long, the tries of its last credit are this much further apart.
+constexpr Duration kStretchedFrom = 4s;
+constexpr Duration kSearchGapStretch = 250ms;
+
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
 
@@ -160,7 +164,9 @@ Instant ReceiverPath::search(Instant now) {
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
   if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
-  if (now < due(site)) return due(site);
+  const bool stretching = sparing && due(site) > overdue_at_ + kStretchedFrom;
+  const Instant next = due(site) + (stretching ? kSearchGapStretch : 0us);
+  if (now < next) return next;
   return send_try(site, now) ? try_at_ : now + kTryGap / 2;
 }
 
