@@ -184,7 +184,8 @@ void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now
     if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
     ahead += each.waits(now) && is_older(each, now) ? 1 : 0;
   }
-  const Duration patience = ahead < places ? room_lasts : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
+  const Duration patience =
+      ahead < places ? room_lasts : kFirstRefusal + (ahead - places) * kFirstRefusalEach;
   if (now - room_since_ >= patience) become(Standing::kSending, now);
 }
 
