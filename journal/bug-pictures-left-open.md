@@ -15,11 +15,11 @@ frame is 1 ms late.
 
 **J18, noisy fixes.** With 2 m of noise, any run of fixes from the next lane can also come from ours, so every rule that ever shows a car is sometimes
 wrong. A stricter one only trades that for blanks. In seeds 1 to 200 of the made-up drives about 100 runs failed, and none with exact fixes. Of eight
-that we read, five showed no car where they should have, two dropped one up to 0.4 s late, and one took a car further on in our lane. We tried no
-other rule.
+that we read, five showed no car where they should have, two dropped one up to 0.4 s late, and one took a car further on in our lane. That last kind
+has since been [mended](bug-J18-reckoned-past-us.md).
 
 **K4, a source that hangs at a standstill.** [Its fixes are those of a car that stands](bug-K4-reversing-and-shunting.md). Through gpsd they have
-dates, and a date that repeats is dropped, so that position expires. The API and the library give no date to go by.
+dates, and a date that repeats is dropped, so that position expires. The API and the library give no date to go by, but [a speed that stops wavering](bug-K4-hung-at-a-standstill.md) shows it.
 
 **cabin-12c, H.265 with intra refresh.** x265 marks no point from which such a stream is right, and it never is. Joined at frame 5 by ffmpeg, a
 quarter of the samples were wrong by over 8 levels at frame 20, 1% at frame 40, and some by 13 levels still at frame 119. So showing it would show

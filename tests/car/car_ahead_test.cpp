@@ -283,11 +283,18 @@ TEST_P(Road, ASourceWhoseSpeedWaversIsSeenToHangAtAStandstill) {
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
 class ExactFixes : public Road {};
+class OneReceiver : public Road {};
 class KnownBug : public Road {};
 
 TEST_P(ExactFixes, ASlowOvertakeKeepsTheView) {
   const Curve gaining = [](double seconds) { return 22 * seconds + std::max(0.0, seconds - 10); };
   EXPECT_THAT(drive({{gaining, shift(0, kLane, 10)}, {steady(60, 22)}}, 60s), ElementsAre(1));
+}
+
+TEST_P(ExactFixes, ALeaderWhoseLastSpeedWasTooLowIsNotReplacedByOneFurtherOn) {
+  const Curve speeding_up = [](double seconds) { return 22 * seconds + 3 * std::max(0.0, seconds - 30); };
+  const Driver leader{.far = [&](double seconds) { return 15 + speeding_up(seconds); }, .fixes_until = 30s};
+  EXPECT_THAT(drive({{speeding_up}, leader, {steady(120, 22)}}, 45s), ElementsAre(1, kNone));
 }
 
 TEST_P(ExactFixes, OfTwoCarsThatSeemAbreastInOurLaneNeitherIsShown) {
@@ -307,7 +314,17 @@ TEST_P(KnownBug, ASourceThatHangsAtAStandstillKeepsACarThatHasLeft) {
   known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
-TEST_P(KnownBug, NoisyFixesNowAndThenLoseTheLeaderOrTakeACarFurtherOn) {
+TEST_P(KnownBug, NoisyFixesNowAndThenMissTheLeader) {
+  gnss = kReceivers[2];
+  int missed = 0;
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    random.seed(seed);
+    missed += drive({{steady(0, 10)}, {steady(100, 10)}}, 30s).empty();
+  }
+  known_bug([&] { EXPECT_EQ(missed, 0); });
+}
+
+TEST_P(OneReceiver, NoNoiseReplacesALeaderThatHasLostItsFix) {
   gnss = kReceivers.back();
   int wrong = 0;
   for (uint64_t seed = 1; seed <= 400; ++seed) {
@@ -315,10 +332,11 @@ TEST_P(KnownBug, NoisyFixesNowAndThenLoseTheLeaderOrTakeACarFurtherOn) {
     wrong += drive({{steady(0, 25)}, {.far = steady(15, 25), .fixes_until = 30s}, {steady(90, 25)}}, 40s) !=
              std::vector{1, kNone};
   }
-  known_bug([&] { EXPECT_EQ(wrong, 0); });
+  EXPECT_EQ(wrong, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Once, ExactFixes, testing::Values(std::tuple(kReceivers[0], 1)));
+INSTANTIATE_TEST_SUITE_P(Once, OneReceiver, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, KnownBug, testing::Values(std::tuple(kReceivers[0], 1)));
 
 // It gives a fix a second, and states an error of 5 m, of which its fixes show little.

@@ -20,6 +20,7 @@ constexpr double kCrawlStepErrors = 4;
 // A pose that is older says little of the car's lane: it may have veered by this share of its way since.
 constexpr Duration kPoseAgeUsual = 1700ms;
 constexpr double kVeer = 0.5;
+constexpr double kSpeedDoubt = 6;  // metres a second, by which its speed may have been out or have changed
 
 // We are still overtaking for as long as the gap shrinks in each kOvertakeLookGap: by that share, or by so
 // many standard errors.
@@ -46,6 +47,12 @@ constexpr Duration kUnheardMax = 5s;
 constexpr Duration kTurningRound = 6s;
 
 constexpr Duration kWithoutFixMax = 20s;
+
+// Reckoned from an old position, a car seems to fall back past us if its speed was a little out.
+bool may_be_level(const Pose& pose, const Pose& own, Instant now) {
+  const double reckoned = offset_between(own.position_at(now), pose.position_at(now)).length();
+  return pose.expired(now) && reckoned < kSpeedDoubt * to_seconds(now - pose.at);
+}
 
 }  // namespace
 
@@ -135,6 +142,7 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own
   const bool keeping = chosen != tracks_.end() && chosen->second.ahead && can_keep(chosen->second, now);
   std::optional<std::pair<double, CarId>> nearest;
   for (const auto& [car, track] : tracks_) {
+    if (track.unplaced && !keeping) return {std::nullopt, Doubt::kPositionLost};
     if (!track.ahead) continue;
     const Lane lane = track.judge.lane();
     const bool kept = keeping && car == choice_;
@@ -180,7 +188,11 @@ void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOff
     return;
   }
   const double heading = *own->heading;
-  for (auto& [car, track] : tracks_) place(track, *own, heading, seconds, now);
+  for (auto& [car, track] : tracks_) {
+    const bool was_in_the_way = track.unplaced || (track.ahead && track.judge.lane() != Lane::kOther);
+    place(track, *own, heading, seconds, now);
+    track.unplaced = was_in_the_way && !track.ahead && may_be_level(track.trail.newest(), *own, now);
+  }
   watch_overtake(now);
   const auto [best, doubt] = judge(*own, now);
   if (std::exchange(favourite_, best) != best) favourite_since_ = now;

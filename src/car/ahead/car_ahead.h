@@ -49,6 +49,7 @@ class CarAhead {
     FixJudge fix_judge;
     LaneJudge judge;
     std::optional<double> ahead;  // metres along the road; none unless it is ahead of us and in range
+    bool unplaced = false;        // it was ahead, and only a position that has expired says that it is not
     double error = 0;             // of the offset between the two cars, as in Pose::accuracy
     double turn = 0;              // degrees from our heading to the furthest that it has swung ahead of us
     double aside = 0;             // metres from us to its way
