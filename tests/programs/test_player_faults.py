@@ -1,5 +1,6 @@
 """sidelink-play behind an RTP output, while packets are lost, it stalls, and others send to it."""
 
+import queue
 import signal
 import socket
 import subprocess
@@ -46,22 +47,37 @@ class PlayerFaults(CameraTest):
         until("the road is shown", lambda: len(self.roads) >= wanted)
 
     def start_by_proxy(self, codec: str) -> None:
-        """The player is behind a forwarder, which gives each packet to self.forward."""
+        """The player is behind a forwarder, which loses, alters and holds packets as it is told."""
         proxy = self.proxy = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         proxy.bind(("127.0.0.1", 0))
         port, self.player_port = proxy.getsockname()[1], free_port()
         self.host, self.flipped, self.losing = "127.0.0.1", 0, False
+        self.held_s, self.clock_back_s = 0.0, 0
         output = f'rtp = "127.0.0.1:{port}"\nsdp = "ahead.sdp"\ncodec = "{codec}"'
         self.start_rtp(Camera(shoot()), f"reencode = {str(codec == 'vp8').lower()}", output)
         described = (self.folder / "ahead.sdp").read_text()
         (self.folder / "far.sdp").write_text(described.replace(f"video {port}", f"video {self.player_port}"))
 
+        link: queue.SimpleQueue[tuple[float, bytearray]] = queue.SimpleQueue()
+
         def forward() -> None:
             try:
                 while packet := bytearray(proxy.recv(2000)):
                     packet[11] ^= self.flipped
+                    stamp = int.from_bytes(packet[4:8], "big") - self.clock_back_s * 90_000
+                    packet[4:8] = (stamp % 2**32).to_bytes(4, "big")
                     if not (self.losing and is_key(packet)):
-                        proxy.sendto(packet, (self.host, self.player_port))
+                        link.put((time.monotonic(), packet))
+            except OSError:
+                pass
+
+        def deliver() -> None:
+            try:
+                while True:
+                    came, packet = link.get()
+                    while time.monotonic() < came + self.held_s:
+                        time.sleep(0.002)
+                    proxy.sendto(packet, (self.host, self.player_port))
             except OSError:
                 pass
 
@@ -71,6 +87,7 @@ class PlayerFaults(CameraTest):
             return packet[12] & 31 == 5 or (packet[12] & 31 == 28 and packet[13] & 0x5F == 0x45)
 
         threading.Thread(target=forward, daemon=True).start()
+        threading.Thread(target=deliver, daemon=True).start()
         self.play("far.sdp")
         self.await_roads()
 
@@ -114,6 +131,23 @@ class PlayerFaults(CameraTest):
         ages = [age_ms(number_of(picture[8 * WIDTH:]), at) for picture, at in whole]
         # The stall may have caught a picture inside the sink.
         self.assertLessEqual(sum(age > 400 for age in ages), 2, ages)
+
+    def test_what_a_link_has_held_up_is_not_played_however_long_it_held_it(self) -> None:
+        self.start_by_proxy("vp8")
+        self.held_s = 4
+        self.expect_only_blanks()
+        roads = len(self.roads)
+        time.sleep(6)
+        self.held_s = 11
+        time.sleep(11)
+        self.assertEqual(len(self.roads), roads)
+        self.held_s = 0
+        self.await_roads()
+
+    def test_video_resumes_after_the_cars_computer_has_restarted(self) -> None:
+        self.start_by_proxy("vp8")
+        self.clock_back_s = 100
+        self.await_roads(60)
 
     def test_video_resumes_after_a_quick_restart(self) -> None:
         self.start_by_proxy("vp8")
