@@ -259,6 +259,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A compressing camera that looped its old buffers was shown as live](bug-dash-1-compressed-loop.md)
 - [An old buffer that came only now and then was shown every time](bug-dash-6-occasional-old-buffer.md)
 - [A healthy camera on an unlit road at town speed was withheld as frozen](bug-dash-7-slow-night-road.md)
+- [The player showed a backlog as live after its link had stalled](bug-port-3-player-plays-a-backlog.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
 - [A displaced home reads as caught up while its former shards lack it](bug-model-1-displaced-home.md)
@@ -466,5 +467,5 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Streams passed the warning round, and a waiting one starved](bug-lens-4-streams-passed-the-warning-round.md)
 - [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
 - [A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted](bug-lens-3-clock-set-back-unseen.md)
-- [Three finds in cameras, positions and the queue that are left open](bug-lens-1-3-4-left-open.md)
+- [A healthy camera under lamps that flicker was withheld as frozen](bug-lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

@@ -16,4 +16,8 @@ camera was still at 10 frames a second.
 **Cost.** A made-up wiper with a period of exactly 1 s is withheld in 5% of its pictures, in a model of the detector. At 720p and 0.5 Mbps, a loop of 16 is still missed in
 some scenes, in one for 94% of its pictures.
 
+**A second attempt** came with [lens-1](bug-lens-1-flickering-light.md). Loops of 16 and 30 at 0.5 Mbps or more now pass for live in under 1% of their pictures. At 0.15 Mbps
+about 80% do, as before, and so does a frozen picture: the encoder never catches up with its source, so each picture differs from all others by more than a slow road does. We
+searched 20 thresholds, and compared with 96 pictures in place of 32. The best that we saw still missed 75%, and withheld 5% of healthy pictures.
+
 **Test.** `StillDetector.ALoopIsSeenThroughItsEncodersNoise` failed before. `KnownBug.ALongLoopIsMissedBehindAStarvedEncoder` shows what is left.

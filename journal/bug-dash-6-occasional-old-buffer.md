@@ -10,7 +10,17 @@
 camera had the same fault. While the car moves, its picture is withheld if it jumps back to an older one. The tester's case now shows none.
 
 **Cost.** Each frame leaves about 0.6 ms later at 720p, on a busy machine. Receivers take an unfinished frame for a loss. An old buffer that is passed through is still shown, since it is
-decoded only after it has left. So is a compressed one while the car stands, which looks like a flashing light, and any from over 32 new pictures ago.
+decoded only after it has left. So is a compressed one while the car stands, which looks like a flashing light, and a compressed one from over 32 new pictures ago.
 
 **Test.** `CInterface.AnOldBufferIsNotShownEvenTheFirstTime` failed before. `StillDetector.AStuckBufferIsSeenThroughItsEncodersNoise` covers the detector for compressed
-pictures, but no test gives one such buffer to a real car. `KnownBug.ABufferFromLongAgoPassesForNew` shows a part of what is left.
+pictures, but no test gives one such buffer to a real car. `KnownBug.ACompressedBufferFromLongAgoPassesForNew` shows a part of what is left.
+
+## An uncompressed buffer from long ago
+
+Only 32 hashes were kept. Now 131,072 are, which is over an hour's and takes about 7 MB. `RepeatDetector.ABufferFromLongAgoIsOld` failed before.
+
+A clip that someone plays again and again would then be withheld for good. No driver has more than 32 buffers, so a longer run of old pictures is shown, and such a clip
+loses 32 pictures once. The mock camera's noise repeated after 4,096 frames, and now has more bits.
+
+Compressed pictures have no exact hash, and each comparison costs time and may match a healthy road, so their memory stays at 32. Of single buffers that were 8 pictures old,
+about a third are missed there, as before.

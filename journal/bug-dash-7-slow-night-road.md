@@ -35,4 +35,7 @@ A fixed camera over the car park is still in 56% of its pictures, against 63%. W
 **Cost.** The darkest roads still lose a few pictures, and one whose marks are only a few levels bright is withheld throughout. Nothing in such a picture tells it from a
 frozen one behind an encoder. Fresh noise would, in an uncompressed one, but a frozen analogue source has that too.
 
+**A second attempt** came with [lens-1](bug-lens-1-flickering-light.md), which has today's rule. Of the faintest roads' pictures, 65% were withheld with a least tolerance of 1.5 levels,
+35% with 1.25 and 14% with 1. But long loops then passed for live in 3% of their pictures, against 0.3%, so we kept 1.5.
+
 **Test.** `StillDetector.ASlowUnlitRoadIsStillOnlyOnceItsCameraHangs` failed before. `KnownBug.ARoadThatIsTooFaintIsStillAlthoughItGoesBy` shows what is left.

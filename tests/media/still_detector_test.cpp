@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <functional>
+#include <numbers>
 
 #include "base/random.h"
 #include "media/display/drawing.h"
@@ -38,6 +40,26 @@ std::vector<Picture> unlit_road(size_t frames) {
   return pictures;
 }
 
+// Gives each sample the brightness that `light` makes of it, from the picture's number and its place.
+std::vector<Picture> lit(std::vector<Picture> pictures,
+                         const std::function<double(int, int, int, double)>& light) {
+  for (int n = 0; Picture & picture : pictures) {
+    for (int y = 0; y < kSize.height; ++y)
+      for (int x = 0; x < kSize.width; ++x)
+        picture.row(0, y)[x] = static_cast<uint8_t>(std::min(light(n, x, y, picture.row(0, y)[x]), 255.0));
+    ++n;
+  }
+  return pictures;
+}
+
+// Lamps that flicker at 100 Hz, as a rolling shutter sees them.
+std::vector<Picture> banded(std::vector<Picture> pictures, double depth) {
+  std::vector<double> gains(kSize.height);
+  for (int y = 0; y < kSize.height; ++y) gains[y] = 1 + depth * std::sin(2 * std::numbers::pi * y / 120);
+  return lit(std::move(pictures),
+             [&](int n, int, int y, double sample) { return sample * gains[(y + 40 * n) % gains.size()]; });
+}
+
 // As a noisy camera's encoder gives them. After the last, its sensor goes round so many of its buffers.
 std::vector<Picture> encoded(const std::vector<Picture>& pictures, const std::string& rate, size_t loop = 0) {
   const Scratch scratch;
@@ -55,13 +77,13 @@ std::vector<Picture> encoded(const std::vector<Picture>& pictures, const std::st
   return film(coded, 120);
 }
 
-// For each picture, whether it is called still.
-std::string judge(const std::vector<Picture>& pictures) {
+// For each picture, whether it is called still, or to have gone back.
+std::string judge(const std::vector<Picture>& pictures, bool with_jumps = false) {
   StillDetector detector;
   std::string verdicts;
   for (const Picture& picture : pictures) {
     detector.see(picture, at(verdicts.size()));
-    verdicts += detector.still() ? 's' : '.';
+    verdicts += detector.still() ? 's' : (with_jumps && detector.went_back() ? 'b' : '.');
   }
   return verdicts;
 }
@@ -143,10 +165,54 @@ TEST(StillDetector, AStuckBufferIsSeenThroughItsEncodersNoise) {
   }
 }
 
+TEST(StillDetector, ARoadGoesByUnderLampsThatFlicker) {
+  const std::vector<Picture> road = film("road", 120, 90);
+  for (const double depth : {0.05, 0.3}) {
+    const std::vector<Picture> pictures = banded(road, depth);
+    EXPECT_EQ(judge(pictures, true), std::string(120, '.')) << depth;
+    EXPECT_EQ(judge(encoded(pictures, "1M"), true), std::string(120, '.')) << depth;
+  }
+}
+
+double strobe(int n, int x, int, double sample) { return sample + (n % 5 == 0 ? x / 16.0 : 0); }
+double wiper(int n, int x, int y, double sample) {
+  return std::abs(x + y / 4 - 50 * std::abs(n % 24 - 12) - 60) < 30 ? 16 : sample;
+}
+
+TEST(StillDetector, AnUnlitRoadGoesByUnderAStrobeOrAWiper) {
+  const std::vector<Picture> road = unlit_road(120);
+  EXPECT_EQ(judge(lit(road, strobe)), std::string(120, '.'));
+  EXPECT_EQ(judge(lit(road, wiper)).substr(45), std::string(75, '.'));
+}
+
+TEST(KnownBug, ASlowUnlitRoadLosesSomePicturesUnderAWiper) {
+  const std::string verdicts = judge(lit(unlit_road(120), wiper), true);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
+}
+
+TEST(StillDetector, ACameraThatHangsUnderLampsThatFlickerIsStill) {
+  const std::vector<Picture> road = banded(film("road", 40), 0.1);
+  for (const size_t loop : {1, 3, 4, 16})
+    EXPECT_EQ(judge(encoded(road, "1M", loop)).substr(50), std::string(70, 's')) << loop;
+}
+
+TEST(StillDetector, SomeoneWhoCrossesAStillSceneIsNotTakenForPrint) {
+  std::vector<Picture> pictures(120, film("road", 1)[0]);
+  for (uint16_t x = 40; Picture & picture : pictures) fill(picture, {x += 2, 170, 10, 30}, {235, 128, 128});
+  EXPECT_EQ(judge(pictures), std::string(120, '.'));
+}
+
 TEST(KnownBug, ALongLoopIsMissedBehindAStarvedEncoder) {
   std::vector<Picture> road = film("road", 40);
   const std::string verdicts = judge(encoded(road, "40k", 30));
   known_bug([&] { EXPECT_EQ(verdicts.substr(70), std::string(50, 's')); });
+}
+
+TEST(KnownBug, ACompressedBufferFromLongAgoPassesForNew) {
+  std::vector<Picture> road = film("road", 61);
+  road.back() = road.front();
+  const std::string verdicts = judge(road, true);
+  known_bug([&] { EXPECT_NE(verdicts.back(), '.'); });
 }
 
 TEST(KnownBug, ARoadThatIsTooFaintIsStillAlthoughItGoesBy) {
@@ -157,21 +223,27 @@ TEST(KnownBug, ARoadThatIsTooFaintIsStillAlthoughItGoesBy) {
   known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
 }
 
-TEST(KnownBug, ABufferFromLongAgoPassesForNew) {
+TEST(RepeatDetector, ABufferFromLongAgoIsOld) {
   const std::vector<Picture> road = film("road", 40);
   RepeatDetector detector;
   for (size_t n = 0; n < road.size(); ++n) EXPECT_FALSE(detector.frozen(road[n], at(n)));
-  known_bug([&] { EXPECT_TRUE(detector.frozen(road[0], at(40))); });
+  for (size_t n = 40; const size_t old : {0, 0, 1, 2})
+    EXPECT_TRUE(detector.frozen(road[old], at(n++))) << old;
 }
 
-TEST(KnownBug, ACounterInTheMiddleOfThePictureHidesAFreeze) {
+TEST(RepeatDetector, ARecordingThatIsPlayedAgainAndAgainIsWithheldOnlyAtFirst) {
+  const std::vector<Picture> road = film("road", 100);
+  RepeatDetector detector;
+  for (size_t n = 0; n < 350; ++n) EXPECT_EQ(detector.frozen(road[n % 100], at(n)), n >= 100 && n < 132) << n;
+}
+
+TEST(StillDetector, ACounterInTheMiddleOfThePictureHidesNoFreeze) {
   std::vector<Picture> pictures(30, film("road", 1)[0]);
   for (size_t n = 0; n < pictures.size(); ++n)
     for (int bit = 0; bit < 5; ++bit)
       fill(pictures[n], {static_cast<uint16_t>(40 + 24 * bit), 96, 24, 24},
            {static_cast<uint8_t>(n >> bit & 1 ? 235 : 16), 128, 128});
-  const std::string verdicts = judge(pictures);
-  known_bug([&] { EXPECT_EQ(verdicts.substr(10), std::string(20, 's')); });
+  EXPECT_EQ(judge(pictures).substr(10), std::string(20, 's'));
 }
 
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {

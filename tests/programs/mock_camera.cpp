@@ -31,7 +31,7 @@ constexpr long kIntervalNs = 33'333'333;
 constexpr long kSecondNs = 1'000'000'000;
 constexpr long kLateNs = 80'000'000;
 constexpr uint32_t kPlanesMax = 2;
-constexpr uint32_t kNoiseBits = 12;
+constexpr uint32_t kNoiseBits = 24;
 
 template <typename Function>
 Function* real(const char* name) {

@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <bit>
 #include <deque>
+#include <set>
 
 #include "base/time.h"
-#include "media/picture/picture.h"
+#include "media/picture/cells.h"
 
 namespace sidelink::media {
 
@@ -15,8 +16,6 @@ namespace sidelink::media {
 inline constexpr Duration kRepeatsMax = 200ms;
 // A loop of up to this many pictures is noticed. A V4L2 driver has no more buffers.
 inline constexpr size_t kLoopPicturesMax = 32;
-// Cameras print their clock in this part of the top or the bottom, and it ticks on over a frozen picture.
-inline constexpr int kMarginDivisor = 9;
 
 class RepeatDetector {
  public:
@@ -32,15 +31,31 @@ class RepeatDetector {
       std::rotate(hashes_.begin() + 1, found, found + 1);  // a buffer that is stuck must not be forgotten
       return true;
     }
-    new_at_ = capture;
-    hashes_.push_front(hash);
+    // More old pictures in a row than a driver has buffers are a recording, which someone plays on purpose.
+    long_ago_run_ = remember(hash) ? 0 : long_ago_run_ + 1;
+    const bool old = long_ago_run_ > 0 && long_ago_run_ <= kLoopPicturesMax;
+    if (!old) new_at_ = capture;
+    hashes_.insert(hashes_.begin() + (old ? 1 : 0), hash);
     hashes_.resize(std::min(hashes_.size(), kLoopPicturesMax));
-    return false;
+    return old;
   }
 
   bool repeating() const { return suspect_for_ > 0; }  // a recent picture was not new
 
  private:
+  static constexpr size_t kRememberedMax = size_t{1} << 17;  // over an hour's, at 30 a second
+
+  // Whether it is new.
+  bool remember(uint64_t hash) {
+    if (!remembered_.insert(hash).second) return false;
+    order_.push_back(hash);
+    if (order_.size() > kRememberedMax) {
+      remembered_.erase(order_.front());
+      order_.pop_front();
+    }
+    return true;
+  }
+
   static uint64_t hash_inside_margins(const Picture& picture) {
     uint64_t hash = 0;
     for (int plane = 0; plane < Picture::kPlanes; ++plane) {
@@ -54,6 +69,9 @@ class RepeatDetector {
   size_t suspect_for_ = 0;       // pictures
   std::deque<uint64_t> hashes_;  // of the last new pictures
   Instant new_at_;
+  std::set<uint64_t> remembered_;  // a hash table would stall a frame as it grew
+  std::deque<uint64_t> order_;     // the same, the oldest first
+  size_t long_ago_run_ = 0;        // pictures that were remembered, and not among the last
 };
 
 }  // namespace sidelink::media

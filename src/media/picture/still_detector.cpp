@@ -1,42 +1,54 @@
 #include "media/picture/still_detector.h"
 
-#include <numeric>
+#include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace sidelink::media {
 namespace {
 
-constexpr PictureSize kCellsMax{80, 45};
-constexpr int kCellSideMin = 8;  // pixels
-constexpr int kLevel = 16;       // one grey level, in a cell's units. A dark road changes by less
+constexpr int kLevel = Cells::kLevel;
 
 // A picture is new if so many cells differ from each known one by more than the tolerance.
-constexpr int kChangedCellsMin = 4;
-// That is twice the step that nine cells in ten stayed within, in the worst of the last pictures. Those reach
-// back to a key frame, whose errors are the largest.
-constexpr int kStepsInTolerance = 2;
-constexpr size_t kStepsKept = 32;
+constexpr int kChangedCellsMin = 3;
+// That is a multiple of the step that all but this part of the patches stayed within, in the worst of the
+// last pictures. Those reach back to a key frame, whose errors are the largest.
+constexpr int kStepsInTolerance = 3;
+constexpr int kOutlierDivisor = 14;
+constexpr size_t kMeasuresKept = 32;
 // Where everything moves, the step is no measure of noise, and it misses errors that keep to a few sharp
 // edges. So the tolerance is held between these parts of the contrast, and between these levels.
 constexpr int kLeastOfContrast = 48;
-constexpr int kMostOfContrast = 8;
+constexpr int kMostOfContrast = 6;
 constexpr int kToleranceMin = 3 * kLevel / 2;
-constexpr int kToleranceMax = 12 * kLevel;
+constexpr int kToleranceMax = 20 * kLevel;
 // A well lit scene has many edges, and no need of a fine tolerance. So that is at least this part of the
 // contrast that most of its cells span, up to that level.
-constexpr int kLeastOfSpan = 12;
-constexpr int kWellLitTolerance = 13 * kLevel / 2;
+constexpr int kLeastOfSpan = 6;
+constexpr int kWellLitTolerance = 8 * kLevel;
 constexpr int kFlatContrastMax = 6 * kLevel;
 
 // A starved encoder's errors pass any tolerance. But a road that goes by is nearest to its last picture, and
 // a loop is much nearer to an older one.
-constexpr double kRepeatsWithin = 2.0 / 3;  // of the distance to the last
-constexpr double kStaysStillWithin = 0.9;
+constexpr double kRepeatsWithin = 0.75;  // of the distance to the last
+constexpr double kStaysStillWithin = 0.8;
 constexpr int kNearingRun = 6;  // pictures, however slow the camera
-// One picture by itself must be nearer still, and must have changed this part of the cells. Evenly spaced
-// dashes come back too, but they change fewer.
-constexpr double kWentBackWithin = 0.5;
-constexpr int kJumpDivisor = 32;
+// So is a road under a light or a wiper that has come back. But then its shapes have not come back with it.
+// So no cells may have moved by this many steps since the older picture, which no noise explains. And each
+// patch votes for that picture or for the last, and the older must win by so many times.
+constexpr int kStepsBeyondNoise = 10;
+constexpr double kRepeatsMajority = 1;
+constexpr double kWentBackMajority = 4;  // one picture by itself must win by more
+constexpr double kStaysStillMajority = 0.5;
+constexpr double kDifferenceOfNoise = 3 * kLevel;  // a smaller one has little weight
+constexpr double kVoteMin = 0.03;
+constexpr double kVotesOfChance = 0.1;
+// Where the encoder blurs the shapes too, time tells. A road leaves its old pictures ever further behind, and
+// a loop stays about as near to them as to its recent ones.
+constexpr size_t kSeenMax = 3 * kLoopPicturesMax;
+constexpr double kNoFurtherWithin = 1.1;
+// A loop that is much nearer to the old ones is longer than a driver's, and is a recording.
+constexpr double kRecordingWithin = 0.5;
 
 // Each still picture takes so many new ones to make up for. A coarse key frame and its first refinements may
 // all look new, but they are fewer than the most.
@@ -46,49 +58,66 @@ constexpr int kDoubtMax = 10;
 constexpr size_t kSamples = 1000;
 constexpr size_t kNoisySamplesMin = 100;
 
-// Each is counted from their mean, since a lamp that flickers moves nothing.
-std::vector<int16_t> cells_of(const Picture& picture) {
-  const int width = picture.width();
-  const int across = std::clamp(width / kCellSideMin, 1, kCellsMax.width);
-  const int down = std::clamp(picture.height() / kCellSideMin, 1, kCellsMax.height);
-  std::vector<int16_t> cells;
-  std::vector<int> columns;
-  for (int y = down / kMarginDivisor; y < down - down / kMarginDivisor; ++y) {
-    const int top = y * picture.height() / down;
-    const int bottom = (y + 1) * picture.height() / down;
-    columns.assign(width, 0);
-    for (int row = top; row < bottom; ++row)
-      std::transform(columns.begin(), columns.end(), picture.row(0, row), columns.begin(), std::plus{});
-    for (int x = 0; x < across; ++x) {
-      const int left = x * width / across;
-      const int right = (x + 1) * width / across;
-      const int sum = std::reduce(columns.begin() + left, columns.begin() + right);
-      cells.push_back(static_cast<int16_t>(sum * kLevel / ((right - left) * (bottom - top))));
+using Differences = std::vector<Cells::Difference>;
+
+using Pictures = std::deque<Cells>;
+
+// Which of these is nearest, and how near.
+std::pair<Pictures::const_iterator, int> nearest_to(const Cells& cells, Pictures::const_iterator first,
+                                                    const Pictures::const_iterator& end) {
+  std::pair nearest{first, std::numeric_limits<int>::max()};
+  for (; first != end; ++first)
+    if (const int distance = cells.distance(*first); distance < nearest.second) nearest = {first, distance};
+  return nearest;
+}
+
+int step_of(Differences differences) {
+  if (differences.empty()) return 0;
+  const auto edge = differences.end() - 1 - std::ssize(differences) / kOutlierDivisor;
+  std::ranges::nth_element(differences, edge, {}, &Cells::Difference::of_both);
+  return static_cast<int>(edge->of_both);
+}
+
+// Judges one picture by others.
+class Comparison {
+ public:
+  Comparison(const Cells& cells, int tolerance, std::optional<Cells::Around> print)
+      : cells_(cells), tolerance_(tolerance), print_(print) {}
+
+  bool like(const Cells& other) const { return within(other, tolerance_); }
+
+  // The votes for the older picture, as a multiple of those for the newer. None, if something has moved
+  // since.
+  double majority(const Cells& older, const Differences& from_older, const Differences& from_newer) const {
+    if (!within(older, std::max(tolerance_, kStepsBeyondNoise * step_of(from_older)))) return 0;
+    double for_older = 0;
+    double for_newer = kVotesOfChance;
+    for (size_t i = 0; i < from_older.size(); ++i) {
+      const double to_older = from_older[i].of_fainter;
+      const double to_newer = from_newer[i].of_fainter;
+      const double vote = (to_newer - to_older) / (to_newer + to_older + kDifferenceOfNoise);
+      (vote > 0 ? for_older : for_newer) += std::max(std::abs(vote) - kVoteMin, 0.0);
     }
+    return for_older / for_newer;
   }
-  const auto mean = std::reduce(cells.begin(), cells.end(), 0) / std::ssize(cells);
-  for (int16_t& cell : cells) cell = static_cast<int16_t>(cell - mean);
-  return cells;
-}
 
-int changed_cells(std::span<const int16_t> a, std::span<const int16_t> b, int tolerance) {
-  const auto changed = [=](int x, int y) { return std::abs(x - y) > tolerance ? 1 : 0; };
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::plus{}, changed);
-}
+  bool gets_nowhere(const Pictures& seen) const {
+    if (seen.size() <= kLoopPicturesMax) return false;
+    const auto [recent, to_recent] = nearest_to(cells_, seen.begin(), seen.begin() + kLoopPicturesMax);
+    const auto [old, to_old] = nearest_to(cells_, seen.begin() + kLoopPicturesMax, seen.end());
+    return to_old < kNoFurtherWithin * to_recent && to_old > kRecordingWithin * to_recent &&
+           majority(*old, cells_.differences(*old), cells_.differences(*recent)) > kStaysStillMajority;
+  }
 
-// No cell counts for much, or a wiper that comes back would outweigh the road.
-int distance(std::span<const int16_t> a, std::span<const int16_t> b, int tolerance) {
-  const auto apart = [=](int x, int y) { return std::min(std::abs(x - y), 2 * tolerance); };
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::plus{}, apart);
-}
+ private:
+  bool within(const Cells& other, int most) const {
+    return cells_.changed(other, most, print_) < kChangedCellsMin;
+  }
 
-// The value that all but a tenth of them come before.
-template <typename Order = std::less<>>
-int most_of(std::vector<int16_t> values, Order order = {}) {
-  const auto edge = values.end() - 1 - std::ssize(values) / 10;
-  std::ranges::nth_element(values, edge, order);
-  return *edge;
-}
+  const Cells& cells_;
+  int tolerance_;
+  std::optional<Cells::Around> print_;
+};
 
 }  // namespace
 
@@ -103,56 +132,70 @@ void StillDetector::see_noise(const Picture& picture) {
   noisy_ = (noisy_ || !still_) && changed >= kNoisySamplesMin;
 }
 
-int StillDetector::measure_tolerance(const Cells& cells, int contrast) {
-  Cells changes(cells.size());
-  std::ranges::transform(last_, cells, changes.begin(), [](int x, int y) { return std::abs(x - y); });
-  steps_.push_front(most_of(std::move(changes)));
-  steps_.resize(std::min(steps_.size(), kStepsKept));
-  const int noise = kStepsInTolerance * std::ranges::max(steps_);
-  const int span = most_of(cells) - most_of(cells, std::greater{});
+// The contrast is that of the dullest of the last pictures, since a flash must not hide the road between.
+int StillDetector::measure_tolerance(Measures latest) {
+  measures_.push_front(latest);
+  measures_.resize(std::min(measures_.size(), kMeasuresKept));
+  const int noise = kStepsInTolerance * std::ranges::max(measures_, {}, &Measures::step).step;
+  const int contrast = std::ranges::min(measures_, {}, &Measures::contrast).contrast;
+  const int span = std::ranges::min(measures_, {}, &Measures::span).span;
   const int least = std::max(kToleranceMin, std::min(span / kLeastOfSpan, kWellLitTolerance));
   return std::clamp(std::clamp(noise, contrast / kLeastOfContrast, contrast / kMostOfContrast), least,
                     kToleranceMax);
 }
 
-bool StillDetector::nears_older(const Cells& cells, const Cells& before, int tolerance) {
-  if (known_.empty()) return false;
-  const auto away = [&](const Cells& other) { return distance(other, cells, tolerance); };
-  const auto nearest = std::ranges::min_element(known_, {}, away);
-  const int least = away(*nearest);
-  went_back_ = nearest != known_.begin() && least < kWentBackWithin * away(before) &&
-               changed_cells(before, cells, tolerance) > std::ssize(cells) / kJumpDivisor;
-  if (went_back_)
-    std::rotate(known_.begin() + 1, nearest, nearest + 1);  // a stuck buffer must not be forgotten
-  return least < (still_ ? kStaysStillWithin : kRepeatsWithin) * away(before);
+StillDetector::Match StillDetector::match(const Cells& cells) {
+  if (known_.empty()) return Match::kNone;
+  const Cells& before = seen_.front();
+  const auto [nearest, least] = nearest_to(cells, known_.begin(), known_.end());
+  const int to_last = cells.distance(before);
+  const Differences from_nearest = cells.differences(*nearest);
+  const Differences from_last = cells.differences(before);
+  const int step = step_of(to_last < least ? from_last : from_nearest);
+  const Comparison comparison(cells, measure_tolerance({step, cells.contrast(), cells.span()}),
+                              print_finder_.see(cells, before));
+  const auto like = [&](const Cells& other) { return comparison.like(other); };
+
+  const double majority = comparison.majority(*nearest, from_nearest, from_last);
+  const bool nearer = least < kRepeatsWithin * to_last && majority > kRepeatsMajority;
+  const bool stays = still_ && least < kStaysStillWithin * to_last && majority > kStaysStillMajority;
+  // The first picture of another scene is as far from the old ones as from the recent, too.
+  const bool was_nowhere = std::exchange(nowhere_, comparison.gets_nowhere(seen_));
+  went_back_ = nearer && majority > kWentBackMajority && nearest != known_.begin() && !like(before);
+  if (went_back_) {  // a stuck buffer must not be forgotten
+    const auto stuck = known_.begin() + (nearest - known_.cbegin());
+    std::rotate(known_.begin() + 1, stuck, stuck + 1);
+  }
+  if (std::ranges::any_of(known_, like)) return Match::kAlike;
+  return nearer || stays || (nowhere_ && was_nowhere) ? Match::kNearer : Match::kNone;
 }
 
 void StillDetector::see(const Picture& picture, Instant capture) {
   see_noise(picture);
   // A loop is an unbroken run of pictures.
-  if (capture - std::exchange(seen_at_, capture) > kRepeatsMax && !still_ && !known_.empty())
+  if (capture - std::exchange(seen_at_, capture) > kRepeatsMax && !still_ && !known_.empty()) {
     known_.resize(1);
-  Cells cells = cells_of(picture);
-  if (cells.size() != last_.size()) {
-    last_ = cells;
+    seen_.resize(1);
+  }
+  Cells cells(picture);
+  if (!seen_.empty() && !cells.same_shape(seen_.front())) {
+    seen_.clear();
     known_.clear();
   }
-  const auto [darkest, lightest] = std::ranges::minmax(cells);
-  const int tolerance = measure_tolerance(cells, lightest - darkest);
-  const Cells before = std::exchange(last_, cells);
   went_back_ = false;
   // One flat grey cannot pass for a road, and would show no movement if it were one.
-  if (lightest - darkest <= kFlatContrastMax) {
+  const bool flat = cells.contrast() <= kFlatContrastMax;
+  const Match found = flat ? Match::kNone : match(cells);
+  seen_.push_front(cells);
+  if (seen_.size() > kSeenMax) seen_.pop_back();
+  if (flat) {
     new_at_ = capture;
     still_ = false;
     return;
   }
-  const bool nears = nears_older(cells, before, tolerance);
-  const bool alike = std::ranges::any_of(
-      known_, [&](const Cells& known) { return changed_cells(known, cells, tolerance) < kChangedCellsMin; });
-  if (alike || nears) {
+  if (found != Match::kNone) {
     repeats_ = std::min(repeats_ + 1, kNearingRun);
-    if (capture - new_at_ < kRepeatsMax || (!alike && repeats_ < kNearingRun)) return;
+    if (capture - new_at_ < kRepeatsMax || (found == Match::kNearer && repeats_ < kNearingRun)) return;
     owed_ = doubt_ = std::min((still_ ? doubt_ : 0) + kDoubtOfEach, kDoubtMax);
     still_ = true;
     return;
