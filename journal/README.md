@@ -186,6 +186,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A reader that was paced by its screen kept one road for seconds](bug-clients-14-paced-reader-keeps-a-road.md)
 - [A camera that did not answer stopped the API and SIGTERM](bug-clients-15-hung-camera-stops-the-api.md)
 - [The film said VIEW LOST for video that a full disk had not kept](bug-clients-16-film-says-lost-after-full-disk.md)
+- [The film said VIEW LOST where it had no record](bug-port-9-film-says-lost.md)
 - [Cars that could not show a stream kept its places, and bought repairs](bug-clients-17-refused-viewers-keep-places.md)
 - [A second program that was refused deleted the running car's video](bug-clients-18-refused-program-deletes-video.md)
 - [The view ahead was lost while that car was also watched by its number](bug-clients-19-ahead-blank-while-watched.md)

@@ -1,5 +1,4 @@
 // `sidelink seen`: what a car's driver was shown, from the record in its data folder.
-#include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 
 #include <deque>
@@ -17,6 +16,7 @@ namespace sidelink::cli {
 namespace {
 
 constexpr int kFps = 60;  // twice a camera's, so that frames which came unevenly are all there
+constexpr std::string_view kNotKept = "SHOWN, BUT NOT KEPT";
 constexpr absl::Duration kVideoMax = absl::Hours(1);
 
 struct Options {
@@ -46,41 +46,35 @@ Result<absl::Time> parse_time(const std::string& text, absl::Time otherwise) {
 
 // Each output's last line before the span comes too, since it says how the span began.
 Result<> print_lines(const Options& options, const Span& span) {
-  const std::filesystem::path folder = options.data / node::kRecordFolder;
-  const std::vector<std::filesystem::path> files = node::RingFiles::list(folder, node::kLinesExtension);
-  if (files.empty()) return fail("{}: no record can be read there", folder.string());
   std::map<std::string, std::string> before;
   const auto print_before = [&] {
     for (const auto& [output, line] : std::exchange(before, {})) fmt::print("{}\n", line);
   };
   bool begun = false;
-  for (const std::filesystem::path& file : files) {
-    const Result<std::string> text = read_file(file);
-    if (!text) return fail(text.error());
-    for (const absl::string_view line : absl::StrSplit(text->substr(0, text->rfind('\n') + 1), '\n')) {
-      const std::vector<std::string> fields = absl::StrSplit(line, '\t');
-      absl::Time at;
-      if (fields.size() < 2 || !absl::ParseTime(absl::RFC3339_full, fields[0], &at, nullptr)) continue;
-      if (at > span.to || (!options.output.empty() && fields[1] != options.output)) continue;
-      if (at < span.from && !begun) before[fields[1]] = std::string(line);
-      if (at < span.from) continue;
-      begun = true;
-      print_before();
-      fmt::print("{}\n", std::string(line));
-    }
-  }
-  print_before();
-  return {};
+  const Result<> read = node::read_lines(options.data, [&](const node::RecordLine& line) {
+    if (!line.at || *line.at > span.to || (!options.output.empty() && line.output != options.output)) return;
+    if (*line.at < span.from && !begun) before[std::string(line.output)] = line.text;
+    if (*line.at < span.from) return;
+    begun = true;
+    print_before();
+    fmt::print("{}\n", line.text);
+  });
+  return read.map(print_before);
 }
 
-// Turns one output's kept pictures into a film that runs in real time.
+using Timelines = std::map<std::string, node::Timeline>;  // by output
+
+// Turns one output's kept pictures into a film that runs in real time. Only the lines can say what the screen
+// had where there is no picture, since a full disk takes no entry at all.
 class Film {
  public:
-  Film(const std::filesystem::path& path, const Span& span) : writer_(path, kFps), span_(span) {}
+  Film(const std::filesystem::path& path, const Span& span, Timelines timelines)
+      : writer_(path, kFps), span_(span), timelines_(std::move(timelines)) {}
 
   Result<> add(const node::PictureEntry& entry) {
     const absl::Time at = absl::FromUnixMicros(entry.unix_micros);
     if (entry.lost) return at < span_.to ? blank(at, *entry.lost) : Result<>();
+    timeline_ = &timelines_[entry.output];
     // The wall clock may yet be set back, so a picture after the span says only how far the film may go.
     if (at >= span_.to) {
       goes_on_ = true;
@@ -96,20 +90,21 @@ class Film {
     const Result<const media::Picture*> picture = decoder_.decode(entry.jpeg);
     if (!size_) size_ = size_of(picture);
     if (Result<> filled = run_until(at); !filled) return filled;
-    shown_ = picture ? media::scaled_with_bars(**picture, *size_) : media::Picture(*size_);
-    if (!picture)
-      media::Text("SHOWN, BUT NOT KEPT", 2)
-          .draw_centred(shown_, {0, 0, size_->width, size_->height}, media::kWhite);
+    shown_ = picture ? media::scaled_with_bars(**picture, *size_) : card(kNotKept);
     shown_at_ = at;
     shown_until_ = at + held_for_;
     words_.clear();
     return {};
   }
 
-  // It has as much of the span as lies between the first picture that was kept and a second after the last.
+  // It has the span from the first picture that was kept. After the last, it goes on as far as that drive's
+  // lines tell of video, and has a second of the gap that follows.
   Result<> finish() {
     if (!size_) size_ = size_after_;
-    return run_until(goes_on_ ? span_.to : std::min(span_.to, shown_at_ + absl::Seconds(1))).and_then([&] {
+    const absl::Time shown = timeline_->video_until(shown_at_);
+    const absl::Time last =
+        std::max(shown_until_, std::min(shown + absl::Seconds(1), timeline_->known_until(shown_at_)));
+    return run_until(goes_on_ ? span_.to : std::min({span_.to, last, next_ + kVideoMax})).and_then([&] {
       return writer_.finish();
     });
   }
@@ -118,6 +113,25 @@ class Film {
  private:
   static media::PictureSize size_of(const Result<const media::Picture*>& picture) {
     return picture ? (*picture)->size() : media::PictureSize{};
+  }
+
+  media::Picture card(std::string_view words) const {
+    media::Picture picture(*size_);
+    media::Text(words, 2).draw_centred(picture, {0, 0, size_->width, size_->height}, media::kWhite);
+    return picture;
+  }
+
+  media::Picture in_place_of_picture() const {
+    using enum node::Timeline::State;
+    const bool video = timeline_->has(kVideo, next_);
+    const bool blanked = !words_.empty() && words_.front().first <= next_;
+    // A line is dated a little before its picture, and a timer blanks a screen a little late.
+    const bool lost =
+        timeline_->has(kLost, next_) || (video && timeline_->has(kLost, next_ - absl::Seconds(1) / kFps));
+    if (lost && (!video || blanked))
+      return media::lost_view(*size_, words_.empty() ? "" : words_.front().second);
+    if (!video) return card("NO RECORD");
+    return next_ < shown_at_ + 2 * held_for_ ? shown_ : card(kNotKept);
   }
 
   // Blanks are filmed only once it is known how far the film goes.
@@ -132,8 +146,7 @@ class Film {
       return fail("the video would have a gap of over an hour: give --from and --to");
     for (; next_ < end; next_ += absl::Seconds(1) / kFps) {
       while (words_.size() > 1 && words_[1].first <= next_) words_.pop_front();
-      const std::string words = words_.empty() ? "" : words_.front().second;
-      Result<> written = writer_.write(next_ < shown_until_ ? shown_ : media::lost_view(*size_, words));
+      Result<> written = writer_.write(next_ < shown_until_ ? shown_ : in_place_of_picture());
       if (!written) return written;
     }
     return {};
@@ -142,6 +155,8 @@ class Film {
   const absl::Duration held_for_ = absl::FromChrono(media::kViewLostAfter);
   lab::MovieWriter writer_;
   Span span_;
+  Timelines timelines_;
+  const node::Timeline* timeline_ = nullptr;
   media::JpegDecoder decoder_{{4096, 4096}};
   std::optional<media::PictureSize> size_;
   std::optional<media::PictureSize> size_after_;
@@ -154,7 +169,10 @@ class Film {
 };
 
 Result<> write_video(const Options& options, const Span& span) {
-  Film film(options.video, span);
+  Timelines timelines;
+  const auto add = [&](const node::RecordLine& line) { timelines[std::string(line.output)].add(line); };
+  if (Result<> read = node::read_lines(options.data, add); !read) return read;
+  Film film(options.video, span, std::move(timelines));
   std::string filmed = options.output;
   for (const auto& file :
        node::RingFiles::list(options.data / node::kRecordFolder, node::kPicturesExtension)) {

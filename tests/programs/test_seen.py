@@ -159,6 +159,31 @@ class Seen(FleetTest):
         self.assertAlmostEqual(len(film), 60, delta=1)
         self.assertFalse(any(map(is_lost, film)))
 
+    def test_the_film_says_that_the_view_was_lost_only_where_the_lines_prove_it(self) -> None:
+        """The disk takes no picture after the first second, and no line after the sixth."""
+        self.found_city(2)
+        (seen := self.folder / "data/car-2/seen").mkdir(parents=True)
+        start = datetime.fromisoformat("2027-01-01T12:00:00+00:00")
+
+        def at(seconds: float) -> str:
+            return (start + timedelta(seconds=seconds)).isoformat()
+
+        def keep(name: str, first: int) -> None:
+            dates = (round((start.timestamp() + first + n / 10) * 1e6).to_bytes(8, "big") for n in range(10))
+            (seen / name).write_bytes(b"".join(date + b"\4dash\0" for date in dates))
+
+        def write(name: str, views: dict[int, str]) -> None:
+            lines = (f"{at(second)}\tdash\t{view}\t\t\n" for second, view in views.items())
+            (seen / name).write_text("\tdash\n" + "".join(lines))
+
+        keep("1.pictures", 0)
+        write("1.txt", {0: "whole", 1: "whole", 2: "whole", 3: "lost", 4: "whole", 5: "whole", 6: "lost"})
+        self.assertAlmostEqual(len(self.film()), 6.2 * 60, delta=2)
+        keep("2.pictures", 9)
+        write("2.txt", {9: "whole"})
+        film = self.film("--from", at(0.5), "--to", at(9.5))[::60]
+        self.assertEqual([second for second, each in enumerate(film) if is_lost(each)], [3])
+
     def test_a_record_that_cannot_be_written_is_reported_and_stops_no_video(self) -> None:
         self.found_city(2)
         (self.folder / "data/car-2").mkdir(parents=True)
@@ -168,3 +193,7 @@ class Seen(FleetTest):
         until("it says so", lambda: "cannot keep the driver's record" in viewer.log.read_text())
         viewer.await_more("frames_shown_total", 30)
         self.assertGreater(viewer.metric("disk_failures_total"), 0)
+        self.assertIn("driver's record", viewer.api("GET", "status")["disk_trouble"])
+        self.assertEqual(viewer.metric("ready"), 1)
+        (self.folder / "data/car-2/seen").unlink()
+        until("the trouble is over", lambda: viewer.api("GET", "status")["disk_trouble"] is None)

@@ -475,7 +475,9 @@ CarStatus CarService::snapshot() {
                    .clock_trouble = clock_monitor_.trouble(),
                    .gpsd_trouble = gpsd_trouble_,
                    .watches = watches_->status()};
-  if (const Result<> disk = disk_health(); !disk) status.disk_trouble = disk.error().message;
+  // A record that has no room stops no video and loses no bill, so it leaves the car ready.
+  if (const Result<> disk = disk_health().and_then([this] { return driver_record_.written(); }); !disk)
+    status.disk_trouble = disk.error().message;
   if (follower_) status.ahead = follower_->status();
   const FeedKeeper::Status feed = feeds_->status();
   status.streaming = feed.wanted;

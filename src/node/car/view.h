@@ -17,7 +17,6 @@
 
 namespace sidelink::node {
 
-inline constexpr std::string_view kNothingShownYet = "nothing has been shown yet";
 inline constexpr std::string_view kWatchEnded = "the watch has ended";
 
 struct ViewCounters {

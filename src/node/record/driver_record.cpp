@@ -1,6 +1,5 @@
 #include "node/record/driver_record.h"
 
-#include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 
 #include "base/background.h"
@@ -47,7 +46,6 @@ Bytes jpeg_of(const media::Picture& picture, Witness::Proof proof) {
   return media::to_jpeg(labelled, kQuality).value_or(Bytes{});
 }
 
-constexpr Duration kLineGap = 1s;  // while video is shown
 constexpr int kPictureBacklogMax = 15;
 constexpr int kFrameBacklogMax = 300;
 
@@ -68,16 +66,8 @@ void DriverRecord::start() {
 }
 
 void Witness::write(std::string_view view, std::string_view whose, std::string_view why) {
-  const std::string gist = fmt::format("{}\t{}\t{}", view, whose.substr(0, whose.find(',')), why);
-  const Instant now = system_now();
-  if (std::exchange(said_, gist) == gist && (whose.empty() || now - said_at_ < kLineGap)) return;
-  said_at_ = now;
-  const auto field = [](std::string_view text) {
-    return absl::StrReplaceAll(std::string(text), {{"\t", " "}, {"\n", " "}});
-  };
-  record_.lines_.append(fmt::format("{}\t{}\t{}\t{}\t{}\n",
-                                    absl::FormatTime(kRecordTimeFormat, absl::Now(), absl::UTCTimeZone()),
-                                    field(output_), view, whose, field(why)));
+  std::string lines = lines_.line(view, whose, why, system_now(), absl::Now());
+  if (!lines.empty()) record_.lines_.append(std::move(lines), lines_.break_line());
 }
 
 void Witness::lost(std::string_view why) { write("lost", "", why); }

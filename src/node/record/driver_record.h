@@ -6,14 +6,12 @@
 #include "base/frame.h"
 #include "media/codec/vp8_decoder.h"
 #include "media/decoding/nal_decoder.h"
+#include "node/record/record_lines.h"
 #include "node/record/ring_files.h"
 
 namespace sidelink::node {
 
-inline constexpr std::string_view kRecordFolder = "seen";
-inline constexpr std::string_view kLinesExtension = ".txt";
 inline constexpr std::string_view kPicturesExtension = ".pictures";
-inline constexpr const char* kRecordTimeFormat = "%Y-%m-%dT%H:%M:%E3SZ";
 
 // Takes one screen's evidence. It is called by one thread at a time, and no call waits.
 class Witness {
@@ -56,8 +54,7 @@ class Witness {
 
   DriverRecord& record_;
   std::string output_;
-  std::string said_;  // the last line's gist
-  Instant said_at_ = kLongAgo;
+  LineWriter lines_{output_};
   bool has_shown_ = false;
   std::optional<std::string> words_;  // of the last entry, if that was a blank
   std::shared_ptr<Decoder> decoder_;
@@ -73,6 +70,10 @@ class DriverRecord {
   void start();
 
   uint64_t failures() const { return lines_.failures() + pictures_.failures(); }
+  Result<> written() const {
+    return lines_.failing() || pictures_.failing() ? fail("cannot write the driver's record to the disk")
+                                                   : Result<>();
+  }
   Result<> timely() const {
     return lines_.overdue().check().and_then([this] { return pictures_.overdue().check(); });
   }

@@ -119,7 +119,9 @@ Instant RingFiles::flush() {
   const Instant next = system_now() + 500ms;
   if (waiting_.empty() || !started_) return next;
   const Overdue::Job job = overdue_.begin("writing the driver's record to the disk");
-  if (const Result<> written = write(); !written) {
+  const Result<> written = write();
+  failing_ = !written;
+  if (!written) {
     ++failures_;
     if (std::exchange(failure_, written.error().message) != written.error().message)
       spdlog::error("{}: cannot keep the driver's record: {}", folder_.string(), failure_);

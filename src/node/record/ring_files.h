@@ -37,6 +37,7 @@ class RingFiles {
   // short `stand_in`, which has as much room again.
   void append(std::string bytes, std::string stand_in = {});
   uint64_t failures() const { return failures_ + overdue_.count(); }
+  bool failing() const { return failing_; }  // the last write failed
   const Overdue& overdue() const { return overdue_; }
 
   // Oldest first.
@@ -57,6 +58,7 @@ class RingFiles {
   std::string waiting_;
   std::atomic<size_t> bytes_waiting_ = 0;
   std::atomic<uint64_t> failures_ = 0;
+  std::atomic<bool> failing_ = false;
   Overdue overdue_;
   std::string failure_;
   std::map<std::filesystem::path, Duration> times_;  // of files that are finished
