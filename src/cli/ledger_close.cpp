@@ -28,6 +28,7 @@ struct Relays {
   Layout layout;
   Connect connect;
   Witnesses witnesses;
+  std::chrono::seconds clock_lead{};  // of this machine's clock over that of a majority of the relays
 };
 
 // As by an early close of its month that was interrupted.
@@ -45,12 +46,13 @@ Result<bool> has_begun_to_close(const Relays& relays, const Period& period) {
 Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
                       const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived = check_before_close(relays.layout, relays.connect(), relays.witnesses,
-                                                   {period.first, period.last}, options.archive)
-                                    .and_then([&] {
-                                      return close_and_archive(relays.layout, period.first, period.last,
-                                                               archive, relays.connect, node::Clock().wall());
-                                    });
+  const Result<bool> archived =
+      check_before_close(relays.layout, relays.connect(), relays.witnesses, {period.first, period.last},
+                         options.archive)
+          .and_then([&] {
+            return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
+                                     node::Clock().wall() - relays.clock_lead);
+          });
   if (!archived)
     return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
   if (!*archived) {
@@ -97,9 +99,9 @@ Result<int> close_and_report(const Relays& relays, const Options& options, const
       .map([&](int code) { return reported && format.empty() ? kExitOk : code; });
 }
 
-// The day that this machine and a majority of the city's relays have all reached, each by its own clock. So
+// The time that this machine and a majority of the city's relays have all reached, each by its own clock. So
 // no single clock closes a day that is still running, even if a relay shares it with this machine.
-Result<Day> today_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
+Result<WallTime> time_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
   const size_t majority = city.sites.size() / 2 + 1;
   std::vector<WallTime> times;
   for (int tries = 0; tries < kStatusTries && times.size() < majority; ++tries) {
@@ -113,7 +115,7 @@ Result<Day> today_by_all(const QueryClient& client, const wire::City& city, Sile
     return fail("the ledger cannot be sure of the date: that takes {} of the {} relays, and {} answered",
                 majority, city.sites.size(), times.size());
   std::ranges::sort(times, std::greater{});
-  return day_of(std::min(node::Clock().wall(), times[majority - 1]));
+  return std::min(node::Clock().wall(), times[majority - 1]);
 }
 
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
@@ -138,12 +140,12 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;
-  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); },
-                      witnesses_of(shared.city)};
-  const Result<Day> agreed =
-      today_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
+  const Result<WallTime> agreed =
+      time_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
-  const Day today = *agreed;
+  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); },
+                      witnesses_of(shared.city), node::Clock().wall() - *agreed};
+  const Day today = day_of(*agreed);
   const bool may_close = period->last < today || (options.early && period->first <= today);
   const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);
   if (!allowed) return unsure(allowed.error());

@@ -6,6 +6,7 @@
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/close.h"
 #include "ledger/sqlite/database.h"
+#include "ledger/sqlite/folder.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -239,6 +240,28 @@ TEST_F(Restoring, AnArchiveWithAnAdjustmentIsSureByItselfAndOnlyOfItsOwnDays) {
   EXPECT_EQ(bill_from_backup(folder_ / "day.db", {}, {}).value(), lines(1, 1, {}).value());
   EXPECT_THAT(bill_from_backup(folder_ / "day.db", {day(0), day(0)}, {}).error().message,
               HasSubstr("holds only the days"));
+}
+
+TEST_F(Restoring, ADayThatWasClosedAgainElsewhereIsArchivedBesideItsFirstArchive) {
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_TRUE(close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect(), day(1)));
+  lose_every_disk_and_restore({});
+  save({count(0, Side::kCar, 50, 0)});
+  city_.wall = day(2);
+  ASSERT_TRUE(for_each_shard({}, 1, [&](Shard shard) {
+    return close_days(layout_, shard, std::array{day(0)}, city_.entropy, city_.ask(), day(2)).map([](bool) {
+    });
+  }));
+  const ScratchFolder relay;
+  ASSERT_TRUE(restore_all(folder_ / "day.db", relay.path()));
+  for (const Row& row : rows_in(*OpenStore(relay.path())))
+    ASSERT_TRUE(write_rows(layout_, row.key.shard(), {&row, 1}, city_.ask()));
+
+  ASSERT_TRUE(close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect(), day(2)));
+  std::vector<uint64_t> archived;
+  for (const std::filesystem::path& file : files_in(folder_.path()))
+    archived.push_back(sum_of(bill_from_backup(file, {}, {}).value()).billed.up);
+  EXPECT_THAT(archived, testing::ElementsAre(50, 100));
 }
 
 TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {

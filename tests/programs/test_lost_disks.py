@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+from dates import DAY_S, shifted
 from fleet import until
 from replica_city import ReplicaCity
 
@@ -14,6 +15,10 @@ class LostDisksTest(ReplicaCity):
         self.found(5)
         yesterday = time.strftime("%F", time.gmtime(time.time() - 86400))
         self.sidelink("ledger", "close", yesterday)
+        before = time.strftime("%F", time.gmtime(time.time() - 2 * DAY_S))
+        self.operator_prefix = shifted(DAY_S)
+        self.sidelink("ledger", "close", before)  # by a clock that is fast
+        self.operator_prefix = []
         self.sidelink("ledger", "backup", "backup.db")
         closed_at = int(time.time())
         until("a second has passed", lambda: int(time.time()) > closed_at + 1)
@@ -25,6 +30,7 @@ class LostDisksTest(ReplicaCity):
         bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
         self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
         self.await_sure("--day", yesterday, "--car=1")
+        self.await_sure("--day", before, "--car=1")
 
     def test_three_emptied_disks_that_were_not_restored_are_named_by_the_bill(self) -> None:
         self.found(5)

@@ -36,12 +36,6 @@ Result<size_t> fill(const fs::path& path, const std::function<Result<>(const Row
   });
 }
 
-// NFS lacks the first way, and FAT the second.
-bool rename_unless_taken(const fs::path& from, const fs::path& to) {
-  return renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 ||
-         (errno == EINVAL && link(from.c_str(), to.c_str()) == 0);
-}
-
 // Runs that were killed have left theirs. Once the file is there, any run that still works has lost the name.
 void remove_partial_files(const fs::path& path, bool of_live_runs_too) {
   const std::string prefix = path.filename().string() + ".partial-";

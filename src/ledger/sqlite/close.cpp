@@ -60,17 +60,32 @@ Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> day
 }
 
 // A file of that name may be there already, from this close or from something else.
-Result<> check_archive(const fs::path& archive, std::span<const std::vector<StreamId>> statements, Day first,
-                       Day last) {
+Result<> check_archive(const fs::path& archive, std::span<const ClosedDays> known, Day first, Day last) {
   return open_backup(archive).and_then([&](const AskSite& ask) {
     return for_each_shard({}, 1, [&](Shard shard) {
       return read_closed_days(lone_layout(), shard, ask).and_then([&](const ClosedDays& held) -> Result<> {
-        if (held.statements(first, last) == statements[shard]) return {};
+        if (held.statements(first, last) == known[shard].statements(first, last)) return {};
         return fail("{}: it exists already, and is not the archive of these days; move it away",
                     archive.string());
       });
     });
   });
+}
+
+// A day that was closed twice may have the archive of its rival statement. That is kept, under a name that
+// its statements give, so that of two runs only one moves it.
+void set_rivals_archive_aside(const fs::path& archive, std::span<const ClosedDays> known, Day first,
+                              Day last) {
+  const Result<std::vector<ClosedDays>> held = closed_days_in(archive, {});
+  uint64_t name = 0;
+  for (size_t shard = 0; held && shard < kShards; ++shard) {
+    const std::vector<Proposal> rivals = known[shard].rivals(first, last);
+    for (const StreamId id : (*held)[shard].statements(first, last))
+      name += std::ranges::count(rivals, id, &Proposal::id) > 0 ? mix(raw(id)) : 0;
+  }
+  if (name == 0 || check_archive(archive, known, first, last)) return;
+  const fs::path aside = fs::path(archive).replace_extension(fmt::format(".earlier-{:08x}.db", name >> 32));
+  rename_unless_taken(archive, aside);
 }
 
 }  // namespace
@@ -86,19 +101,20 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
     const AskSite ask = connect();
     return for_each_shard({}, kShardThreads, [&](Shard shard) { return work(shard, ask); });
   };
-  std::vector<std::vector<StreamId>> statements(kShards);
+  std::vector<ClosedDays> known(kShards);
   std::atomic<bool> archived = true;
   const Result<> closed = in_every_shard([&](Shard shard, const AskSite& ask) {
     return close_shard(layout, shard, days, ask, now)
         .and_then([&] { return read_closed_days(layout, shard, ask); })
-        .map([&](const ClosedDays& known) {
-          statements[shard] = known.statements(first, last);
-          if (known.next_short_of(CloseStage::kArchived, first) <= last) archived = false;
+        .map([&](ClosedDays now_closed) {
+          if (now_closed.next_short_of(CloseStage::kArchived, first) <= last) archived = false;
+          known[shard] = std::move(now_closed);
         });
   });
   if (!closed) return fail(closed.error());
   if (archived) return false;
 
+  set_rivals_archive_aside(archive, known, first, last);
   const Filter period{.day_first = first, .day_last = last, .section = Section::kBallots};
   const Result<size_t> written = write_backup(
       archive,
@@ -106,7 +122,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
       period);
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   // An earlier run may have left the file without syncing its name, and its folder may be new.
-  return check_archive(archive, statements, first, last)
+  return check_archive(archive, known, first, last)
       .and_then([&] { return sync_folder(folder); })
       .and_then([&] { return sync_folder(folder / ".."); })
       .and_then([&] {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstring>
 
 #include "base/file.h"
@@ -19,6 +20,12 @@ Result<> sync_folder(const fs::path& path) {
   if (folder && (fsync(folder.get()) == 0 || errno == EINVAL)) return {};
   const std::string cause = last_error();
   return fail("{}: cannot sync the folder: {}", path.string(), cause);
+}
+
+// NFS lacks the first way, and FAT the second.
+bool rename_unless_taken(const fs::path& from, const fs::path& to) {
+  return renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 ||
+         (errno == EINVAL && link(from.c_str(), to.c_str()) == 0 && unlink(from.c_str()) == 0);
 }
 
 fs::path made_absolute(const fs::path& path) {

@@ -13,6 +13,8 @@ namespace sidelink::ledger {
 
 // Makes the names in a folder durable.
 Result<> sync_folder(const std::filesystem::path& path);
+// Says whether it could.
+bool rename_unless_taken(const std::filesystem::path& from, const std::filesystem::path& to);
 
 // These throw nothing, unlike their likes in the standard library.
 std::filesystem::path made_absolute(const std::filesystem::path& path);
