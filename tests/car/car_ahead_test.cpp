@@ -297,6 +297,16 @@ TEST_P(ExactFixes, ALeaderWhoseLastSpeedWasTooLowIsNotReplacedByOneFurtherOn) {
   EXPECT_THAT(drive({{speeding_up}, leader, {steady(120, 22)}}, 45s), ElementsAre(1, kNone));
 }
 
+TEST_P(ExactFixes, FixesThatMayBeLateNeverShowTheCarBehindAsWeSpeedUp) {
+  const auto leaving = [](double start) {
+    return [=](double seconds) {
+      return stopping(start)(std::min(seconds, 40.0)) + 2 * std::pow(std::max(0.0, seconds - 50), 2);
+    };
+  };
+  const Driver late{.far = leaving(0), .late_s = 3, .age_doubt = 3s};
+  EXPECT_THAT(drive({late, {leaving(-7)}}, 58s), IsEmpty());
+}
+
 TEST_P(ExactFixes, OfTwoCarsThatSeemAbreastInOurLaneNeitherIsShown) {
   const Driver beside{.far = steady(39, 20), .left = steady(kLane), .error = {-kLane, 0}};
   EXPECT_THAT(drive({{steady(0, 20)}, {steady(40, 20)}, beside}, 30s), IsEmpty());

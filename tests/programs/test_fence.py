@@ -177,7 +177,7 @@ class Fence(NamespaceTest):
         self.shell(sender.prefix, "ip link set radio0 name radio1 up")
         receiver.await_more("frames_received_total", 30)
 
-    def test_a_display_beside_a_router_is_served_though_their_ethernet_changes_its_name(self) -> None:
+    def check_a_display_beside_a_router_is_served_after(self, *scripts: str) -> None:
         self.city()
         car, display = self.host("car2"), self.host("display")
         self.plug_in(car, 2)
@@ -196,12 +196,25 @@ class Fence(NamespaceTest):
 
         self.car(1, ROAD)
         radio = '[direct]\ninterface = "radio0"\ngroup = "239.53.0.1:7401"\n'
-        self.member("car", 2, radio + watching(1) + 'rtp = "10.53.2.9:5004"\n', car).start()
+        viewer = self.member("car", 2, radio + watching(1) + 'rtp = "10.53.2.9:5004"\n', car).start()
         until("it has had pictures", lambda: received() > 20_000)
-        self.shell(car, "ip link set modem0 down; ip link set modem0 name eth7 up")
-        self.shell(car, "ip route add default via 10.53.2.1")
+        for script in scripts:
+            self.shell(car, script)
+            viewer.await_more("frames_received_total", 15)
         before = received()
         until("it has had more", lambda: received() > before + 100_000)
+
+    def test_a_display_beside_a_router_is_served_though_their_ethernet_changes_its_name(self) -> None:
+        self.check_a_display_beside_a_router_is_served_after(
+            "ip link set modem0 down; ip link set modem0 name eth7 up; ip route add default via 10.53.2.1"
+        )
+
+    def test_so_it_is_once_the_car_has_left_a_depot_whose_subnet_covered_it(self) -> None:
+        self.check_a_display_beside_a_router_is_served_after(
+            """ip link add depot0 up type veth peer name far0; ip link set far0 up
+            ip address add 10.53.2.77/25 dev depot0""",
+            "ip address flush dev depot0",
+        )
 
     def test_a_radio_that_is_routed_by_its_source_address_is_used(self) -> None:
         self.city()

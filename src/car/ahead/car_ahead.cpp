@@ -9,7 +9,8 @@ constexpr double kCarLength = 4.5;  // metres
 constexpr double kRange = 200;
 constexpr double kErrorMin = 0.7;  // Cars wander in their lanes, however exact their fixes are.
 
-constexpr double kBrakingMax = 8;  // metres a second, lost in each second
+constexpr double kBrakingMax = 8;     // metres a second, lost in each second
+constexpr double kSpeedingUpMax = 4;  // and gained
 
 // Under this speed, a lane is judged once for each so many metres, or so many standard errors if that is
 // more.
@@ -47,6 +48,12 @@ constexpr Duration kUnheardMax = 5s;
 constexpr Duration kTurningRound = 6s;
 
 constexpr Duration kWithoutFixMax = 20s;
+
+// How much further than it is reckoned to be a car can have come, if its pose is as old as it may be.
+double unseen_way(const Pose& pose, Instant now) {
+  const double doubt = to_seconds(pose.age_doubt);
+  return doubt * (pose.speed + kSpeedingUpMax * (to_seconds(now - pose.at) + doubt / 2));
+}
 
 // Reckoned from an old position, a car seems to fall back past us if its speed was a little out.
 bool may_be_level(const Pose& pose, const Pose& own, Instant now) {
@@ -155,7 +162,7 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own
 
   const auto [metres, car] = *nearest;
   const Track& track = tracks_.at(car);
-  if (*track.ahead < own.speed * to_seconds(own.age_doubt)) return {std::nullopt, Doubt::kOwnAge};
+  if (*track.ahead < unseen_way(own, now)) return {std::nullopt, Doubt::kOwnAge};
   const Pose& pose = track.trail.newest();
   // How far it is behind where we reckon it to be, if it braked as soon as it was last placed.
   const double age = to_seconds(now - pose.at);

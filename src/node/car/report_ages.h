@@ -82,7 +82,7 @@ class ReportAges {
   static constexpr Duration kStepMin = 750ms;  // receivers correct their time by whole seconds
   static constexpr Duration kDrivenError = 300ms;
   static constexpr Duration kLagSeenMax = 5s;  // In a longer gap, a car may have slowed and sped up again.
-  static constexpr Duration kDoubtMax = 3s;    // An older fix may be from before the car turned round.
+  static constexpr Duration kDoubtMax = 1s;    // With more, the fix could be older than any pose may be.
   static constexpr size_t kDatesKept = 5;      // Some sentences come only every fifth second.
   // After so long without a fix, as in a suspension, the source is taken as new once any backlog has had as
   // long.

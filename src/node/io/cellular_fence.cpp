@@ -84,11 +84,13 @@ class Passage {
   // only if it is a neighbour there. Gives why this way breaks it.
   std::optional<std::string> danger(const Fence& fence) const {
     const std::optional<Risk> risk = risk_of(way_, fence, routes_);
-    const Subnet* elsewhere = other_home(risk.has_value());
-    if (risk) return elsewhere != nullptr ? risk->text : why_no_neighbour(*risk);
-    if (elsewhere == nullptr) return {};
+    const bool at_risk = risk.has_value();
+    const Subnet* down = link_that_is_down(at_risk);
+    const Subnet* earlier = earlier_home(at_risk);
+    if (at_risk) return down != nullptr ? risk->text : why_no_neighbour(*risk, earlier != nullptr);
+    if (down == nullptr && earlier == nullptr) return {};
     return fmt::format("by \"{}\" in place of \"{}\", and may lead over cellular", way_.name,
-                       elsewhere->interface);
+                       (down != nullptr ? down : earlier)->interface);
   }
 
   // What to remember of a way that may be taken.
@@ -109,32 +111,35 @@ class Passage {
     return way_.prefix_bits < home.prefix_bits || (at_risk && way_.prefix_bits == home.prefix_bits);
   }
 
-  const Subnet* other_home(bool at_risk) const {
+  const Subnet* earlier_home(bool at_risk) const {
     // Only a display or a camera may move to another subnet, as when a depot's network has covered it.
     const bool may_move = !at_risk && !home_.peer && way_.prefix_bits > kDefaultPrefixBitsMax;
-    if (home_.had && !may_move && takes_over_from(*home_.had, at_risk)) return &*home_.had;
+    return home_.had && !may_move && takes_over_from(*home_.had, at_risk) ? &*home_.had : nullptr;
+  }
+
+  const Subnet* link_that_is_down(bool at_risk) const {
     const auto down = std::ranges::find_if(
         subnets_, [&](const Subnet& each) { return !each.up && takes_over_from(each, at_risk); });
     return down == subnets_.end() ? nullptr : &*down;
   }
 
-  // A modem that answers ARP for others does so with its own hardware address. A route to one address says
-  // that it is there, as a router's second address is. A peer is not asked first, since it may be out of
-  // range, and gets no video before it answers.
-  std::optional<std::string> why_no_neighbour(const Risk& risk) const {
+  // A modem that answers ARP for others does so with its own hardware address. Where that cannot be checked,
+  // an address is a neighbour unless it has been elsewhere. A route to one address says that it is there, as
+  // a router's second address is. A peer is not asked first, since it may be out of range, and gets no video
+  // before it answers.
+  std::optional<std::string> why_no_neighbour(const Risk& risk, bool was_elsewhere) const {
     if (!way_.neighbour || way_.translator || way_.prefix_bits < kSubnetPrefixBitsMin ||
-        (home_.peer && risk.known))
+        (home_.peer && risk.known) || (was_elsewhere && (home_.peer || way_.tunnel)))
       return risk.text;
-    if (!is_ipv4(to_) || way_.prefix_bits == kIpv4Bits) return {};
-    const std::optional<Address> gateway = routes_.gateway_of(way_.interface);
-    if (!gateway || gateway->ip == to_.ip) return {};
+    const std::optional<Address> gateway = is_ipv4(to_) ? routes_.gateway_of(way_.interface) : std::nullopt;
+    if (!gateway) return was_elsewhere ? std::optional(risk.text) : std::nullopt;
+    if (gateway->ip == to_.ip || way_.prefix_bits == kIpv4Bits) return {};
     const std::optional<HardwareAddress> own = hardware_address_of(to_, way_.name);
     const std::optional<HardwareAddress> gateways = hardware_address_of(*gateway, way_.name);
-    if (own)
-      return own == gateways ? std::optional(risk.text + ", whose gateway answers for it") : std::nullopt;
-    if (home_.peer) return {};
+    if (own && own == gateways) return risk.text + ", whose gateway answers for it";
+    if (home_.peer || (own && (gateways || !was_elsewhere))) return {};
     if (!gateways) ask_for_hardware_address(*gateway, way_.interface);
-    ask_for_hardware_address(to_, way_.interface);
+    if (!own) ask_for_hardware_address(to_, way_.interface);
     return fmt::format("by \"{}\", where it has not answered yet", way_.name);
   }
 
