@@ -9,6 +9,8 @@ With a slow radio it said nothing and reduced nothing, so 12 of 30 frames a seco
 
 **Fix.** Only lanes whose datagrams meet the radio speak for it, while there is one. A lane leads to the car itself if it has the car's port and one of its addresses, which is asked once a second.
 
+The first fix missed a radio whose sends all fail, because that was judged by the sum of all lanes. Another model found that from outside, as link-3. It is now judged lane by lane.
+
 **Cost.** With several peers on the car's own port, one question to the kernel for each, each second.
 
 **What lost.** Leaving out every local address would have called the radio dead for two cars on one machine with an absent third peer. Refusing the config would have broken fleets that work today.

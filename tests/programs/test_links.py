@@ -61,6 +61,10 @@ class Links(NamespaceTest):
         def says(words: str) -> bool:
             return words in (sender.api("GET", "status")["radio_trouble"] or "")
 
+        wall = "table ip wall { chain out { type filter hook output priority 0; oifname radio0 drop; }; }"
+        self.shell(sender.prefix, f"nft '{wall}'")
+        until("it says that the radio refuses", lambda: says("cannot send: Operation not permitted"))
+        self.shell(sender.prefix, "nft delete table ip wall")
         self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 200kbit burst 3k limit 10m")
         until("it says that the radio is slow", lambda: says("too slow"))
         self.shell(sender.prefix, "ip link set radio0 down")

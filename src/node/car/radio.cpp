@@ -144,11 +144,24 @@ Result<> Radio::reach_a_peer() const {
   return outcome;
 }
 
+// Why nothing has left since the last call, if something was to.
+std::optional<std::string> Radio::take_refusal() {
+  std::optional<std::string> refusal;
+  bool sent = false;
+  for (Lane& lane : lanes_) {
+    const PortCounters now = lane.socket->counters();
+    const PortCounters before = std::exchange(lane.judged, now);
+    if (lane.itself) continue;
+    sent |= now.datagrams_out > before.datagrams_out;
+    if (now.send_errors > before.send_errors) refusal = lane.socket->send_error();
+  }
+  return sent ? std::nullopt : refusal;
+}
+
 void Radio::judge_link() {
-  const PortCounters now = counters();
-  const PortCounters before = std::exchange(judged_, now);
   // A driver that restarts may forget the group, and the socket still says that it is a member.
-  if (now.datagrams_in == before.datagrams_in) listener().join_again();
+  if (listener().counters().datagrams_in == lanes_.front().judged.datagrams_in) listener().join_again();
+  const std::optional<std::string> refusal = take_refusal();
   std::string cause;
   if (!has_carrier(listener().interface()))
     cause = "is missing or has no carrier";
@@ -156,8 +169,8 @@ void Radio::judge_link() {
     cause = "cannot be used: " + listener().bind_error();
   else if (const Result<> reached = reach_a_peer(); !reached)
     cause = "reaches no peer: " + reached.error().message;
-  else if (now.datagrams_out == before.datagrams_out && now.send_errors > before.send_errors)
-    cause = "cannot send: " + listener().send_error();
+  else if (refusal)
+    cause = "cannot send: " + *refusal;
   if (!cause.empty()) {
     const std::string& name = listener().interface();
     cause = fmt::format("the direct link is down: {} {}", name.empty() ? "the radio" : name, cause);

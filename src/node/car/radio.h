@@ -47,6 +47,7 @@ class Radio final : public Port {
     Duration busy_for{};       // since the rate was last judged
     size_t sent_bytes = 0;     // likewise
     size_t unaired_bytes = 0;  // of video
+    PortCounters judged;       // the socket's, when the link was last judged
     bool dead = false;
     bool itself = false;  // it leads back to this car, and so never meets the radio
   };
@@ -58,6 +59,7 @@ class Radio final : public Port {
   void find_itself();
   bool speaks_for_radio(const Lane& lane) const;
   Result<> reach_a_peer() const;
+  std::optional<std::string> take_refusal();
   void judge_link();
   void judge_rate();
 
@@ -65,7 +67,6 @@ class Radio final : public Port {
   double stream_mbps_;
   uint64_t expired_ = 0;
   Instant judged_at_;
-  PortCounters judged_;  // as they were then
   std::string down_;
   std::string slow_;
   Task task_;
