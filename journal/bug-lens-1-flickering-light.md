@@ -28,7 +28,7 @@ x265 or MJPEG at 0.25 to 4 Mbps. A fault counts from its ninth picture.
 | frozen, but live | 0.2% | 0 |
 | in a loop of 2 or 4 | 3.3% | 0.4% |
 | in a loop of 16 or 30 | 14.3% | 0 |
-| in a loop, under one of those lights | 5.2% | 8.8% |
+| in a loop, under one of those lights | 5.2% | 8.1% |
 | frozen or in a loop, with a [counter in the middle](bug-glass-4-raw-camera-with-a-counter.md) | 92.9% | 1.0% |
 | a single old buffer | 31% | 34% |
 
@@ -38,7 +38,8 @@ x265 or MJPEG at 0.25 to 4 Mbps. A fault counts from its ninth picture.
 - Judging by patches alone, without the cells, withheld 5% of healthy pictures in steady light, against 0.2%.
 - Without the limit of ten times the noise, a wiper on an unlit road cost 33% of the pictures, against 9%. Its edges are shapes, and they do come back.
 - A majority of four to one missed two loops behind a starved encoder that had been caught before. A simple one withholds no more.
-- Comparing with older pictures also caught loops of up to 96, such as the tests' own camera. Those are recordings, and are shown as before.
+- Comparing with older pictures also caught loops of up to 96, such as the tests' own camera. Those are recordings, and are shown as before. At first it also took
+  pictures that have nothing in common for a loop, since all are equally far. So a recent one must be nearer than the last.
 
 **Cost.** A loop under a flickering light, behind an encoder that is short of bits, is missed more often. The old rule withheld most pictures under such a light, whether they looped or not. A fixed
 camera over a car park is still in 9% of its pictures, against 6.5%. A picture of 720p takes about 0.7 ms, against 0.55 ms, on a busy machine.

@@ -196,6 +196,14 @@ TEST(StillDetector, ACameraThatHangsUnderLampsThatFlickerIsStill) {
     EXPECT_EQ(judge(encoded(road, "1M", loop)).substr(50), std::string(70, 's')) << loop;
 }
 
+TEST(StillDetector, PicturesThatHaveNothingInCommonAreNoLoop) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> pictures(120, Picture({224, 128}));
+  for (Picture& picture : pictures)
+    for (uint8_t& sample : picture.bytes()) sample = static_cast<uint8_t>(96 + entropy.next() % 64);
+  EXPECT_EQ(judge(pictures, true), std::string(120, '.'));
+}
+
 TEST(StillDetector, SomeoneWhoCrossesAStillSceneIsNotTakenForPrint) {
   std::vector<Picture> pictures(120, film("road", 1)[0]);
   for (uint16_t x = 40; Picture & picture : pictures) fill(picture, {x += 2, 170, 10, 30}, {235, 128, 128});

@@ -104,6 +104,8 @@ class Comparison {
   bool gets_nowhere(const Pictures& seen) const {
     if (seen.size() <= kLoopPicturesMax) return false;
     const auto [recent, to_recent] = nearest_to(cells_, seen.begin(), seen.begin() + kLoopPicturesMax);
+    // Pictures that have nothing in common, as in driving snow, are all equally far.
+    if (to_recent >= kStaysStillWithin * cells_.distance(seen.front())) return false;
     const auto [old, to_old] = nearest_to(cells_, seen.begin() + kLoopPicturesMax, seen.end());
     return to_old < kNoFurtherWithin * to_recent && to_old > kRecordingWithin * to_recent &&
            majority(*old, cells_.differences(*old), cells_.differences(*recent)) > kStaysStillMajority;
@@ -159,15 +161,13 @@ StillDetector::Match StillDetector::match(const Cells& cells) {
   const double majority = comparison.majority(*nearest, from_nearest, from_last);
   const bool nearer = least < kRepeatsWithin * to_last && majority > kRepeatsMajority;
   const bool stays = still_ && least < kStaysStillWithin * to_last && majority > kStaysStillMajority;
-  // The first picture of another scene is as far from the old ones as from the recent, too.
-  const bool was_nowhere = std::exchange(nowhere_, comparison.gets_nowhere(seen_));
   went_back_ = nearer && majority > kWentBackMajority && nearest != known_.begin() && !like(before);
   if (went_back_) {  // a stuck buffer must not be forgotten
     const auto stuck = known_.begin() + (nearest - known_.cbegin());
     std::rotate(known_.begin() + 1, stuck, stuck + 1);
   }
   if (std::ranges::any_of(known_, like)) return Match::kAlike;
-  return nearer || stays || (nowhere_ && was_nowhere) ? Match::kNearer : Match::kNone;
+  return nearer || stays || comparison.gets_nowhere(seen_) ? Match::kNearer : Match::kNone;
 }
 
 void StillDetector::see(const Picture& picture, Instant capture) {

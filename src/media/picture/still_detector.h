@@ -50,7 +50,6 @@ class StillDetector {
   int owed_ = 0;     // those that are yet to come
   bool still_ = false;
   bool went_back_ = false;
-  bool nowhere_ = false;  // the last picture was no further from old ones than from recent ones
 };
 
 }  // namespace sidelink::media
