@@ -455,6 +455,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
 - [One slow read at the start shut a renewed car out for the whole drive](bug-port-4-renewal-read-late.md)
 - [The earlier bills guessed which bytes may move](bug-till-2-which-adjustments-may-move.md)
+- [A rival statement excused any loss of adjustments](bug-tally-1-a-rival-excused-everything.md)
 - [A sound archive was called unsure](bug-till-1-archives-called-unsure.md)
 - [A backup that could not be checked exited 0](bug-backup-1-unchecked-backup.md)
 - [One car's bill was read in one piece](bug-J29-one-long-bill.md)

@@ -14,7 +14,7 @@ between two restores was called short for good, though the next day billed the r
 | a day's own, and its late adjustments | that day's. If it is closed and short, later days' adjustments for those entries count too, and the lower figure is then noted |
 | undated ones that are due | the shard's total of undated bytes, in whichever day |
 
-Adjustments are noted afresh once a further rival statement turns up, since it may rightly take them over.
+A day that is closed again [moves bytes to or from the adjustments after it](bug-tally-1-a-rival-excused-everything.md).
 
 **What lost.** On paper, one sum for each shard needs every bill to read all time. Searching for undated bytes among other days' lines needs all time by stream.
 

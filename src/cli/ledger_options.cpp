@@ -51,9 +51,9 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
   bill.warning = doubts->warning();
-  if (bill.warning.empty()) bill.warning = earlier.warning(*doubts);
+  if (bill.warning.empty()) bill.warning = earlier.warning();
   if (bill.warning.empty()) {
-    earlier.note_as_sure(*doubts);
+    earlier.note_as_sure();
     return use(bill);
   }
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);

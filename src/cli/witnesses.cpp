@@ -4,6 +4,7 @@
 
 #include "cli/folder_change.h"
 #include "ledger/billing/statement.h"
+#include "ledger/doubts.h"
 #include "ledger/read.h"
 #include "ledger/service/query_client.h"
 #include "ledger/sqlite/archives.h"
@@ -65,13 +66,13 @@ Result<std::map<Day, uint64_t>> find_shortfall(const Layout& layout, const AskSi
     const Filter period{.day_first = first, .day_last = last, .shard = shard};
     BillsSeen seen;
     if (const Result<> done = read(seen, period); !done) return fail(done.error());
-    for (const auto& [day, bytes] : seen.shortfall(earlier, period, {})) {
+    for (const auto& [day, bytes] : seen.shortfall(earlier, period)) {
       const Filter one_day{.day_first = day, .day_last = day, .shard = shard};
       BillsSeen again;
       const Result<Doubts> doubts =
           read_with_doubts(layout, one_day, ask, 1, [&] { return read(again, one_day); });
       if (!doubts) return fail(doubts.error());
-      std::map<Day, uint64_t> lacking = again.shortfall(earlier, one_day, *doubts);
+      std::map<Day, uint64_t> lacking = again.shortfall(earlier, one_day);
       if (!lacking.empty() && doubts->losses.empty()) return lacking;
     }
   }
@@ -119,17 +120,17 @@ Result<> EarlierBills::read(const Layout& layout, const AskSite& ask, size_t thr
   });
 }
 
-std::string EarlierBills::warning(const Doubts& doubts) const {
+std::string EarlierBills::warning() const {
   if (!earlier_) return describe_unread(earlier_.error());
-  const std::map<Day, uint64_t> lacking = seen_.shortfall(*earlier_, filter_, doubts);
+  const std::map<Day, uint64_t> lacking = seen_.shortfall(*earlier_, filter_);
   return lacking.empty() ? "" : describe(lacking, path_);
 }
 
 // Several bills may be made at once. One that cannot be noted is right all the same.
-void EarlierBills::note_as_sure(const Doubts& doubts) const {
+void EarlierBills::note_as_sure() const {
   if (path_.empty()) return;
   const Result<> saved =
-      lock_folder(path_.parent_path()).and_then([&](const Descriptor&) { return seen_.save(path_, doubts); });
+      lock_folder(path_.parent_path()).and_then([&](const Descriptor&) { return seen_.save(path_); });
   if (!saved)
     fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
                saved.error().message);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "ledger/billing/bills_seen.h"
-#include "ledger/doubts.h"
 
 namespace sidelink::cli {
 
@@ -21,8 +20,8 @@ class EarlierBills {
   void add(const ledger::BillLine& line) { seen_.add(line); }
   // `added`: add() has had the whole shards' bill, by car and day.
   Result<> read(const ledger::Layout& layout, const ledger::AskSite& ask, size_t threads, bool added);
-  std::string warning(const ledger::Doubts& doubts) const;  // empty if they show no loss
-  void note_as_sure(const ledger::Doubts& doubts) const;
+  std::string warning() const;  // empty if they show no loss
+  void note_as_sure() const;
 
  private:
   std::filesystem::path path_;

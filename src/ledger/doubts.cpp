@@ -7,11 +7,6 @@
 
 namespace sidelink::ledger {
 
-size_t Doubts::rivals_up_to(Day day, Shard shard) const {
-  const auto [first, end] = rivals.equal_range(shard);
-  return std::count_if(first, end, [&](const auto& rival) { return rival.second <= day; });
-}
-
 std::string Doubts::warning() const {
   std::vector<std::string> reasons;
   if (!losses.empty()) reasons.push_back(describe(losses));
@@ -68,7 +63,6 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
-      for (const Proposal& each : days->rivals()) doubts.rivals.emplace(shard, each.day);
       for (const Loss& loss : losses.all()) {
         if (!before[shard].made_up.contains(loss) &&
             losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))

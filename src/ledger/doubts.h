@@ -9,11 +9,8 @@ namespace sidelink::ledger {
 struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
   Unsettled unsettled;
-  std::optional<Day> half_closed;    // the first of its days that is closed in only some shards
-  std::multimap<Shard, Day> rivals;  // the day of each rival statement
+  std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
 
-  // Each new one may change which statements that day's adjustments are worked out from.
-  size_t rivals_up_to(Day day, Shard shard) const;
   std::string warning() const;  // empty if the figures are exact
 };
 

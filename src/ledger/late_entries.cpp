@@ -331,10 +331,19 @@ Result<uint64_t> read_undated_bytes(const Layout& layout, Shard shard, const Ask
     });
     return Result<>{};
   };
+  const auto read_statements = [&](std::vector<StreamId> ids) {
+    if (ids.empty()) return Result<>{};
+    const Filter details{.day_first = day_of(ids.front()),
+                         .day_last = day_of(ids.back()),
+                         .section = Section::kDetails,
+                         .closed = std::move(ids)};
+    return read_rows(layout, {layout.fingerprint(), shard, details}, ask, take);
+  };
   const auto read_details = [&](const ClosedDays& days) {
-    const Filter details{.section = Section::kDetails, .closed = days.statements({}, kNoDay)};
-    return details.closed.empty() ? Result<>{}
-                                  : read_rows(layout, {layout.fingerprint(), shard, details}, ask, take);
+    Result<> read = read_statements(days.statements({}, kNoDay));
+    for (const Proposal& rival : days.rivals())
+      read = read.and_then([&] { return read_statements({rival.id()}); });
+    return read;
   };
   return read_closed_days(layout, shard, ask).and_then(read_details).map([&] {
     normalize(entries);

@@ -3,6 +3,7 @@
 
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
+#include "ledger/seeds.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
@@ -28,8 +29,8 @@ class EarlierBills : public Closing {
     const Doubts doubts = read_with_doubts(layout_, filter, city_.ask(), 1, read).value();
     EXPECT_EQ(doubts.warning(), "");
     uint64_t bytes = 0;
-    for (const auto& [day, some] : seen.shortfall(earlier, filter, doubts)) bytes += some;
-    EXPECT_TRUE(bytes > 0 || seen.save(folder_ / "seen", doubts));
+    for (const auto& [day, some] : seen.shortfall(earlier, filter)) bytes += some;
+    EXPECT_TRUE(bytes > 0 || seen.save(folder_ / "seen"));
     return bytes;
   }
   void close_now(int number) {
@@ -70,6 +71,21 @@ class EarlierBills : public Closing {
     return lacking();
   }
 
+  // Entries of these days, closes in turn, and bills if they are wanted.
+  void work(int first_day, bool billing) {
+    for (int on = first_day; on < first_day + 3; ++on) {
+      for (uint64_t entries = city_.entropy.next() % 3; entries > 0; --entries) {
+        const int back = static_cast<int>(city_.entropy.next() % 4);
+        const uint64_t stream = 1 + city_.entropy.next() % 2;
+        save({count(back == 3 ? kUndated : std::max(on - back, 0), Side::kCar, ++bytes_, 0, stream)});
+      }
+      EXPECT_EQ(billing ? lacking() : 0, 0);
+      if (on == first_day + 2 && city_.entropy.next() % 2 == 0) return;
+      for (int closed = 0; closed <= on; ++closed) close_now(closed);
+    }
+  }
+
+  uint64_t bytes_ = 0;
   const ScratchFolder folder_;
   Day today_ = day(0);
 };
@@ -125,6 +141,44 @@ TEST_F(EarlierBills, AnAdjustmentThatALaterStatementOfItsOwnDayTakesOverIsNoLoss
   add(both, later);
   lose_every_disk_and_restore(both);
   EXPECT_EQ(total(1, 1).adjustment, 0);
+  EXPECT_EQ(lacking(), 0);
+}
+
+TEST_F(EarlierBills, ADayThatIsClosedAgainExcusesOnlyWhatItsNewStatementTakesOver) {
+  int on = 0;
+  for (const uint64_t again : {100, 60, 110}) {
+    const Rows before = back_up();
+    save({count(on, Side::kCar, 100, 0)});
+    close_now(on);
+    Rows both = back_up();
+    save({count(on, Side::kCar, 130, 0)});
+    EXPECT_EQ(lacking(on + 1, on + 1), 0);
+    lose_every_disk_and_restore(before);
+    save({count(on, Side::kCar, again, 0)});
+    close_now(on);
+    add(both, back_up());
+    lose_every_disk_and_restore(both);
+    EXPECT_EQ(lacking(on + 1, on + 1), again == 110 ? 20 : 30);
+    save({count(on, Side::kCar, 130, 0)});
+    for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
+    on += 10;
+  }
+}
+
+TEST_F(EarlierBills, UndatedBytesThatOnlyARivalStatementHasAreNoLoss) {
+  save({count(0, Side::kCar, 100, 0)});
+  const Rows before = back_up();
+  save({count(kUndated, Side::kCar, 7, 0)});
+  EXPECT_EQ(lacking(), 0);
+  close_now(0);
+  city_.run_for(25s);
+  EXPECT_EQ(lacking(), 0);
+  Rows both = back_up();
+  lose_every_disk_and_restore(before);
+  close_now(0);
+  add(both, back_up());
+  lose_every_disk_and_restore(both);
+  EXPECT_EQ(total(1, 1).adjustment, 7);
   EXPECT_EQ(lacking(), 0);
 }
 
@@ -195,6 +249,24 @@ TEST_F(EarlierBills, NoOrderOfEntriesClosesAndBillsRaisesADoubt) {
     if (choice > 1) save({count(choice < 5 ? kUndated : on, Side::kCar, step, 0, stream)});
     ASSERT_EQ(choice % 2 == 0 ? lacking() : lacking(on, on + 1), 0) << step;
   }
+}
+
+TEST_F(EarlierBills, NoDoubtIsLeftOnceEverythingIsRestoredWhateverWasClosedMeanwhile) {
+  for_each_seed(6, [&](uint64_t seed) {
+    city_.entropy = SeededEntropy(seed);
+    std::filesystem::remove(folder_ / "seen");
+    lose_every_disk_and_restore({});
+    work(0, true);
+    const Rows older = back_up();
+    work(3, true);
+    Rows all = back_up();
+    lose_every_disk_and_restore(older);
+    for (int on = 0, end = static_cast<int>(city_.entropy.next() % 8); on < end; ++on) close_now(on);
+    if (city_.entropy.next() % 2 == 0) work(3, false);
+    add(all, back_up());
+    lose_every_disk_and_restore(all);
+    if (read_doubts(layout_, {.car = kCar}, city_.ask())->warning().empty()) work(6, true);
+  });
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "ledger/billing/sliced_bill.h"
 #include "ledger/billing/statement.h"
+#include "ledger/late_entries.h"
 #include "ledger/read.h"
 
 namespace sidelink::ledger {
@@ -33,6 +34,43 @@ bool take_number(std::string_view& words, uint64_t& number) {
 
 auto within(const Filter& filter, auto& days) {
   return std::ranges::subrange(days.lower_bound(filter.day_first), days.upper_bound(filter.day_last));
+}
+
+uint64_t made(const Proposal& statement) {
+  return statement.manifest.value_or(Manifest{}).made.time_since_epoch().count();
+}
+
+// How much more this run of closed days bills for dated entries than the statements that stood at that time.
+// A day that was open then counts with its adjustments, if it follows one that was closed again.
+Result<int64_t> read_gain(const Layout& layout, Shard shard, const ClosedDays& days,
+                          std::span<const Proposal> run, uint64_t as_of, const AskSite& ask) {
+  int64_t gain = 0;
+  const auto add = [&](const Proposal& statement, int sign, bool only_adjustments) {
+    const Filter rows_of{.day_first = statement.day,
+                         .day_last = statement.day,
+                         .section = Section::kStatements,
+                         .closed = {statement.id()}};
+    return read_rows(layout, {layout.fingerprint(), shard, rows_of}, ask, [&](const std::vector<Row>& rows) {
+      for (const Row& row : rows) {
+        for (const BillLine& line : unpack_statement(row)) {
+          if (is_adjustment(line) ? is_plausible(day_of(line.stream)) : !only_adjustments)
+            gain += sign * static_cast<int64_t>(line.billed.total());
+        }
+      }
+      return Result<>();
+    });
+  };
+  bool closed_again = false;
+  for (const Proposal& standing : run) {
+    if (made(standing) <= as_of) continue;
+    std::vector<Proposal> older = days.rivals(standing.day, standing.day);
+    std::erase_if(older, [&](const Proposal& rival) { return made(rival) > as_of; });
+    closed_again |= !older.empty();
+    Result<> read = closed_again ? add(standing, 1, older.empty()) : Result<>();
+    if (read && !older.empty()) read = add(std::ranges::max(older, {}, made), -1, false);
+    if (!read) return fail(read.error());
+  }
+  return gain;
 }
 
 }  // namespace
@@ -64,7 +102,7 @@ void BillsSeen::parse(std::string_view line) {
   if (!take_number(line, shard) || shard >= kShards) return;
   Figures& figures = shards_[shard][day->first];
   if (kind == kAdjustmentsWord) {
-    for (uint64_t* figure : {&figures.adjustments, &figures.undated, &figures.rivals})
+    for (uint64_t* figure : {&figures.adjustments, &figures.undated, &figures.as_of})
       take_number(line, *figure);
     return;
   }
@@ -81,7 +119,7 @@ std::string BillsSeen::text() const {
       if (figures.bytes > 0) totals[day][shard] = figures.bytes;
       if (figures.adjustments + figures.undated > 0)
         fmt::format_to(out, "{} {} {} {} {} {}\n", kAdjustmentsWord, to_string(day), shard,
-                       figures.adjustments, figures.undated, figures.rivals);
+                       figures.adjustments, figures.undated, figures.as_of);
       if (figures.streams.empty()) continue;
       fmt::format_to(out, "{} {} {}", kStreamsWord, to_string(day), shard);
       for (const auto& [name, bytes] : figures.streams) fmt::format_to(out, " {} {}", name, bytes);
@@ -93,7 +131,7 @@ std::string BillsSeen::text() const {
   return text;
 }
 
-Result<> BillsSeen::save(const std::filesystem::path& path, const Doubts& doubts) const {
+Result<> BillsSeen::save(const std::filesystem::path& path) const {
   Result<BillsSeen> all = load(path);
   if (!all) return fail(all.error());
   bool changed = false;
@@ -104,16 +142,13 @@ Result<> BillsSeen::save(const std::filesystem::path& path, const Doubts& doubts
     for (const auto& [day, figures] : shards_[shard]) {
       Figures& known = all->shards_[shard][day];
       // What has moved on is in later days' figures, and need not be sought again.
-      if (figures.later_bytes + figures.later_adjustments > 0) {
+      if (figures.later_bytes + figures.later_adjustments > 0 || figures.restated != 0) {
         known.bytes = known.adjustments = 0;
         changed = true;
       }
       raise(known.bytes, figures.bytes);
       raise(known.undated, figures.undated);
-      if (const size_t rivals = doubts.rivals_up_to(day, shard); rivals > known.rivals) {
-        changed |= std::exchange(known.adjustments, 0) > 0;
-        known.rivals = rivals;
-      }
+      if (figures.adjustments > 0) raise(known.as_of, figures.as_of);
       raise(known.adjustments, figures.adjustments);
       // A bill that was read earlier can be noted later.
       if (figures.streams_read && figures.bytes == known.bytes)
@@ -180,6 +215,10 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
       if (!running) figures.streams = Streams();
     }
     if (undated_due || before.undated > 0) with_undated.push_back(day);
+  }
+  if (Result<> read = read_what_was_restated(earlier, layout, filter, shard, ask); !read) return read;
+  for (const auto& [day, figures] : within(filter, days)) {
+    const Figures& before = earlier.figures_of(shard, day);
     if (!figures.open && figures.lack_of_bytes(before) + figures.lack_of_adjustments(before) > 0)
       short_days.push_back(day);
   }
@@ -189,12 +228,33 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
   return short_days.empty() ? Result<>() : read_what_moved_on(short_days, layout, shard, ask);
 }
 
+Result<> BillsSeen::read_what_was_restated(const BillsSeen& earlier, const Layout& layout,
+                                           const Filter& filter, Shard shard, const AskSite& ask) {
+  std::optional<ClosedDays> closed;
+  for (auto& [day, figures] : within(filter, shards_[shard])) {
+    const Figures& before = earlier.figures_of(shard, day);
+    if (figures.adjustments + before.adjustments == 0) continue;
+    if (!closed) {
+      Result<ClosedDays> read = read_closed_days(layout, shard, ask);
+      if (!read) return fail(read.error());
+      closed = std::move(*read);
+    }
+    const std::vector<Proposal> run = closed->standing(closed->previous_open(day - kOneDay), day - kOneDay);
+    for (const Proposal& each : run) figures.as_of = std::max(figures.as_of, made(each));
+    if (before.adjustments == 0) continue;
+    const Result<int64_t> gain = read_gain(layout, shard, *closed, run, before.as_of, ask);
+    if (!gain) return fail(gain.error());
+    figures.restated = *gain;
+  }
+  return {};
+}
+
 Result<> BillsSeen::read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
                                        const AskSite& ask) {
   return read_adjustments_after(layout, shard, short_days.front(), ask, [&](const BillLine& line) {
     const Day own = day_of(line.stream);
-    for (auto day = std::ranges::lower_bound(short_days, own);
-         is_plausible(own) && day != short_days.end() && *day < line.day; ++day) {
+    for (auto day = std::ranges::lower_bound(short_days, is_plausible(own) ? own : Day{});
+         day != short_days.end() && *day < line.day; ++day) {
       Figures& figures = shards_[shard][*day];
       (*day == own ? figures.later_bytes : figures.later_adjustments) += line.billed.total();
       const auto stream = figures.lacking_in_streams.find(name_of_stream(line));
@@ -230,20 +290,18 @@ uint64_t BillsSeen::Figures::lack_of_bytes(const Figures& before) const {
 }
 
 uint64_t BillsSeen::Figures::lack_of_adjustments(const Figures& before) const {
-  return lack(before.adjustments, adjustments + later_adjustments);
+  const int64_t due = static_cast<int64_t>(before.adjustments) - restated;
+  return lack(std::max<int64_t>(due, 0), adjustments + later_adjustments);
 }
 
-std::map<Day, uint64_t> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter,
-                                             const Doubts& doubts) const {
+std::map<Day, uint64_t> BillsSeen::shortfall(const BillsSeen& earlier, const Filter& filter) const {
   std::map<Day, uint64_t> lacking;
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (filter.only_shard().value_or(shard) != shard) continue;
     for (const auto& [day, before] : within(filter, earlier.shards_[shard])) {
       const Figures& now = figures_of(shard, day);
-      const bool comparable = doubts.rivals_up_to(day, shard) <= before.rivals;
-      const uint64_t bytes =
-          now.lack_of_bytes(before) +
-          std::max(comparable ? now.lack_of_adjustments(before) : 0, lack(before.undated, now.undated));
+      const uint64_t bytes = now.lack_of_bytes(before) +
+                             std::max(now.lack_of_adjustments(before), lack(before.undated, now.undated));
       if (bytes > 0) lacking[day] += bytes;
     }
   }

@@ -5,7 +5,8 @@
 // for such a day it also keeps each stream's. Adjustments are kept apart. Closing can move undated ones to
 // another day, so a day in which some were due keeps the shard's total of undated bytes instead.
 //
-// A day that was closed while the relays lacked bytes has them made up by later days' adjustments.
+// A day that was closed while the relays lacked bytes has them made up by later days' adjustments. What
+// a day gains or loses by being closed again, the adjustments after it must lose or gain.
 //
 // The file has a line for each day, with its date and a number for each shard. Further lines have the streams
 // or the adjustments of one shard's day.
@@ -14,7 +15,7 @@
 #include <filesystem>
 #include <set>
 
-#include "ledger/doubts.h"
+#include "ledger/query.h"
 
 namespace sidelink::ledger {
 
@@ -23,7 +24,7 @@ class BillsSeen {
   // A file that is missing has seen nothing. One that is there and cannot be read is an error.
   static Result<BillsSeen> load(const std::filesystem::path& path);
   // Keeps the higher of its own figures and the file's.
-  Result<> save(const std::filesystem::path& path, const Doubts& doubts) const;
+  Result<> save(const std::filesystem::path& path) const;
   std::vector<Day> days_in(const Filter& filter, Shard shard) const;  // that it has figures for, ascending
 
   // The figures are those of whole shards, for the days and the shards of a filter. A bill with a filter that
@@ -35,9 +36,8 @@ class BillsSeen {
   Result<> read_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
                         const AskSite& ask, size_t threads);
 
-  // The bytes that these figures lack of earlier ones, by day. The doubts say which may rightly be lower.
-  std::map<Day, uint64_t> shortfall(const BillsSeen& earlier, const Filter& filter,
-                                    const Doubts& doubts) const;
+  // The bytes that these figures lack of earlier ones, by day.
+  std::map<Day, uint64_t> shortfall(const BillsSeen& earlier, const Filter& filter) const;
 
  private:
   // A hash of the car and the stream, and its bytes. They ascend.
@@ -46,7 +46,7 @@ class BillsSeen {
   struct Figures {
     uint64_t bytes = 0;        // without adjustments
     uint64_t adjustments = 0;  // those that stay in this day
-    uint64_t rivals = 0;       // see Doubts::rivals_up_to()
+    uint64_t as_of = 0;        // when the newest of the statements that they rest on was made
     uint64_t undated = 0;      // the whole shard's, in whichever day they are billed
     Streams streams{};
 
@@ -56,6 +56,7 @@ class BillsSeen {
     std::map<uint64_t, uint64_t> lacking_in_streams{};
     uint64_t later_bytes = 0;        // of this day's entries, which later days bill. Read only if it is short
     uint64_t later_adjustments = 0;  // the same for earlier days' entries
+    int64_t restated = 0;            // what earlier days have gained since then by being closed again
 
     bool take_streams(const std::vector<BillLine>& lines, const Streams& kept);
     uint64_t lack_of_bytes(const Figures& before) const;
@@ -68,6 +69,8 @@ class BillsSeen {
   const Figures& figures_of(Shard shard, Day day) const;
   Result<> read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
                               Shard shard, const AskSite& ask);
+  Result<> read_what_was_restated(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
+                                  Shard shard, const AskSite& ask);
   Result<> read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
                               const AskSite& ask);
 
