@@ -331,12 +331,12 @@ Result<uint64_t> read_undated_bytes(const Layout& layout, Shard shard, const Ask
     });
     return Result<>{};
   };
-  const auto read_statements = [&](std::vector<StreamId> ids) {
+  const auto read_statements = [&](const std::vector<StreamId>& ids) {
     if (ids.empty()) return Result<>{};
     const Filter details{.day_first = day_of(ids.front()),
                          .day_last = day_of(ids.back()),
                          .section = Section::kDetails,
-                         .closed = std::move(ids)};
+                         .closed = ids};
     return read_rows(layout, {layout.fingerprint(), shard, details}, ask, take);
   };
   const auto read_details = [&](const ClosedDays& days) {

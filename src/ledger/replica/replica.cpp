@@ -359,7 +359,7 @@ LedgerStatus Replica::status() const {
           .entries_waiting = acceptor_.entries_waiting(),
           .moving = !membership_.previous.empty(),
           .lost_in_change = in_a_change() && context_.record.held_since == context_.incarnation &&
-                            whole_before_change_ != context_.incarnation,
+                            whole_before_change_ != context_.incarnation && !roster_.all_ready(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),
