@@ -426,6 +426,12 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
 - [A slow rejoin spoils a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
+- [Thin streams bought needless repairs, and kept none in reserve](bug-K7-needless-repairs.md)
+- [A receiver that was deaf but heard was summoned only by radio](bug-pace-4-deaf-but-heard.md)
+- [A short last packet vouched for a whole repair](bug-pace-3-short-packet-vouched.md)
+- [All relays restarted, and a blind receiver and its sender missed each other](bug-K8-all-restart-in-a-blackout.md)
+- [A car whose repairs were off said that it was idle](bug-port-8-off-said-idle.md)
+- [A slow round trip hid every other fault of a relay](bug-pace-1-2-slowness-hid-other-faults.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)
 - [A late frame holds up the decoder, and a swamped road shows nothing](bug-K9-what-is-left.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)

@@ -15,4 +15,4 @@ to 2. We think that most of that came from thin streams now queueing for the cha
 
 **Cost.** A poor stream stays longer at a neighbour's relay.
 
-**Test.** `Recovery.AThinStreamDoesNotSpendItsRescuesOnFollowingItsSenderHome`, and the expected failure `KnownBugOfBudget`.
+**Test.** `Recovery.AThinStreamDoesNotSpendItsRescuesOnFollowingItsSenderHome`. [A later entry](bug-K7-needless-repairs.md) has the rest.

@@ -138,6 +138,65 @@ TEST_F(Recovery, ASlowDownlinkAtTheSenderStopsNoRepair) {
   }
 }
 
+TEST_F(Recovery, ARelayThatIsCutOffFromAReceiverIsLeftThoughEveryRoundTripIsSlow) {
+  for (const Duration slower : {18ms, 40ms}) {
+    for (Duration phase{}; phase < 700ms; phase += 175ms) {
+      begin_with(9);
+      trip->extra_delay = [=](const Datagram& datagram) { return is_cellular(datagram) ? slower : 0ms; };
+      trip->run(4s + phase);
+      const SiteId site = trip->car(kSender).relay().value();
+      trip->drops = [=](const Datagram& datagram) {
+        return is_on_leg(datagram, kFar) && touches(datagram, site);
+      };
+      EXPECT_LE(time_to_round_trip(kFar), 2s) << to_ms(slower) << " ms, phase " << to_ms(phase);
+      const uint64_t moved = moves();
+      trip->run(4s);
+      EXPECT_EQ(moves(), moved);
+    }
+  }
+}
+
+TEST_F(Recovery, ARelayThatLagsTowardAReceiverIsLeftThoughTheSendersWayDownIsSlow) {
+  begin_with(5);
+  bool lags = false;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    if (lags && goes_down(datagram, kFar) && touches(datagram, SiteId{0})) return 60ms;
+    return goes_down(datagram, kSender) ? 40ms : 0ms;
+  };
+  trip->run(4s);
+  lags = true;
+  expect_repairs_to_resume_for(10s);
+}
+
+// The new relay's clock is known only through that slow way, until an answer has been timed.
+TEST_F(Recovery, RepairsResumeAtANewRelayThoughTheSendersWayDownIsSlow) {
+  for (const bool dies : {false, true}) {
+    for (Duration phase{}; phase < 700ms; phase += 50ms) {
+      SCOPED_TRACE(testing::Message() << dies << ", phase " << to_ms(phase));
+      begin_with(3);
+      trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kSender) ? 45ms : 0ms; };
+      trip->run(1s + phase);
+      trip->drops = [=](const Datagram& datagram) {
+        return touches(datagram, SiteId{0}) && (dies || is_on_leg(datagram, kFar));
+      };
+      expect_repairs_to_resume_for(3s);
+    }
+  }
+}
+
+// Its round trip takes 53 ms, and the others' 30.
+TEST_F(Recovery, ASlowRelayIsLeftThoughNoOtherIsClearlySooner) {
+  begin_with(5);
+  bool lags = false;
+  trip->extra_delay = [&](const Datagram& datagram) {
+    if (!is_cellular(datagram)) return 0ms;
+    return lags && datagram.to == Street::address_of(SiteId{0}) ? 30ms : 7ms;
+  };
+  trip->run(4s);
+  lags = true;
+  expect_repairs_to_resume_for(15s);
+}
+
 // The meter finds a repair that the relay sends on with too little time left.
 TEST_F(Recovery, NoRepairIsSentLateAsTheSendersSlowWayDownBecomesASlowWayUp) {
   trip.emplace();
@@ -402,6 +461,43 @@ TEST_F(Recovery, ABlindReceiverThatHasSpentItsCreditInAnOutageGetsAPathAgain) {
   }
 }
 
+TEST_F(Recovery, ABlindReceiverMeetsItsSenderAgainWheneverAllRelaysRestart) {
+  for (Duration outage = 3s; outage < 3700ms; outage += 100ms) {
+    begin_with(9);
+    black_out();
+    for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
+    trip->run(outage);
+    for (const wire::Site& site : trip->city.sites) trip->start_relay(site.id);
+    EXPECT_LE(time_to_round_trip(kNear), 1500ms) << to_ms(outage);
+  }
+}
+
+TEST_F(Recovery, ARelayThatDropsAllButTheShortLastPacketOfEachRepairIsLeft) {
+  begin_with(3);
+  trip->loses = [](const wire::PacketHeader& header) {
+    return header.frame % 10 == 0 && header.index >= kPackets - 2;
+  };
+  trip->drops = [](const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    return datagram.kind() == Kind::kRepair && touches(datagram, SiteId{0}) && !packet->is_last();
+  };
+  trip->run(400ms);
+  expect_repairs_to_resume_for(3s);
+}
+
+TEST_F(Recovery, AReceiverThatHearsNothingButIsHeardFollowsItsStream) {
+  for (const Duration deaf_for : {0ms, 300ms, 3000ms}) {
+    begin_with(5);
+    trip->hears = [](CarId listener, const Datagram&) { return listener != kFar; };
+    trip->run(deaf_for);
+    trip->extra_delay = [](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && touches(datagram, SiteId{0}) ? 100ms : 0ms;
+    };
+    trip->run(2s);
+    EXPECT_NE(trip->car(kFar).relay().value_or(SiteId{0}), SiteId{0}) << to_ms(deaf_for);
+  }
+}
+
 TEST_F(Recovery, AProbeOfAReceiversEarlierRunDoesNotBarItsNextRun) {
   begin_with(2);
   trip->stop_relay(SiteId{1});
@@ -466,7 +562,28 @@ TEST_F(Recovery, AStreamPassesOverASlowRelayThatAnswersFirst) {
   }
 }
 
+TEST_F(Recovery, CarsWhoseRepairsAreOffSaySo) {
+  Plan plan = Trip::plan();
+  plan.policy.repair = false;
+  begin(plan);
+  for (const CarId car : {kSender, kNear}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kOff);
+}
+
 using KnownBugOfRepairs = Recovery;
+
+// An audition and a move take seven round trips.
+TEST_F(KnownBugOfRepairs, ARelayThatIsCutOffFromAReceiverIsLeftInTimeInAVerySlowCell) {
+  begin_with(5);
+  trip->extra_delay = [](const Datagram& datagram) { return is_cellular(datagram) ? 112ms : 0ms; };
+  trip->run(4s);
+  const SiteId site = trip->car(kSender).relay().value();
+  trip->drops = [=](const Datagram& datagram) {
+    return is_on_leg(datagram, kFar) && touches(datagram, site);
+  };
+  const Duration took = time_to_round_trip(kFar);
+  EXPECT_LT(took, 4s);
+  known_bug([&] { EXPECT_LE(took, 2s); });
+}
 
 // Each try waits for the frames that pay for it.
 TEST_F(KnownBugOfRepairs, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
@@ -527,13 +644,13 @@ TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepa
   known_bug([&] { EXPECT_GE(repairs[1], repairs[0]); });
 }
 
-TEST(KnownBugOfBudget, OrdinaryRepairsLeaveOneForAReceiverThatIsOverdue) {
+TEST(Reserve, OrdinaryRepairsLeaveOneForAReceiverThatIsOverdue) {
   car::Budget budget(0.08, 56'000);
   budget.set_upkeep(1600, 1700);
   Instant now{1h};
   for (int frame = 0; frame < 600; ++frame, now += 33ms) budget.on_frame(now, 2'060, now);
   budget.spend(budget.available_for_repairs(now));
-  known_bug([&] { EXPECT_GE(budget.spare(now), 2500); });
+  EXPECT_GE(budget.spare(now), 2500);
 }
 
 struct RadioRange : Recovery {

@@ -43,6 +43,16 @@ TEST(ThinStream, FailsOverInTimeWhenThreeRelaysFailTogether) {
                    "failover.no_repair_path", 20);
 }
 
+// Nothing is lost but in short fades, and no packet is overtaken, so jitter alone makes a request needless.
+TEST(ThinStream, LearnsHowLateTheSecondOfTwoPacketsCanBe) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 10
+    video.bitrate_mbps = 0.5
+    direct = {fade_loss = 0.05, burst_loss = 0, reorder_share = 0}
+    convoys = [{count = 20}])"));
+  EXPECT_LT(judgement.summary["cellular"]["spurious_share"], 0.07);
+}
+
 // The welcome's credit goes on tries that no relay hears, and then the direct link fails altogether.
 TEST(SwampedChannel, ReceiversGetTheirCreditThoughTheEndOfEachFrameIsDropped) {
   for (int seed = 1; seed <= 2; ++seed) {

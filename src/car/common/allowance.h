@@ -21,6 +21,9 @@ inline constexpr int64_t kCreditSpentMax = (1 << 28) - 1;
 // A receiver that has been off the direct link this long is called blind.
 inline constexpr Duration kBlindAfter = 250ms;
 
+// A burst that takes more than this share of the packets is an outage.
+inline constexpr double kOutageLoss = 0.9;
+
 // A receiver stops spending this long after the sender last confirmed its credit, so the sender knows when
 // the credit of a receiver that vanished can no longer be used.
 inline constexpr Duration kCreditLease = 12s;

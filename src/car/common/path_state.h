@@ -19,7 +19,7 @@ enum class PathState : uint8_t {
   kWaiting,    // the trouble is at the other end of the stream
   kSearching,  // no relay answers
   kOffline,    // the modem is down, or the car has no site
-  kOff,        // the stream's sender has repairs switched off
+  kOff,        // this car or the stream's sender has repairs switched off
   kThin,       // the stream's rate is too low to pay for a path
 };
 

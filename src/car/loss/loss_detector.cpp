@@ -85,6 +85,9 @@ void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived
 void LossDetector::observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived) {
   if (header.is_last()) {
     if (frame.unpaused_packets > 0) model_.observe_spacing(frame.unpaused_time / frame.unpaused_packets);
+    // In a frame of two packets it is all that there is to learn from.
+    if (header.index == 1 && frame.highest == 0 && frame.unpaused_until > 1)
+      model_.observe_stall(arrived - frame.highest_at - model_.spacing());
     frame_clock_.observe_end(header, arrived, model_.spacing());
   } else if (header.index < frame.unpaused_until) {
     const int packets = header.index - frame.highest;

@@ -22,6 +22,7 @@ inline constexpr Duration kLateFor = 400ms;
 struct Lateness {
   Duration allowed = kFrameDeadline;  // the most time that its recent requests have left for a repair
   Duration usual{};                   // its last journey
+  Duration answer = kFrameDeadline;   // the quickest of its last three answers
   // The first and the last of a run of journeys that took longer, if it is still asking.
   Instant from = kNever;
   Instant until = kLongAgo;
@@ -71,7 +72,8 @@ class Auditions {
     open_.push_back(std::move(audition));
   }
   void expire(Instant now) {
-    std::erase_if(open_, [&](const Audition& each) { return now - each.began > kRoundGap; });
+    std::erase_if(
+        open_, [&](const Audition& each) { return now - each.began > std::max(kRoundGap, 4 * each.took); });
   }
   void clear() { open_.clear(); }
 

@@ -7,13 +7,10 @@ namespace {
 
 using enum PathState;
 
-// A search comes back to each relay ever less often, since the credit cannot be renewed meanwhile.
+// A search soon comes back to each relay, in case a try was lost. After that it does so only as often as a
+// relay that has healed must be found, since the credit cannot be renewed meanwhile.
 constexpr Duration kSearchGapMin = 400ms;
-constexpr Duration kSearchGapMax = kFailoverMax / 2;
-
-// Once a search has lasted this long, the tries of its last credit are this much further apart.
-constexpr Duration kStretchedFrom = 4s;
-constexpr Duration kSearchGapStretch = 250ms;
+constexpr Duration kSearchGapMax = 1250ms;
 
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
@@ -21,9 +18,8 @@ constexpr Duration kModemAwake = 70ms;
 }  // namespace
 
 void ReceiverPath::begin(const wire::Welcome& welcome, Instant now) {
-  if (!context_.policy().repair) return;
-  rest_state_ = welcome.repairs ? kWorking : welcome.thin ? kThin : kOff;
-  if (!welcome.repairs) return;
+  rest_state_ = !context_.policy().repair ? kOff : welcome.repairs ? kWorking : welcome.thin ? kThin : kOff;
+  if (rest_state_ != kWorking) return;
   link_.enter(stream_);
   address_changes_ = link_.address_changes();
   overdue_at_ = last_notice_ = wakeup_ = now;
@@ -132,8 +128,9 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 }
 
 Instant ReceiverPath::due(SiteId site) const {
-  return repeat_at(tried_.contains(site) ? tried_.at(site) : kLongAgo, overdue_at_, kSearchGapMin,
-                   kSearchGapMax);
+  const Instant tried = tried_.contains(site) ? tried_.at(site) : kLongAgo;
+  if (tried < overdue_at_) return overdue_at_;
+  return tried + (tried < overdue_at_ + kSearchGapMax / 2 ? kSearchGapMin : kSearchGapMax);
 }
 
 // The relay's own reply is asked for only while most of a search's credit is left.
@@ -164,9 +161,7 @@ Instant ReceiverPath::search(Instant now) {
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
   if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
-  const bool stretching = sparing && due(site) > overdue_at_ + kStretchedFrom;
-  const Instant next = due(site) + (stretching ? kSearchGapStretch : 0us);
-  if (now < next) return next;
+  if (now < due(site)) return due(site);
   return send_try(site, now) ? try_at_ : now + kTryGap / 2;
 }
 

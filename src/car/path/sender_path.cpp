@@ -34,8 +34,10 @@ bool SenderPath::affordable() const {
 }
 
 void SenderPath::begin(Instant now) {
-  if (!context_.policy().repair || repairs()) return;
-  rest_state_ = affordable() ? PathState::kWorking : PathState::kThin;
+  if (repairs()) return;
+  rest_state_ = !context_.policy().repair ? PathState::kOff
+                : affordable()            ? PathState::kWorking
+                                          : PathState::kThin;
   if (repairs()) link_.enter(stream_);
   trouble_since_ = wakeup_ = now;
 }
@@ -131,7 +133,8 @@ bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
   const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
     const Peer& peer = peers_.at(answer.car);
     return session(relay_) != nullptr && peer.answered_counter != peer.owed->first &&
-           peer.news.lateness.usual > 0us && session(relay_)->clock.is_early_for(peer.news.lateness.usual);
+           peer.news.lateness.answer < kFrameDeadline &&
+           session(relay_)->clock.is_early_for(peer.news.lateness.answer);
   });
   if (!post_answers(relay_, answers, kept_from_rounds(), now, timed != answers.end())) return false;
   if (timed != answers.end()) link_.sessions().clock_at(place(relay_)).time_answer(*timed, now);
@@ -183,6 +186,7 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
                             .greeted = subject != nullptr,
                             .notice = notice};
   const int64_t kept = sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0)
+                       : subject       ? 0
                                        : kept_from_rounds();
   if (subject) subject->tried = false;
   if (!post_answers(sounding.site, {answer}, kept, now)) return {};
@@ -247,6 +251,12 @@ void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
   const Duration took = *delivery.round_trip;
   const bool fit = !delivery.message.reply.unfit;
   const Answer answer{site, {delivery.asked, took}, fit};
+  if (site != relay_ && may_have_returned(now) && leader_.wins == kNever && !standby_ &&
+      link_.attach({place(relay_), budget_}, now)) {
+    search_.note_tried(relay_, trouble_since_, now);
+    leader_ = {answer, now + took + kClearlySooner};
+    return;
+  }
   if (site == relay_ || standby_ || session(relay_) == nullptr || (fit && trouble_ == kUnfit))
     return on_winner(answer, now);
   if (trouble_ >= kDoubted) {
@@ -256,12 +266,26 @@ void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
     if (wins < leader_.wins && contact_.replied_to < delivery.asked &&
         (trouble_ == kSilent || contact_.asked != kNever))
       leader_ = {answer, wins};
-  } else if (fit && took < std::max(kFrameDeadline, contact_.took + kClearlySooner)) {
-    if (search_.suspicion(site) != Suspicion::kNone || !search_.would_do(site, relay_, kMisplaced, now))
-      return audition(site, took, now);
-    trouble_ = kMisplaced;
-    move_to(site, took, now);
+    // A race shows nothing of the way to the receivers.
+    if (trouble_ != kSlow || !search_.would_do(site, relay_, kAstray, now)) return;
   }
+  if (!fit || took >= std::max(kFrameDeadline, contact_.took + kClearlySooner)) return;
+  const bool slow = trouble_ == kSlow;
+  const bool better_placed =
+      slow ? search_.reach(site) > search_.reach(relay_) : search_.would_do(site, relay_, kMisplaced, now);
+  if (!better_placed || search_.suspicion(site) != Suspicion::kNone) {
+    if (!slow || leaves_rescues(site, now)) audition(site, took, now);
+    return;
+  }
+  trouble_ = kMisplaced;
+  move_to(site, took, now);
+}
+
+// After a long outage of every relay, a blind receiver has credit left only for the one that it last used.
+bool SenderPath::may_have_returned(Instant now) const {
+  return trouble_ == kSilent && now > trouble_since_ + kFailoverMax / 2 && session(relay_) != nullptr &&
+         link_.in_reach(link_.home(), relay_) &&
+         std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.news.blind; });
 }
 
 // A move costs as much as four tries, and a poor relay would have to be left again. So such a winner stands
@@ -343,12 +367,14 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   if (leaving) context_.counters.add(failed ? Counter::kFailovers : Counter::kHandoffs);
   const bool lost = std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.lost != kNever; });
   const bool hidden = trouble_ == kAstray || (trouble_ == kUnfit && lost);
-  if (leaving && (failed || lost)) search_.shun(relay_, now + (hidden ? kShunTimeLong : kShunTime));
+  if (leaving && (failed || lost) && !may_have_returned(now))
+    search_.shun(relay_, now + (hidden ? kShunTimeLong : kShunTime));
   const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
   const auto of_size = [&](const Peer& peer) {
     return has_lost_repair(peer, kRoundGap, now) || (is_late(peer) && peer.news.lateness.of_size);
   };
   if (leaving) {
+    if (may_have_returned(now)) search_.note_answered(relay_, false);
     search_.note_left(relay_, std::ranges::any_of(values(peers_), of_size)      ? Suspicion::kOfSize
                               : std::ranges::any_of(values(peers_), ill_served) ? Suspicion::kOfReach
                                                                                 : Suspicion::kNone);
@@ -372,6 +398,7 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   auditions_.clear();
   if (contact_.slow_since > now) contact_.call_at = contact_.slow_since + kRepeatGap / 2;  // was it a spike?
   trouble_ = kNone;
+  astray_ = false;
 }
 
 void SenderPath::note_granted(CarId car, FrameNumber frame, Instant now) {
@@ -423,7 +450,7 @@ void SenderPath::tick(Instant now) {
   auditions_.expire(now);
   if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
       won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
-      (won->needs_all || trouble_ != kNone)) {
+      (won->needs_all || astray_)) {
     trouble_ = won->needs_all ? kMisplaced : kAstray;
     move_to(won->site, won->took, now);
   }
@@ -432,9 +459,13 @@ void SenderPath::tick(Instant now) {
   };
   if (std::ranges::none_of(values(peers_), awaited) || is_due(contact_.began + kMoveWait, now))
     serving_ = relay_;
+  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
+  const bool was_astray = std::exchange(astray_, std::ranges::any_of(values(peers_), ill_served));
   const Trouble trouble = standby_ ? standby_->trouble : find_trouble(now);
   // A doubt that ends in silence is one trouble.
   if (trouble > trouble_ && (trouble != kSilent || trouble_ != kDoubted)) trouble_since_ = now;
+  // A slow relay may have been so for long, and this is a new reason to search.
+  if (trouble == kSlow && astray_ && !was_astray && !standby_) trouble_since_ = now;
   trouble_ = trouble;
   if (trouble != kNone) search(now);
   if (trouble == kSilent || standby_) return;
@@ -462,15 +493,17 @@ Trouble SenderPath::find_trouble(Instant now) {
   };
   if (is_due(contact_.asked + reply_wait(), now) || std::ranges::any_of(values(peers_), doubts))
     return kDoubted;
-  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
-  if (std::ranges::any_of(values(peers_), ill_served)) return kAstray;
+  if (astray_) return kAstray;
   return search_.misplaced(relay_, now) ? kMisplaced : kNone;
 }
 
-// A blind receiver needs a round more to find a relay that the stream has moved to.
+// A blind receiver needs a round more to find a relay that the stream has moved to, and in a very slow cell
+// any receiver needs longer.
 bool SenderPath::is_astray(const Peer& peer, Instant now) {
-  const bool finding = peer.news.blind && peer.answered == kLongAgo;
-  return peer.missed() && is_due(peer.missed_since + (finding ? 2 * kMoveWait : kMoveWait), now);
+  const Duration finding =
+      (peer.news.blind ? kMoveWait : 0us) + 2 * std::max<Duration>(contact_.took - 2 * kFrameDeadline, 0us);
+  return peer.missed() &&
+         is_due(peer.missed_since + kMoveWait + (peer.answered == kLongAgo ? finding : 0us), now);
 }
 
 bool SenderPath::is_late(const Peer& peer) const {
@@ -488,19 +521,24 @@ bool SenderPath::is_ill_served(const Peer& peer, Instant now) {
   return is_astray(peer, now) || is_late(peer) || has_lost_repair(peer, kRoundGap, now);
 }
 
+int64_t SenderPath::served_count(Instant now) {
+  return std::ranges::count_if(values(peers_), [&](const Peer& peer) { return !is_ill_served(peer, now); });
+}
+
+bool SenderPath::leaves_rescues(SiteId site, Instant now) {
+  const bool nearer = search_.reach(site) > search_.reach(relay_);
+  const bool only_home = trouble_ == kMisplaced && !nearer;
+  return (!only_home && now <= trouble_since_ + kFailoverMax / 2) ||
+         budget_.spare(now) >= (nearer ? 0 : served_count(now) * kTwoRepairsBytes);
+}
+
 // In the two mildest troubles the relay works for some receivers, and the search may last as long as the
 // stream. So it leaves them their rescues, and once it has tried each relay, most of the income.
 bool SenderPath::is_worth_trying(SiteId site, Instant now) {
-  const int64_t served =
-      std::ranges::count_if(values(peers_), [&](const Peer& peer) { return !is_ill_served(peer, now); });
-  const bool nearer = search_.reach(site) > search_.reach(relay_);
-  const bool only_home = trouble_ == kMisplaced && !nearer;
-  if ((only_home || now > trouble_since_ + kFailoverMax / 2) &&
-      budget_.spare(now) < (nearer ? 0 : served * kTwoRepairsBytes))
-    return false;
+  if (!leaves_rescues(site, now)) return false;
   const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
                             (kLongSearchShare * context_.policy().budget_share * nominal_);
-  return trouble_ == kMisplaced || served == 0 || search_.tried_at(site) < trouble_since_ ||
+  return trouble_ == kMisplaced || served_count(now) == 0 || search_.tried_at(site) < trouble_since_ ||
          now >= search_.tried_at() + from_seconds(audition_s);
 }
 

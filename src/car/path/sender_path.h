@@ -157,12 +157,15 @@ class SenderPath {
   void audition(SiteId site, Duration took, Instant now);
   void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
   void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
+  bool may_have_returned(Instant now) const;
   void on_winner(const Answer& winner, Instant now);
   Instant standby_ends(Instant now) const;
   void move_to(SiteId site, Duration took, Instant now);
   Trouble find_trouble(Instant now);
   bool searches_first() const;
   int64_t kept_from_rounds() const;
+  int64_t served_count(Instant now);
+  bool leaves_rescues(SiteId site, Instant now);
   bool is_worth_trying(SiteId site, Instant now);
   void search(Instant now);
   void run_round(Instant now);
@@ -184,6 +187,7 @@ class SenderPath {
   std::map<CarId, Peer> peers_;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   Trouble trouble_ = Trouble::kSilent;
+  bool astray_ = false;  // a receiver is ill served, whatever worse trouble there is
   Instant trouble_since_ = kLongAgo;
   Instant quick_at_ = kLongAgo;  // the last round trip, to any relay, that left time for a repair
   SiteId relay_ = kNoSite;

@@ -81,7 +81,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     if (kind == wire::Kind::kVideo) watched->note_offset(wire::stamp(arrived) - header->capture, arrived);
     watched->key_wanted = assembler_.key_wanted();
   }
-  if (kind == wire::Kind::kRepair &&
+  // A frame's last packet is short, and may pass where the others do not.
+  const OpenFrame* frame = kind == wire::Kind::kRepair ? assembler_.find(header->frame) : nullptr;
+  const bool only_tail = frame != nullptr && header->is_last() && !frame->whole();
+  if (kind == wire::Kind::kRepair && !only_tail &&
       (outcome == Assembler::Outcome::kNew ||
        (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_)))) {
     cellular_arrivals_.note_repair(*header, arrived);
@@ -143,7 +146,7 @@ void Receiver::report_sounding(Instant now) {
 Circumstances Receiver::circumstances(Instant now) const {
   // More streams than this cannot all have their full rate on one channel.
   constexpr size_t kStreamsFitting = 3;
-  return {.path = context_.policy().repair ? path_.status(now).state : PathState::kOff,
+  return {.path = path_.status(now).state,
           .channel_full = context_.channel.status(now).streams > kStreamsFitting,
           .told_at = last_notice_,
           .trouble = sender_trouble_,

@@ -12,8 +12,8 @@ constexpr int64_t kInFlightBytes = 1200;
 // it was over.
 constexpr int64_t kNarrowingKeptBytes = 4000;
 
-// A narrowed stream's windows keep a third of their free income for receivers that are overdue for a rescue,
-// up to this: one packet for each of three, every 2.5 s. Else they are spent early, and none follows.
+// Windows keep a third of their free income for receivers that are overdue for a rescue, up to this: one
+// packet for each of three, every 2.5 s. Else they are spent early, and none follows.
 constexpr double kRescueBytesPerS = 3000;
 
 // The least rate in the range that passes the test, near enough. Higher rates pass if it does.
@@ -138,14 +138,17 @@ int64_t Budget::available(Instant now) const {
   return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor()));
 }
 
+// Video above the floor is not counted on, so half of what it earns is likely to pay for the upkeep of a
+// young window, and the other half for its overdue rescues.
+double Budget::half_surplus() const { return std::max(0.0, share_ * (rate_ - counted_) / 2); }
+
 double Budget::future_income(double bytes_per_s) const {
-  // Video above the floor is not counted on, so it is likely to pay for the upkeep of a young window.
-  const double surplus = std::max(0.0, share_ * (rate_ - counted_) / 2);
-  return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s_ - surplus);
+  return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s_ - half_surplus());
 }
 
 double Budget::rescue_income(double bytes_per_s) const {
-  return narrowed_ ? std::clamp((share_ * bytes_per_s - upkeep_bytes_per_s_) / 3, 0.0, kRescueBytesPerS) : 0;
+  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) / 3, kRescueBytesPerS);
+  return std::max(0.0, wanted - (narrowed_ ? 0 : half_surplus()));
 }
 
 // Other repairs leave room for the narrowing that is still to come, which can take seconds.

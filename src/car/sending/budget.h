@@ -94,6 +94,7 @@ class Budget final : public Allowance {
   int64_t awaited_max(Instant /*now*/) const override { return lendable() / 4; }
   int64_t room_in_windows(double future_bytes_per_s, Instant now, bool excusing = false) const;
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
+  double half_surplus() const;
   double future_income(double bytes_per_s) const;
   double rescue_income(double bytes_per_s) const;
   int64_t room(double future_bytes_per_s, Instant now) const;

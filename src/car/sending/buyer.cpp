@@ -21,7 +21,6 @@ constexpr double kBurstHarm = 2;
 // budget is left to prevent a freeze. Most outages are short, so in an outage a frame that is wholly lost may
 // cost more, until little budget is left.
 constexpr Duration kBurstPriceMax = kFreeze;
-constexpr double kOutageLoss = 0.9;
 constexpr Duration kOutagePriceMax = 5 * kBurstPriceMax;
 constexpr Duration kPlenty = 3 * kBurstPriceMax;
 

@@ -200,6 +200,7 @@ Duration JourneyHistory::usual_answer() const {
 
 Lateness JourneyHistory::lateness(Instant now) const {
   Lateness lateness{allowed_, samples_.empty() ? 0us : samples_.back().took};
+  for (const Sample& each : last_answers_) lateness.answer = std::min(lateness.answer, each.took);
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
   answer_quick_ && (suspect || stopped(now)) ? judge_size(lateness, now) : judge_run(lateness);

@@ -449,8 +449,8 @@ void Sender::update_path(Instant now) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
     receivers.push_back({watcher->car, watcher->writer, watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind, said.searching, watcher->last_direct,
-                         granter_.lateness(*watcher, now)});
+                         said.unreachable && !said.searching, blind || watcher->deaf(), said.searching,
+                         watcher->last_direct, granter_.lateness(*watcher, now)});
   }
   path_.set_receivers(receivers, now);
   budget_.set_upkeep(path_bytes_per_s(context_.prices(budget_), receivers.size()),

@@ -18,7 +18,7 @@ std::string PathMonitor::trouble(const car::Car& core) const {
            "large datagrams, or be too slow for them, so check the modems' MTU and signal";
   switch (core.path_state()) {
     case kOff:
-      return "the car that it watches has repairs switched off";
+      return "this car, or the one that it watches, has repairs switched off";
     case kThin:
       return "the stream's rate is too low to pay for a repair path, so it has no repairs";
     case kOffline:
