@@ -302,7 +302,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One stale frame under a lying clock, and six that were missed](bug-K2-stale-frame-under-a-lying-clock.md)
 - [Frames were called fresh with no evidence](bug-K3-lags-without-evidence.md)
 - [A car that reversed or shunted was taken to face the wrong way](bug-K4-reversing-and-shunting.md)
-- [A car whose position source hung while it stood was shown after it had left](bug-K4-hung-at-a-standstill.md)
+- [A car whose position source hangs while it stands is shown after it has left](bug-K4-hung-at-a-standstill.md)
 - [A leader whose position had expired was replaced by a car further on](bug-J18-reckoned-past-us.md)
 - [A bill was short when one end forgot and the other had no keys](bug-K5-one-end-forgets.md)
 - [A restarted receiver was barred by its earlier run](bug-K6-restarted-receiver-was-barred.md)

@@ -19,7 +19,7 @@ that we read, five showed no car where they should have, two dropped one up to 0
 has since been [mended](bug-J18-reckoned-past-us.md).
 
 **K4, a source that hangs at a standstill.** [Its fixes are those of a car that stands](bug-K4-reversing-and-shunting.md). Through gpsd they have
-dates, and a date that repeats is dropped, so that position expires. The API and the library give no date to go by, but [a speed that stops wavering](bug-K4-hung-at-a-standstill.md) shows it.
+dates, and a date that repeats is dropped, so that position expires. The API and the library give no date to go by, and [a rule by their speeds lost](bug-K4-hung-at-a-standstill.md).
 
 **cabin-12c, H.265 with intra refresh.** x265 marks no point from which such a stream is right, and it never is. Joined at frame 5 by ffmpeg, a
 quarter of the samples were wrong by over 8 levels at frame 20, 1% at frame 40, and some by 13 levels still at frame 119. So showing it would show

@@ -8,7 +8,8 @@
 older credential in place of the renewed one.
 
 **Fix.** The car keeps the read, and reloads by itself within a second of its answer. A reload that cannot wait for the disk keeps the credential in use, if that is better.
+A read that failed once did the same harm, as another such model found (link-4). It is now tried again each second.
 
 **Cost.** None.
 
-**Test.** `Procedures.ARenewalThatIsReadLateIsTakenInByACarWhoseFilesPredateARotation`. The tester's script holds.
+**Test.** `Procedures.ARenewalThatIsReadLateIsTakenInByACarWhoseFilesPredateARotation` and `Procedures.ARenewalThatCouldNotBeReadIsNotGivenUp`. The testers' scripts hold.

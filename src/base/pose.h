@@ -20,8 +20,7 @@ struct Pose {
   // The standard error, in metres on each axis, of the mean of one second's fixes.
   double accuracy = 1;
   double heading_error = 2;  // the standard error, in degrees
-  // It may be from this much earlier, and the car that much further on. Other cars are not told: they can
-  // only take it to be further back than it is.
+  // It may be from this much earlier, and the car that much further on. An offer cannot say so.
   Duration age_doubt{};
 
   bool expired(Instant now) const { return now - at > kPoseLife; }

@@ -52,10 +52,11 @@ struct Driver {
   bool goes_straight = false;  // where the road bends
   Duration fixes_until = 1h;
   std::pair<Duration, Duration> unheard{};
-  Duration hangs_at = 1h;  // Its source then repeats its last fix.
-  Offset error;            // of its fixes, which lasts
-  double late_s = 0;       // Its fixes are that much older than they say,
-  Duration age_doubt{};    // and say that they may be this much older.
+  Duration hangs_at = 1h;                 // Its source then repeats its last fix.
+  Offset error;                           // of its fixes, which lasts
+  double late_s = 0;                      // Its fixes are that much older than they say,
+  Duration age_doubt{};                   // and say that they may be this much older.
+  std::pair<Duration, Duration> holds{};  // Meanwhile it repeats its position, at 0.1 knots.
 };
 
 // What the cars' GNSS receivers give.
@@ -122,7 +123,10 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
       for (size_t car = 0; car < drivers.size(); ++car) {
         const Driver& driver = drivers[car];
         if ((time + car * 300ms) % gnss.gap == 0us && time < driver.fixes_until) {
-          if (time < driver.hangs_at) given[car] = fix_of(driver, seconds - 0.1 - driver.late_s);
+          if (time >= driver.holds.first && time < driver.holds.second)
+            given[car].speed = 0.0514;
+          else if (time < driver.hangs_at)
+            given[car] = fix_of(driver, seconds - 0.1 - driver.late_s);
           EXPECT_TRUE(fixes[car].take(given[car], now));
         }
         if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
@@ -274,14 +278,6 @@ TEST_P(Road, ALeaderIsNotShownOnAPositionSoOldThatItCouldHaveTurnedRound) {
   EXPECT_LT(changed_at[1], 36.5);
 }
 
-TEST_P(Road, ASourceWhoseSpeedWaversIsSeenToHangAtAStandstill) {
-  gnss.speed = true;
-  gnss.noise = std::max(gnss.noise, 0.1);
-  const Driver leaving{.far = stopping(12), .left = shift(0, 80, 50, 10), .hangs_at = 45s};
-  ASSERT_THAT(drive({{stopping(0)}, leaving}, 74s), ElementsAre(1, kNone));
-  EXPECT_LT(changed_at[1], 51.5);
-}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
-
 class ExactFixes : public Road {};
 class OneReceiver : public Road {};
 class KnownBug : public Road {};
@@ -333,6 +329,12 @@ TEST_P(KnownBug, NoisyFixesNowAndThenMissTheLeader) {
   }
   known_bug([&] { EXPECT_EQ(missed, 0); });
 }
+
+TEST_P(OneReceiver, AReceiverThatRepeatsATenthOfAKnotKeepsTheViewAtALight) {
+  gnss = {"Quiet", 1s, 0.1, true, true, true};
+  const Driver holding{.far = stopping(12), .holds = {45s, 51s}};
+  EXPECT_THAT(drive({{stopping(0)}, holding}, 74s), ElementsAre(1));
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
 TEST_P(OneReceiver, NoNoiseReplacesALeaderThatHasLostItsFix) {
   gnss = kReceivers.back();

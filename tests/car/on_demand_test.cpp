@@ -60,6 +60,16 @@ TEST_F(OnDemand, APositionKeepsItsTimeOnAnotherCarsClockAndExpires) {
   EXPECT_FALSE(offered());
 }
 
+// Other cars would take it to be behind the car that follows it.
+TEST_F(OnDemand, APositionThatMayBeLateIsNotOffered) {
+  trip.emplace();
+  for (const Duration doubt : {0s, 1s}) {
+    trip->car(kSender).set_pose({.latitude = 59.3, .longitude = 18.1, .at = trip->now(), .age_doubt = doubt});
+    trip->run(1500ms);
+    EXPECT_EQ(trip->car(kNear).offers(trip->now()).at(0).pose.has_value(), doubt == 0s);
+  }
+}
+
 TEST_F(OnDemand, AFirstReceiverSeesAFrameWithinOneInterval) {
   begin();
   leave(kFar);

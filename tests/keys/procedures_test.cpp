@@ -219,6 +219,31 @@ TEST_F(Procedures, ARenewalThatIsReadLateIsTakenInByACarWhoseFilesPredateARotati
   EXPECT_FALSE(reloaded.late_renewal.valid());
 }
 
+TEST_F(Procedures, ARenewalThatCouldNotBeReadIsNotGivenUp) {
+  make_own_keys("van", 17);
+  run({"sign van.csv --out van/credentials.csv", "renew --days 200"});
+  const Credential renewed = list().find(Role::kCar, 17)->credential;
+  const node::MemberConfig config{folder / "van/city.toml", folder / "van/car.key", folder / "van"};
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const auto load = [&](const node::MemberFiles* running) {
+    node::MemberFiles files = node::load_member_files(config, Role::kCar, now, running).value();
+    if (files.late_renewal.valid()) files.late_renewal.wait();
+    return files;
+  };
+  const std::filesystem::path file = folder / "van/renewal";
+  std::filesystem::create_directory(file);
+  const node::MemberFiles started = load(nullptr);
+  ASSERT_TRUE(started.late_renewal.valid());
+  std::filesystem::remove(file);
+  ASSERT_TRUE(node::store_renewal(folder / "van", renewed, city().trust));
+  const node::MemberFiles first = load(&started), second = load(&first);
+  EXPECT_EQ(second.identity.credential, renewed);
+
+  std::filesystem::remove(file);
+  std::filesystem::create_directory(file);
+  EXPECT_EQ(load(&second).identity.credential, renewed) << "a failed read must not bring the old one back";
+}
+
 TEST_F(Procedures, AListWithoutTheNewKeyAsksForTheCityFile) {
   make_own_keys("van", 17);
   run({"rotate fleet", "sign van.csv"});

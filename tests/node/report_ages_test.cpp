@@ -106,6 +106,17 @@ TEST(ReportAges, ASecondThatIsLostInAGapLeavesBothAgesOpen) {
   EXPECT_TRUE(after_a_gap(9s, 1s, 8s).bounds()) << "it may have slowed in so long a gap";
 }
 
+TEST(ReportAges, DriftDoesNotEndTheDoubtOrThePosition) {
+  for (const int ppm : {-900, 900}) {
+    ReportAges ages;
+    ages.of(kDate, Instant{});
+    for (Duration time = 5s; time < 1h; time += 1s) {
+      ASSERT_FALSE(ages.of(kDate + time - 1s, Instant{time + time * ppm / 1'000'000}));
+      ASSERT_LT(ages.bounds().value_or(ReportAges::Bounds{1h}).least, 10ms) << ppm << " " << to_seconds(time);
+    }
+  }
+}
+
 TEST(KnownBug, AClockThatIsSetBackByTwoSecondsInAGapGivesNoPosition) {
   ReportAges ages = after_a_gap(7s, 2s);
   known_bug([&] { EXPECT_TRUE(ages.of(kDate + 1h - 2s, Instant{1h}) || ages.bounds()); });

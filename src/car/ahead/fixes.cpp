@@ -1,8 +1,6 @@
 #include "car/ahead/fixes.h"
 
 #include <algorithm>
-#include <tuple>
-#include <utility>
 
 namespace sidelink::car {
 namespace {
@@ -74,16 +72,6 @@ void Fixes::Scatter::see(const Seen& fix) {
 
 double Fixes::Scatter::metres() const { return std::sqrt(variance_); }
 
-// A receiver that holds its position at a standstill gives a speed of zero. Any other's speed wavers.
-bool Fixes::has_hung(const Fix& fix) {
-  const Fix last = std::exchange(last_, fix);
-  speed_wavers_ =
-      fix.speed && *fix.speed < kMovingSpeed && (speed_wavers_ || (last.speed && fix.speed > last.speed));
-  return speed_wavers_ && fix.speed > 0.0 &&
-         std::tie(fix.latitude, fix.longitude, fix.speed) ==
-             std::tie(last.latitude, last.longitude, last.speed);
-}
-
 // The filter starts afresh after a pause in the fixes, or a jump that no car could have made.
 MotionFilter& Fixes::track(const Seen& fix, double error, bool has_course) {
   const bool paused = !filter_ || !newest_ || newest_->expired(fix.at);
@@ -109,7 +97,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   double error = std::max(kScatterMin, scatter_.metres());
   if (fix.accuracy)
     error = std::max(kErrorMin, std::clamp(error, kOwnErrorShare * *fix.accuracy, *fix.accuracy));
-  if ((has_hung(fix) || !judge_.believes(seen.position, fix.speed, error, seen.at)) && newest_) {
+  if (!judge_.believes(seen.position, fix.speed, error, seen.at) && newest_) {
     disbelieved_at_ = now;
     return *newest_;
   }

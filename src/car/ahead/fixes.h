@@ -48,12 +48,9 @@ class Fixes {
     int samples_ = 1;
   };
 
-  bool has_hung(const Fix& fix);
   MotionFilter& track(const Seen& fix, double error, bool has_course);
 
   std::optional<MotionFilter> filter_;
-  Fix last_;
-  bool speed_wavers_ = false;  // since the car last moved
   FixJudge judge_;
   Instant disbelieved_at_ = kLongAgo;
   Scatter scatter_;

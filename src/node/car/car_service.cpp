@@ -166,16 +166,26 @@ Instant CarService::look_for_trouble() {
   clock_monitor_.look(clock_.wall(), core.clock_error(), member_files_.identity.credential, core.trust(),
                       clock_.now());
   if (const auto& renewal = core.renewal()) keep_renewal(*renewal);
-  if (const LateRenewal& late = member_files_.late_renewal; late.valid() &&
-                                                            late.wait_for(0s) == std::future_status::ready &&
-                                                            !std::exchange(late_renewal_seen_, true))
-    reload_in_background();
+  follow_late_renewal();
   path_monitor_.look(core, process_->troubles().repairs, cellular_->counters().datagrams_in);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
   for (const Overdue* work : {&feeds_->overdue(), &std::as_const(Busy::all())}) std::ignore = work->check();
   std::ignore = disk_health();
   return system_now() + 1s;
+}
+
+void CarService::follow_late_renewal() {
+  LateRenewal& late = member_files_.late_renewal;
+  if (closing_ || !late.valid() || late.wait_for(0s) != std::future_status::ready) return;
+  if (late.get().first) {
+    if (!std::exchange(late_renewal_seen_, true)) reload_in_background();
+    return;
+  }
+  const auto again = std::make_shared<std::packaged_task<RenewalRead()>>(
+      [data = config_.member.data, trust = member_files_.city->trust] { return read_renewal(data, trust); });
+  late = again->get_future().share();
+  files_.loop().post([again] { (*again)(); });
 }
 
 // It is used only once it is on the disk, so the city never hears of a credential that a power cut could

@@ -115,6 +115,7 @@ class CarService {
   CarStatus snapshot();
   void follow_site();
   Instant look_for_trouble();
+  void follow_late_renewal();
   void keep_renewal(const wire::Credential& renewal);
   Result<> disk_health() const;
   Result<> readiness();

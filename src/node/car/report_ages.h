@@ -27,7 +27,11 @@ class ReportAges {
   std::optional<Duration> of(Duration date, Instant arrived, std::optional<Duration> driven = {}) {
     const Instant origin = arrived - date;  // when a date of zero would have come
     if (origin_ == kNever) origin_ = origin;
-    if (age_ < kBehind && arrived > last_arrived_) origin_ += (arrived - last_arrived_) / kDriftDivisor;
+    const Duration drift = arrived > last_arrived_ ? (arrived - last_arrived_) / kDriftDivisor : 0us;
+    if (const std::optional<Bounds> open = bounds())
+      origin_ += std::clamp(age_ - doubt_->age_before - open->doubt, -drift, drift);
+    else if (age_ < kBehind)
+      origin_ += drift;
     last_arrived_ = arrived;
     const Duration advance = date - std::exchange(last_date_, date);
     const Duration lost = origin - origin_ - age_;

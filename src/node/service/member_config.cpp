@@ -78,22 +78,27 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
 }
 
 // A car waits for a slow disk only if it can do nothing without what is stored there. Gives the read if it is
-// still under way.
+// still under way, or has failed.
 LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& credential, wire::Trust& trust,
                                 WallTime wall, const MemberFiles* running) {
-  const auto load = [data = config.data, known = trust]() mutable {
-    const std::optional<wire::Credential> found = load_renewal(data, known);
-    return std::pair(found, known);
+  const auto is_ready = [](const LateRenewal& read) {
+    return read.wait_for(0s) == std::future_status::ready;
   };
-  const bool begun = running != nullptr && running->late_renewal.valid();
-  LateRenewal read = begun ? running->late_renewal : ask_disk(load).share();
-  const bool late = read.wait_for(0s) != std::future_status::ready;
+  LateRenewal read = running != nullptr ? running->late_renewal : LateRenewal();
+  const bool begun = read.valid() && (!is_ready(read) || read.get().first);
+  if (!begun) read = ask_disk([data = config.data, trust] { return read_renewal(data, trust); }).share();
+  const bool late = !is_ready(read);
   // What it runs on may have come from that file, or gone into it since the read began.
-  if (running != nullptr && (begun || late)) take_if_better(credential, running->identity.credential, trust);
+  if (running != nullptr && (begun || late || !read.get().first))
+    take_if_better(credential, running->identity.credential, trust);
   if (late && trust.accepts(credential, wall)) return read;
   const auto& [stored, known] = read.get();
+  if (!stored) {
+    spdlog::warn("{}; it will be read again", stored.error().message);
+    return read;
+  }
   trust.catch_up_with(known);
-  if (stored) take_if_better(credential, *stored, trust);
+  if (*stored) take_if_better(credential, **stored, trust);
   return {};
 }
 
@@ -170,6 +175,11 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
   if (const Result<> saved = wire::save_city(kept_city_path(config), *kept); !saved)
     spdlog::error("{}; until a reload writes it, start this relay with no older city file",
                   saved.error().message);
+}
+
+RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
+  auto found = load_renewal(data, known);
+  return {std::move(found), std::move(known)};
 }
 
 void log_reload(const Result<>& outcome) {

@@ -23,13 +23,15 @@ struct MemberConfig {
 };
 
 // A read of a car's stored renewal, and of the fleet's records with it.
-using LateRenewal = std::shared_future<std::pair<std::optional<wire::Credential>, wire::Trust>>;
+using RenewalRead = std::pair<Result<std::optional<wire::Credential>>, wire::Trust>;
+using LateRenewal = std::shared_future<RenewalRead>;
+RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known);
 
 struct MemberFiles {
   std::shared_ptr<const wire::City> city;
   wire::Identity identity;
   std::shared_ptr<const wire::CredentialList> credentials;  // a car keeps none
-  LateRenewal late_renewal;  // if the disk was not waited for. A reload takes it in once it is ready
+  LateRenewal late_renewal;  // if it is under way or has failed. A reload takes in one that has succeeded
 };
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);

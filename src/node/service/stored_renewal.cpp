@@ -26,11 +26,12 @@ Result<> store_renewal(const std::filesystem::path& data, const wire::Credential
   return write_file_atomically(data / kName, std::string(bytes.begin(), bytes.end()));
 }
 
-std::optional<wire::Credential> load_renewal(const std::filesystem::path& data, wire::Trust& trust) {
-  if (std::error_code error; data.empty() || !std::filesystem::exists(data / kName, error))
-    return std::nullopt;
+Result<std::optional<wire::Credential>> load_renewal(const std::filesystem::path& data, wire::Trust& trust) {
+  std::error_code error;
+  if (data.empty() || (!std::filesystem::exists(data / kName, error) && !error)) return std::nullopt;
   const Result<std::string> content = read_file(data / kName);
-  ByteReader in(content ? bytes_of(*content) : ByteView());
+  if (!content) return fail(content.error());
+  ByteReader in(bytes_of(*content));
   if (in.get<uint8_t>() == kFormat) {
     const wire::Credential credential = wire::get_credential(in);
     while (in.ok() && in.remaining() > 0) trust.apply_revocations(in.get_bytes(in.get_varint()));

@@ -13,7 +13,8 @@ namespace sidelink::node {
 Result<> store_renewal(const std::filesystem::path& data, const wire::Credential& renewed,
                        const wire::Trust& trust);
 
-// Applies those records to `trust`, and gives the credential, which is not yet judged.
-std::optional<wire::Credential> load_renewal(const std::filesystem::path& data, wire::Trust& trust);
+// Applies those records to `trust`, and gives the credential, which is not yet judged. After an error, try
+// again.
+Result<std::optional<wire::Credential>> load_renewal(const std::filesystem::path& data, wire::Trust& trust);
 
 }  // namespace sidelink::node
