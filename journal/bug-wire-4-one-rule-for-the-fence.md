@@ -12,6 +12,7 @@ reset as `wwan1` carried 3.5 MB of a display's video in 10 s. A radio that came 
 - It belongs to the narrowest route that it has had, or to the subnet of a link that is down. A link is known by its name or by the car's address on it.
 - A neighbour answers ARP with another hardware address than the gateway's. That outweighs where it has been before, or a depot's network with the same subnet would shut a
   display on the router's Ethernet out for the drive, as a model found that tested from outside (link-2).
+- The gateway is asked for too if nothing has used it yet. At first it was not asked for a peer's sake, and offers went on crossing the modem (link-9).
 - While no interface has the modem's name, the modem counts as not named.
 
 **Cost.** A camera, gpsd or display on the modem's Ethernet waits 100 to 200 ms at the start. To make the kernel ask for it, the car sends an empty datagram with a
@@ -22,6 +23,7 @@ its own.
 address from any wider route would strand a display whose subnet a depot's network had once covered.
 
 **What is left.** If a link has had no address since the start, and a bridged VPN's own subnet covers the display, the kernel's tables are those of a display that
-is on that bridge. `test_known_bug_a_display_without_a_link_is_sought_on_a_bridged_vpns_subnet` shows it.
+is on that bridge. `test_known_bug_a_display_without_a_link_is_sought_on_a_bridged_vpns_subnet` shows it. Without a gateway to compare with, and over IPv6,
+a neighbour cannot prove itself, so link-2 remains there, and has an expected failure too. Trusting such an address would bring lens-2 back.
 
-**Test.** Seven tests in `tests/programs/test_fence.py`, from `test_nor_is_it_if_its_link_was_never_up` on. The tester's scripts for port-2 and port-5 hold.
+**Test.** Eight tests in `tests/programs/test_fence.py`, from `test_nor_is_it_if_its_link_was_never_up` on. The tester's scripts for port-2 and port-5 hold.

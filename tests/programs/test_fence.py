@@ -13,6 +13,11 @@ BRIDGED_VPN = """echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6
     ip link add name depot up type bridge mcast_snooping 0
     ip link add vpn0 up master depot type vxlan id 7 remote 10.53.2.1 dev modem0 dstport 4789
     ip address add 10.55.200.2/16 dev depot"""
+DEPOT_COMES_AND_GOES = (
+    """ip link add depot0 up type veth peer name far0; ip link set far0 up
+    ip address add 10.53.2.77/25 dev depot0""",
+    "ip address flush dev depot0",
+)
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n'
 
 
@@ -168,6 +173,30 @@ class Fence(NamespaceTest):
         car.await_more("frames_received_total", 60)
         self.assertEqual(self.strays(), 0)
 
+    def test_a_peer_that_the_modem_answers_for_is_given_up_though_nothing_has_used_the_gateway(self) -> None:
+        self.city()
+        self.shell(self.hub, "ip address add 10.54.0.2/32 dev lo")
+        sender = self.peer(1, "[cellular]\nrepair = false\n" + GENERATED)
+        self.shell(sender.prefix, "ip -4 address flush dev radio0; ip route add 10.54.0.0/16 dev modem0")
+        self.shell(self.hub, "ip neigh add 10.53.1.2 dev cell1 lladdr 2:0:0:0:0:1")  # so that it never asks
+        sender.start()
+        until("it says why", lambda: "whose gateway answers for it" in sender.call("GET", "/ready")[1])
+
+    def test_known_bug_a_display_beside_a_modem_without_a_gateway_is_lost_after_a_depot(self) -> None:
+        self.city()
+        self.car(1, ROAD)
+        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        self.shell(car.prefix, "ip route replace default dev modem0")
+        car.start()
+        until("it has had pictures", lambda: self.strays() > 20_000)
+        for script in DEPOT_COMES_AND_GOES:
+            self.shell(car.prefix, script)
+            car.await_more("frames_received_total", 15)
+        before = self.strays()
+        car.await_more("frames_received_total", 30)
+        with known_bug():
+            self.assertGreater(self.strays(), before)
+
     def test_a_radio_that_returns_under_another_name_is_used(self) -> None:
         self.city()
         sender, receiver = self.peer(1, MODEM + GENERATED).start(), self.peer(2, MODEM + watching(1)).start()
@@ -210,11 +239,7 @@ class Fence(NamespaceTest):
         )
 
     def test_so_it_is_once_the_car_has_left_a_depot_whose_subnet_covered_it(self) -> None:
-        self.check_a_display_beside_a_router_is_served_after(
-            """ip link add depot0 up type veth peer name far0; ip link set far0 up
-            ip address add 10.53.2.77/25 dev depot0""",
-            "ip address flush dev depot0",
-        )
+        self.check_a_display_beside_a_router_is_served_after(*DEPOT_COMES_AND_GOES)
 
     def test_a_radio_that_is_routed_by_its_source_address_is_used(self) -> None:
         self.city()

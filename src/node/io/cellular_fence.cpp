@@ -137,8 +137,9 @@ class Passage {
     const std::optional<HardwareAddress> own = hardware_address_of(to_, way_.name);
     const std::optional<HardwareAddress> gateways = hardware_address_of(*gateway, way_.name);
     if (own && own == gateways) return risk.text + ", whose gateway answers for it";
-    if (home_.peer || (own && (gateways || !was_elsewhere))) return {};
+    if (home_.peer && !own) return {};
     if (!gateways) ask_for_hardware_address(*gateway, way_.interface);
+    if (own && (gateways || !was_elsewhere)) return {};  // a router that is dead must not stop its neighbours
     if (!own) ask_for_hardware_address(to_, way_.interface);
     return fmt::format("by \"{}\", where it has not answered yet", way_.name);
   }
