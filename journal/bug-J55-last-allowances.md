@@ -23,7 +23,9 @@ expected failure ([J49](bug-J49-checker-allowances.md)).
 | J56 | A notice to any receiver counted as an answer. | The records say whom it was for. | 0 |
 
 Where the product now fails, it has an expected failure and a row in the README: J47, J49, J51, J54 and checker-3. We tried to fix none of those.
-`SwampedChannel` shows J51 too, so it now forbids every clause but `no_path_before_joining`, which is all that it forbade before.
+`SwampedChannel` shows J51 too, so it now forbids every clause but `no_path_before_joining`, which is all that it forbade before. It has since come to demand a pass again. Only two of its
+streams now send, so a second scene swamps the channel, and asserts that it does. Neither fails if no notice goes ahead of a frame, but
+`CrowdedRadio.ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIsDropped` does.
 
 **What stays, and why.** The promises speak of easy chances without defining them, so one or two packets outside a burst is a definition. They ask for direct
 video only while a relay has failed, so real clips on real processes are still judged only then. A camera that takes over 50 ms can start no stream without

@@ -84,6 +84,19 @@ TEST(SharedChannel, StreamsThatComeAndGoQuicklyLeaveNoPlaceUnused) {
   }
 }
 
+// On a road, the notice of a distant stream's end is often lost.
+TEST(SharedChannel, StreamsThatEndUnheardHoldNoOtherUp) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 30
+    video = {adaptive = true, built_in = true}
+    direct.channel_share = 0.12
+    convoys = [{count = 6, channel = 6, receivers = 1, road_spacing_m = 250, session_s = [0.2, 4]}])");
+  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
+    const check::Judgement judgement = judged_run(scenario, 1);
+    EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  }
+}
+
 TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
   Scenario scenario = scenario_from(R"(
     duration_s = 10
@@ -143,6 +156,15 @@ TEST(SharedChannel, StreamsThatKeepBeginningHoldNoOtherUp) {
     EXPECT_EQ(judgement.verdict.find("[failover.stream_did_not_start]"), std::string::npos)
         << judgement.verdict;
   }
+}
+
+// Each key frame takes 27 ms of air, so two cannot both be in time.
+TEST(KnownBugOfKeyFrames, TwoStreamsThatMakeThemTogetherShowMostFrames) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 10
+    video = {keyframe_every = 30, keyframe_on_request = false}
+    convoys = [{count = 2, channel = 2}])"));
+  known_bug([&] { EXPECT_LT(judgement.summary["frames"]["missed_share"], 0.5); });
 }
 
 TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannel) {

@@ -80,5 +80,30 @@ TEST(SwampedChannel, ReceiversGetTheirCreditThoughTheEndOfEachFrameIsDropped) {
   }
 }
 
+// Three streams and their beacons need more than all of the air, so radios drop what follows a frame.
+TEST(SwampedChannel, ReceiversHaveAPathThoughNoFrameArrivesWhole) {
+  for (int seed = 1; seed <= 2; ++seed) {
+    const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
+      seed = {}
+      duration_s = 6
+      city.sites = 3
+      events = [{{at_s = 0, do = "cut", for_s = 2, site = [0, 1, 2], from = "cars"}},
+                {{at_s = 2, do = "blackout", for_s = 4, site = [0, 1, 2], level = 1}}]
+      [[convoys]]
+      count = 7
+      channel = 7
+      cars = 3
+      receivers = 2
+      beacons = true
+      handoff_every_s = [100, 100]
+      video = {{bitrate_mbps = 6, adaptive = false}}
+      direct = {{channel_share = 1, burst_loss = 0}}
+      cellular.overhead_bytes = 100)",
+                                                                            seed)));
+    EXPECT_TRUE(judgement.passed) << judgement.verdict;
+    EXPECT_LT(judgement.summary["frames"]["shown"], 30) << "the channel is not swamped";
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

@@ -23,7 +23,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now) && context_.pose->age_doubt == 0us;
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  const bool joinable = vacancy == Vacancy::kForAnyone && context_.channel.has_place();
+  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
   if (quick_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 

@@ -1,0 +1,19 @@
+# Lost offers delayed a join
+
+**Found by** a model, with the fault search, as class G of [the search of 0.4.0](search-0.4.0.md), and seed 61010443.
+
+**How it showed.** In seed 61033202 a viewer restarted, four offers in a row were lost, and it joined after 2.4 s. In seed 61010443 a stream on a road took over 1 s to start.
+
+**Cause.** We traced both with the scenarios that release 0.4.0 draws for them.
+
+- The restarted viewer still held one of the stream's three seats. Among other streams, one that is full offered every 500 ms, even while it missed a receiver.
+- The stream on the road waited for a place that was free. That is [J44](bug-J44-full-for-a-moment.md), and the scenario passes since its fix.
+
+**Fix.** A stream that misses a receiver offers every 230 ms, as one with a free seat does. Four lost offers now cost under 1.5 s.
+
+**Cost.** Two more offers a second while a receiver is not heard.
+
+**What is left.** A viewer needs the sender's signed offer to join, and has no message with which to ask for one. So enough lost offers still delay it.
+
+**Test.** `CrowdedRadio.AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther` took 2.5 s before. `SharedChannel.StreamsThatEndUnheardHoldNoOtherUp` is the road. The rest is
+`KnownBugOfOffers.AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost`.

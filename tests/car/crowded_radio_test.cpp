@@ -1,0 +1,75 @@
+// Joining and finding a path while another stream shares the radio, and short messages are lost.
+#include "support/known_bug.h"
+#include "support/trip_test.h"
+#include "wire/joining.h"
+
+namespace sidelink::test {
+namespace {
+
+struct CrowdedRadio : TripTest {
+  void SetUp() override {
+    Plan plan = Trip::plan();
+    plan.policy.overhead_bytes = 100;
+    trip.emplace(plan);
+    neighbour = trip->fleet.issue(wire::Role::kCar, 9, trip->entropy);
+  }
+
+  void run_in_company(Duration span) {
+    for (const Instant end = trip->now() + span; trip->now() < end; trip->run(100ms)) {
+      const wire::Offer offer{.stream = StreamId{9},
+                              .number = ++offers,
+                              .claim = {wire::Standing::kSending, 10s, {0.095, 0.3, 33ms}}};
+      trip->car(kSender).on_direct(wire::sign_offer(offer, neighbour), trip->now(), trip->now());
+    }
+  }
+
+  // With three receivers the stream is full. One of them restarts, and so many offers are then lost.
+  Duration time_to_rejoin(int offers_lost) {
+    trip->add_car(CarId{4}, kSender, SiteId{0});
+    run_in_company(3s);
+    trip->drops = [&](const Datagram& datagram) {
+      return datagram.kind() == Kind::kOffer && Street::car_at(datagram.from) == kSender && offers_lost-- > 0;
+    };
+    trip->start_car(trip->car_identities.at(kNear));
+    const Instant began = trip->now();
+    const size_t shown = trip->frames_shown(kNear);
+    while (trip->frames_shown(kNear) == shown && trip->now() < began + 5s) run_in_company(100ms);
+    trip->drops = [](const Datagram&) { return false; };
+    return trip->now() - began;
+  }
+
+  wire::Identity neighbour;
+  uint32_t offers = 0;
+};
+
+// The welcome's credit goes on tries that no relay hears, and then the direct link fails altogether.
+TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIsDropped) {
+  bool cut = true;
+  Instant video_at = kLongAgo;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Datagram::Path::kDirect) return cut;
+    if (datagram.kind() == Kind::kVideo) video_at = trip->now();
+    // A viewer that hears no notice joins again, and the welcome would bring it credit.
+    if (datagram.kind() == Kind::kWelcome) return trip->frames_shown(kFar) > 10;
+    return datagram.kind() == Kind::kNotice && trip->now() - video_at < 33ms;
+  };
+  run_in_company(10s);
+  cut = false;
+  trip->hears = [](CarId, const Datagram&) { return false; };
+  run_in_company(2s);
+  for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kWorking);
+}
+
+TEST_F(CrowdedRadio, AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther) {
+  EXPECT_LE(time_to_rejoin(4), 1500ms);
+}
+
+using KnownBugOfOffers = CrowdedRadio;
+TEST_F(KnownBugOfOffers, AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost) {
+  const Duration taken = time_to_rejoin(6);
+  ASSERT_LT(taken, 5s);
+  known_bug([&] { EXPECT_LE(taken, 1s); });
+}
+
+}  // namespace
+}  // namespace sidelink::test
