@@ -19,6 +19,9 @@ The fixed stream needs the whole channel, but counted as one place. So the oldes
 - An overdue stream holds back only those that began to wait at least 150 ms later.
 - A waiting stream counts for the places that it lacks, and only once those who must leave have all had their tenure. They then yield together.
 
+We later saw a stream that a receiver had reported keep the age of its last idle offer, and so pass for the oldest. It now has no age until it offers again
+(`Sharing.AStreamThatIsReportedToHaveBegunIsNotAsOldAsItsIdleOffer`).
+
 **Cost.** If two streams warn where one would do, the younger may be the one that goes.
 
 **What lost.** Going by time alone fails with drifting clocks, and lets two streams that began together both take the last place.

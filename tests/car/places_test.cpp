@@ -337,6 +337,19 @@ TEST_F(Sharing, ACarThatHasJustStartedListensForThreePicturesAndHeedsVideoWhoseO
   EXPECT_TRUE(alone.has_place());
 }
 
+TEST_F(Sharing, AStreamThatIsReportedToHaveBegunIsNotAsOldAsItsIdleOffer) {
+  run(1s, [] {});
+  hear_offers(1, 1, Standing::kIdle, 1h);
+  now += 500ms;
+  run(1s, [] {});
+  channel.note_sightings(std::array{wire::Sighting{StreamId{1}, kUsualNeed, 1ms, {.elapsed = 5ms}}}, now);
+  const auto crowd = [&] { hear_offers(1, kPlaces - 1, Standing::kSending); };
+  run(31s, crowd);
+  hear_offers(30, 1, Standing::kWaiting);
+  run(100ms, crowd);
+  EXPECT_EQ(channel.standing(), Standing::kYielding);
+}
+
 TEST_F(Sharing, AStreamThatIsKnownOnlyByReportDoesNotHoldUpTheLastPlace) {
   const auto crowd = [&] {
     hear_offers(1, kPlaces - 2, Standing::kSending, 10s);

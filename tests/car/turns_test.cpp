@@ -74,14 +74,53 @@ TEST_F(KnownBugOfSharing, AForgedMarkDelaysNoFrame) {
   known_bug([&] { EXPECT_EQ(longest, 0us); });
 }
 
-TEST_F(KnownBugOfSharing, ATriggeredCameraBetweenTwoThatAreInStepWithItIsMoved) {
+TEST_F(Sharing, ATriggeredCameraBetweenTwoThatAreInStepWithItIsMoved) {
   std::array<Neighbour, 2> others;
   const Turn own{now, now, now + 3ms, 3ms};
   for (size_t i = 0; i < others.size(); ++i) {
     others[i].need = kUsualNeed;
     others[i].turn = own.after(i == 0 ? 100us : -100us);
   }
-  known_bug([&] { EXPECT_NE(shift_to_clear(others, own, kPeriod, now), 0us); });
+  EXPECT_NE(shift_to_clear(others, kOwn, own, kPeriod, now), 0us);
+}
+
+// The least time between two of them, once each has followed its advice for 10 s. Each sees the others' turns
+// late by `error`.
+Duration least_spacing(std::vector<Instant> ready, Duration error, SeededEntropy& entropy) {
+  constexpr Duration kLength = 3ms;
+  std::vector<StreamId> names(ready.size());
+  for (StreamId& name : names) name = StreamId{entropy.next()};
+  const auto turn_at = [&](Instant at) { return Turn{at, at, at + kLength, kLength}; };
+  for (int picture = 0; picture < 300; ++picture) {
+    const std::vector<Instant> last = ready;
+    for (size_t own = 0; own < last.size(); ++own) {
+      std::vector<Neighbour> others;
+      for (size_t other = 0; other < last.size(); ++other) {
+        if (other != own) others.push_back({.need = kUsualNeed, .turn = turn_at(last[other] + error)});
+      }
+      ready[own] += kPeriod + shift_to_clear(others, names[own], turn_at(last[own]), kPeriod, last[own]);
+    }
+  }
+  Duration least = kPeriod;
+  for (size_t a = 0; a < ready.size(); ++a) {
+    for (size_t b = 0; b < ready.size(); ++b) {
+      if (a != b) least = std::min(least, ((ready[a] - ready[b]) % kPeriod + kPeriod) % kPeriod);
+    }
+  }
+  return least;
+}
+
+TEST(TriggeredCameras, ThatBeginInStepComeApart) {
+  SeededEntropy entropy(1);
+  for (const size_t cameras : {2, 3, 6}) {
+    for (const Duration error : {-300us, 0us, 300us}) {
+      for (int round = 0; round < 20; ++round) {
+        std::vector<Instant> ready(cameras, Instant{1h});
+        for (Instant& each : ready) each += Duration(entropy.next() % (round % 2 == 0 ? 1 : 200));
+        EXPECT_GE(least_spacing(ready, error, entropy), 3ms) << cameras << " cameras, " << to_ms(error) << " ms";
+      }
+    }
+  }
 }
 
 TEST_F(Sharing, AMessageWaitsForAGapButNoLongerThanItMay) {

@@ -142,6 +142,7 @@ void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, boo
   const Instant marked = sent - 2 * latency_ - sighting.ago;
   if (vouched ? marked - neighbour.offered_at > kReportedFor : neighbour.vouched_at == kLongAgo) {
     neighbour.need = sighting.need;
+    if (!neighbour.has_place()) neighbour.since = kNever;
     neighbour.standing = std::max(neighbour.standing, wire::Standing::kSending);
   }
   const Turn turn = turn_of(sighting.mark, neighbour.need, marked);

@@ -128,7 +128,7 @@ void SharedChannel::note_damage(FrameNumber frame) {
 
 Duration SharedChannel::capture_shift(Instant now) const {
   if (!has_place() || !settings_.turns) return 0us;
-  return shift_to_clear(neighbours_.all(), own_.turn(), own_.period(), now);
+  return shift_to_clear(neighbours_.all(), own_.stream(), own_.turn(), own_.period(), now);
 }
 
 SenderTrouble SharedChannel::trouble() const {

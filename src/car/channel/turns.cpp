@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/frame.h"
+#include "base/random.h"
 
 namespace sidelink::car {
 namespace {
@@ -27,6 +28,10 @@ constexpr Duration kClearance = 3ms;
 constexpr Duration kShiftMax = 200us;
 constexpr Duration kShiftMin = 60us;
 constexpr int kShiftSteps = 8;
+
+// Cameras that are this close may each see the other on the same side, so they draw lots for which way to go.
+constexpr Duration kInStep = 700us;
+constexpr Duration kLotKeptFor = 300ms;
 
 // A turn ahead that is only just beginning has been heard within this time.
 constexpr Duration kArrivalSlack = 2500us;
@@ -105,17 +110,23 @@ Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, I
   return free + kGuardMax + own->turn.length + kArrivalSlack;
 }
 
-Duration shift_to_clear(std::span<const Neighbour> neighbours, const Turn& own, Duration period,
+Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, const Turn& own, Duration period,
                         Instant now) {
   if (now - own.end > kCaptureGapMax) return 0us;
   Duration before = kClearance;
   Duration after = kClearance;
+  bool in_step = false;
   for (const Neighbour& each : neighbours) {
     // A stream of another frame rate slides past ours whatever we do.
     if (!each.is_foreseen(now) || std::chrono::abs(each.need.period - period) > period / 50) continue;
     const Duration ahead = ((each.turn.ready - own.ready) % period + period) % period;
+    in_step = in_step || std::min(ahead, period - ahead) < kInStep;
     after = std::min(after, ahead - own.length);
     before = std::min(before, period - ahead - each.turn.length);
+  }
+  if (in_step) {
+    const auto round = static_cast<uint64_t>(own.ready.time_since_epoch() / kLotKeptFor);
+    return mix(raw(stream) + round) % 2 == 0 ? kShiftMax : -kShiftMax;
   }
   const Duration shift = (after - before) / 2 / kShiftSteps;
   return std::chrono::abs(shift) < kShiftMin ? 0us : std::clamp(shift, -kShiftMax, kShiftMax);
