@@ -117,7 +117,8 @@ TEST(TriggeredCameras, ThatBeginInStepComeApart) {
       for (int round = 0; round < 20; ++round) {
         std::vector<Instant> ready(cameras, Instant{1h});
         for (Instant& each : ready) each += Duration(entropy.next() % (round % 2 == 0 ? 1 : 200));
-        EXPECT_GE(least_spacing(ready, error, entropy), 3ms) << cameras << " cameras, " << to_ms(error) << " ms";
+        EXPECT_GE(least_spacing(ready, error, entropy), 3ms)
+            << cameras << " cameras, " << to_ms(error) << " ms";
       }
     }
   }

@@ -110,8 +110,8 @@ Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, I
   return free + kGuardMax + own->turn.length + kArrivalSlack;
 }
 
-Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, const Turn& own, Duration period,
-                        Instant now) {
+Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, const Turn& own,
+                        Duration period, Instant now) {
   if (now - own.end > kCaptureGapMax) return 0us;
   Duration before = kClearance;
   Duration after = kClearance;

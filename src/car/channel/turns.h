@@ -28,7 +28,8 @@ Instant end_if_held_up(StreamId stream, std::span<const Neighbour> neighbours, I
 
 // By how much the next frame should be ready later than its period has it, to move clear of the turns on both
 // sides of its own. Negative: sooner.
-Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, const Turn& own, Duration period, Instant now);
+Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, const Turn& own,
+                        Duration period, Instant now);
 
 struct Gap {
   Instant from;
