@@ -11,7 +11,10 @@
 
 **Fix.** A stream that misses a receiver offers every 230 ms, as one with a free seat does. Four lost offers now cost under 1.5 s.
 
-**Cost.** Two more offers a second while a receiver is not heard.
+Seed 17 of `SharedChannel.StreamsThatKeepBeginningHoldNoOtherUp` then failed. A stream held back for 600 ms, by when its viewer repeated its join only every 200 ms, and two
+tries came to nothing. A viewer now hurries again once the stream has its place.
+
+**Cost.** Two more offers a second while a receiver is not heard, and a few more joins at a stream's start.
 
 **What is left.** A viewer needs the sender's signed offer to join, and has no message with which to ask for one. So enough lost offers still delay it.
 

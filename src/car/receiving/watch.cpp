@@ -174,12 +174,18 @@ Instant Watch::keep_joining(Instant now) {
                        now - join_->began <= wire::kJoinLife &&
                        entry->last_heard - join_->offer_heard <= wire::kJoinLife;
   if (!current) begin_join(*entry, now);
+  // A stream answers no join until it has a place, which may take a while. The hurry begins again then.
+  if (join_->placed_at == kNever && entry->offer.claim.standing >= wire::Standing::kSending) {
+    join_->placed_at = now;
+    join_->due = std::min(join_->due, now + kJoinRetryGapSlow);
+  }
   if (now >= join_->due) {
+    const Duration waited = now - (join_->placed_at == kNever ? join_->began : join_->placed_at);
     context_.output.direct.push_back(
         wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
     join_->sent = true;
     join_->due = context_.channel.next_gap(
-        now + retry_gap(now - join_->began, context_.channel.is_crowded(now), entry->offer.trouble));
+        now + retry_gap(waited, context_.channel.is_crowded(now), entry->offer.trouble));
   }
   return join_->due;
 }

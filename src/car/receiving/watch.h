@@ -39,6 +39,7 @@ class Watch {
     Instant began;
     Instant due;
     bool sent = false;
+    Instant placed_at = kNever;  // when its stream was first heard to have a place
   };
   // Video or a notice that came before its key. A stream's first frame nearly always does, and may even come
   // before its offer.
