@@ -425,6 +425,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The ledger lacked the frames that were due while a stream waited](bug-checker-3-frames-due-while-waiting.md)
 - [Lost offers delayed a join](bug-K9-lost-offers.md)
 - [Triggered cameras that began in step never came apart](bug-cabin-11-cameras-in-step.md)
+- [Hard scenes and direct resends take more air than they should](bug-pictures-9-J39-left-open.md)
 - [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
 - [A slow rejoin spoils a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)

@@ -1,0 +1,16 @@
+# Hard scenes and direct resends take more air than they should
+
+**Found by** a model that tested from outside, as pictures-9, and by a model that read the journal, as J39. Both are open, and nothing new was built for either.
+
+**pictures-9.** Three streams of a hard scene took 35% of the air where 28% was allowed, because each claims four packets a frame and needs six. There are two mends.
+
+- A stream could claim the size that its frames really have. [An earlier trial](graded-pictures.md) of that missed 10.7% of frames, against 2.0%. The checker believes no claim over
+  four packets, so it would also have to excuse more waits. And a stream that has a larger share cannot see that its scene has become easy again.
+- The encoder could skip pictures to keep its share, as it does for a thin stream. By the sizes above, that would be a quarter to a third of them.
+
+Either takes pictures from drivers to leave air for other services. An operator who needs that air can lower `channel_percent`.
+
+**J39.** [Several designs of a guard](airtime.md) all left the resend harmful on a crowded channel. A lightly crowded channel with resends, where they help most, looks to one car like a
+heavily crowded one without them. The resend stays off by default.
+
+**Test.** `KnownBugOfSharing.AStreamClaimsTheSizeThatItsSmallestFramesReallyHave` and `KnownBugOfResends.TheyDoNoHarmOnACrowdedChannel` are expected to fail.
