@@ -470,6 +470,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One car's bill was read in one piece](bug-J29-one-long-bill.md)
 - [Two full disks keep a third from catching up](bug-disks-1-two-full-disks.md)
 - [The timer stuck on an earlier archive, and a fast clock dated a statement](bug-till-5-and-6-closing-leads.md)
+- [More threads took gigabytes, and queued at a slow disk](bug-tally-4-and-5-many-threads.md)
+- [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)
 - [Lost adjustments passed for none](bug-vault-1-lost-adjustments.md)

@@ -16,7 +16,7 @@ are asked again. A relay of 0.4.0 refuses the new path once, and is then asked a
 
 Batches alone, with a close's former 8 threads, gave 8.9 s for the close. The command's own time hardly changed, since it now wakes threads instead.
 
-**Cost.** More threads. The rows in memory are bounded for the whole process, at what 8 threads held. The number of questions is the same, and a relay still works on
+**Cost.** More threads, which [brought two bugs](bug-tally-4-and-5-many-threads.md). The number of questions is the same, and a relay still works on
 only four requests at once.
 
 **Test.** `Batcher.*` and `Service.EachOfManyQuestionsGetsItsOwnAnswerOrRefusal`. They replace an expected failure that counted questions, where the cost was in requests.

@@ -13,6 +13,8 @@ an attempt takes seconds, so each spoiled the other's until the pauses were that
 **Wrong guesses.** The checks against the witnesses were suspected, and did read archives twice and every shard's ballots once more. That is mended, but the run that
 failed already had that change, and the batches.
 
+With the fix, the closes of two runs of that check took 17 s and 6 s, at loads of about 60.
+
 **Cost.** A closer that is overtaken by one which then dies waits that long.
 
 **Test.** `OvertakenClose.LetsItsRivalFinish`, seen to fail without the fix, and `OvertakenClose.TakesOverFromARivalThatHasStopped`.

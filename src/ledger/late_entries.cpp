@@ -100,7 +100,8 @@ class LateReader {
   Result<> find(Day first, Day last) {
     const auto take = [&](const std::vector<Row>& rows) {
       for (const Row& row : rows) found_[branch(row.key, Level::kCar).first].push_back(row);
-      return Result<>{};
+      // A rival's entries must be judged with those of the same car and day.
+      return rivals_.empty() ? judge_all() : Result<>{};
     };
     Result<> read = read_rows(layout_, about(first, last), ask_, take, &unheld_);
     for (const Proposal& rival : rivals_) {
@@ -159,14 +160,14 @@ class LateReader {
   }
 
   // An entry whose statement is missing would be billed a second time.
-  Result<> check_statements_needed() const {
+  Result<> check_statements_needed() {
     if (found_.empty()) return {};
     const Day first = found_.begin()->first.day();
     const bool dated = is_plausible(first) && is_plausible(found_.rbegin()->first.day());
     const Day last = days_.next_short_of(CloseStage::kDecided, found_.rbegin()->first.day());
-    return check_statements(layout_, asked_.shard,
-                            dated ? days_.standing(first, last) : days_.standing({}, kNoDay), ask_,
-                            asked_.launch);
+    std::vector<Proposal> needed = dated ? days_.standing(first, last) : days_.standing({}, kNoDay);
+    std::erase_if(needed, [&](const Proposal& each) { return !checked_.insert(each.day).second; });
+    return check_statements(layout_, asked_.shard, std::move(needed), ask_, asked_.launch);
   }
 
   Result<> judge_all() {
@@ -194,6 +195,7 @@ class LateReader {
       }
       if (!read) return read;
     }
+    found_.clear();
     return write_back();
   }
 
@@ -226,7 +228,8 @@ class LateReader {
 
   Result<> write_back() {
     std::erase_if(unheld_, [&](const Row& row) { return !counting_.contains(row.key); });
-    return write_rows(layout_, asked_.shard, unheld_, ask_);
+    counting_.clear();
+    return write_rows(layout_, asked_.shard, std::exchange(unheld_, {}), ask_);
   }
 
   const Layout& layout_;
@@ -236,7 +239,8 @@ class LateReader {
   const AskSite& ask_;
   LateEntriesByCar& late_;
   bool auditing_ = false;
-  std::map<RowKey, std::vector<Row>> found_;  // by car and day
+  std::set<Day> checked_;                     // their statements are whole
+  std::map<RowKey, std::vector<Row>> found_;  // by car and day, until they are judged
   std::vector<Row> unheld_;                   // of those, the ones that too few homes hold
   std::set<RowKey> counting_;                 // and the ones that add something
   std::set<RowKey> repeatable_;               // of the audit's cars and days

@@ -9,12 +9,14 @@
 
 #include "base/parallel.h"
 #include "ledger/bill.h"
-#include "ledger/in_flight.h"
 
 namespace sidelink::ledger {
 namespace {
 
-constexpr size_t kCarDaysInMemoryMax = 8 * kCarDaysAtOnce;  // however many threads read rows
+// Each of many threads holds a batch, so one has only as many cars' days as the last suggests would weigh
+// this.
+constexpr uint64_t kBatchWeight = 2048;
+constexpr size_t kCarDaysAtFirst = 4;
 
 struct Reply {
   SiteId home{};
@@ -161,16 +163,19 @@ Result<> merge_batch(const Layout& layout, const Question& question, const AskSi
 
 Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
                     const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {
-  static InFlight in_this_process(kCarDaysInMemoryMax);
   question.want = Question::Want::kRows;
-  const auto merge = [&] { return merge_batch(layout, question, ask, take, unheld); };
-  while (!car_days.empty()) {
-    const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), kCarDaysAtOnce));
+  for (size_t count = kCarDaysAtFirst; !car_days.empty();) {
+    const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), count));
     car_days = car_days.subspan(batch.size());
     question.car_days.assign(batch.begin(), batch.end());
-    if (Result<> taken = batch.size() == 1 ? merge() : in_this_process.hold_during(batch.size(), merge);
-        !taken)
-      return taken;
+    const auto weigh_and_take = [&](const std::vector<Row>& rows) {
+      uint64_t weight = 1;
+      for (const Row& row : rows) weight += weight_of(row);
+      count = std::clamp<size_t>(batch.size() * kBatchWeight / weight, 1,
+                                 std::min(4 * batch.size(), kCarDaysAtOnce));
+      return take(rows);
+    };
+    if (Result<> taken = merge_batch(layout, question, ask, weigh_and_take, unheld); !taken) return taken;
   }
   return {};
 }

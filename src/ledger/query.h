@@ -142,8 +142,7 @@ using RowSink = std::function<Result<>(const std::vector<Row>&)>;
 RowSink append_to(std::vector<Row>& all);
 
 // Gives `take` whole cars' days, in key order, and stops at its first error. Rows that too few homes hold are
-// written back first; but if there is an `unheld`, they are only added to that. `take` must read no rows
-// itself.
+// written back first; but if there is an `unheld`, they are only added to that.
 Result<> read_rows(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
                    std::vector<Row>* unheld = nullptr);
 // Its two halves.

@@ -94,6 +94,22 @@ TEST_F(EarlierBills, NewStreamsHideNoLostOne) {
   for (uint64_t lost = 1; lost <= 4; ++lost) EXPECT_EQ(lacking_when_a_stream_is_replaced(lost), 70);
 }
 
+TEST_F(EarlierBills, AStreamThatGoesOnAtAnotherSiteHidesNoLostLeg) {
+  LedgerEntry leg = count(0, Side::kCar, 100, 0);
+  save({leg});
+  for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
+  const Rows backup = back_up();
+  lose_every_disk_and_restore({});
+  leg.key.site = site(1);
+  save({leg});
+  EXPECT_EQ(lacking(), 100);
+  lose_every_disk_and_restore(backup);
+  for (uint64_t stream = 2; stream < 200; ++stream) {
+    save({count(0, Side::kCar, 1, 0, stream)});
+    ASSERT_EQ(stream % 50 == 0 ? lacking() : 0, 0);
+  }
+}
+
 class KnownBugOfEarlierBills : public EarlierBills {};
 
 TEST_F(KnownBugOfEarlierBills, LateStreamsHideALostOneInAnOpenDayThatIsLongOver) {

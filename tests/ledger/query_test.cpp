@@ -1,6 +1,8 @@
 // Queries: the billing rule, the merging of homes that differ, and the service that carries them.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "ledger/bill.h"
 #include "ledger/model_city.h"
 #include "ledger/read.h"
@@ -184,6 +186,27 @@ TEST_F(Service, EachOfManyQuestionsGetsItsOwnAnswerOrRefusal) {
     EXPECT_EQ(in_words(ask(site(0), question)), in_words(model.ask()(site(0), question)));
     return Result<>{};
   }));
+}
+
+TEST_F(Service, WritesThatWaitedForASlowDiskAreGivenToItTogether) {
+  std::atomic<int> under_way = 0;
+  std::atomic<bool> together = false;
+  const auto slow = [&](const Question&) {
+    if (++under_way > 1) together = true;
+    for (int i = 0; i < 100 && !together; ++i) std::this_thread::sleep_for(1ms);
+    --under_way;
+    return Answer{};
+  };
+  const auto server = QueryServer::start({loopback_address(0), fleet.issue(wire::Role::kRelay, 0, entropy),
+                                          fleet.trust(), slow})
+                          .value();
+  city.sites[0].query = loopback_address(server->port());
+  const QueryClient client(city, operator_identity);
+  const AskSite ask = client.ask();
+  EXPECT_TRUE(for_each_shard({}, kShardThreads, [&](Shard shard) {
+    return ask(site(0), {.shard = shard, .want = Question::Want::kWrite}).map([](const Answer&) {});
+  }));
+  EXPECT_TRUE(together);
 }
 
 TEST_F(Service, AdmitsOnlyThisFleetsOperators) {

@@ -91,6 +91,37 @@ TEST_F(OneLongBill, IsUnsureIfUndatedBytesMoveFromOneOfItsSlicesToAnother) {
   EXPECT_FALSE(read_bill_in_slices(layout_, {.car = kCar}, {}, city_.ask(), take, 1, 10));
 }
 
+// Until the relays have swept a closed day, a bill of the next must look at every one of its entries.
+TEST(UnsweptEntries, AreJudgedAFewCarsAtATime) {
+  constexpr size_t kCars = 40, kEntriesOfEach = 500;
+  ModelCity city(1, 1);
+  ASSERT_TRUE(city.run_until([&] { return city.all_ready(); }, 1s));
+  const Layout layout(first_sites(1));
+  std::vector<Row> rows;
+  for (uint32_t car = 0; rows.size() < kCars * kEntriesOfEach; ++car) {
+    for (uint64_t stream = 1; shard_of(CarId{car}) == kShard && stream <= kEntriesOfEach; ++stream)
+      rows.push_back(to_row(count(0, Side::kCar, 1, 0, stream, CarId{car})));
+  }
+  normalize(rows);
+  ASSERT_TRUE(write_rows(layout, kShard, rows, city.ask()));
+  ASSERT_TRUE(close_days(layout, kShard, std::array{day(0)}, city.entropy, city.ask()).value());
+  for (Row& row : rows) ++row.up;
+  ASSERT_TRUE(write_rows(layout, kShard, rows, city.ask()));
+
+  size_t unjudged = 0, most = 0;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    return city.ask()(home, question).map([&](Answer answer) {
+      if (!answer.rows.empty())
+        unjudged = answer.rows.front().key.section() == Section::kEntries ? unjudged + answer.rows.size() : 0;
+      most = std::max(most, unjudged);
+      return answer;
+    });
+  };
+  const Question question{layout.fingerprint(), kShard, {day(1), day(1)}, {.stream = false}};
+  EXPECT_EQ(sum_of(read_shard_bill(layout, question, ask).value()).adjustment, rows.size());
+  EXPECT_LE(most, rows.size() / 4);
+}
+
 TEST_P(SlicedBill, IsUnsureIfAMajorityIsLostAfterTheFirstSlice) {
   const auto stop_two = [&](const std::vector<BillLine>&) {
     for (const size_t i : {0, 1}) {

@@ -15,11 +15,30 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr std::string_view kStreamsWord = "streams";
+constexpr std::string_view kLegsWord = "legs";
 constexpr std::string_view kAdjustmentsWord = "adjustments";
+
+// A loss is hidden only if all that it touched has grown since, which more lines than this make unlikely.
+constexpr size_t kStreamsKeptByLegMax = 64;
 
 uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
 uint64_t lack(uint64_t before, uint64_t now) { return before - std::min(before, now); }
-uint64_t name_of_stream(const BillLine& line) { return mix(mix(raw(line.stream)) + raw(line.car)); }
+uint64_t name_of(const BillLine& line, bool by_leg) {
+  const uint64_t stream = mix(mix(raw(line.stream)) + raw(line.car));
+  return by_leg ? mix(stream + raw(line.site)) : stream;
+}
+
+std::map<uint64_t, uint64_t> own_bytes_by_name(const std::vector<BillLine>& lines, bool by_leg) {
+  std::map<uint64_t, uint64_t> all;
+  for (const BillLine& line : lines) {
+    if (own_bytes(line) > 0) all[name_of(line, by_leg)] += own_bytes(line);
+  }
+  return all;
+}
+
+bool has_few_streams(const std::vector<BillLine>& lines) {
+  return own_bytes_by_name(lines, false).size() <= kStreamsKeptByLegMax;
+}
 
 std::string_view take_until(char end, std::string_view& text) {
   const std::string_view taken = text.substr(0, text.find(end));
@@ -88,7 +107,8 @@ Result<BillsSeen> BillsSeen::load(const std::filesystem::path& path) {
 
 void BillsSeen::parse(std::string_view line) {
   std::string_view word = take_until(' ', line);
-  const std::string_view kind = word == kStreamsWord || word == kAdjustmentsWord ? word : "";
+  const std::string_view kind =
+      word == kStreamsWord || word == kLegsWord || word == kAdjustmentsWord ? word : "";
   if (!kind.empty()) word = take_until(' ', line);
   const Result<Period> day = parse_period(std::string(word));
   if (!day) return;
@@ -106,6 +126,7 @@ void BillsSeen::parse(std::string_view line) {
       take_number(line, *figure);
     return;
   }
+  figures.by_leg = kind == kLegsWord;
   while (take_number(line, name) && take_number(line, bytes)) figures.streams.emplace_back(name, bytes);
 }
 
@@ -121,7 +142,7 @@ std::string BillsSeen::text() const {
         fmt::format_to(out, "{} {} {} {} {} {}\n", kAdjustmentsWord, to_string(day), shard,
                        figures.adjustments, figures.undated, figures.as_of);
       if (figures.streams.empty()) continue;
-      fmt::format_to(out, "{} {} {}", kStreamsWord, to_string(day), shard);
+      fmt::format_to(out, "{} {} {}", figures.by_leg ? kLegsWord : kStreamsWord, to_string(day), shard);
       for (const auto& [name, bytes] : figures.streams) fmt::format_to(out, " {} {}", name, bytes);
       text += '\n';
     }
@@ -151,8 +172,10 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
       if (figures.adjustments > 0) raise(known.as_of, figures.as_of);
       raise(known.adjustments, figures.adjustments);
       // A bill that was read earlier can be noted later.
-      if (figures.streams_read && figures.bytes == known.bytes)
+      if (figures.streams_read && figures.bytes == known.bytes) {
         changed |= std::exchange(known.streams, figures.streams) != figures.streams;
+        known.by_leg = figures.by_leg;
+      }
     }
   }
   return changed ? write_file_atomically(path, all->text()) : Result<>();
@@ -208,10 +231,14 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
     const bool running = figures.open && day >= today - kOneDay;
     bool undated_due = false;
     if (running || !before.streams.empty() || (figures.open && figures.adjustments > 0)) {
-      const Result<std::vector<BillLine>> lines =
-          read_shard_bill(layout, {layout.fingerprint(), shard, {day, day}, {.site = false}}, ask);
+      Question question{
+          layout.fingerprint(), shard, {day, day}, {.site = before.by_leg && !before.streams.empty()}};
+      Result<std::vector<BillLine>> lines = read_shard_bill(layout, question, ask);
+      if (lines && running && has_few_streams(*lines) && !std::exchange(question.grouping.site, true))
+        lines = read_shard_bill(layout, question, ask);
       if (!lines) return fail(lines.error());
-      undated_due = figures.take_streams(*lines, before.streams);
+      figures.by_leg = question.grouping.site && has_few_streams(*lines);
+      undated_due = figures.take_streams(*lines, before);
       if (!running) figures.streams = Streams();
     }
     if (undated_due || before.undated > 0) with_undated.push_back(day);
@@ -225,7 +252,7 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
   const Result<uint64_t> undated = with_undated.empty() ? 0 : read_undated_bytes(layout, shard, ask);
   if (!undated) return fail(undated.error());
   for (const Day day : with_undated) days[day].undated = *undated;
-  return short_days.empty() ? Result<>() : read_what_moved_on(short_days, layout, shard, ask);
+  return short_days.empty() ? Result<>() : read_what_moved_on(earlier, short_days, layout, shard, ask);
 }
 
 Result<> BillsSeen::read_what_was_restated(const BillsSeen& earlier, const Layout& layout,
@@ -249,15 +276,16 @@ Result<> BillsSeen::read_what_was_restated(const BillsSeen& earlier, const Layou
   return {};
 }
 
-Result<> BillsSeen::read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
-                                       const AskSite& ask) {
+Result<> BillsSeen::read_what_moved_on(const BillsSeen& earlier, const std::vector<Day>& short_days,
+                                       const Layout& layout, Shard shard, const AskSite& ask) {
   return read_adjustments_after(layout, shard, short_days.front(), ask, [&](const BillLine& line) {
     const Day own = day_of(line.stream);
     for (auto day = std::ranges::lower_bound(short_days, is_plausible(own) ? own : Day{});
          day != short_days.end() && *day < line.day; ++day) {
       Figures& figures = shards_[shard][*day];
       (*day == own ? figures.later_bytes : figures.later_adjustments) += line.billed.total();
-      const auto stream = figures.lacking_in_streams.find(name_of_stream(line));
+      const auto stream =
+          figures.lacking_in_streams.find(name_of(line, earlier.figures_of(shard, *day).by_leg));
       if (stream != figures.lacking_in_streams.end())
         stream->second = lack(stream->second, line.billed.total());
     }
@@ -265,20 +293,20 @@ Result<> BillsSeen::read_what_moved_on(const std::vector<Day>& short_days, const
 }
 
 // Says whether undated bytes are due.
-bool BillsSeen::Figures::take_streams(const std::vector<BillLine>& lines, const Streams& kept) {
-  std::map<uint64_t, uint64_t> all;
+bool BillsSeen::Figures::take_streams(const std::vector<BillLine>& lines, const Figures& before) {
+  std::map<uint64_t, uint64_t> all = own_bytes_by_name(lines, by_leg);
   bool undated_due = false;
   adjustments = 0;
   for (const BillLine& line : lines) {
-    if (own_bytes(line) > 0) all[name_of_stream(line)] += own_bytes(line);
     const bool may_move = line.open > 0 && !is_plausible(day_of(line.stream));
     if (!may_move) adjustments += line.adjustment;
     undated_due |= may_move;
   }
   streams.assign(all.begin(), all.end());
   streams_read = true;
-  for (const auto& [name, before] : kept) {
-    if (before > all[name]) lacking_in_streams[name] = before - all[name];
+  if (before.by_leg != by_leg) all = own_bytes_by_name(lines, before.by_leg);
+  for (const auto& [name, kept] : before.streams) {
+    if (kept > all[name]) lacking_in_streams[name] = kept - all[name];
   }
   return undated_due;
 }

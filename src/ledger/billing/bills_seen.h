@@ -2,8 +2,9 @@
 // no relay can see, as when every disk was lost or put back at once.
 //
 // It keeps each shard's total for each day. New bytes would hide a loss in a day that is still running, so
-// for such a day it also keeps each stream's. Adjustments are kept apart. Closing can move undated ones to
-// another day, so a day in which some were due keeps the shard's total of undated bytes instead.
+// for such a day it also keeps each stream's, and each leg's if the shard has few streams. Adjustments are
+// kept apart. Closing can move undated ones to another day, so a day in which some were due keeps the shard's
+// total of undated bytes instead.
 //
 // A day that was closed while the relays lacked bytes has them made up by later days' adjustments. What
 // a day gains or loses by being closed again, the adjustments after it must lose or gain.
@@ -49,6 +50,7 @@ class BillsSeen {
     uint64_t as_of = 0;        // when the newest of the statements that they rest on was made
     uint64_t undated = 0;      // the whole shard's, in whichever day they are billed
     Streams streams{};
+    bool by_leg = false;  // the hashes are of the site too
 
     // These are not in the file.
     bool open = false;
@@ -58,7 +60,7 @@ class BillsSeen {
     uint64_t later_adjustments = 0;  // the same for earlier days' entries
     int64_t restated = 0;            // what earlier days have gained since then by being closed again
 
-    bool take_streams(const std::vector<BillLine>& lines, const Streams& kept);
+    bool take_streams(const std::vector<BillLine>& lines, const Figures& before);
     uint64_t lack_of_bytes(const Figures& before) const;
     uint64_t lack_of_adjustments(const Figures& before) const;
   };
@@ -71,8 +73,8 @@ class BillsSeen {
                               Shard shard, const AskSite& ask);
   Result<> read_what_was_restated(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
                                   Shard shard, const AskSite& ask);
-  Result<> read_what_moved_on(const std::vector<Day>& short_days, const Layout& layout, Shard shard,
-                              const AskSite& ask);
+  Result<> read_what_moved_on(const BillsSeen& earlier, const std::vector<Day>& short_days,
+                              const Layout& layout, Shard shard, const AskSite& ask);
 
   std::vector<Days> shards_ = std::vector<Days>(kShards);
 };

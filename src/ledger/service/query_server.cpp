@@ -72,11 +72,23 @@ struct QueryServer::State {
   http::Response answer_batch(std::string_view batch) const {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
+    // The writes go first and side by side, so that one sync carries them all.
+    std::vector<std::future<Result<std::string>>> bodies;
+    for (const Result<std::string>& part : std::span(*parts).first(std::min(parts->size(), kShardThreads))) {
+      Result<Question> question = part.and_then(decode_question);
+      const bool writes = question && question->want == Question::Want::kWrite;
+      bodies.push_back(std::async(
+          writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
+            return question.and_then([&](const Question& each) { return body_for(each); });
+          }));
+    }
+    for (const auto& body : bodies) {
+      if (body.wait_for(0s) != std::future_status::deferred) body.wait();
+    }
     const auto enough = std::chrono::steady_clock::now() + kBatchTimeEnough;
     std::string reply;
-    for (const Result<std::string>& part : *parts) {
-      put_part(reply,
-               part.and_then(decode_question).and_then([&](const Question& each) { return body_for(each); }));
+    for (auto& body : bodies) {
+      put_part(reply, body.get());
       if (reply.size() >= kBatchBytesEnough || std::chrono::steady_clock::now() >= enough) break;
     }
     return {.body = std::move(reply), .type = kBodyType};
