@@ -378,6 +378,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The encoder overshot when its camera sped up](bug-pictures-3-rate-overshoot.md)
 - [One bad link kept the others' pictures reduced](bug-pictures-4-bad-link.md)
 - [A viewer with a bad link was shown nothing for up to 12 s](bug-wheel-2-bad-link-shut-out.md)
+- [One bad link kept the others' pictures reduced past the limits, through the encoder's own delay](bug-port-1-ration-missed-the-aftermath.md)
 - [A stream that could not shrink jumped the queue](bug-pictures-5-fixed-stream-jumped-the-queue.md)
 - [A slow radio, a yield or a turn hid the frozen camera's warning](bug-pictures-6-warning-hidden.md)
 - [A night road was withheld once its camera slowed down](bug-pictures-7-night-road.md)

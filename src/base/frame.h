@@ -43,6 +43,7 @@ struct SourceInfo {
   // Its full rate, if it obeys ReferenceState::bytes_wanted. With 0 it is never asked for a size.
   double nominal_bytes_per_s = 0;
   double fixed_bytes_per_s = 0;  // its rate, if it does not. With 0, its floor is taken for a quarter of that
+  Duration reduced_hold{};  // for how long it goes on reducing its pictures after the last that had to be
 
   double full_bytes_per_s() const {
     if (nominal_bytes_per_s > 0) return nominal_bytes_per_s;
@@ -72,6 +73,8 @@ struct ReferenceState {
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
   Narrowing cause = Narrowing::kNone;  // why it is
   bool full_frames_only = false;       // a receiver of 0.3.0 is watching, which cannot show a reduced frame
+  bool whole_wanted =
+      false;  // as soon as it fits: the last frames may have been reduced for one receiver's sake
 
   // The same bits, counted from a later frame, which may still wait for its turn on the air.
   uint64_t decoded_back_from(FrameNumber given) const {

@@ -12,13 +12,18 @@ class References : public TripTest {
  protected:
   void SetUp() override { start(0); }
 
-  void start(double floor_bytes_per_s) {
+  void start(double floor_bytes_per_s, Duration reduced_hold = 0us) {
+    start_source({.floor_bytes_per_s = floor_bytes_per_s,
+                  .nominal_bytes_per_s = 24'000 / 0.033,
+                  .reduced_hold = reduced_hold});
+  }
+
+  void start_source(SourceInfo source) {
     Plan plan = Trip::plan();
     plan.policy.repair = false;
     trip.emplace(plan);
-    trip->car(kSender).start_streaming({.codec = Codec::kVp8Tiles,
-                                        .floor_bytes_per_s = floor_bytes_per_s,
-                                        .nominal_bytes_per_s = 24'000 / 0.033});
+    source.codec = Codec::kVp8Tiles;
+    trip->car(kSender).start_streaming(source);
     trip->run(4s);
   }
 
@@ -36,9 +41,7 @@ class References : public TripTest {
   // The far receiver gets no frame whole. A key frame of the usual size has that coverage. Each frame is
   // 'r' if it is reduced, 'k' if it is a whole key frame, and '-' if it builds on one that is lost there.
   std::string minute_with_a_bad_link(const Coverage& of_key) {
-    trip->hears = [this](CarId car, const Datagram& datagram) {
-      return car != kFar || datagram.kind() != Kind::kVideo || entropy.next() % 100 >= 40;
-    };
+    spoil_far_link();
     std::string frames;
     count(1800, [&](const ReferenceState& state) {
       Coverage& coverage = trip->camera.coverage;
@@ -48,6 +51,33 @@ class References : public TripTest {
       return false;
     });
     return frames.substr(frames.find_first_not_of('-'));
+  }
+
+  void spoil_far_link() {
+    trip->hears = [this](CarId car, const Datagram& datagram) {
+      return car != kFar || datagram.kind() != Kind::kVideo || entropy.next() % 100 >= 40;
+    };
+  }
+
+  // The source reduces small frames and key frames, and so many after each.
+  void expect_limits_kept_with_a_tail(int tail) {
+    spoil_far_link();
+    std::string frames;
+    int left = 0;
+    count(4000, [&](const ReferenceState& state) {
+      left = state.small || needs_key(state) ? 1 + tail : std::max(0, left - 1);
+      trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
+      if (state.small) trip->camera.coverage.cause = state.cause;
+      frames += left > 0 ? 'r' : '-';
+      return false;
+    });
+    EXPECT_EQ(frames.find(std::string(150, 'r')), std::string::npos);
+    EXPECT_EQ(frames.find(std::string(700, '-')), std::string::npos) << "the far receiver is shut out";
+    ptrdiff_t most = 0;
+    for (size_t first = 0; first < frames.size(); ++first)
+      most = std::max(most, std::ranges::count(frames.substr(first, 1818), 'r'));
+    EXPECT_GT(most, 300);
+    EXPECT_LT(most, 454);  // 15 s
   }
 
   static bool needs_key(const ReferenceState& state) {
@@ -70,6 +100,33 @@ TEST_F(References, OneBadLinkCostsTheOthersDetailForOnlyAQuarterOfAMinute) {
   EXPECT_GT(std::ranges::count(frames, 'r'), 300);
   EXPECT_LT(std::ranges::count(frames, 'r'), 450);
   EXPECT_EQ(frames.find(std::string(150, 'r')), std::string::npos);
+}
+
+TEST_F(References, TheLimitsHoldForASourceThatHoldsItsReducedPictureForTwoSeconds) {
+  start(0, 2s);
+  expect_limits_kept_with_a_tail(60);
+}
+
+TEST_F(References, TheLimitsHoldForASourceThatTakesSomeFramesToRecover) { expect_limits_kept_with_a_tail(3); }
+
+TEST_F(References, TheWholePictureIsAskedForOnceTheOthersAreToBeSpared) {
+  const auto whole_wanted = [](const ReferenceState& state) { return state.whole_wanted; };
+  EXPECT_EQ(count(30, whole_wanted), 0);
+  minute_with_a_bad_link(kHardScene);
+  EXPECT_GT(count(300, whole_wanted), 100);
+}
+
+TEST_F(References, ASourceThatCannotShrinkIsNotMadeToGiveOnlyLargeKeyFrames) {
+  start_source({.fixed_bytes_per_s = 24'000 / 0.033});
+  spoil_far_link();
+  EXPECT_LT(count(1800,
+                  [&](const ReferenceState& state) {
+                    trip->camera.bytes = [key = needs_key(state)](FrameNumber) {
+                      return key ? 60'000 : 24'000;
+                    };
+                    return needs_key(state);
+                  }),
+            450);
 }
 
 TEST_F(References, NoReceiverIsLeftBehindWhileKeyFramesShowTheWholePicture) {

@@ -206,6 +206,17 @@ TEST(TileEncoder, APictureAtTheEdgeOfWhatFitsDoesNotFlicker) {
   EXPECT_EQ(changes, 1);
 }
 
+TEST(TileEncoder, TheWholePictureReturnsAtOnceIfThatIsWanted) {
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  stream.horizon = Horizon{};
+  stream.whole_wanted = true;
+  for (int n = 0; n < 15; ++n) {
+    stream.area_max = n == 10 ? 0.5 : 1;
+    EXPECT_EQ(send(stream, *pictures->read().value()).encoded.coverage.whole(), n != 10) << n;
+  }
+}
+
 TEST(TileEncoder, ASlowComputerReducesThePictureUntilItIsQuickAgain) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);

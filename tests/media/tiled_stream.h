@@ -32,6 +32,7 @@ class TiledStream {
     request.receivers.small = small_bytes != 0;
     request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
     request.receivers.full_frames_only = full_frames_only;
+    request.receivers.whole_wanted = whole_wanted;
     SentFrame sent;
     sent.encoded = encoder_
                        ->encode(picture, request,
@@ -64,6 +65,7 @@ class TiledStream {
   double area_max = 1;
   RowWaiter await_rows;
   bool full_frames_only = false;
+  bool whole_wanted = false;
 
  private:
   std::unique_ptr<TileEncoder> encoder_;

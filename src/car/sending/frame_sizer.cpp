@@ -11,16 +11,6 @@ namespace {
 // In a mild burst a frame may be larger than the smallest, so long as it is expected to lose only this many.
 constexpr double kPacketsLostPerFrame = 0.3;
 
-// For how long one receiver's bad link may soften the picture of the others. A pause ends a stretch.
-constexpr Duration kStretchMax = 4800ms;
-constexpr Duration kStretchPause = 1200ms;
-constexpr Duration kSofteningWindow = 60s;
-constexpr Duration kSoftenedMax = 12600ms;
-// Beyond that, one frame in so many is still made for that receiver, so that it is never shut out. What is
-// left of the quarter is for the few frames that then build on that one.
-constexpr int kSparingInterval = 36;
-static_assert(kSoftenedMax + (kSofteningWindow - kSoftenedMax) / kSparingInterval < kSofteningWindow / 4);
-
 // A frame is given this share of what the radio carried while it was busy. Once the queue empties, the rate
 // grows ever faster, and has doubled after that long: a slow radio is tried gently, and one that had only
 // stalled is soon used in full.
@@ -79,23 +69,9 @@ size_t FrameSizer::size_for_bursts(Instant capture, Duration interval, const Con
   if (troubled == 0 || (interval > 3 * interval_usual_ / 2 && burst_at_ != capture - interval)) return 0;
   burst_at_ = capture;
   if (!conditions.worthwhile) return 0;
-  if (troubled < std::ssize(losses) && !take_softening(capture, interval)) return 0;
+  if (troubled < std::ssize(losses) && !ration_.take_small(capture, interval)) return 0;
   return kPacketVideoBytes * std::max(kSmallestFramePackets,
                                       static_cast<size_t>(kPacketsLostPerFrame / std::ranges::max(losses)));
-}
-
-bool FrameSizer::take_softening(Instant capture, Duration interval) {
-  if (!softened_.empty() && softened_.back().capture == capture) return true;
-  for (; !softened_.empty() && capture - softened_.front().capture > kSofteningWindow; softened_.pop_front())
-    softened_total_ -= softened_.front().interval;
-  const Duration pause = softened_.empty() ? kSofteningWindow : capture - softened_.back().capture;
-  if (pause > kStretchPause) stretch_began_ = capture;
-  if (capture - stretch_began_ >= kStretchMax) return false;
-  if (softened_total_ >= kSoftenedMax && pause <= std::max(kStretchPause, kSparingInterval * interval))
-    return false;
-  softened_.push_back({capture, interval});
-  softened_total_ += interval;
-  return true;
 }
 
 }  // namespace sidelink::car

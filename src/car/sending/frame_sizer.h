@@ -11,6 +11,7 @@
 
 #include "base/frame.h"
 #include "car/sending/budget.h"
+#include "car/sending/softening_ration.h"
 
 namespace sidelink::car {
 
@@ -25,7 +26,8 @@ class FrameSizer {
     bool worthwhile = false;  // what a small frame would save of a burst is worth that loss of income
   };
 
-  explicit FrameSizer(double nominal_bytes_per_s) : nominal_(nominal_bytes_per_s) {}
+  explicit FrameSizer(double nominal_bytes_per_s, const SourceInfo& source = {})
+      : nominal_(nominal_bytes_per_s), ration_(source) {}
 
   // The size to ask the source for, or 0 for its usual one.
   size_t choose(Instant capture, const Conditions& conditions);
@@ -33,9 +35,7 @@ class FrameSizer {
   bool asked_small(Instant capture) const { return std::ranges::count(asked_small_, capture) > 0; }
   void note_sent(Instant capture, size_t bytes);
 
-  // Charges that frame to the ration of those that one receiver's bad link may soften. False if it is used
-  // up.
-  bool take_softening(Instant capture, Duration interval);
+  SofteningRation& ration() { return ration_; }
 
   bool can_shrink() const { return nominal_ > 0; }
 
@@ -43,15 +43,11 @@ class FrameSizer {
   std::optional<double> radio_bytes_per_s() const { return radio_rate_; }
 
  private:
-  struct Softened {
-    Instant capture;
-    Duration interval;
-  };
-
   void gauge_radio(size_t queue_bytes, Instant capture, Duration interval);
   size_t size_for_bursts(Instant capture, Duration interval, const Conditions& conditions);
 
   double nominal_;
+  SofteningRation ration_;
   Instant last_capture_ = kLongAgo;
   Instant sent_capture_ = kLongAgo;
   Duration interval_usual_ = kCaptureGapMax;  // it falls at once, and rises slowly
@@ -63,11 +59,6 @@ class FrameSizer {
   double busy_rate_ = 0;    // what it carried then
   size_t queue_bytes_ = 0;  // at the last capture
   size_t radio_bytes_ = 0;  // those, and the frame sent since
-
-  // Frames made small while some receiver had no need of it.
-  std::deque<Softened> softened_;
-  Duration softened_total_{};
-  Instant stretch_began_;
 };
 
 }  // namespace sidelink::car

@@ -24,16 +24,15 @@ class Granter {
         path_(path),
         audience_(audience),
         chain_(source.chained ? std::optional(ReferenceChain{}) : std::nullopt),
-        sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0),
+        sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0, source),
         buyer_(context, budget, path, sizer_.can_shrink()),
         resender_(context, stream) {}
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
   size_t size_wanted(Instant capture);
-  // Whether that frame may cost the others detail for the sake of a receiver in a burst. It then counts as
-  // such.
+  SofteningRation& ration() { return sizer_.ration(); }
   bool may_burden_others(Instant capture) {
-    return sizer_.take_softening(capture, std::min(capture - last_capture_, kCaptureGapMax));
+    return ration().take_burden(capture, std::min(capture - last_capture_, kCaptureGapMax));
   }
   Narrowing narrowing() const {
     return sizer_.radio_bytes_per_s() ? Narrowing::kSlowRadio : Narrowing::kLoss;

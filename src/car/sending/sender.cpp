@@ -92,9 +92,7 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
   if (outlet_ == Outlet::kGathered) held_.push_back(piece);
   if (piece.more) return;
 
-  // A frame that was made small for a burst says nothing of those of the usual size.
-  if (std::exchange(burdened_, false) && piece.coverage.cause != Narrowing::kLoss)
-    burden_reduces_ = !piece.coverage.whole();
+  granter_.ration().note_sent(piece.capture, frame_bytes_, piece.coverage);
   if (const Outlet outlet = std::exchange(outlet_, Outlet::kNone); outlet == Outlet::kAir) {
     earn(frame_bytes_, now);
     finish_frame(frame_bytes_, now);
@@ -235,6 +233,7 @@ ReferenceState Sender::references(Instant capture) {
     state.cause = granter_.narrowing();
   }
   find_common_frames(state, capture);
+  state.whole_wanted = granter_.ration().wants_whole(capture);
   return state;
 }
 
@@ -247,7 +246,7 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   const auto keeps_up = [&](const Watcher& watcher) {
     return heard(watcher) && watcher.state.burst_loss == 0;
   };
-  // Such a one makes every frame a key frame. Only where those come out reduced is that rationed.
+  // Such a one makes every frame a key frame. Only where those do the others harm is that rationed.
   const auto holds_back = [&](const Watcher& watcher) {
     return heard(watcher) && !keeps_up(watcher) &&
            ((decoded_by(watcher) & kRecentFrames) == 0 || waits_for_key(watcher, capture));
@@ -256,8 +255,7 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
                               std::ranges::any_of(watchers, keeps_up) &&
                               std::ranges::any_of(watchers, holds_back);
-  const bool spares_others = burdens_others && burden_reduces_ && !granter_.may_burden_others(capture);
-  burdened_ = burdens_others && !spares_others;
+  const bool spares_others = burdens_others && !granter_.may_burden_others(capture);
   // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
   const bool doubts_silent =
       std::ranges::none_of(watchers, heard) || capture - last_key_capture_ > kAcknowledgerSilenceMax;

@@ -88,8 +88,6 @@ class Sender {
   Instant gap_seen_at_ = kNever;  // when a tick first found no capture within kCaptureGapMax
   Instant last_key_capture_ = kLongAgo;
   Instant narrowed_capture_ = kLongAgo;  // the last that was kept to a fair share of the channel
-  bool burdened_ = false;        // the frame that is being encoded is built for a receiver that is far behind
-  bool burden_reduces_ = false;  // such a frame, at its usual size, came out reduced
   // What becomes of the pieces of the frame that is being encoded. A stream's first frame is gathered,
   // because its welcomes go before it and lend from all that it earns.
   enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;

@@ -90,8 +90,8 @@ std::vector<TilePlan> FramePlanner::plan(const Scene& scene, const Limits& limit
                     scene.difficulty.of(scene.band).typical_bytes(0, true) > kFloorMargin * budget.floor;
   const Grade fitting = slow ? budget.softest : finest_for_bytes(scene, budget);
   fitting_frames_ = fitting < grade_ ? fitting_frames_ + 1 : 0;
-  if (fitting >= grade_ || fitting_frames_ >= patience_) {
-    if (fitting < grade_) patience_ = std::min(2 * patience_, kPatienceMax);
+  if (fitting >= grade_ || fitting_frames_ >= patience_ || limits.impatient) {
+    if (fitting < grade_ && !limits.impatient) patience_ = std::min(2 * patience_, kPatienceMax);
     grade_ = fitting;
     cause_ = limits.cause != Narrowing::kNone ? limits.cause : Narrowing::kHardPicture;
     if (slow) cause_ = Narrowing::kSlowComputer;

@@ -52,6 +52,7 @@ class FramePlanner {
     FrameBudget budget;
     double area_max = 1;
     Narrowing cause = Narrowing::kNone;  // why fewer bytes than usual are wanted
+    bool impatient = false;              // a finer grade is to be taken as soon as it fits
   };
 
   std::vector<TilePlan> plan(const Scene& scene, const Limits& limits);

@@ -63,9 +63,10 @@ struct TileEncoder::State {
     const FrameBudget budget = budgeter.next(size, request.capture, request.receivers);
     const Window band =
         band_of(size, request.horizon ? HorizonRows{request.horizon->y, request.horizon->y} : finder.rows());
-    FrameEncoding encoding(tools, {picture, basis, references.draft(size), readout},
-                           {difficulty, size, band, !reference, by_rows},
-                           {budget, request.area_max, request.receivers.cause});
+    FrameEncoding encoding(
+        tools, {picture, basis, references.draft(size), readout},
+        {difficulty, size, band, !reference, by_rows},
+        {budget, request.area_max, request.receivers.cause, request.receivers.whole_wanted});
 
     const Result<bool> empty = is_empty(encoding, readout);
     if (!empty) return fail(empty.error());

@@ -5,7 +5,7 @@
 namespace sidelink::node {
 namespace {
 
-constexpr int kFramesHeld = 60;
+constexpr Duration kReducedHold = 2s;
 
 }  // namespace
 
@@ -18,7 +18,8 @@ Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car
                           .floor_bytes_per_s = settings.floor_share * nominal,
                           .chained = encoder.chained,
                           .nominal_bytes_per_s = encoder.narrows ? nominal : 0,
-                          .fixed_bytes_per_s = nominal};
+                          .fixed_bytes_per_s = nominal,
+                          .reduced_hold = encoder.narrows ? kReducedHold : 0us};
   return std::unique_ptr<Feed>(new EncodedFeed(loop, car, source, settings));
 }
 
@@ -26,6 +27,7 @@ Advice EncodedFeed::advise(Instant capture) {
   begun_.reset();
   declared_.reset();
   cause_ = Narrowing::kNone;
+  advised_for_ = capture;
   const std::optional<ReferenceState> state = stream_.references_if_watched(capture);
   Advice& advice = advice_.emplace(Advice{.watched = state.has_value(), .bytes = usual_bytes_});
   full_frames_only_ = state && state->full_frames_only;
@@ -57,8 +59,9 @@ Result<Coverage> EncodedFeed::advise_coverage(media::PictureSize size, const med
                                             static_cast<double>(usual_bytes_)) != media::kFull;
   if (reduced) reduced_for_ = advice_->small ? cause_ : Narrowing::kHardPicture;
   // The label is in the pixels, and must not flicker as sizes or an encoder's guesses waver.
-  frames_to_hold_ = reduced ? kFramesHeld : std::max(0, frames_to_hold_ - 1);
-  if (full_frames_only_ || frames_to_hold_ == 0) return media::coverage_of(media::whole_of(size), size, {});
+  if (reduced) reduced_at_ = advised_for_;
+  if (full_frames_only_ || advised_for_ - reduced_at_ >= kReducedHold)
+    return media::coverage_of(media::whole_of(size), size, {});
   const media::HorizonRows rows = given ? media::HorizonRows{given->y, given->y} : finder_.rows();
   return media::coverage_of(media::band_of(size, rows), size, reduced_for_);
 }

@@ -61,7 +61,8 @@ class EncodedFeed final : public Feed {
   Narrowing cause_ = Narrowing::kNone;
   bool full_frames_only_ = false;
   Narrowing reduced_for_ = Narrowing::kNone;
-  int frames_to_hold_ = 0;  // before the picture may be full again
+  Instant advised_for_;            // the capture of the next frame
+  Instant reduced_at_ = kLongAgo;  // that of the last one that had to be reduced
   std::optional<Coverage> declared_;
   std::optional<Begun> begun_;  // a frame whose last piece is still to come
   media::HorizonFinder finder_;

@@ -1,0 +1,44 @@
+// Limits the time for which one receiver's bad link makes the others' pictures worse.
+//
+// A frame is charged when it is granted. So is each frame that then comes out reduced without having been
+// asked for, since a source does not return to the whole picture at once.
+#pragma once
+
+#include <map>
+
+#include "base/frame.h"
+
+namespace sidelink::car {
+
+class SofteningRation {
+ public:
+  explicit SofteningRation(const SourceInfo& source) : source_(source) {}
+
+  // Whether the frame that is about to be encoded may be made small for some of the receivers.
+  bool take_small(Instant capture, Duration interval);
+  // Whether it may be built for one that is far behind. That is free for as long as such frames do no harm.
+  bool take_burden(Instant capture, Duration interval);
+  // Whether that frame, if it is reduced, may be so only because earlier ones were.
+  bool wants_whole(Instant capture) const;
+
+  void note_sent(Instant capture, size_t bytes, const Coverage& coverage);
+
+ private:
+  bool take(Instant capture, Duration interval, Duration reserve);
+  void charge(Instant capture, Duration interval);
+
+  SourceInfo source_;
+  std::map<Instant, Duration> charges_;  // by capture
+  Duration total_{};
+  Instant stretch_began_;
+  Instant asked_at_ = kLongAgo;
+  Instant granted_at_ = kLongAgo;  // with a charge or for free
+  Instant sent_at_ = kLongAgo;
+  std::optional<Duration> lone_cost_;  // of the last grant, if that was beyond the ration
+  bool burdened_ = false;              // the frame that is being encoded
+  bool burden_harms_ = false;
+  bool whole_ = true;    // the last frame sent
+  bool blamed_ = false;  // the present run of reduced frames began with a grant
+};
+
+}  // namespace sidelink::car
