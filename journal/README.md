@@ -464,6 +464,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The fence let video through for a link that was never up, and was misled by new names](bug-wire-4-one-rule-for-the-fence.md)
 - [A renewed car with a slow disk said that it had expired](bug-wire-8-renewal-on-a-slow-disk.md)
 - [One slow read at the start shut a renewed car out for the whole drive](bug-port-4-renewal-read-late.md)
+- [A car that could not read its renewal at the start forgot later revocations](bug-renewal-read-drops-revocations.md)
 - [The earlier bills guessed which bytes may move](bug-till-2-which-adjustments-may-move.md)
 - [A rival statement excused any loss of adjustments](bug-tally-1-a-rival-excused-everything.md)
 - [A sound archive was called unsure](bug-till-1-archives-called-unsure.md)

@@ -50,6 +50,27 @@ class KeyProcedures(HomesTest):
         until("it is billed", lambda: self.billed("--car", "3") > 0)
         self.assertIn("revoked", self.sidelink("car", str(self.stolen.config), expect=2))
 
+    def test_a_start_that_cannot_read_the_renewal_forgets_no_later_revocation(self) -> None:
+        self.sidelink("renew", "--days", "120")
+        self.deliver(self.relays, LIST)
+        until("the sender is renewed", lambda: "took a renewed" in self.sender.log.read_text())
+        self.sender.stop()
+        self.sender.start()
+        self.stolen = self.parked.start()
+        self.stolen.await_more("frames_received_total", 15)
+        self.sidelink("revoke", "car", "3")
+        self.deliver(self.relays, CITY)
+        until("that car has no video", self.stolen_car_sees_nothing)
+        for member in (*self.cars, *self.relays):
+            member.stop()
+
+        (renewal,) = self.folder.glob("**/car-1/**/renewal")
+        signature = renewal.with_name("state").read_bytes()[-64:]  # of the last revocation
+        renewal.unlink()
+        renewal.mkdir()
+        self.sender.start().stop()
+        self.assertIn(signature, renewal.with_name("state").read_bytes())
+
     def test_a_renewal_and_a_new_fleet_key(self) -> None:
         self.sidelink("renew", "--days", "120")
         self.deliver(self.relays, LIST)

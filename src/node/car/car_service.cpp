@@ -142,7 +142,7 @@ Result<> CarService::start_core() {
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
-                       member_files_.city->trust.revocation_version());
+                       member_files_.revocations_given);
   if (opening.valid()) disk_writer_->await_file(std::move(opening));
   feeds_.emplace(FeedKeeper::Calls{
       .open_configured = std::bind_front(&CarService::open_source, this),

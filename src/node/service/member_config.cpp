@@ -224,6 +224,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
+  const uint32_t revocations_given = city->trust.revocation_version();
   const LateRenewal late = role == wire::Role::kCar
                                ? take_stored_renewal(config, credential, city->trust, wall, running)
                                : LateRenewal();
@@ -235,7 +236,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) *list = {};
   return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity,
-                     std::make_shared<const wire::CredentialList>(std::move(*list)), late};
+                     std::make_shared<const wire::CredentialList>(std::move(*list)), late, revocations_given};
 }
 
 }  // namespace sidelink::node
