@@ -428,8 +428,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Triggered cameras that began in step never came apart](bug-cabin-11-cameras-in-step.md)
 - [Hard scenes and direct resends take more air than they should](bug-pictures-9-J39-left-open.md)
 - [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
-- [A slow rejoin spoils a good clock bound](bug-search-2-slow-rejoin.md)
+- [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
+- [A crowd that is not listed fails over late](bug-K8-unlisted-crowd.md)
 - [Thin streams bought needless repairs, and kept none in reserve](bug-K7-needless-repairs.md)
 - [A receiver that was deaf but heard was summoned only by radio](bug-pace-4-deaf-but-heard.md)
 - [A short last packet vouched for a whole repair](bug-pace-3-short-packet-vouched.md)

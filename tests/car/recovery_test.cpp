@@ -720,6 +720,23 @@ TEST_F(RadioRange, AReceiverThatReturnsNeedsNoNewOffer) {
   }
 }
 
+// A new join would replace its bound on the sender's clock with one that may be far looser.
+TEST_F(RadioRange, AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain) {
+  begin();
+  const size_t welcomes = trip->sent[Kind::kWelcome];
+  drive_off({kFar});
+  trip->drops = [](const Datagram& datagram) { return is_on_leg(datagram, kFar); };
+  trip->run(3s);
+  Instant offered = kNever;
+  trip->hears = [&](CarId listener, const Datagram& datagram) {
+    if (datagram.kind() == Kind::kOffer) offered = std::min(offered, trip->now());
+    return listener != kFar || datagram.kind() != Kind::kNotice || trip->now() > offered + 100ms;
+  };
+  trip->run(1s);
+  EXPECT_EQ(trip->run_counting_missed(1s), 0);
+  EXPECT_EQ(trip->sent[Kind::kWelcome], welcomes);
+}
+
 using KnownBugOfRange = RadioRange;
 
 TEST_F(KnownBugOfRange, AReceiverThatReturnsShowsWholeFramesThoughItsWelcomesAreLost) {

@@ -122,6 +122,18 @@ TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
   EXPECT_GT(relay.next_wakeup(), now);
 }
 
+using KnownBugOfStrangers = Crowd;
+
+// These are the senders of 10,000 cars. The relay takes one turn for each, and has time for all.
+TEST_F(KnownBugOfStrangers, ACrowdThatIsNotListedIsLetInWithoutASecondTry) {
+  constexpr uint32_t kSenders = 2500;
+  for (uint32_t id = 1; id <= kSenders; ++id) feed(attach_of(car(id)));
+  run(2s);
+  const size_t answered = take(wire::Kind::kAttached).size();
+  EXPECT_GT(answered, kSenders / 2);
+  known_bug([&] { EXPECT_EQ(answered, kSenders); });
+}
+
 TEST_F(Crowd, AKnownCarQueuesOnceAfterTheRelaysKeysHaveChanged) {
   const Identity known = car(1);
   attach(known);

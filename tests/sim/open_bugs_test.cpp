@@ -59,14 +59,13 @@ TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
                       "failover.direct_video_interrupted", 10);
 }
 
-TEST(KnownBug, ASlowRejoinAfterAPauseSpoilsAGoodClockBound) {
+TEST(KnownBug, ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound) {
   expect_known_breach(R"(
     duration_s = 5.4
     video = {bitrate_mbps = 0.25, encode_ms = 25}
     direct = {fade_loss = 0, burst_loss = 0, reorder_share = 0.5, reorder_ms = [25, 28]}
-    convoys = [{count = 2, channel = 2}]
-    events = [{at_s = 2, do = "pause_car", convoy = 0, car = 1, for_s = 3}])",
-                      "failover.direct_video_interrupted", 100);
+    convoys = [{count = 2, channel = 2}])",
+                      "failover.direct_video_interrupted", 400);
 }
 
 TEST(KnownBug, ALateFrameHoldsUpTheDecoderForATimelyOne) {

@@ -21,6 +21,9 @@ inline constexpr int64_t kCreditSpentMax = (1 << 28) - 1;
 // A receiver that has been off the direct link this long is called blind.
 inline constexpr Duration kBlindAfter = 250ms;
 
+// After this long it gives up its place to a car that wants it. A collision burst is shorter.
+inline constexpr Duration kSilenceYields = 6s;
+
 // A burst that takes more than this share of the packets is an outage.
 inline constexpr double kOutageLoss = 0.9;
 

@@ -16,6 +16,10 @@ constexpr Duration kLiveFor = 100ms;  // three frames, and less than a car needs
 // A sender that is heard, but has not answered for this long, has forgotten us.
 constexpr Duration kForgottenAfter = 2s;
 
+// Unless the silence was our own, as after a pause or a burst. So feedback first gets this long to be
+// answered.
+constexpr Duration kAnswerGrace = 250ms;
+
 // A sender that the direct link has not brought for this long is out of range, whatever cellular brings.
 constexpr Duration kSilenceMax = kCreditLease;
 
@@ -167,6 +171,7 @@ Instant Watch::keep_joining(Instant now) {
     if (!offered) refused_at_ = kLongAgo;
     return kNever;
   }
+  if (const Instant until = grace_until(*entry, now); now < until) return until;
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
   if (waits && join_ && join_->sent && now < join_->began + kWaitingJoinGap)
     return std::min(join_->began + kWaitingJoinGap, entry->last_heard + kOfferLife);
@@ -188,6 +193,15 @@ Instant Watch::keep_joining(Instant now) {
         now + retry_gap(waited, context_.channel.is_crowded(now), entry->offer.trouble));
   }
   return join_->due;
+}
+
+// A needless join would give up our credit, and a clock bound that may be tighter than the new one.
+Instant Watch::grace_until(const OfferBoard::Entry& entry, Instant now) {
+  if (!receiver_ || receiver_->stream() != entry.offer.stream ||
+      now - receiver_->last_notice() > kSilenceYields)
+    return kLongAgo;
+  if (doubted_at_ <= receiver_->last_notice()) doubted_at_ = now;
+  return doubted_at_ + kAnswerGrace;
 }
 
 void Watch::begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn) {

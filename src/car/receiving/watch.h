@@ -50,6 +50,7 @@ class Watch {
   };
 
   Instant keep_joining(Instant now);
+  Instant grace_until(const OfferBoard::Entry& entry, Instant now);
   void begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn = false);
   void keep_early(const wire::DirectDatagram& datagram, Instant arrived);
   void on_welcome(ByteView message, Instant arrived, Instant now);
@@ -67,6 +68,7 @@ class Watch {
   std::optional<StreamId> lost_;      // we left it only because it was out of range
   Instant lost_heard_at_ = kLongAgo;  // its video, since then
   bool channel_full_ = false;
+  Instant doubted_at_ = kLongAgo;  // when the sender last began to seem to have forgotten us
   Instant refused_at_ = kLongAgo;
   Instant wakeup_ = kLongAgo;
 };

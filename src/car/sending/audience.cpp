@@ -14,9 +14,6 @@ constexpr Duration kPendingLife = 6s;
 // A receiver that has been out of radio range for this long has left, whatever cellular brings from it.
 constexpr Duration kSilenceMax = kCreditLease + 1s;
 
-// After this long it gives up its place to a car that wants it. A collision burst is shorter.
-constexpr Duration kSilenceYields = 6s;
-
 // A notice can be this long on its way, and the lease runs from its arrival.
 constexpr Duration kLeaseSlack = 2s;
 constexpr Duration kLeavingLease = 3s;
