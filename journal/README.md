@@ -430,6 +430,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
+- [Four seeds of 0.2.0 stalled after their faults had healed](bug-J42-stalls-after-healing.md)
 - [A crowd that is not listed fails over late](bug-K8-unlisted-crowd.md)
 - [Thin streams bought needless repairs, and kept none in reserve](bug-K7-needless-repairs.md)
 - [A receiver that was deaf but heard was summoned only by radio](bug-pace-4-deaf-but-heard.md)
