@@ -19,4 +19,5 @@ Batches alone, with a close's former 8 threads, gave 8.9 s for the close. The co
 **Cost.** More threads, which [brought two bugs](bug-tally-4-and-5-many-threads.md). The number of questions is the same, and a relay still works on
 only four requests at once.
 
-**Test.** `Batcher.*` and `Service.EachOfManyQuestionsGetsItsOwnAnswerOrRefusal`. They replace an expected failure that counted questions, where the cost was in requests.
+**Test.** `Batcher.*` and `Service.EachOfManyQuestionsGetsItsOwnAnswerOrRefusal`. They show the batches, and not what a bill costs. A review found that the
+expected failure, which counts questions, had been removed though it still failed. It is back, and J31 stays open.

@@ -62,5 +62,15 @@ TEST_F(KnownBug, RelaysThatAllRestartWithoutOneSiteWaitForAPerson) {
   known_bug([&] { EXPECT_TRUE(comes_up(city_, 60s)); });
 }
 
+TEST_F(KnownBug, AnEmptyLedgersBillTakesThousandsOfQuestions) {
+  size_t questions = 0;
+  const AskSite counting = [&](SiteId home, const Question& question) {
+    ++questions;
+    return city_.ask()(home, question);
+  };
+  ASSERT_TRUE(read_bill(layout_, {}, kBySite, counting));
+  known_bug([&] { EXPECT_LT(questions, 1000); });
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

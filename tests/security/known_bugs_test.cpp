@@ -35,14 +35,14 @@ TEST(KnownBugOfSecurity, RecordedOffersDoNotMakeAnEmptyChannelFull) {
   EXPECT_GT(street.frames_shown(kNear), 60);
 }
 
-// How many are left of car 0's one try, after 40,000 others from that many hosts.
+// How many are left of car 0's one try, after 40,000 others from that many hosts, or with none from its own.
 size_t left_after_a_flood(uint32_t hosts) {
   const Instant now{1h};
   relay::WaitingRoom room(1);
   for (uint32_t car = 0; car < 40'000; ++car) {
     Bytes datagram(26);
     ByteWriter(datagram).put(car);
-    const uint32_t host = car == 0 ? 0 : 1 + car % hosts;
+    const uint32_t host = car == 0 || hosts == 0 ? 0 : 1 + car % hosts;
     Address from{.port = static_cast<uint16_t>(car)};
     from.ip[0] = static_cast<uint8_t>(host >> 8);
     from.ip[1] = static_cast<uint8_t>(host);
@@ -58,6 +58,11 @@ TEST(WaitingRoom, ForgedTriesFromAFewHostsDoNotPushOutARealOne) {
 
 TEST(KnownBugOfSecurity, ForgedTriesFromManyHostsDoNotPushOutARealOne) {
   const size_t left = left_after_a_flood(40'000);
+  known_bug([&] { EXPECT_EQ(left, 1); });
+}
+
+TEST(KnownBugOfSecurity, ForgedTriesFromTheReceiversOwnAddressDoNotPushOutARealOne) {
+  const size_t left = left_after_a_flood(0);
   known_bug([&] { EXPECT_EQ(left, 1); });
 }
 
