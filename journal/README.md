@@ -300,6 +300,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A test counted the frames that a stalled camera skips](bug-J59-roles-under-a-stall.md)
 - [Pictures reached a waiting reader after 50 ms](bug-K1-late-pictures-in-the-pipe.md)
 - [One stale frame under a lying clock, and six that were missed](bug-K2-stale-frame-under-a-lying-clock.md)
+- [A queue that drained was taken for a slewed clock, and six frames were withheld](bug-K2-draining-queue-taken-for-a-slew.md)
 - [Frames were called fresh with no evidence](bug-K3-lags-without-evidence.md)
 - [A car that reversed or shunted was taken to face the wrong way](bug-K4-reversing-and-shunting.md)
 - [A car whose position source hangs while it stands is shown after it has left](bug-K4-hung-at-a-standstill.md)

@@ -7,7 +7,7 @@ sender woke.
 
 **Cause.** The lie cannot be the whole cause of the first: the gain is at most 2 ms, and the bound is early by the radio's 0.5 ms. An RTP output
 allowed no time between its last reading of the clock and its sending, and the scene's slow radio brings frames at every age, so any stall there made
-one late. That is by reading. The six frames begin just where the check stops excusing a rejoin, so the rejoin may have taken 2.2 s.
+one late. That is by reading. The six frames had [another cause](bug-K2-draining-queue-taken-for-a-slew.md).
 
 **Fix.** An RTP output allows 0.5 ms for sending, and its thread asks to run promptly. No allowance covers a longer stall.
 
@@ -17,4 +17,4 @@ second for 40 s, cost no frames either.
 
 **Cost.** A frame for an RTP output must be ready 0.5 ms sooner.
 
-**Test.** `test_known_bug_a_stall_makes_rtp_late` shows the late frame, as an expected failure. The six frames have not been reproduced.
+**Test.** `test_known_bug_a_stall_makes_rtp_late` shows the late frame, as an expected failure.

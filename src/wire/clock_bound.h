@@ -33,12 +33,12 @@ class ClockBound {
   void observe_steady(ClockSample sample) {
     observe(sample);
     if (sample.arrived - best_->arrived < kDoubtedAfter) return;
-    if (doubts_ == 0 || std::chrono::abs(sample.sent - translate(heir_, sample.arrived)) > kAlike) {
+    if (doubts_ == 0 || std::chrono::abs(sample.sent - translate(doubted_, sample.arrived)) > kAlike) {
       doubts_ = 0;
-      doubted_ = sample.arrived;
+      doubted_ = sample;
     }
     if (doubts_++ == 0 || is_tighter(sample, heir_)) heir_ = sample;
-    if (doubts_ >= kDoubtsMax && sample.arrived - doubted_ >= kDoubtedAfter) reset(heir_);
+    if (doubts_ >= kDoubtsMax && sample.arrived - doubted_.arrived >= kDoubtedAfter) reset(heir_);
   }
 
   void reset(ClockSample sample) {
@@ -71,7 +71,7 @@ class ClockBound {
 
   std::optional<ClockSample> best_;
   ClockSample heir_;
-  Stamp doubted_{};
+  ClockSample doubted_;  // the first of them. A queue that drains leaves it behind, in however small steps
   int doubts_ = 0;
 };
 

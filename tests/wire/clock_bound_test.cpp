@@ -55,5 +55,15 @@ TEST(ClockBound, GivesUpASampleThatASlewHasLeftLateButNotForAFullChannel) {
   EXPECT_NEAR(to_ms(bound.to_peer(Stamp{} + 5s) - (Stamp{} + 4750ms)), -1, 0.2);
 }
 
+// Each sample is much like the one before, but a slew would have left them all alike.
+TEST(ClockBound, KeepsItsSampleWhileAQueueDrains) {
+  ClockBound bound;
+  bound.observe_steady({Stamp{}, Stamp{} + 1ms});
+  for (Duration at = 1s, delay = 90ms; delay > 10ms; at += 33ms, delay -= 2ms) {
+    bound.observe_steady({Stamp{} + at, Stamp{} + (at + delay)});
+    ASSERT_EQ(bound.best()->sent, Stamp{}) << to_ms(delay);
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::wire
