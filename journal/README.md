@@ -254,6 +254,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car that turned off was unwarned if its trail began ahead of us](bug-glass-2-dog-leg.md)
 - [Drift at a light was taken for a shunt](bug-glass-3-drift-at-a-light.md)
 - [A frozen uncompressed camera that printed a counter had no warning](bug-glass-4-raw-camera-with-a-counter.md)
+- [A frozen camera that printed a long line came back as live](bug-link-8-a-line-of-print.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
 - [After a quick restart of the car, sidelink-play showed no video for minutes](bug-glass-6-player-blind-after-a-restart.md)
 - [A starved encoder's refinements passed for movement](bug-glass-7-refinements-pass-for-movement.md)

@@ -17,11 +17,11 @@ as our mock camera and four tests did. They now change a sample in the middle.
 ## A counter in the middle
 
 That still hid a freeze. What moves passes a place by, while print turns light and dark in one place, again and again. So `PrintFinder` finds the cell that has lately
-turned most often, if it has done so four times, and 33 by 7 cells around it are left out. With a counter of five digits at a random place, 93% of frozen and looping
+turned most often, if it has done so four times, and [its line](bug-link-8-a-line-of-print.md) is left out. With a counter of five digits at a random place, 93% of frozen and looping
 pictures passed for live before, and 1% do now, [on clips that it was not tuned on](bug-lens-1-flickering-light.md).
 
 Leaving out the busiest strip, with no memory, caught as many. It lost because traffic that crosses before a waiting car keeps to one strip too.
 
-It costs a little on healthy dark roads, whose dashes also turn in one place: 0.9% of their pictures were withheld, against 0.5% without it. Two fast counters in different
-places, both outside the margins, still hide a freeze. `StillDetector.ACounterInTheMiddleOfThePictureHidesNoFreeze` failed before, and
+It costs a little on healthy dark roads, whose dashes also turn in one place: 0.9% of their pictures were withheld, against 0.5% without it. Fast counters on two
+lines, both outside the margins, still hide a freeze. `StillDetector.ACounterInTheMiddleOfThePictureHidesNoFreeze` failed before, and
 `StillDetector.SomeoneWhoCrossesAStillSceneIsNotTakenForPrint` guards the other side.

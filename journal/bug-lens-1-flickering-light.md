@@ -32,6 +32,8 @@ x265 or MJPEG at 0.25 to 4 Mbps. A fault counts from its ninth picture.
 | frozen or in a loop, with a [counter in the middle](bug-glass-4-raw-camera-with-a-counter.md) | 92.9% | 1.0% |
 | a single old buffer | 31% | 34% |
 
+The mend of [link-8](bug-link-8-a-line-of-print.md) has since raised the second row to 2.6%.
+
 **What lost, and wrong guesses.** Two earlier sets of 339 cases were meant as the check. Each found a fault, and so became part of the tuning, beside the first 339.
 
 - The votes alone, with the old tolerance, left 11 to 28% of the pictures under each light withheld.

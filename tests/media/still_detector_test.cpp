@@ -254,6 +254,29 @@ TEST(StillDetector, ACounterInTheMiddleOfThePictureHidesNoFreeze) {
   EXPECT_EQ(judge(pictures).substr(10), std::string(20, 's'));
 }
 
+// A frozen road, with a binary counter at each of these places.
+std::vector<Picture> with_counters(std::initializer_list<std::pair<int, int>> places, uint16_t height) {
+  std::vector<Picture> pictures(90, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); ++n)
+    for (size_t step = 1; const auto& [x, y] : places) {
+      for (int bit = 0; bit < 7; ++bit)
+        fill(pictures[n], {static_cast<uint16_t>(x + 16 * bit), static_cast<uint16_t>(y), 16, height},
+             {static_cast<uint8_t>(n * step >> bit & 1 ? 235 : 16), 128, 128});
+      step += 36;
+    }
+  return pictures;
+}
+
+TEST(StillDetector, ALongOrATallLineOfPrintHidesNoFreeze) {
+  EXPECT_EQ(judge(with_counters({{40, 200}, {480, 200}}, 24)).substr(30), std::string(60, 's'));
+  EXPECT_EQ(judge(with_counters({{200, 120}}, 72)).substr(30), std::string(60, 's'));
+}
+
+TEST(KnownBug, CountersOnTwoLinesHideAFreeze) {
+  const std::string verdicts = judge(with_counters({{40, 80}, {480, 240}}, 24));
+  known_bug([&] { EXPECT_EQ(verdicts.substr(30), std::string(60, 's')); });
+}
+
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);

@@ -8,16 +8,9 @@ namespace sidelink::media {
 namespace {
 
 constexpr PictureSize kCellsMax{80, 45};
-constexpr int kCellSideMin = 8;   // pixels
-constexpr int kPrintAcross = 16;  // cells to each side
-constexpr int kPrintDown = 3;
+constexpr int kCellSideMin = 8;  // pixels
 // A patch is one cell high, since a rolling shutter turns a lamp's flicker into bands of whole rows.
 constexpr int kPatch = 8;
-
-int count_changed(std::span<const int16_t> a, std::span<const int16_t> b, int tolerance) {
-  const auto changed = [=](int x, int y) { return std::abs(x - y) > tolerance ? 1 : 0; };
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::plus{}, changed);
-}
 
 Cells::Difference compare_patches(const int16_t* first, const int16_t* second) {
   double a = 0, b = 0, slope_a = 0, slope_b = 0, aa = 0, bb = 0, ab = 0, tt = 0;
@@ -86,15 +79,13 @@ int Cells::distance(const Cells& other) const {
   return std::transform_reduce(values_.begin(), values_.end(), other.values_.begin(), 0, std::plus{}, apart);
 }
 
-int Cells::changed(const Cells& other, int tolerance, std::optional<Around> except) const {
-  int count = count_changed(values_, other.values_, tolerance);
-  if (!except) return count;
-  const int left = std::max(except->cell % across_ - kPrintAcross, 0);
-  const int width = std::min(except->cell % across_ + kPrintAcross + 1, across_) - left;
-  const int row = except->cell / across_;
-  for (int y = std::max(row - kPrintDown, 0); y <= row + kPrintDown && y * across_ < std::ssize(values_); ++y)
-    count -= count_changed(values().subspan(y * across_ + left, width),
-                           other.values().subspan(y * across_ + left, width), tolerance);
+int Cells::changed(const Cells& other, int tolerance, const Mask& except) const {
+  const bool masked = !except.empty();
+  int count = 0;
+  for (size_t i = 0; i < values_.size(); ++i) {
+    const int differs = std::abs(values_[i] - other.values_[i]) > tolerance ? 1 : 0;
+    count += differs & (masked && except[i] != 0 ? 0 : 1);
+  }
   return count;
 }
 

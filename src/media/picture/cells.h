@@ -1,7 +1,6 @@
 // A picture as the mean brightness of coarse cells, and the ways in which two such can be compared.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "media/picture/picture.h"
@@ -15,10 +14,8 @@ class Cells {
  public:
   static constexpr int kLevel = 16;  // one grey level, in a cell's units. A dark road changes by less
 
-  // The cells around one, which a line of print may cover.
-  struct Around {
-    int cell = 0;
-  };
+  // Not zero for each cell that is left out. It is empty if none is.
+  using Mask = std::vector<uint8_t>;
 
   // How a patch, which is a few cells in a row, differs from the same in another picture. Whatever only
   // makes it brighter, or evenly brighter toward one side, or stronger in contrast, is light, and is left
@@ -33,13 +30,14 @@ class Cells {
 
   // Row by row, each counted from their mean.
   std::span<const int16_t> values() const { return values_; }
+  int across() const { return across_; }
   int contrast() const;  // from the darkest to the lightest
   int span() const;      // the same without the darkest and the lightest tenth
 
   // The other must be of the same shape.
   bool same_shape(const Cells& other) const;
   int distance(const Cells& other) const;
-  int changed(const Cells& other, int tolerance, std::optional<Around> except) const;
+  int changed(const Cells& other, int tolerance, const Mask& except) const;
   std::vector<Difference> differences(const Cells& other) const;
 
  private:

@@ -81,8 +81,8 @@ int step_of(Differences differences) {
 // Judges one picture by others.
 class Comparison {
  public:
-  Comparison(const Cells& cells, int tolerance, std::optional<Cells::Around> print)
-      : cells_(cells), tolerance_(tolerance), print_(print) {}
+  Comparison(const Cells& cells, int tolerance, Cells::Mask print)
+      : cells_(cells), tolerance_(tolerance), print_(std::move(print)) {}
 
   bool like(const Cells& other) const { return within(other, tolerance_); }
 
@@ -118,7 +118,7 @@ class Comparison {
 
   const Cells& cells_;
   int tolerance_;
-  std::optional<Cells::Around> print_;
+  Cells::Mask print_;
 };
 
 }  // namespace
