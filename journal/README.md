@@ -125,6 +125,7 @@ still stands. Figures here are those of their day; the current ones are in the [
 - [The review of 0.4.0's rules and tests](review-0.4.0.md)
 - [The review of the tests that changed since 0.4.0](review-of-replaced-tests.md)
 - [The second review of the tests that changed since 0.4.0](review-of-replaced-tests-2.md)
+- [The third review of the tests that changed since 0.4.0](review-of-replaced-tests-3.md)
 
 ## Results and studies
 
