@@ -16,4 +16,4 @@ Keeping it could show stale frames. With half of all datagrams held up by 25 ms,
 
 **Cost.** A viewer that its sender has really forgotten joins up to 250 ms later.
 
-**Test.** `RadioRange.AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain`. `KnownBug.ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound` is expected to fail.
+**Test.** `RadioRange.AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain`. `KnownBug.ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound` and `KnownBugOfRange.ASlowJoinAfterALongSilenceSpoilsAGoodClockBound` are expected to fail.

@@ -748,6 +748,31 @@ TEST_F(KnownBugOfRange, AReceiverThatReturnsShowsWholeFramesThoughItsWelcomesAre
   known_bug([&] { EXPECT_EQ(missed, 0); });
 }
 
+// It hears an offer first, and so joins again. The feedbacks that could tighten the new bound are lost.
+TEST_F(KnownBugOfRange, ASlowJoinAfterALongSilenceSpoilsAGoodClockBound) {
+  const auto missed_after_a_join_of = [&](Duration delay) {
+    begin();
+    const size_t welcomes = trip->sent[Kind::kWelcome];
+    drive_off({kFar});
+    trip->drops = [](const Datagram& datagram) { return is_on_leg(datagram, kFar); };
+    trip->run(7s);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return datagram.kind() == Kind::kJoin ? delay : 0ms;
+    };
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      return Street::car_at(datagram.from) == kFar ? datagram.kind() == Kind::kJoin
+                                                   : listener != kFar || datagram.kind() != Kind::kNotice;
+    };
+    for (int step = 0; step < 200 && trip->sent[Kind::kWelcome] == welcomes; ++step) trip->run(10ms);
+    EXPECT_GT(trip->sent[Kind::kWelcome], welcomes);
+    trip->run(20ms);
+    return trip->run_counting_missed(200ms);
+  };
+  EXPECT_EQ(missed_after_a_join_of(0ms), 0);
+  const size_t missed = missed_after_a_join_of(46ms);
+  known_bug([&] { EXPECT_EQ(missed, 0); });
+}
+
 TEST_F(RadioRange, AStreamPaysForItsLastRepairsIfAViewerThatIsOutOfRangeMayStillWantIt) {
   begin();
   drive_off({kFar});
