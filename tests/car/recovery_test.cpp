@@ -445,7 +445,7 @@ TEST_F(Recovery, ARelayThatDiesWhileTheSendersCellIsSlowIsReplacedInTime) {
 
 TEST_F(Recovery, ABlindReceiverThatHasSpentItsCreditInAnOutageGetsAPathAgain) {
   for (const bool relays_restart : {false, true}) {
-    for (const Duration outage : {3s, 8s}) {
+    for (const Duration outage : {3s, 8s, 10s}) {
       begin_with(9);
       black_out();
       trip->drops = [&](const Datagram& datagram) {

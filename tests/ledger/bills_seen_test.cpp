@@ -47,26 +47,18 @@ class EarlierBills : public Closing {
   static void add(Rows& all, const Rows& more) {
     for (const auto& [key, row] : more) merge(all.try_emplace(key, row).first->second, row);
   }
-  void lose_every_disk_and_restore(const Rows& backup) {
-    city_.acknowledged.clear();
-    for (const SiteId id : first_sites(5)) city_.stop(id);
-    city_.run_for(1s);
-    for (auto& [id, node] : city_.nodes) node.disk = {.totals = backup};
-    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
-    ASSERT_TRUE(comes_up(city_, 5s));
-  }
   // One stream of a hundred is lost, and another brings as many bytes.
   uint64_t lacking_when_a_stream_is_replaced(uint64_t lost) {
     std::vector<LedgerEntry> others;
     for (uint64_t stream = 1; stream <= 100; ++stream) {
       if (stream != lost) others.push_back(count(0, Side::kCar, 70, 0, stream));
     }
-    lose_every_disk_and_restore({});
+    lose_every_disk_and_restore(city_, {});
     save(others);
     const Rows backup = back_up();
     save({count(0, Side::kCar, 70, 0, lost)});
     EXPECT_EQ(lacking(), 0);
-    lose_every_disk_and_restore(backup);
+    lose_every_disk_and_restore(city_, backup);
     save({count(0, Side::kCar, 70, 0, 1000)});
     return lacking();
   }
@@ -99,11 +91,11 @@ TEST_F(EarlierBills, AStreamThatGoesOnAtAnotherSiteHidesNoLostLeg) {
   save({leg});
   for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
   const Rows backup = back_up();
-  lose_every_disk_and_restore({});
+  lose_every_disk_and_restore(city_, {});
   leg.key.site = site(1);
   save({leg});
   EXPECT_EQ(lacking(), 100);
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   for (uint64_t stream = 2; stream < 200; ++stream) {
     save({count(0, Side::kCar, 1, 0, stream)});
     ASSERT_EQ(stream % 50 == 0 ? lacking() : 0, 0);
@@ -125,7 +117,7 @@ TEST_F(EarlierBills, LostAdjustmentsAreMissedWhicheverDaysAreClosed) {
   save({count(0, Side::kCar, 100, 0), count(2, Side::kCar, 20, 0)});
   close_now(3);
   EXPECT_EQ(lacking(), 0);
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   EXPECT_EQ(lacking(1, 1), 100);
   EXPECT_EQ(lacking(3, 3), 20);
 }
@@ -134,28 +126,28 @@ TEST_F(EarlierBills, LostAdjustmentsAreMissedAfterADayWasClosedTwice) {
   save({count(0, Side::kCar, 100, 0)});
   close_now(0);
   Rows both = back_up();
-  lose_every_disk_and_restore({});
+  lose_every_disk_and_restore(city_, {});
   close_now(0);
   add(both, back_up());
-  lose_every_disk_and_restore(both);
+  lose_every_disk_and_restore(city_, both);
   save({count(0, Side::kCar, 130, 0)});
   EXPECT_EQ(lacking(), 0);
-  lose_every_disk_and_restore(both);
+  lose_every_disk_and_restore(city_, both);
   EXPECT_EQ(lacking(), 30);
 }
 
 TEST_F(EarlierBills, AnAdjustmentThatALaterStatementOfItsOwnDayTakesOverIsNoLoss) {
   close_now(0);
   Rows both = back_up();
-  lose_every_disk_and_restore({});
+  lose_every_disk_and_restore(city_, {});
   save({count(0, Side::kCar, 100, 0)});
   close_now(0);
   const Rows later = back_up();
-  lose_every_disk_and_restore(both);
+  lose_every_disk_and_restore(city_, both);
   save({count(0, Side::kCar, 100, 0)});
   EXPECT_EQ(lacking(), 0);
   add(both, later);
-  lose_every_disk_and_restore(both);
+  lose_every_disk_and_restore(city_, both);
   EXPECT_EQ(total(1, 1).adjustment, 0);
   EXPECT_EQ(lacking(), 0);
 }
@@ -169,11 +161,11 @@ TEST_F(EarlierBills, ADayThatIsClosedAgainExcusesOnlyWhatItsNewStatementTakesOve
     Rows both = back_up();
     save({count(on, Side::kCar, 130, 0)});
     EXPECT_EQ(lacking(on + 1, on + 1), 0);
-    lose_every_disk_and_restore(before);
+    lose_every_disk_and_restore(city_, before);
     save({count(on, Side::kCar, again, 0)});
     close_now(on);
     add(both, back_up());
-    lose_every_disk_and_restore(both);
+    lose_every_disk_and_restore(city_, both);
     EXPECT_EQ(lacking(on + 1, on + 1), again == 110 ? 20 : 30);
     save({count(on, Side::kCar, 130, 0)});
     for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
@@ -190,10 +182,10 @@ TEST_F(EarlierBills, UndatedBytesThatOnlyARivalStatementHasAreNoLoss) {
   city_.run_for(25s);
   EXPECT_EQ(lacking(), 0);
   Rows both = back_up();
-  lose_every_disk_and_restore(before);
+  lose_every_disk_and_restore(city_, before);
   close_now(0);
   add(both, back_up());
-  lose_every_disk_and_restore(both);
+  lose_every_disk_and_restore(city_, both);
   EXPECT_EQ(total(1, 1).adjustment, 7);
   EXPECT_EQ(lacking(), 0);
 }
@@ -203,7 +195,7 @@ TEST_F(EarlierBills, LostAdjustmentsAreStillMissedOnceLaterDaysAreClosed) {
   const Rows backup = back_up();
   save({count(0, Side::kCar, 100, 0)});
   EXPECT_EQ(lacking(), 0);
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   for (const int on : {1, 2, 3}) close_now(on);
   EXPECT_EQ(lacking(), 100);
 }
@@ -216,11 +208,11 @@ TEST_F(EarlierBills, ARestoreMakesUpADayThatWasClosedShort) {
     save({count(on, Side::kCar, 100, 0), count(on + 1, Side::kCar, 20, 0)});
     EXPECT_EQ(lacking(), 0);
     Rows later = back_up();
-    lose_every_disk_and_restore(older);
+    lose_every_disk_and_restore(city_, older);
     close_now(on + 1);
     EXPECT_EQ(lacking(), 120);
     add(later, back_up());
-    lose_every_disk_and_restore(later);
+    lose_every_disk_and_restore(city_, later);
     if (on > 0) close_now(on + 2);
     EXPECT_EQ(lacking(on + 1, on + 1), 0);
     EXPECT_EQ(lacking(), 0);
@@ -250,7 +242,7 @@ TEST_F(EarlierBills, UndatedBytesMayMoveOnButNotVanish) {
     city_.run_for(25s);
     EXPECT_EQ(lacking(1, 1), 0);
   }
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   close_now(3);
   EXPECT_EQ(lacking(1, 1), 7);
 }
@@ -271,16 +263,16 @@ TEST_F(EarlierBills, NoDoubtIsLeftOnceEverythingIsRestoredWhateverWasClosedMeanw
   for_each_seed(6, [&](uint64_t seed) {
     city_.entropy = SeededEntropy(seed);
     std::filesystem::remove(folder_ / "seen");
-    lose_every_disk_and_restore({});
+    lose_every_disk_and_restore(city_, {});
     work(0, true);
     const Rows older = back_up();
     work(3, true);
     Rows all = back_up();
-    lose_every_disk_and_restore(older);
+    lose_every_disk_and_restore(city_, older);
     for (int on = 0, end = static_cast<int>(city_.entropy.next() % 8); on < end; ++on) close_now(on);
     if (city_.entropy.next() % 2 == 0) work(3, false);
     add(all, back_up());
-    lose_every_disk_and_restore(all);
+    lose_every_disk_and_restore(city_, all);
     if (read_doubts(layout_, {.car = kCar}, city_.ask())->warning().empty()) work(6, true);
   });
 }

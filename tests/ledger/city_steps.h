@@ -31,6 +31,16 @@ inline void restart_empty(ModelCity& city, SiteId id) {
   ASSERT_TRUE(city.start(id).has_value());
 }
 
+// In a city of five.
+inline void lose_every_disk_and_restore(ModelCity& city, const decltype(MemoryDisk::totals)& backup) {
+  city.acknowledged.clear();
+  for (const SiteId id : first_sites(5)) city.stop(id);
+  city.run_for(1s);
+  for (auto& [id, node] : city.nodes) node.disk = {.totals = backup};
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id));
+  ASSERT_TRUE(comes_up(city, 5s));
+}
+
 inline void cut_off(ModelCity& city, SiteId id, bool cut) {
   for (const auto& [other, node] : city.nodes)
     city.links[{id, other}].cut = city.links[{other, id}].cut = cut;

@@ -27,14 +27,6 @@ class Restoring : public Closing {
     city_.run_for(25s);
   }
   Rows rows() { return city_.nodes[site(0)].disk.totals; }
-  void lose_every_disk_and_restore(const Rows& backup) {
-    city_.acknowledged.clear();
-    for (const SiteId id : first_sites(5)) city_.stop(id);
-    city_.run_for(1s);
-    for (auto& [id, node] : city_.nodes) node.disk = {.totals = backup};
-    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
-    ASSERT_TRUE(comes_up(city_, 5s));
-  }
   void restore(SiteId id, const Rows& backup) {
     city_.stop(id);
     for (const auto& [key, row] : backup)
@@ -79,7 +71,7 @@ TEST_F(Restoring, ADayThatIsClosedTwiceKeepsItsLastStatementAndBillsTheOthersByt
     save({count(on, Side::kCar, 100, 0), count(on, Side::kCar, 7, 0, 2)});
     close_now(on);
     const Rows archive = rows();
-    lose_every_disk_and_restore(backup);
+    lose_every_disk_and_restore(city_, backup);
     close_now(on);
     restore_everywhere(archive);
     EXPECT_EQ(total(on, on).billed.up, 50);
@@ -103,7 +95,7 @@ class TwoHistories : public Restoring {
     save({count(0, Side::kCar, 120, 0)});
     close_now(1);
     const Rows archives = rows();
-    lose_every_disk_and_restore(backup);
+    lose_every_disk_and_restore(city_, backup);
     save({count(0, Side::kCar, bytes, 0)});
     close_now(0);
     restore_everywhere(archives);
@@ -139,7 +131,7 @@ TEST_F(Restoring, AnAdjustmentThatRepeatsBytesIsFoundThoughTheFirstStatementLack
   absl::erase_if(second_archive, [](const auto& row) {
     return row.first.section() == Section::kBallots && day_of_ballot(row.second) == day(0);
   });
-  lose_every_disk_and_restore({});
+  lose_every_disk_and_restore(city_, {});
   save({count(0, Side::kCar, 100, 0)});
   close_now(0);
   for (const Rows& restored : {second_archive, archives}) {
@@ -157,7 +149,7 @@ TEST_F(Restoring, AnAdjustmentWhoseOwnDayIsOpenAgainIsInDoubtUntilThatIsRestored
   absl::erase_if(second_archive, [](const auto& row) {
     return row.first.section() == Section::kBallots && day_of_ballot(row.second) == day(0);
   });
-  lose_every_disk_and_restore(second_archive);
+  lose_every_disk_and_restore(city_, second_archive);
   save({count(0, Side::kCar, 100, 0)});
   ASSERT_EQ(total(0, 9).billed.up, 200);
   EXPECT_THAT(doubts(0, 9).warning(), HasSubstr("the bill of car 7 may be too high"));
@@ -197,7 +189,7 @@ TEST_F(Restoring, AShardThatHasABallotWithoutItsStatementIsUnsureAndClosesNothin
   const Rows backup = rows();
   close_now(0);
   const Rows archive = rows();
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   const SiteId asked_first = layout_.homes(kShard)[kShard % 5];
   restore(asked_first, archive);
   ASSERT_TRUE(lines(5, 5));  // this writes the ballot back
@@ -218,7 +210,7 @@ TEST_F(Restoring, NothingIsClosedOrSureWhileAnArchiveHasWhatTheLedgerLacks) {
   ASSERT_TRUE(close_and_archive(layout_, day(0), day(1), folder_ / "month.db", connect()));
   city_.run_for(25s);
   const Rows archive = rows();
-  lose_every_disk_and_restore(backup);
+  lose_every_disk_and_restore(city_, backup);
   for (const int on : {0, 2}) {
     EXPECT_THAT(close_and_archive(layout_, day(on), day(on), folder_ / "day.db", connect()).error().message,
                 HasSubstr("month.db has a statement of 2027-07-01 that the relays lack"));
@@ -245,7 +237,7 @@ TEST_F(Restoring, AnArchiveWithAnAdjustmentIsSureByItselfAndOnlyOfItsOwnDays) {
 TEST_F(Restoring, ADayThatWasClosedAgainElsewhereIsArchivedBesideItsFirstArchive) {
   save({count(0, Side::kCar, 100, 0)});
   ASSERT_TRUE(close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect(), day(1)));
-  lose_every_disk_and_restore({});
+  lose_every_disk_and_restore(city_, {});
   save({count(0, Side::kCar, 50, 0)});
   city_.wall = day(2);
   ASSERT_TRUE(for_each_shard({}, 1, [&](Shard shard) {
@@ -281,7 +273,7 @@ TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {
 
 TEST_F(Restoring, OneWrongClockNeitherHidesALossNorStretchesIt) {
   for (const int wrong_by : {-3, 200}) {
-    lose_every_disk_and_restore({});
+    lose_every_disk_and_restore(city_, {});
     city_.run_for(1s);
     for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
     city_.nodes[site(0)].replica->set_clock([&](Instant) { return WallTime{day(wrong_by)}; });
