@@ -314,6 +314,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The checker misread one seed, and missed two kinds of fault](bug-K10-checker-misread-and-missed.md)
 - [A computer that was quick again kept reduced pictures for too long](bug-K10-slow-return-to-full-pictures.md)
 - [The library kept showing passed-through video of a car that had turned off](bug-port-6-library-keeps-a-turned-car.md)
+- [A failover waited for each of many slow neighbours](bug-turn-1-many-slow-neighbours.md)
+- [A large stream at the head of the queue was overtaken at every turn](bug-turn-2-large-stream-overtaken.md)
 - [A car among its own peers noticed neither a dead radio nor a slow one](bug-port-7-own-address-among-peers.md)
 - [A source with no floor had a negative sum to lend](bug-K11-negative-lendable.md)
 - [After a suspend, a camera whose stamps ran ahead was withheld for good](bug-K14-stamps-ahead.md)

@@ -38,7 +38,8 @@ class FullChannel {
       const int waiting = std::ranges::count_if(members_, &Member::waits);
       for (Member& member : members_) {
         if (!member.waits()) continue;
-        if (member.entrant.fixed_mbps == 0) longest_wait_ = std::max(longest_wait_, time_ - member.since);
+        Duration& longest = member.entrant.fixed_mbps == 0 ? longest_wait_ : longest_fixed_wait_;
+        longest = std::max(longest, time_ - member.since);
         member.rounds = std::max(member.rounds, (waiting + places() - 1) / places());
         if (time_ - member.since > member.rounds * 60s)
           return fmt::format("car {} has waited from {} s to {} s", raw(member.car), member.since / 1s,
@@ -49,6 +50,7 @@ class FullChannel {
   }
 
   Duration longest_wait() const { return longest_wait_; }  // of the streams that can narrow
+  Duration longest_fixed_wait() const { return longest_fixed_wait_; }
 
  private:
   struct Member {
@@ -132,6 +134,7 @@ class FullChannel {
       in_flight_;  // cars that act at the same picture do not know of each other
   Duration time_{};
   Duration longest_wait_{};
+  Duration longest_fixed_wait_{};
 };
 
 // Each is as old as the next, as near as cars can tell, but the first is surely older than the third.
@@ -170,6 +173,18 @@ TEST(FairQueue, OrdinaryStreamsWaitForUnderAMinuteBesideALargeFixedOne) {
         EXPECT_EQ(channel.first_starved(150s), "");
         EXPECT_LT(to_seconds(channel.longest_wait()), 60);
       }
+    }
+  }
+}
+
+TEST(FairQueue, ALargeStreamAtTheHeadOfTheQueueIsNotOvertakenBySmallOnes) {
+  for (const double mbps : {5, 6, 7, 8}) {
+    for (const uint64_t small : {1, 2, 4, 11}) {
+      std::vector<Entrant> entrants{{0s, StreamId{100}, mbps}, {2s, StreamId{101}, mbps}};
+      for (uint64_t name = 1; name <= small; ++name) entrants.push_back({21s + name * 333ms, StreamId{name}});
+      FullChannel channel(0.7, entrants, 0, 1);
+      EXPECT_EQ(channel.first_starved(55s), "");
+      EXPECT_LT(to_seconds(channel.longest_fixed_wait()), 40) << mbps << " Mbps, " << small;
     }
   }
 }

@@ -569,6 +569,22 @@ TEST_F(Recovery, CarsWhoseRepairsAreOffSaySo) {
   for (const CarId car : {kSender, kNear}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kOff);
 }
 
+// With frames to repair, the sender doubts its relay at once, and the first answer comes before it is silent.
+TEST_F(Recovery, AFailoverDoesNotWaitForEachOfManySlowNeighbours) {
+  Plan plan = Trip::plan();
+  plan.relays = 40;
+  plan.all_neighbours = true;
+  begin(plan);
+  lose_a_packet_of_every(1);
+  trip->run(200ms);
+  const SiteId used = trip->car(kSender).relay().value();
+  trip->extra_delay = [=](const Datagram& datagram) {
+    return is_cellular(datagram) && !touches(datagram, used) ? 25ms : 0ms;
+  };
+  trip->stop_relay(used);
+  EXPECT_LE(time_to_round_trip(kNear), 2s);
+}
+
 using KnownBugOfRepairs = Recovery;
 
 // An audition and a move take seven round trips.

@@ -50,6 +50,10 @@ Street::Street(const Plan& plan)
     relay_identities.push_back(fleet.issue(wire::Role::kRelay, raw(site.id), entropy));
     site.key = relay_identities.back().credential.exchange_key;
     site.address = address_of(site.id);
+    if (!plan.all_neighbours) continue;
+    site.neighbours.clear();
+    for (const wire::Site& other : city.sites)
+      if (other.id != site.id) site.neighbours.push_back(other.id);
   }
   cars_city_ = std::make_shared<wire::City>(city);
   for (const wire::Site& site : city.sites) start_relay(site.id);

@@ -53,6 +53,7 @@ struct Camera {
 struct Plan {
   uint64_t seed = 1;
   size_t relays = 2;
+  bool all_neighbours = false;  // as in a city with no positions
   Duration step = 1ms;
   bool ticks_between_datagrams = false;  // as inject() must, so that it alone changes no timing
   Instant start{1h};

@@ -180,9 +180,13 @@ void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now
   if (places <= 0 || (now - since_ < kFirstRefusal && is_unsettled(need, places, now))) return;
   int ahead = 0;
   for (const Neighbour& each : neighbours_.all()) {
-    if (would_harm(each, need, now)) return;
+    if (would_harm(each, need, now)) {
+      if (each.waits(now)) room_since_ = kNever;  // The room was that stream's.
+      return;
+    }
     if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
-    ahead += each.waits(now) && is_older(each, now) ? 1 : 0;
+    if (each.waits(now) && is_older(each, now))
+      ahead += now - each.since >= kOverdue ? size_in_places(each, need) : 1;
   }
   const Duration patience =
       ahead < places ? room_lasts : kFirstRefusal + (ahead - places) * kFirstRefusalEach;

@@ -8,6 +8,9 @@ namespace {
 using enum Trouble;
 using std::views::values;
 
+// However many relays are left to try, a stream that has none must move in time to prove its new path.
+constexpr Duration kStandbyMax = 1200ms;
+
 constexpr Duration kClearlySooner = kFrameDeadline / 2;
 constexpr Duration kShunTime = 2400ms;
 constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only using the relay can show
@@ -305,7 +308,9 @@ Instant SenderPath::standby_ends(Instant now) const {
   const bool slow_cell =
       standby_->trouble == kSilent && standby_->answer.fit && now - quick_at_ > kFailoverMax;
   if (slow_cell && search_.slow_count(quick_at_) >= kSlowRelaysMax) return now;
-  return search_.all_tried(relay_, slow_cell ? quick_at_ : trouble_since_) + kFrameDeadline;
+  const Instant tried = search_.all_tried(relay_, slow_cell ? quick_at_ : trouble_since_) + kFrameDeadline;
+  const bool has_none = standby_->trouble == kDoubted || standby_->trouble == kSilent;
+  return has_none && standby_->answer.fit ? std::min(tried, trouble_since_ + kStandbyMax) : tried;
 }
 
 // A relay that has failed a receiver before must serve all of them, if the stream has no need to move.
