@@ -4,6 +4,8 @@
 // rate earns that pace, and the budget keeps room for it.
 #pragma once
 
+#include <ranges>
+
 #include "car/common/path_state.h"
 #include "car/path/auditions.h"
 #include "car/path/relay_search.h"
@@ -151,32 +153,38 @@ class SenderPath {
   const RelaySession* session(SiteId site) const { return link_.sessions().find(place(site)); }
   Duration reply_wait() const { return std::clamp(5 * contact_.took / 4, round_trip().wait(), kMoveWait); }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
-  bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
-                    bool reply_wanted = false);
-  void on_rival(const RelayLink::Delivery& delivery, Instant now);
-  void audition(SiteId site, Duration took, Instant now);
-  void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
-  void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
-  bool may_have_returned(Instant now) const;
-  void on_winner(const Answer& winner, Instant now);
-  Instant standby_ends(Instant now) const;
-  void move_to(SiteId site, Duration took, Instant now);
+  bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
   Trouble find_trouble(Instant now);
-  bool searches_first() const;
-  int64_t kept_from_rounds() const;
-  int64_t served_count(Instant now);
-  bool leaves_rescues(SiteId site, Instant now);
-  bool is_worth_trying(SiteId site, Instant now);
-  void search(Instant now);
-  void run_round(Instant now);
-  void run_auditions(Instant now);
-  void summon(Peer& peer, SiteId site, Instant now);
   bool is_astray(const Peer& peer, Instant now);
   bool is_late(const Peer& peer) const;
   bool has_lost_repair(const Peer& peer, Duration ago, Instant now);
   bool is_ill_served(const Peer& peer, Instant now);
+
+  // sender_rounds.cpp
+  bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
+                    bool reply_wanted = false);
+  void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
+  void run_round(Instant now);
+  void summon(Peer& peer, SiteId site, Instant now);
   void call(SiteId site, Instant now, int64_t kept = 0);
-  bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
+
+  // sender_search.cpp
+  void search(Instant now);
+  bool is_worth_trying(SiteId site, Instant now);
+  bool leaves_rescues(SiteId site, Instant now);
+  int64_t served_count(Instant now);
+  bool searches_first() const;
+  int64_t kept_from_rounds() const;
+  void on_rival(const RelayLink::Delivery& delivery, Instant now);
+  bool may_have_returned(Instant now) const;
+  void on_winner(const Answer& winner, Instant now);
+  Instant standby_ends(Instant now) const;
+  void move_to(SiteId site, Duration took, Instant now);
+
+  // sender_auditions.cpp
+  void audition(SiteId site, Duration took, Instant now);
+  void run_auditions(Instant now);
+  void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
 
   Context& context_;
   RelayLink& link_;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "base/frame.h"
 
 namespace sidelink::car {
 
@@ -14,6 +14,13 @@ inline constexpr Duration kTryGap = 60ms;                // between one car's tr
 inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over sooner may have been a spike
 inline constexpr Duration kMoveWait = 2 * kRepeatGap;    // for receivers to come to their sender's relay
 inline constexpr Duration kFailoverMax = 2s;             // as promised
+
+// A notice names one relay, so a summons gets this long on the air before the next.
+inline constexpr Duration kSummonsGap = kTryGap / 3;
+
+inline constexpr Duration kClearlySooner = kFrameDeadline / 2;  // one relay than another
+inline constexpr Duration kShunTime = 2400ms;
+inline constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only using the relay can show
 
 // A car that has left a stream repeats its last report until that is acknowledged.
 inline constexpr int kLastReportTries = 3;

@@ -7,6 +7,9 @@
 
 namespace sidelink::car {
 
+inline constexpr int64_t kTwoRepairsBytes =
+    4 * wire::kDatagramBytesMax;  // of one packet, or two padded soundings
+
 // A probe, an answer, a call or a reply, as it is billed.
 inline double message_bytes(const Prices& prices) { return 46 + static_cast<double>(prices.header_bytes); }
 

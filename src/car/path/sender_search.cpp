@@ -1,0 +1,195 @@
+// The sender's search for another relay: which tries it pays for, the race, and the move to the winner.
+#include "car/path/sender_path.h"
+
+namespace sidelink::car {
+namespace {
+
+using enum Trouble;
+using std::views::values;
+
+// However many relays are left to try, a stream that has none must move in time to prove its new path.
+constexpr Duration kStandbyMax = 1200ms;
+
+constexpr double kLongSearchShare = 0.2;  // of the income
+
+// If so many are slow and none is quick, the car's own cell is taken to be the cause.
+constexpr int64_t kSlowRelaysMax = 3;
+
+bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
+
+}  // namespace
+
+void SenderPath::search(Instant now) {
+  const auto [site, due] = search_.next_try(relay_, trouble_, trouble_since_, now);
+  if (!is_due(due, now) || leader_.wins < now + kTryGap) return;
+  is_due(now + kTryGap, now);
+  if (trouble_ <= kAstray && !is_worth_trying(site, now)) return;
+  // The relay in use is called at the same moment, as a race. What is less likely to help must leave enough
+  // for the receivers' seats.
+  const int64_t kept =
+      failover_bytes(context_.prices(budget_), peers_.size()) / (contact_.took > 2 * kFrameDeadline ? 3 : 2);
+  const auto call_bytes = static_cast<int64_t>(3 * message_bytes(context_.prices(budget_)));
+  if (!link_.attach({place(site), budget_,
+                     trouble_ == kSilent || standby_ ? 0
+                     : searches_first()              ? call_bytes
+                                                     : kept},
+                    now))
+    return;
+  search_.note_tried(site, trouble_since_, now);
+  const bool given_up =
+      trouble_ == kSilent && (now >= trouble_since_ + kMoveWait || budget_.available(now) < 2 * kept);
+  if (is_race(trouble_) && site != relay_ && !given_up && !standby_) call(relay_, now);
+}
+
+// In the two mildest troubles the relay works for some receivers, and the search may last as long as the
+// stream. So it leaves them their rescues, and once it has tried each relay, most of the income.
+bool SenderPath::is_worth_trying(SiteId site, Instant now) {
+  if (!leaves_rescues(site, now)) return false;
+  const double audition_s = static_cast<double>(failover_bytes(context_.prices(budget_), 1)) /
+                            (kLongSearchShare * context_.policy().budget_share * nominal_);
+  return trouble_ == kMisplaced || served_count(now) == 0 || search_.tried_at(site) < trouble_since_ ||
+         now >= search_.tried_at() + from_seconds(audition_s);
+}
+
+bool SenderPath::leaves_rescues(SiteId site, Instant now) {
+  const bool nearer = search_.reach(site) > search_.reach(relay_);
+  const bool only_home = trouble_ == kMisplaced && !nearer;
+  return (!only_home && now <= trouble_since_ + kFailoverMax / 2) ||
+         budget_.spare(now) >= (nearer ? 0 : served_count(now) * kTwoRepairsBytes);
+}
+
+int64_t SenderPath::served_count(Instant now) {
+  return std::ranges::count_if(values(peers_), [&](const Peer& peer) { return !is_ill_served(peer, now); });
+}
+
+// Rounds through a slow relay bring no repair, so they must not take what the search needs until it has tried
+// every other. But a relay that was slow from the start may be the best there is, so it first gets one round.
+bool SenderPath::searches_first() const {
+  if (standby_) return true;
+  if (trouble_ < kDoubted || contact_.took < kFrameDeadline) return false;
+  const auto unanswered = [](const Peer& peer) { return peer.answered == kLongAgo; };
+  return (contact_.took >= contact_.took_first + kClearlySooner ||
+          std::ranges::none_of(values(peers_), unanswered)) &&
+         search_.all_tried(relay_, trouble_since_) == kNever;
+}
+
+int64_t SenderPath::kept_from_rounds() const {
+  return searches_first() ? failover_bytes(context_.prices(budget_), peers_.size()) : 0;
+}
+
+// A delay may be the car's own, so a relay that is slow or silent is left only when it loses a race.
+void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
+  const SiteId site = delivery.place.site;
+  search_.note_answered(site, delivery.round_trip.value_or(0us) >= kFrameDeadline);
+  if (delivery.kind != wire::Kind::kAttached) {
+    if (Auditions::Audition* audition = auditions_.at(site)) {
+      for (const wire::Probe& probe : delivery.message.probes)
+        on_audition_probe(*audition, probe, delivery.arrived);
+    }
+    return;
+  }
+  if (!delivery.round_trip || !search_.would_do(site, relay_, trouble_, now)) return;
+  const Duration took = *delivery.round_trip;
+  const bool fit = !delivery.message.reply.unfit;
+  const Answer answer{site, {delivery.asked, took}, fit};
+  if (site != relay_ && may_have_returned(now) && leader_.wins == kNever && !standby_ &&
+      link_.attach({place(relay_), budget_}, now)) {
+    search_.note_tried(relay_, trouble_since_, now);
+    leader_ = {answer, now + took + kClearlySooner};
+    return;
+  }
+  if (site == relay_ || standby_ || session(relay_) == nullptr || (fit && trouble_ == kUnfit))
+    return on_winner(answer, now);
+  if (trouble_ >= kDoubted) {
+    // The race is fair only from when the relay in use was called.
+    const Instant from = contact_.asked == kNever ? delivery.asked : std::max(delivery.asked, contact_.asked);
+    const Instant wins = from + std::max(kFrameDeadline, took + kClearlySooner);
+    if (wins < leader_.wins && contact_.replied_to < delivery.asked &&
+        (trouble_ == kSilent || contact_.asked != kNever))
+      leader_ = {answer, wins};
+    // A race shows nothing of the way to the receivers.
+    if (trouble_ != kSlow || !search_.would_do(site, relay_, kAstray, now)) return;
+  }
+  if (!fit || took >= std::max(kFrameDeadline, contact_.took + kClearlySooner)) return;
+  const bool slow = trouble_ == kSlow;
+  const bool better_placed =
+      slow ? search_.reach(site) > search_.reach(relay_) : search_.would_do(site, relay_, kMisplaced, now);
+  if (!better_placed || search_.suspicion(site) != Suspicion::kNone) {
+    if (!slow || leaves_rescues(site, now)) audition(site, took, now);
+    return;
+  }
+  trouble_ = kMisplaced;
+  move_to(site, took, now);
+}
+
+// After a long outage of every relay, a blind receiver has credit left only for the one that it last used.
+bool SenderPath::may_have_returned(Instant now) const {
+  return trouble_ == kSilent && now > trouble_since_ + kFailoverMax / 2 && session(relay_) != nullptr &&
+         link_.in_reach(link_.home(), relay_) &&
+         std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.news.blind; });
+}
+
+// A move costs as much as four tries, and a poor relay would have to be left again. So such a winner stands
+// by until the other relays have had their turn.
+void SenderPath::on_winner(const Answer& winner, Instant now) {
+  leader_ = {};
+  if (!winner.poor()) return move_to(winner.site, winner.trip.took, now);
+  const auto rank = [&](const Answer& answer, Duration handicap) {
+    return std::tuple(!answer.fit, -search_.reach(answer.site), answer.trip.took + handicap);
+  };
+  if (!standby_) standby_ = {winner, std::max(trouble_, kDoubted)};
+  if (rank(winner, kClearlySooner) < rank(standby_->answer, 0us)) standby_->answer = winner;
+}
+
+// A stream that has no relay does not wait in a cell that has long been slow, where none will be quicker.
+Instant SenderPath::standby_ends(Instant now) const {
+  const bool slow_cell =
+      standby_->trouble == kSilent && standby_->answer.fit && now - quick_at_ > kFailoverMax;
+  if (slow_cell && search_.slow_count(quick_at_) >= kSlowRelaysMax) return now;
+  const Instant tried = search_.all_tried(relay_, slow_cell ? quick_at_ : trouble_since_) + kFrameDeadline;
+  const bool has_none = standby_->trouble == kDoubted || standby_->trouble == kSilent;
+  return has_none && standby_->answer.fit ? std::min(tried, trouble_since_ + kStandbyMax) : tried;
+}
+
+// Blind receivers are told through the old relay, which may work after all.
+void SenderPath::move_to(SiteId site, Duration took, Instant now) {
+  const bool leaving = relay_ != kNoSite && site != relay_;
+  const bool failed = trouble_ != kMisplaced && link_.in_reach(link_.home(), relay_);
+  if (leaving) context_.counters.add(failed ? Counter::kFailovers : Counter::kHandoffs);
+  const bool lost = std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.lost != kNever; });
+  const bool hidden = trouble_ == kAstray || (trouble_ == kUnfit && lost);
+  if (leaving && (failed || lost) && !may_have_returned(now))
+    search_.shun(relay_, now + (hidden ? kShunTimeLong : kShunTime));
+  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
+  const auto of_size = [&](const Peer& peer) {
+    return has_lost_repair(peer, kRoundGap, now) || (is_late(peer) && peer.news.lateness.of_size);
+  };
+  if (leaving) {
+    if (may_have_returned(now)) search_.note_answered(relay_, false);
+    search_.note_left(relay_, std::ranges::any_of(values(peers_), of_size)      ? Suspicion::kOfSize
+                              : std::ranges::any_of(values(peers_), ill_served) ? Suspicion::kOfReach
+                                                                                : Suspicion::kNone);
+  }
+  search_.note_entered(site);
+  for (auto& [car, peer] : peers_) {
+    if (leaving && peer.news.blind) tell({.car = car, .elsewhere = site}, now);
+    peer = {.news = peer.news,
+            .seats = std::move(peer.seats),
+            .missed_since = now,
+            .answered_counter = peer.answered_counter};
+  }
+  if (is_race(trouble_) || !link_.in_reach(link_.home(), serving_)) serving_ = site;
+  relay_ = site;
+  contact_ = {now, took, took,
+              took < kFrameDeadline       ? kNever
+              : took < 2 * kFrameDeadline ? now + kAnswerWait
+                                          : kLongAgo};
+  leader_ = {};
+  standby_.reset();
+  auditions_.clear();
+  if (contact_.slow_since > now) contact_.call_at = contact_.slow_since + kRepeatGap / 2;  // was it a spike?
+  trouble_ = kNone;
+  astray_ = false;
+}
+
+}  // namespace sidelink::car
