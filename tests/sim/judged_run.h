@@ -24,13 +24,22 @@ inline check::Judgement judged_run(const Scenario& scenario, unsigned threads = 
   return check::judge(folder / "out", 1).value();
 }
 
-// No seed, from the first on, may break that clause.
+// The judgements of the seeds from the first on.
+inline std::vector<check::Judgement> judged_seeds(Scenario scenario, uint64_t seeds) {
+  std::vector<check::Judgement> judgements;
+  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed)
+    judgements.push_back(judged_run(scenario, 1));
+  return judgements;
+}
+
+inline void expect_all_to_pass(const Scenario& scenario, uint64_t seeds) {
+  for (const check::Judgement& each : judged_seeds(scenario, seeds)) EXPECT_TRUE(each.passed) << each.verdict;
+}
+
+// No seed may break that clause.
 inline void expect_no_breach(const std::string& text, const std::string& clause, uint64_t seeds) {
-  Scenario scenario = scenario_from(text);
-  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
-    const std::string verdict = judged_run(scenario, 1).verdict;
-    EXPECT_EQ(verdict.find("[" + clause + "]"), std::string::npos) << verdict;
-  }
+  for (const check::Judgement& each : judged_seeds(scenario_from(text), seeds))
+    EXPECT_EQ(each.verdict.find("[" + clause + "]"), std::string::npos) << each.verdict;
 }
 
 }  // namespace sidelink::lab::sim

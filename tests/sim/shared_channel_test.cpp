@@ -77,48 +77,36 @@ TEST(SharedChannel, RecoversFromABlackoutThatHidEveryStreamFromEveryOther) {
 }
 
 TEST(SharedChannel, StreamsThatComeAndGoQuicklyLeaveNoPlaceUnused) {
-  Scenario scenario = channel_of(5, 40, "direct.channel_share = 0.3\nsession_s = [0.2, 4]\nreceivers = 1");
-  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
-    const check::Judgement judgement = judged_run(scenario);
-    EXPECT_TRUE(judgement.passed) << judgement.verdict;
-  }
+  expect_all_to_pass(channel_of(5, 40, "direct.channel_share = 0.3\nsession_s = [0.2, 4]\nreceivers = 1"), 3);
 }
 
 // On a road, the notice of a distant stream's end is often lost.
 TEST(SharedChannel, StreamsThatEndUnheardHoldNoOtherUp) {
-  Scenario scenario = scenario_from(R"(
+  const Scenario scenario = scenario_from(R"(
     duration_s = 30
     video = {adaptive = true, built_in = true}
     direct.channel_share = 0.12
     convoys = [{count = 6, channel = 6, receivers = 1, road_spacing_m = 250, session_s = [0.2, 4]}])");
-  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
-    const check::Judgement judgement = judged_run(scenario, 1);
-    EXPECT_TRUE(judgement.passed) << judgement.verdict;
-  }
+  expect_all_to_pass(scenario, 10);
 }
 
 TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
-  Scenario scenario = scenario_from(R"(
+  const Scenario scenario = scenario_from(R"(
     duration_s = 10
     video = {adaptive = true, built_in = true}
     direct.channel_share = 0.12
     convoys = [{count = 2, channel = 2}]
     events = [{at_s = 3, do = "kill_car", convoy = 0, car = 0, for_s = 5}])");
-  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
-    const check::Judgement judgement = judged_run(scenario, 1);
-    EXPECT_TRUE(judgement.passed) << judgement.verdict;
-  }
+  expect_all_to_pass(scenario, 20);
 }
 
 TEST(SharedChannel, TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent) {
-  Scenario scenario = scenario_from(R"(
+  const Scenario scenario = scenario_from(R"(
     duration_s = 12
     video = {bitrate_mbps = 2, adaptive = true, built_in = true}
     convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])");
-  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
-    const check::Judgement judgement = judged_run(scenario, 1);
+  for (const check::Judgement& judgement : judged_seeds(scenario, 30))
     EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
-  }
 }
 
 TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) {
@@ -145,17 +133,13 @@ TEST(SharedChannel, StreamsOfAFixedSizeTakeTurnsAtTheRoomThatThereIs) {
 
 // The relay that is out makes the checker demand a start or a word, however full the channel.
 TEST(SharedChannel, StreamsThatKeepBeginningHoldNoOtherUp) {
-  Scenario scenario = scenario_from(R"(
+  expect_no_breach(R"(
     duration_s = 8
     city.sites = 4
     events = [{at_s = 0, do = "pause", site = [3], for_s = 8}]
     video = {bitrate_mbps = 2, adaptive = true, built_in = true}
-    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])");
-  for (scenario.seed = 1; scenario.seed <= 60; ++scenario.seed) {
-    const check::Judgement judgement = judged_run(scenario, 1);
-    EXPECT_EQ(judgement.verdict.find("[failover.stream_did_not_start]"), std::string::npos)
-        << judgement.verdict;
-  }
+    convoys = [{count = 3, channel = 3, cars = 5, receivers = 3, chain = true, session_s = [0.2, 4], idle_s = [0, 0.5]}])",
+                   "failover.stream_did_not_start", 60);
 }
 
 // Each key frame takes 27 ms of air, so two cannot both be in time.

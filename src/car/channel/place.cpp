@@ -69,6 +69,8 @@ constexpr Duration kCautionMax = 2 * kSettling;  // or streams that keep beginni
 // A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
 constexpr double kBeyondWeight = 0.6;
 
+bool has_waited_too_long(Instant since, Instant now) { return now - since >= kOverdue; }
+
 // How many of our own places that stream takes.
 int size_in_places(const Neighbour& other, const wire::Need& need) {
   return std::max(1, static_cast<int>(std::lround(other.need.load_least / need.load_least)));
@@ -102,7 +104,7 @@ bool Place::is_older(const Neighbour& other, Instant now) const {
 }
 
 bool Place::is_overdue(Instant now) const {
-  return now - (standing_ == Standing::kWaiting ? since_ : waited_since_.value_or(now)) >= kOverdue;
+  return has_waited_too_long(standing_ == Standing::kWaiting ? since_ : waited_since_.value_or(now), now);
 }
 
 // Negative if the channel is overfull. A stream that is alone always has a place.
@@ -130,7 +132,7 @@ bool Place::would_harm(const Neighbour& other, const wire::Need& need, Instant n
   // Those that we do not hear are taken to be like the lesser of us two.
   taken += std::popcount(theirs) * std::min(need.load_least, other.need.load_least);
   if (taken <= share_) return false;
-  if (other.waits(now)) return since_ - other.since >= kSameAge && now - other.since >= kOverdue;
+  if (other.waits(now)) return since_ - other.since >= kSameAge && has_waited_too_long(other.since, now);
   return other.on_air(now) && !neighbours_.is_silent(other, now) && now - other.offered_at < kListTrusted &&
          !is_overdue(now);
 }
@@ -186,7 +188,7 @@ void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now
     }
     if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
     if (each.waits(now) && is_older(each, now))
-      ahead += now - each.since >= kOverdue ? size_in_places(each, need) : 1;
+      ahead += has_waited_too_long(each.since, now) ? size_in_places(each, need) : 1;
   }
   const Duration patience =
       ahead < places ? room_lasts : kFirstRefusal + (ahead - places) * kFirstRefusalEach;

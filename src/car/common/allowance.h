@@ -31,6 +31,9 @@ inline constexpr double kOutageLoss = 0.9;
 // the credit of a receiver that vanished can no longer be used.
 inline constexpr Duration kCreditLease = 12s;
 
+// A sender that the direct link has not brought for this long is out of range, whatever cellular brings.
+inline constexpr Duration kOutOfRangeAfter = kCreditLease;
+
 class Allowance {
  public:
   virtual ~Allowance() = default;

@@ -20,9 +20,6 @@ constexpr Duration kForgottenAfter = 2s;
 // answered.
 constexpr Duration kAnswerGrace = 250ms;
 
-// A sender that the direct link has not brought for this long is out of range, whatever cellular brings.
-constexpr Duration kSilenceMax = kCreditLease;
-
 // A join is answered with a frame, so there is no hurry while the sender says that it has none.
 Duration retry_gap(Duration waited, bool crowded, SenderTrouble trouble) {
   if (waited < kJoinHurry) return crowded ? kJoinRetryGapSlow : kJoinRetryGap;
@@ -60,7 +57,7 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
       early_notice_ = {datagram.stream, arrived, Bytes(datagram.body.begin(), datagram.body.end())};
   } else if (watching) {
     // After a long pause the clock bound is too old to trust, and tick() is about to drop the receiver.
-    if (now - receiver_->last_in_range() < 2 * kSilenceMax)
+    if (now - receiver_->last_in_range() < 2 * kOutOfRangeAfter)
       receiver_->on_packet(datagram.kind, datagram.body, arrived);
   } else if (datagram.kind == wire::Kind::kVideo &&
              (joining || (!join_ && (!receiver_ || receiver_->ended())))) {
@@ -146,7 +143,7 @@ void Watch::drop_invalid(Instant now) {
 }
 
 void Watch::tick(Instant now) {
-  if (receiver_ && now - receiver_->last_in_range() > kSilenceMax) {
+  if (receiver_ && now - receiver_->last_in_range() > kOutOfRangeAfter) {
     lost_ = receiver_->stream();
     lost_heard_at_ = kLongAgo;
     stop(now);

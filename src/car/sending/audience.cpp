@@ -12,7 +12,7 @@ constexpr size_t kJoinsRemembered = 256;
 constexpr Duration kPendingLife = 6s;
 
 // A receiver that has been out of radio range for this long has left, whatever cellular brings from it.
-constexpr Duration kSilenceMax = kCreditLease + 1s;
+constexpr Duration kSilenceMax = kOutOfRangeAfter + 1s;
 
 // A notice can be this long on its way, and the lease runs from its arrival.
 constexpr Duration kLeaseSlack = 2s;

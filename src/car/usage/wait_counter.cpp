@@ -1,14 +1,9 @@
 #include "car/usage/wait_counter.h"
 
+#include "car/common/allowance.h"
 #include "car/usage/miss_judge.h"
 
 namespace sidelink::car {
-namespace {
-
-// A sender that was not heard for this long was out of range, and no frames were due from it.
-constexpr Duration kOfferGapMax = 12s;
-
-}  // namespace
 
 void WaitCounter::note_asking(CarId sender, std::optional<StreamId> offered, Instant now) {
   waits_[sender] = {offered, now};
@@ -34,7 +29,8 @@ void WaitCounter::note_joined(CarId sender, StreamId stream, Instant now) {
 
 void WaitCounter::count_until(Wait& wait, Instant until) {
   if (wait.joined || until <= wait.counted_until) return;
-  if (wait.period == 0us || until - wait.counted_until > kOfferGapMax) {
+  // No frames were due from a sender that was out of range.
+  if (wait.period == 0us || until - wait.counted_until > kOutOfRangeAfter) {
     wait.counted_until = until;
     return;
   }
