@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/parallel.h"
 #include "ledger/bill.h"
 #include "ledger/model_city.h"
 #include "ledger/read.h"
@@ -10,6 +11,7 @@
 #include "ledger/service/codec.h"
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"
+#include "ledger/silent_sites.h"
 #include "ledger/whole_reads.h"
 #include "wire/fleet.h"
 
@@ -141,12 +143,21 @@ class Service : public testing::Test {
     for (const uint32_t i : {0, 1, 2}) serve(i, fleet.issue(wire::Role::kRelay, i, entropy));
   }
 
-  void serve(size_t i, const wire::Identity& identity) {
+  void serve(size_t i, const wire::Identity& identity, uint16_t port = 0) {
     const auto answer = [this, i](const Question& question) { return model.ask()(site(i), question); };
     servers[i] =
-        QueryServer::start({loopback_address(0), identity, fleet.trust(), answer, [] { return "fine"; }})
+        QueryServer::start({loopback_address(port), identity, fleet.trust(), answer, [] { return "fine"; }})
             .value();
     city.sites[i].query = loopback_address(servers[i]->port());
+  }
+
+  std::unique_ptr<QueryServer> serve_in_place_of_first(
+      std::function<Result<Answer>(const Question&)> answer) {
+    auto server = QueryServer::start({loopback_address(0), fleet.issue(wire::Role::kRelay, 0, entropy),
+                                      fleet.trust(), std::move(answer)})
+                      .value();
+    city.sites[0].query = loopback_address(server->port());
+    return server;
   }
 
   Result<std::vector<BillLine>> total_for(const wire::Identity& identity) const {
@@ -173,6 +184,53 @@ TEST_F(Service, AnswersWithAMajorityAndOtherwiseSaysWhyNot) {
                              HasSubstr("site 1: still catching up")));
 }
 
+TEST_F(Service, OneQueryOutlastsARestartOfEachRelayInTurn) {
+  const QueryClient client(city, operator_identity);
+  SilentSites silent;
+  const AskSite ask = silent.asking_last(client.ask());
+  for (const uint32_t i : {0, 1, 2}) {
+    servers[i].reset();
+    ASSERT_EQ(read_entries(client.layout(), {}, ask).map(std::ranges::size).value_or(0), 2) << i;
+    serve(i, fleet.issue(wire::Role::kRelay, i, entropy), city.sites[i].query.port);
+  }
+}
+
+TEST_F(Service, ARelayThatHangsIsNotWaitedForAtEachQuestion) {
+  std::promise<void> release;
+  std::atomic<int> asked = 0;
+  const auto hang = [&, released = release.get_future().share()](const Question&) {
+    ++asked;
+    released.wait();
+    return Answer{};
+  };
+  const auto server = serve_in_place_of_first(hang);
+  const QueryClient client(city, operator_identity, 1s);
+  const AskSite ask = client.ask();
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(ask(site(0), {}));
+  EXPECT_LE(asked, 1);
+  release.set_value();
+}
+
+// Each read takes so long that the relay cuts its reply short after it.
+TEST_F(Service, AWriteIsNotDoneOverAndOverBehindSlowReads) {
+  std::array<std::atomic<int>, kShardThreads> writes{};
+  const auto server = serve_in_place_of_first([&](const Question& question) {
+    if (question.want == Question::Want::kWrite) {
+      ++writes.at(question.shard);
+    } else {
+      std::this_thread::sleep_for(60ms);
+    }
+    return Answer{};
+  });
+  const QueryClient client(city, operator_identity);
+  const AskSite ask = client.ask();
+  EXPECT_TRUE(for_each_index(kShardThreads, kShardThreads, [&](size_t i) {
+    const auto want = i % 6 == 0 ? Question::Want::kLines : Question::Want::kWrite;
+    return ask(site(0), {.shard = static_cast<Shard>(i), .want = want}).map([](const Answer&) {});
+  }));
+  for (size_t i = 0; i < kShardThreads; ++i) EXPECT_EQ(writes[i], i % 6 == 0 ? 0 : 1) << i;
+}
+
 // Asked together, so some travel in one request.
 TEST_F(Service, EachOfManyQuestionsGetsItsOwnAnswerOrRefusal) {
   const QueryClient client(city, operator_identity);
@@ -197,10 +255,7 @@ TEST_F(Service, WritesThatWaitedForASlowDiskAreGivenToItTogether) {
     --under_way;
     return Answer{};
   };
-  const auto server = QueryServer::start({loopback_address(0), fleet.issue(wire::Role::kRelay, 0, entropy),
-                                          fleet.trust(), slow})
-                          .value();
-  city.sites[0].query = loopback_address(server->port());
+  const auto server = serve_in_place_of_first(slow);
   const QueryClient client(city, operator_identity);
   const AskSite ask = client.ask();
   EXPECT_TRUE(for_each_shard({}, kShardThreads, [&](Shard shard) {

@@ -1,16 +1,27 @@
 #include "ledger/service/batcher.h"
 
+#include <algorithm>
+
 #include "ledger/service/codec.h"
 
 namespace sidelink::ledger {
 
-Result<std::string> Batcher::ask(std::string question, const Send& send) {
-  Call call{std::move(question)};
+Result<std::string> Batcher::ask(std::string question, const Send& send, bool writes) {
+  Call call{std::move(question), writes};
   std::unique_lock lock(mutex_);
   calls_.push_back(&call);
-  call.changed.wait(lock, [&] { return call.outcome || calls_.front() == &call; });
+  call.changed.wait(lock, [&] { return call.outcome || !sending_; });
   if (call.outcome) return std::move(*call.outcome);
 
+  sending_ = true;
+  while (!call.outcome) send_some(send, lock);
+  sending_ = false;
+  if (!calls_.empty()) calls_.front()->changed.notify_one();
+  return std::move(*call.outcome);
+}
+
+void Batcher::send_some(const Send& send, std::unique_lock<std::mutex>& lock) {
+  std::ranges::stable_partition(calls_, &Call::writes);
   std::vector<std::string_view> questions;
   size_t bytes = 0;
   for (const Call* each : calls_) {
@@ -25,8 +36,6 @@ Result<std::string> Batcher::ask(std::string question, const Send& send) {
     calls_.front()->outcome = std::move(outcomes[i]);
     calls_.front()->changed.notify_one();
   }
-  if (!calls_.empty()) calls_.front()->changed.notify_one();
-  return std::move(call.outcome.value());
 }
 
 size_t Batcher::waiting() const {

@@ -22,18 +22,23 @@ class Batcher {
   using Send = std::function<std::vector<Result<std::string>>(std::span<const std::string_view>)>;
 
   // A question is sent only after it was asked, so its answer is as fresh as if it had gone alone.
-  Result<std::string> ask(std::string question, const Send& send);
+  // Writes go first, because a relay does all of a request's at once, and can answer only the first few.
+  Result<std::string> ask(std::string question, const Send& send, bool writes = false);
   size_t waiting() const;  // those that are under way too
 
  private:
   struct Call {
     std::string question;
+    bool writes = false;
     std::optional<Result<std::string>> outcome{};
     std::condition_variable changed{};
   };
 
+  void send_some(const Send& send, std::unique_lock<std::mutex>& lock);
+
   mutable std::mutex mutex_;
-  std::deque<Call*> calls_;  // the first one's thread sends
+  std::deque<Call*> calls_;
+  bool sending_ = false;
 };
 
 }  // namespace sidelink::ledger

@@ -14,14 +14,15 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kConnectTimeout = 3s;
+constexpr int kFailureStandsFor = 4;  // times as long as it took to come
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
 constexpr std::string_view kOtherRelease = "it runs another release of sidelink";
 
 }  // namespace
 
-// One query's connections, one to each site. A site that could not be reached is not tried again for each
-// shard.
+// One query's connections, one to each site. A site that could not be reached is not waited for at each
+// shard, but is tried again in time, since a long query can outlast a restart of every relay.
 class QueryClient::Session {
  public:
   explicit Session(const QueryClient& client) : client_(client), certificate_(client.identity_) {
@@ -34,16 +35,18 @@ class QueryClient::Session {
     if (site == nullptr) return fail("it is not in the city file");
     Lane& lane = sites_.at(id);
     const std::scoped_lock lock(lane.mutex);
-    if (lane.failure) return fail(*lane.failure);
+    const auto began = std::chrono::steady_clock::now();
+    if (began < lane.next_try) return fail(lane.failure);
     const bool reused = lane.http != nullptr;
     if (!reused) open(lane, *site);
-    const auto began = std::chrono::steady_clock::now();
     httplib::Result response = request(*lane.http);
     // The relay may have closed an idle connection just as it was used again.
     if (!response && reused && std::chrono::steady_clock::now() - began < 1s) response = request(*lane.http);
     if (!response) {
       lane.failure = Error{fmt::format("{} at {}", explain(response.error(), lane), to_string(site->query))};
-      return fail(*lane.failure);
+      const auto ended = std::chrono::steady_clock::now();
+      lane.next_try = ended + kFailureStandsFor * (ended - began);
+      return fail(lane.failure);
     }
     if (response->status == kNotFound) return fail("{}", kOtherRelease);
     if (response->status != kOk)
@@ -51,13 +54,14 @@ class QueryClient::Session {
     return std::move(response->body);
   }
 
-  Result<std::string> ask(SiteId id, std::string question) {
+  Result<std::string> ask(SiteId id, const Question& question) {
     const auto found = sites_.find(id);
     if (found == sites_.end()) return fail("it is not in the city file");
     Lane& lane = found->second;
-    return lane.batcher.ask(std::move(question), [&](std::span<const std::string_view> questions) {
-      return send(id, lane, questions);
-    });
+    return lane.batcher.ask(
+        encode(question),
+        [&](std::span<const std::string_view> questions) { return send(id, lane, questions); },
+        question.want == Question::Want::kWrite);
   }
 
  private:
@@ -68,7 +72,8 @@ class QueryClient::Session {
     Admit admit;
     bool impostor = false;
     std::unique_ptr<httplib::SSLClient> http;
-    std::optional<Error> failure;
+    Error failure;
+    std::chrono::steady_clock::time_point next_try;
   };
 
   std::vector<Result<std::string>> send(SiteId id, Lane& lane, std::span<const std::string_view> questions) {
@@ -124,7 +129,7 @@ QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Dura
 
 AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this)](SiteId site, const Question& question) {
-    return session->ask(site, encode(question)).and_then(decode_answer);
+    return session->ask(site, question).and_then(decode_answer);
   };
 }
 

@@ -15,7 +15,7 @@ class QueryClient {
   // As read_bill(): an error means that the answer cannot be sure, and says why.
   Result<std::vector<BillLine>> bill(const Filter& filter = {}, const Grouping& grouping = {}) const;
 
-  // For one query's questions: it keeps connections open, and gives up for good on a site that fails.
+  // For one query's questions: it keeps connections open, and leaves a site that fails alone for a while.
   // This client must outlive it.
   AskSite ask() const;
 

@@ -88,8 +88,9 @@ struct QueryServer::State {
     const auto enough = std::chrono::steady_clock::now() + kBatchTimeEnough;
     std::string reply;
     for (auto& body : bodies) {
+      const bool is_enough = reply.size() >= kBatchBytesEnough || std::chrono::steady_clock::now() >= enough;
+      if (is_enough && !reply.empty() && body.wait_for(0s) == std::future_status::deferred) break;
       put_part(reply, body.get());
-      if (reply.size() >= kBatchBytesEnough || std::chrono::steady_clock::now() >= enough) break;
     }
     return {.body = std::move(reply), .type = kBodyType};
   }
