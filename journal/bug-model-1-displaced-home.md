@@ -12,7 +12,10 @@ then lost its disk too, before the shard had moved. So three of its earlier home
 **Fix.** A relay whose disk was lost is not ready while the sites are changing. One that was emptied learns of the change from the homes that it catches up from.
 It votes and answers as before.
 
-**Cost.** Such a relay is ready only once every relay has caught up. A first rule held the new site back too, though it has no former shards. A relay that restarts again during the same change is ready as early as before.
+**Cost.** Such a relay is ready only once every relay has caught up. A first rule held the new site back too, though it has no former shards.
+
+**After a restart.** At first only the process knew of its loss, so a relay that restarted during the same change was ready too early again. The disk now records since when it has
+held its shards, as of the last time that it lacked nothing. That costs eight bytes. The test restarts the relay too, and was seen to fail without this.
 
 **Test.** `ADisplacedHome.ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved`, seen to fail without the fix. The seed, which was an expected failure, is now
 `LedgerModel.TheSameWhenADisplacedHomeLosesItsDisk`.

@@ -68,6 +68,7 @@ Bytes encode(const DiskRecord& record) {
   for (const auto& [site, sightings] : record.seen) {
     for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) put_time(out, sighting->time);
   }
+  out.put(record.whole_since);
   return bytes;
 }
 
@@ -85,6 +86,7 @@ DiskRecord decode_disk_record(ByteReader in) {
     for (Sighting* sighting : {&sightings.newest, &sightings.earlier})
       sighting->time = in.remaining() > 0 ? get_time(in) : WallTime{};
   }
+  record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
   return record;
 }
 

@@ -63,6 +63,7 @@ struct DiskRecord {
   ShardSet moved{};  // of those held, the ones that it has brought through the last change of the city
   Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
                      // count
+  Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

@@ -91,11 +91,14 @@ TEST(ADisplacedHome, ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved) {
   restart_empty(city, site(2));
   ASSERT_TRUE(city.start(site(5)));
   city.nodes[site(5)].store->set_full(true);
-  city.run_for(10s);
-  const LedgerStatus status = city.nodes[site(2)].replica->status();
-  ASSERT_EQ(status.shards_caught_up, status.shards);
-  EXPECT_FALSE(status.ready());
-  EXPECT_TRUE(city.nodes[site(1)].replica->status().ready());
+  for (const bool restart : {false, true}) {
+    ASSERT_TRUE(!restart || (city.start(site(1)) && city.start(site(2))));
+    city.run_for(10s);
+    const LedgerStatus status = city.nodes[site(2)].replica->status();
+    ASSERT_EQ(status.shards_caught_up, status.shards);
+    EXPECT_FALSE(status.ready()) << restart;
+    EXPECT_TRUE(city.nodes[site(1)].replica->status().ready()) << restart;
+  }
   city.nodes[site(5)].store->set_full(false);
   EXPECT_TRUE(comes_up(city, 5s));
 }

@@ -310,6 +310,14 @@ TEST(LedgerModel, TheSameWhenADisplacedHomeLosesItsDisk) {
 
 TEST(LedgerModel, TheSameWhileDisksAreLostOneAfterAnother) { search(20, &Storm::grind); }
 
+TEST(LedgerModel, TheSameWhenADiskIsLostWhileANewCityBegins) {
+  for (const uint64_t seed : {10'000'045, 20'000'015, 20'000'050}) {
+    Storm storm(seed);
+    storm.grind(6s);
+    storm.heal_and_demand_progress();
+  }
+}
+
 TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::haunt); }
 
 TEST(LedgerModel, TheSameWhileOperatorsMeddle) { search(30, &Storm::meddle); }

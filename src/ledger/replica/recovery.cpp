@@ -130,7 +130,10 @@ std::vector<SiteId> Recovery::sources_of(Shard shard) const {
 }
 
 // Called only between a shard's pulls, so a pull during which a home restarted is forgotten too.
-void Recovery::note_lives(Progress& progress, const std::vector<SiteId>& sources) const {
+void Recovery::forget_outdated_merges(Shard shard, const std::vector<SiteId>& sources) {
+  Progress& progress = progress_[shard];
+  // In a new city, a home that was empty when it was merged may be one that has begun the shard since.
+  if (roster_.begun(shard) && !std::exchange(progress.begun, true)) progress.merged.clear();
   std::map<SiteId, Incarnation> lives;
   for (const SiteId site : sources) {
     if (const auto incarnation = roster_.incarnation_of(site)) lives[site] = *incarnation;
@@ -315,7 +318,7 @@ void Recovery::advance(Shard shard) {
   if (context_.caught_up[shard] || progress.pulling) return;
   if (progress.complete) return finish(shard);
   const std::vector<SiteId> sources = sources_of(shard);
-  note_lives(progress, sources);
+  forget_outdated_merges(shard, sources);
   for (const SiteId site : progress.formers) roster_.watch(site);
 
   if (has_merged_enough(shard, sources)) {

@@ -79,6 +79,7 @@ class Recovery {
     std::set<SiteId> formers;
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
+    bool begun = false;          // the shard was known to have begun before any of `merged` was pulled
     bool recording_loss = false;
     bool loss_recorded = false;
     bool may_pull_again = false;
@@ -106,7 +107,7 @@ class Recovery {
   bool is_written_off(SiteId site) const;
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
-  void note_lives(Progress& progress, const std::vector<SiteId>& sources) const;
+  void forget_outdated_merges(Shard shard, const std::vector<SiteId>& sources);
   void repair_next();
 
   Context& context_;

@@ -58,7 +58,7 @@ Result<> Replica::set_layout(const Layout& layout) {
   Result<Membership> membership = admit(context_.self, membership_, layout);
   if (!membership) return fail(membership.error());
   if (layout.fingerprint() == context_.layout.fingerprint()) return {};
-  if (status().ready()) whole_before_change_ = context_.incarnation;
+  if (status().ready()) note_as_whole();
   membership_ = std::move(*membership);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (!std::ranges::equal(layout.homes(shard), context_.layout.homes(shard)))
@@ -252,9 +252,15 @@ void Replica::keep_membership() {
   } else if (context_.ready()) {
     roster_.watch_only_fellow_homes();
     forget_former_homes();
+    note_as_whole();
   }
   const bool counts_due = saved_since_record_ && context_.now - record_written_ >= kRecordInterval;
   if (remembering_ == 0 && (counts_due || membership_ != remembered_)) remember();
+}
+
+void Replica::note_as_whole() {
+  DiskRecord& record = context_.record;
+  context_.record_news |= std::exchange(record.whole_since, record.held_since) != record.held_since;
 }
 
 // A site that gets a shard again starts as a newcomer.
@@ -358,8 +364,8 @@ LedgerStatus Replica::status() const {
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
           .moving = !membership_.previous.empty(),
-          .lost_in_change = in_a_change() && context_.record.held_since == context_.incarnation &&
-                            whole_before_change_ != context_.incarnation && !roster_.all_ready(),
+          .lost_in_change = in_a_change() && context_.record.held_since != context_.record.whole_since &&
+                            !roster_.all_ready(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),

@@ -86,6 +86,7 @@ class Replica {
   void take_new_file();
   bool in_a_change() const;
   void keep_membership();
+  void note_as_whole();
   void forget_former_homes();
   void replace_file_if_safe();
   void note_lives();
@@ -99,8 +100,7 @@ class Replica {
   Acceptor acceptor_;
   Recovery recovery_;
   Membership membership_;
-  Incarnation whole_before_change_{};  // the last life that was ready when a change began
-  Membership remembered_;              // by the disk
+  Membership remembered_;  // by the disk
   Instant next_membership_check_ = kLongAgo;
   Instant stepped_down_ = kLongAgo;
   Instant damaged_since_ = kNever;
