@@ -480,6 +480,15 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Two full disks keep a third from catching up](bug-disks-1-two-full-disks.md)
 - [The timer stuck on an earlier archive, and a fast clock dated a statement](bug-till-5-and-6-closing-leads.md)
 - [More threads took gigabytes, and queued at a slow disk](bug-tally-4-and-5-many-threads.md)
+- [One lost disk in a new city was taken for a loss of all](bug-model-2-loss-in-a-new-city.md)
+- [A damaged file of earlier bills passed for one that had seen less](bug-seen-1-damaged-witness.md)
+- [A half-closed day was not compared with the earlier bills](bug-seen-2-half-closed-day.md)
+- [A bill for one day made the earlier bills forget bytes](bug-seen-3-lowered-figure.md)
+- [A rolling restart failed a long close or backup](bug-query-1-rolling-restart.md)
+- [Writes behind slow reads were done over and over](bug-query-2-repeated-writes.md)
+- [Lost adjustments passed once two later days were closed](bug-till-3-adjustments-after-two-closes.md)
+- [A day that a restore had made up was called short for good](bug-till-4-made-up-day-stayed-short.md)
+- [Undated bytes that only a rival statement had were called lost](bug-tally-2-undated-bytes-of-a-rival.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

@@ -1,6 +1,6 @@
 # A rival statement excused any loss of adjustments
 
-**Found by** a model that tested from outside, as tally-1 and tally-2. Both came with [our own fix](bug-till-2-which-adjustments-may-move.md).
+**Found by** a model that tested from outside, as tally-1. Like [tally-2](bug-tally-2-undated-bytes-of-a-rival.md), it came with [our own fix](bug-till-2-which-adjustments-may-move.md).
 
 **How it showed.** Every disk was lost, and a day was closed again before its archive was back. A sure bill then lacked 3,064 bytes of adjustments that an earlier one had. With
 undated bytes, a bill that was whole was called short.

@@ -1,6 +1,6 @@
 # The earlier bills guessed which bytes may move
 
-**Found by** a model that tested from outside, as till-2, till-3 and till-4. This also mends what was left of [vault-1](bug-vault-1-lost-adjustments.md).
+**Found by** a model that tested from outside, as till-2. The fix also mends [till-3](bug-till-3-adjustments-after-two-closes.md), [till-4](bug-till-4-made-up-day-stayed-short.md) and what was left of [vault-1](bug-vault-1-lost-adjustments.md).
 
 **How it showed.** Undated bytes moved to a new car's first day, and were called lost. Lost adjustments passed once two later days were closed. A day that was closed
 between two restores was called short for good, though the next day billed the rest.
@@ -11,7 +11,7 @@ between two restores was called short for good, though the next day billed the r
 
 | bytes | are compared with |
 | --- | --- |
-| a day's own, and its late adjustments | that day's. If it is closed and short, later days' adjustments for those entries count too, and the lower figure is then noted |
+| a day's own, and its late adjustments | that day's. If it is closed and short, later days' adjustments for those entries count too |
 | undated ones that are due | the shard's total of undated bytes, in whichever day |
 
 A day that is closed again [moves bytes to or from the adjustments after it](bug-tally-1-a-rival-excused-everything.md).

@@ -4,8 +4,6 @@
 
 #include "cli/folder_change.h"
 #include "ledger/billing/statement.h"
-#include "ledger/doubts.h"
-#include "ledger/read.h"
 #include "ledger/service/query_client.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/folder.h"
@@ -35,60 +33,15 @@ std::string describe_unread(const Error& error) {
                      error.message);
 }
 
-// The runs of those days that have none among them which is being closed, and so has no bill.
-std::vector<Period> periods_of(const std::vector<Day>& days, const ClosedDays& closed) {
-  std::set<Day> closing;
-  for (const auto& [day, state] : closed.begun()) {
-    if (!closed.closed(day)) closing.insert(day);
-  }
-  std::vector<Period> periods;
-  for (const Day day : days) {
-    if (closing.contains(day)) continue;
-    if (periods.empty() || closing.upper_bound(periods.back().last) != closing.upper_bound(day))
-      periods.push_back({day, day});
-    periods.back().last = day;
-  }
-  return periods;
-}
-
-// What one shard lacks in the first of those days for which only the earlier bills show it.
-Result<std::map<Day, uint64_t>> find_shortfall(const Layout& layout, const AskSite& ask,
-                                               const BillsSeen& earlier, Shard shard,
-                                               const std::vector<Day>& days) {
-  const auto read = [&](BillsSeen& seen, const Filter& filter) {
-    return seen.read_totals(layout, filter, ask, 1).and_then([&] {
-      return seen.read_details(earlier, today(), layout, filter, ask, 1);
-    });
-  };
-  const Result<ClosedDays> closed = read_closed_days(layout, shard, ask);
-  if (!closed) return fail(closed.error());
-  for (const auto& [first, last] : periods_of(days, *closed)) {
-    const Filter period{.day_first = first, .day_last = last, .shard = shard};
-    BillsSeen seen;
-    if (const Result<> done = read(seen, period); !done) return fail(done.error());
-    for (const auto& [day, bytes] : seen.shortfall(earlier, period)) {
-      const Filter one_day{.day_first = day, .day_last = day, .shard = shard};
-      BillsSeen again;
-      const Result<Doubts> doubts =
-          read_with_doubts(layout, one_day, ask, 1, [&] { return read(again, one_day); });
-      if (!doubts) return fail(doubts.error());
-      std::map<Day, uint64_t> lacking = again.shortfall(earlier, one_day);
-      if (!lacking.empty() && doubts->losses.empty()) return lacking;
-    }
-  }
-  return {};
-}
-
 Result<> check_with_earlier_bills(const Layout& layout, const AskSite& ask,
                                   const std::filesystem::path& bills_seen, const Filter& filter) {
   const Result<BillsSeen> earlier = BillsSeen::load(bills_seen);
   if (!earlier) return fail("the ledger cannot be sure: {}", describe_unread(earlier.error()));
   const auto find = [&](Shard shard) {
-    const std::vector<Day> days = earlier->days_in(filter, shard);
     Result<std::map<Day, uint64_t>> found;
-    // Another run may begin to close these days while they are read.
-    for (int tries = 0; !days.empty() && tries < kTriesMax && (tries == 0 || !found); ++tries)
-      found = find_shortfall(layout, ask, *earlier, shard, days);
+    // Another run may close these days while they are read.
+    for (int tries = 0; tries < kTriesMax && (tries == 0 || !found); ++tries)
+      found = earlier->find_shortfall(today(), layout, filter, shard, ask);
     return found;
   };
   std::map<Day, uint64_t> lacking;

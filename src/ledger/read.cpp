@@ -136,6 +136,17 @@ Error being_closed(Day day) {
       to_string(day))};
 }
 
+AskSite ignoring_undecided(AskSite ask) {
+  return [ask = std::move(ask)](SiteId site, const Question& question) {
+    Result<Answer> answer = ask(site, question);
+    if (!answer || answer->rows.empty() || answer->rows.front().key.section() != Section::kBallots)
+      return answer;
+    const ClosedDays days(answer->rows);
+    std::erase_if(answer->rows, [&](const Row& row) { return !days.closed(day_of_ballot(row)); });
+    return answer;
+  };
+}
+
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,

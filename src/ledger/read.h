@@ -12,6 +12,9 @@ Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask
 
 Error being_closed(Day day);
 
+// Asked through this, a day that is being closed reads as open. Its figures may still grow or move.
+AskSite ignoring_undecided(AskSite ask);
+
 // With threads to spare, as for one car, a shard's homes are asked at the same time.
 inline std::launch launch_for(const Filter& filter, size_t threads) {
   return filter.car && threads > 1 ? std::launch::async : std::launch::deferred;

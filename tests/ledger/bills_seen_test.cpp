@@ -1,6 +1,9 @@
 // What a machine's earlier bills show once every disk is lost, and that they raise no doubt otherwise.
 #include "ledger/billing/bills_seen.h"
 
+#include <fstream>
+
+#include "base/file.h"
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/seeds.h"
@@ -216,6 +219,71 @@ TEST_F(EarlierBills, ARestoreMakesUpADayThatWasClosedShort) {
     if (on > 0) close_now(on + 2);
     EXPECT_EQ(lacking(on + 1, on + 1), 0);
     EXPECT_EQ(lacking(), 0);
+  }
+}
+
+TEST_F(EarlierBills, ABillOfADayThatWasMadeUpStillMissesWhatMadeItUp) {
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  Rows both = back_up();
+  lose_every_disk_and_restore(city_, {});
+  close_now(0);
+  const Rows closed_short = back_up();
+  add(both, closed_short);
+  lose_every_disk_and_restore(city_, both);
+  EXPECT_EQ(lacking(0, 0), 0);
+  lose_every_disk_and_restore(city_, closed_short);
+  EXPECT_EQ(lacking(), 100);
+}
+
+TEST_F(EarlierBills, ABillOfAdjustmentsThatAStatementTookOverStillMissesThatStatement) {
+  close_now(0);
+  const Rows first = back_up();
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  lose_every_disk_and_restore(city_, {});
+  save({count(0, Side::kCar, 100, 0)});
+  close_now(0);
+  Rows both = back_up();
+  add(both, first);
+  lose_every_disk_and_restore(city_, both);
+  EXPECT_EQ(lacking(1, 1), 0);
+  lose_every_disk_and_restore(city_, first);
+  EXPECT_EQ(lacking(), 100);
+}
+
+TEST_F(EarlierBills, ADayThatIsHalfClosedIsStillCompared) {
+  save({count(0, Side::kCar, 60, 0)});
+  const Rows older = back_up();
+  save({count(0, Side::kCar, 100, 0), count(kUndated, Side::kCar, 7, 0)});
+  EXPECT_EQ(lacking(), 0);
+  const Rows whole = back_up();
+  const BillsSeen earlier = BillsSeen::load(folder_ / "seen").value();
+  for (const Rows* backup : {&older, &whole}) {
+    lose_every_disk_and_restore(city_, *backup);
+    const Row ballot = ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)}, true);
+    ASSERT_TRUE(write_rows(layout_, kShard, std::array{ballot}, city_.ask()));
+    ASSERT_FALSE(lines(0, 0));
+    EXPECT_EQ(earlier.find_shortfall(today_, layout_, {}, kShard, city_.ask()).value().contains(day(0)),
+              backup == &older);
+  }
+}
+
+TEST_F(EarlierBills, AFileWithAnyByteChangedOrItsEndCutOffIsRefused) {
+  close_now(0);
+  save({count(0, Side::kCar, 20, 0), count(1, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  const std::string text = read_file(folder_ / "seen").value();
+  const auto loads = [&](const std::string& other) {
+    std::ofstream(folder_ / "other") << other;
+    return BillsSeen::load(folder_ / "other").has_value();
+  };
+  EXPECT_TRUE(loads(text));
+  for (size_t at = 0; at < text.size(); ++at) {
+    std::string changed = text;
+    changed[at] ^= 1;
+    ASSERT_FALSE(loads(changed)) << at;
+    ASSERT_FALSE(loads(text.substr(0, at))) << at;
   }
 }
 

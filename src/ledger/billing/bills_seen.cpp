@@ -1,19 +1,23 @@
 #include "ledger/billing/bills_seen.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-
-#include <charconv>
 
 #include "base/file.h"
 #include "base/random.h"
 #include "ledger/billing/sliced_bill.h"
 #include "ledger/billing/statement.h"
+#include "ledger/doubts.h"
 #include "ledger/late_entries.h"
 #include "ledger/read.h"
+#include "wire/keys.h"
 
 namespace sidelink::ledger {
 namespace {
 
+constexpr std::string_view kHeading =
+    "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
 constexpr std::string_view kStreamsWord = "streams";
 constexpr std::string_view kLegsWord = "legs";
 constexpr std::string_view kAdjustmentsWord = "adjustments";
@@ -40,15 +44,9 @@ bool has_few_streams(const std::vector<BillLine>& lines) {
   return own_bytes_by_name(lines, false).size() <= kStreamsKeptByLegMax;
 }
 
-std::string_view take_until(char end, std::string_view& text) {
-  const std::string_view taken = text.substr(0, text.find(end));
-  text.remove_prefix(std::min(taken.size() + 1, text.size()));
-  return taken;
-}
-
-bool take_number(std::string_view& words, uint64_t& number) {
-  const std::string_view word = take_until(' ', words);
-  return std::from_chars(word.data(), word.data() + word.size(), number).ec == std::errc{};
+// It is the file's first line, so that a file which is cut short still has it.
+std::string checksum_line(std::string_view rest) {
+  return fmt::format("sha256 {:02x}\n", fmt::join(wire::sha256(bytes_of(rest)), ""));
 }
 
 auto within(const Filter& filter, auto& days) {
@@ -99,41 +97,53 @@ Result<BillsSeen> BillsSeen::load(const std::filesystem::path& path) {
   BillsSeen seen;
   if (std::error_code error; !std::filesystem::exists(path, error) && !is_disk_fault(error.value()))
     return seen;
-  return read_file(path).map([&](const std::string& text) {
-    for (std::string_view rest = text; !rest.empty();) seen.parse(take_until('\n', rest));
-    return std::move(seen);
-  });
+  const Result<std::string> text = read_file(path);
+  if (!text) return fail(text.error());
+  // The first files began with the heading, and had no checksum.
+  const size_t heading = text->find(kHeading);
+  const std::string_view rest = std::string_view(*text).substr(std::min(heading, text->size()));
+  if (rest.empty() || (heading > 0 && text->substr(0, heading) != checksum_line(rest)))
+    return fail("{}: it is damaged", path.string());
+  for (const absl::string_view line :
+       absl::StrSplit(absl::ClippedSubstr(*text, heading + kHeading.size()), '\n', absl::SkipEmpty())) {
+    if (!seen.parse(absl::StrSplit(line, ' '))) return fail("{}: it is damaged", path.string());
+  }
+  return seen;
 }
 
-void BillsSeen::parse(std::string_view line) {
-  std::string_view word = take_until(' ', line);
-  const std::string_view kind =
-      word == kStreamsWord || word == kLegsWord || word == kAdjustmentsWord ? word : "";
-  if (!kind.empty()) word = take_until(' ', line);
-  const Result<Period> day = parse_period(std::string(word));
-  if (!day) return;
-  uint64_t shard = 0, name = 0, bytes = 0;
-  if (kind.empty()) {
-    for (; shard < kShards && take_number(line, bytes); ++shard) {
-      if (bytes > 0) shards_[shard][day->first].bytes = bytes;
-    }
-    return;
+bool BillsSeen::parse(const std::vector<std::string>& words) {
+  const std::string& kind = words.front();
+  const size_t date = kind == kStreamsWord || kind == kLegsWord || kind == kAdjustmentsWord ? 1 : 0;
+  if (words.size() < date + 2) return false;
+  const Result<Period> day = parse_period(words[date]);
+  if (!day) return false;
+  std::vector<uint64_t> numbers;
+  for (const std::string& word : std::span(words).subspan(date + 1)) {
+    if (!absl::SimpleAtoi(word, &numbers.emplace_back())) return false;
   }
-  if (!take_number(line, shard) || shard >= kShards) return;
-  Figures& figures = shards_[shard][day->first];
+  if (date == 0) {
+    if (numbers.size() != kShards) return false;
+    for (size_t shard = 0; shard < kShards; ++shard) {
+      if (numbers[shard] > 0) shards_[shard][day->first].bytes = numbers[shard];
+    }
+    return true;
+  }
+  if (numbers[0] >= kShards) return false;
+  Figures& figures = shards_[numbers[0]][day->first];
   if (kind == kAdjustmentsWord) {
-    for (uint64_t* figure : {&figures.adjustments, &figures.undated, &figures.as_of})
-      take_number(line, *figure);
-    return;
+    if (numbers.size() != 4) return false;
+    std::tie(figures.adjustments, figures.undated, figures.as_of) =
+        std::tie(numbers[1], numbers[2], numbers[3]);
+    return true;
   }
   figures.by_leg = kind == kLegsWord;
-  while (take_number(line, name) && take_number(line, bytes)) figures.streams.emplace_back(name, bytes);
+  for (size_t i = 1; i + 1 < numbers.size(); i += 2) figures.streams.emplace_back(numbers[i], numbers[i + 1]);
+  return numbers.size() % 2 == 1;
 }
 
 std::string BillsSeen::text() const {
   std::map<Day, std::array<uint64_t, kShards>> totals;
-  std::string text =
-      "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
+  std::string text(kHeading);
   const auto out = std::back_inserter(text);
   for (size_t shard = 0; shard < kShards; ++shard) {
     for (const auto& [day, figures] : shards_[shard]) {
@@ -149,7 +159,7 @@ std::string BillsSeen::text() const {
   }
   for (const auto& [day, bytes] : totals)
     fmt::format_to(out, "{} {}\n", to_string(day), fmt::join(bytes, " "));
-  return text;
+  return checksum_line(text) + text;
 }
 
 Result<> BillsSeen::save(const std::filesystem::path& path) const {
@@ -162,15 +172,17 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
   for (size_t shard = 0; shard < kShards; ++shard) {
     for (const auto& [day, figures] : shards_[shard]) {
       Figures& known = all->shards_[shard][day];
-      // What has moved on is in later days' figures, and need not be sought again.
-      if (figures.later_bytes + figures.later_adjustments > 0 || figures.restated != 0) {
-        known.bytes = known.adjustments = 0;
-        changed = true;
-      }
       raise(known.bytes, figures.bytes);
       raise(known.undated, figures.undated);
-      if (figures.adjustments > 0) raise(known.as_of, figures.as_of);
-      raise(known.adjustments, figures.adjustments);
+      // No figure is lowered for bytes that have moved, since this bill may not have the day that they went
+      // to.
+      if (figures.restated == 0) {
+        if (figures.adjustments > 0) raise(known.as_of, figures.as_of);
+        raise(known.adjustments, figures.adjustments);
+      } else if (figures.as_of == known.as_of) {
+        raise(known.adjustments,
+              std::max<int64_t>(static_cast<int64_t>(figures.adjustments) + figures.restated, 0));
+      }
       // A bill that was read earlier can be noted later.
       if (figures.streams_read && figures.bytes == known.bytes) {
         changed |= std::exchange(known.streams, figures.streams) != figures.streams;
@@ -179,12 +191,6 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
     }
   }
   return changed ? write_file_atomically(path, all->text()) : Result<>();
-}
-
-std::vector<Day> BillsSeen::days_in(const Filter& filter, Shard shard) const {
-  std::vector<Day> days;
-  for (const auto& [day, figures] : within(filter, shards_[shard])) days.push_back(day);
-  return days;
 }
 
 void BillsSeen::add(const BillLine& line) {
@@ -223,7 +229,7 @@ Result<> BillsSeen::read_details(const BillsSeen& earlier, Day today, const Layo
 Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout,
                                        const Filter& filter, Shard shard, const AskSite& ask) {
   Days& days = shards_[shard];
-  for (const Day day : earlier.days_in(filter, shard)) days.try_emplace(day);
+  for (const auto& [day, before] : within(filter, earlier.shards_[shard])) days.try_emplace(day);
   std::vector<Day> with_undated, short_days;
   for (auto& [day, figures] : within(filter, days)) {
     const Figures& before = earlier.figures_of(shard, day);
@@ -272,6 +278,7 @@ Result<> BillsSeen::read_what_was_restated(const BillsSeen& earlier, const Layou
     const Result<int64_t> gain = read_gain(layout, shard, *closed, run, before.as_of, ask);
     if (!gain) return fail(gain.error());
     figures.restated = *gain;
+    if (*gain != 0) figures.as_of = before.as_of;
   }
   return {};
 }
@@ -334,6 +341,32 @@ std::map<Day, uint64_t> BillsSeen::shortfall(const BillsSeen& earlier, const Fil
     }
   }
   return lacking;
+}
+
+Result<std::map<Day, uint64_t>> BillsSeen::find_shortfall(Day today, const Layout& layout,
+                                                          const Filter& filter, Shard shard,
+                                                          const AskSite& ask) const {
+  const auto noted = within(filter, shards_[shard]);
+  if (noted.empty()) return {};
+  const AskSite as_if_open = ignoring_undecided(ask);
+  const auto read = [&](BillsSeen& seen, const Filter& days) {
+    return seen.read_totals(layout, days, as_if_open, 1).and_then([&] {
+      return seen.read_details(*this, today, layout, days, as_if_open, 1);
+    });
+  };
+  const Filter period{.day_first = noted.front().first, .day_last = noted.back().first, .shard = shard};
+  BillsSeen seen;
+  if (const Result<> done = read(seen, period); !done) return fail(done.error());
+  for (const auto& [day, bytes] : seen.shortfall(*this, period)) {
+    const Filter one_day{.day_first = day, .day_last = day, .shard = shard};
+    BillsSeen again;
+    const Result<Doubts> doubts =
+        read_with_doubts(layout, one_day, ask, 1, [&] { return read(again, one_day); });
+    if (!doubts) return fail(doubts.error());
+    std::map<Day, uint64_t> lacking = again.shortfall(*this, one_day);
+    if (!lacking.empty() && doubts->losses.empty()) return lacking;
+  }
+  return {};
 }
 
 }  // namespace sidelink::ledger

@@ -9,8 +9,8 @@
 // A day that was closed while the relays lacked bytes has them made up by later days' adjustments. What
 // a day gains or loses by being closed again, the adjustments after it must lose or gain.
 //
-// The file has a line for each day, with its date and a number for each shard. Further lines have the streams
-// or the adjustments of one shard's day.
+// The file has a checksum, and a line for each day, with its date and a number for each shard. Further lines
+// have the streams or the adjustments of one shard's day.
 #pragma once
 
 #include <filesystem>
@@ -22,11 +22,10 @@ namespace sidelink::ledger {
 
 class BillsSeen {
  public:
-  // A file that is missing has seen nothing. One that is there and cannot be read is an error.
+  // A file that is missing has seen nothing. One that is damaged or cannot be read is an error.
   static Result<BillsSeen> load(const std::filesystem::path& path);
   // Keeps the higher of its own figures and the file's.
   Result<> save(const std::filesystem::path& path) const;
-  std::vector<Day> days_in(const Filter& filter, Shard shard) const;  // that it has figures for, ascending
 
   // The figures are those of whole shards, for the days and the shards of a filter. A bill with a filter that
   // covers shards gives them to add(), if it is read by car and day. For any other they are read apart.
@@ -39,6 +38,10 @@ class BillsSeen {
 
   // The bytes that these figures lack of earlier ones, by day.
   std::map<Day, uint64_t> shortfall(const BillsSeen& earlier, const Filter& filter) const;
+  // What one shard lacks of these figures, in the first day of the filter for which no recorded loss explains
+  // it. A day that is being closed has no bill, and is compared all the same.
+  Result<std::map<Day, uint64_t>> find_shortfall(Day today, const Layout& layout, const Filter& filter,
+                                                 Shard shard, const AskSite& ask) const;
 
  private:
   // A hash of the car and the stream, and its bytes. They ascend.
@@ -66,7 +69,7 @@ class BillsSeen {
   };
   using Days = std::map<Day, Figures>;
 
-  void parse(std::string_view line);
+  bool parse(const std::vector<std::string>& words);  // of one line
   std::string text() const;
   const Figures& figures_of(Shard shard, Day day) const;
   Result<> read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,

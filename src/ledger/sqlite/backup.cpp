@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "ledger/read.h"
 #include "ledger/sections.h"
 #include "ledger/sqlite/backup_file.h"
 #include "ledger/sqlite/folder.h"
@@ -48,12 +49,6 @@ void remove_partial_files(const fs::path& path, bool of_live_runs_too) {
   }
 }
 
-void drop_undecided(std::vector<Row>& rows) {
-  if (rows.empty() || rows.front().key.section() != Section::kBallots) return;
-  const ClosedDays days(rows);
-  std::erase_if(rows, [&](const Row& row) { return !days.closed(day_of_ballot(row)); });
-}
-
 }  // namespace
 
 Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
@@ -76,13 +71,8 @@ Result<AskSite> open_backup(const fs::path& backup) {
   Result<std::unique_ptr<Backup>> opened = Backup::open(backup);
   if (!opened) return fail(opened.error());
   const std::shared_ptr<const Backup> source = std::move(*opened);
-  Result<AskSite> ask;
-  *ask = [source](SiteId, const Question& question) {
-    Result<Answer> answer = answer_from(*source, question);
-    if (answer) drop_undecided(answer->rows);
-    return answer;
-  };
-  return ask;
+  return ignoring_undecided(
+      [source](SiteId, const Question& question) { return answer_from(*source, question); });
 }
 
 Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
