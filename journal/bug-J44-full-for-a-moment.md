@@ -12,7 +12,8 @@
 - A silent stream no longer counts toward overfilling a neighbour's channel.
 - A free place was left for 1 s to a stream that had left the queue unheard. One whose offers have stopped for 1 s now has 500 ms.
 
-With all three, none of 300 seeds on the road and none of 200 at the crossing break a promise.
+With all three, none of 300 seeds on the road and none of 200 at the crossing break a promise. On real cars, a stream whose end goes unheard is followed after 0.75 s, and
+after 4.15 s in release 0.4.0.
 
 We also found that a stream lost its turn in the queue if its viewer was not heard during the second for which it was given a place. It now keeps it. Seed 134 then showed that a stream which
 had kept its turn called even an empty channel full for 100 ms, and it now starts at once.

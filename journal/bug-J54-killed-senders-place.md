@@ -18,11 +18,18 @@ streams that it heard well fell silent together, takes itself for deaf and still
 
 **Cost.** On a road, a stream at the edge of range counts less often, so those that have places miss a point more. A camera that stalls for 0.6 to 1 s on a full channel loses its place.
 
-**What is left.** If a burst takes every packet of just one stream, a waiting car hears what it would from a dead one. Promise 5 wants it to start in one case and forbids that in the
-other, so no rule that goes by the radio keeps both. It now starts, and the channel has one stream too many until one yields. We used to prefer the wait, but a sender that is switched
-off or drives away is far commoner than such a burst.
+On real cars, a killed sender's place is used again after 0.72 s, where release 0.4.0 takes 4.1 s.
+
+**A burst that hides one stream** from a waiting car made it start beside that stream, on real cars too. But the feedback that it overhears says when other cars last heard each stream, so it
+now counts the silence from then. The same scene, with a burst of 2 s, now starts nothing, and a killed sender's place is free as soon as before. A forged report can hold a dead stream's
+place for 4 s, which forged video could already do for longer.
+
+**What is left, and why it must be.** If a burst hides a stream from every car that the waiting one hears, or nobody reports it, that car gets exactly the datagrams that it would from a dead
+sender. Promise 5 wants it to start in one case and forbids that in the other, so no rule that goes by the radio keeps both. It starts, and the channel has one stream too many until one
+yields. A sender that is switched off or drives away is far commoner than such a burst.
 
 **What lost.** Neighbours' offers name the streams that they hear, but go on naming a dead one for up to 1.4 s. Relays could tell, but places must work without them.
 
 **Test.** `SharedChannel.ThePlaceOfAKilledSenderIsFreeWithinASecond` was an expected failure, and seed 117 is back in the plain search. `Sharing.AStreamThatFallsSilentKeepsItsPlaceForAsLongAsABurstLasts`
-demanded the 4 s. It became one test of the 600 ms, and one of the 4 s for a deaf car. The rest is `KnownBugOfSharing.NoStreamBeginsBesideOneThatABurstHidesAltogether`.
+demanded the 4 s. It became one test of the 600 ms, and one of the 4 s for a deaf car. `Sharing.AStreamThatABurstHidesKeepsItsPlaceWhileOtherCarsHearIt` failed before.
+The rest is `KnownBugOfSharing.NoStreamBeginsBesideOneThatABurstHidesAltogether`.

@@ -22,13 +22,16 @@ The fixed stream needs the whole channel, but counted as one place. So the oldes
 We later saw a stream that a receiver had reported keep the age of its last idle offer, and so pass for the oldest. It now has no age until it offers again
 (`Sharing.AStreamThatIsReportedToHaveBegunIsNotAsOldAsItsIdleOffer`).
 
+On real cars in that scene, the waiting stream now has its place at 35.8 s. In release 0.4.0 it had none after 75 s.
+
 **Cost.** If two streams warn where one would do, the younger may be the one that goes.
 
 **What lost.** Going by time alone fails with drifting clocks, and lets two streams that began together both take the last place.
 
-**What is left.** A stream may begin just before a large one is overdue, and another come just after. That one waits about 70 s, for two tenures and two warnings, and for the first of
-them it calls the channel full though the room is only reserved. If it could begin, a steady trickle of newcomers would starve the large stream. So no rule can mend it while every
-stream keeps its place for 30 s and none overfills the channel. The promise holds there only if places are counted for the largest stream.
+**What is left, and why it must be.** Let L need the whole channel and wait. A small stream begins at time t, before L has a place. L cannot begin until t + 35 s, and keeps the channel until
+t + 70 s. So a small stream that asks before t + 10 s has its place within 60 s only if it goes before L, which moves t on. If one asks every 9 s, then either all go first and L starves, or
+one waits for over 60 s. No rule avoids that while every stream has its 30 s and its warning, and none starts on a full channel. The promise holds there only if places are counted for the
+largest stream. We let small streams go first for 15 s, and the next then waits about 70 s, at first beside room that is only reserved.
 
 **Test.** The five tests of `FairQueue` failed before. `NobodyStarves` draws queues of 2 to 12 streams, with mixed sizes, lost offers and drifting clocks. It runs 30 seeds, and
 passed 1,000 once. The rest is `KnownBugOfTheQueue.AStreamThatComesJustAfterALargeOneIsOverdueWaitsForOverAMinute`.

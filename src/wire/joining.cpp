@@ -53,7 +53,7 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   out.put(offer.writer);
   out.put(offer.number);
   out.put(offer.codec);
-  put_flags(out, offer.full, offer.pose.has_value());
+  put_flags(out, offer.full, offer.pose.has_value(), !offer.claim.breaks_longer);
   if (offer.pose) {
     put_pose(out, *offer.pose);
   } else {
@@ -73,13 +73,15 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   ByteReader in(parsed->body);
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
-  get_flags(in, offer.full, has_pose);
+  bool breaks_briefly = false;
+  get_flags(in, offer.full, has_pose, breaks_briefly);
   const Pose pose = get_pose(in);
   if (has_pose) offer.pose = pose;
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   offer.trouble = in.get<SenderTrouble>();
   offer.claim = get_claim(in);
+  offer.claim.breaks_longer = !breaks_briefly;
   if (in.remaining() < sizeof(Signature) || raw(offer.codec) >= kCodecNames.size()) return {};
   return offer;
 }

@@ -77,6 +77,50 @@ TEST_F(Sharing, AStreamThatFallsSilentKeepsItsPlaceThroughAFadeButNotForASecond)
   EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
+TEST_F(Sharing, AStreamOfAnEarlierReleaseIsLeftItsPlaceForAsLongAsItWouldTakeItBack) {
+  const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); };
+  const wire::Claim earlier{.standing = Standing::kSending, .need = kUsualNeed, .breaks_longer = true};
+  for (const bool announced : {false, true}) {
+    run(2s, [&] {
+      others();
+      channel.note_offer(CarId{kPlaces}, StreamId{kPlaces}, earlier, now, now);
+    });
+    Bytes notice;
+    ByteWriter out(notice);
+    wire::put_notice(out, {.ended = true});
+    out.put_bytes(std::array<uint8_t, wire::kTagBytes>{});
+    if (announced)
+      channel.overhear({.kind = wire::Kind::kNotice, .stream = StreamId{kPlaces}, .body = notice}, now);
+    run(1s, others);
+    EXPECT_EQ(channel.standing(), Standing::kWaiting) << announced;
+  }
+  run(200ms, others);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
+TEST_F(Sharing, AStreamThatABurstHidesKeepsItsPlaceWhileOtherCarsHearIt) {
+  const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); };
+  const auto overhear_report = [&](Duration ago) {
+    Bytes feedback;
+    ByteWriter out(feedback);
+    wire::put_feedback(out, {.sightings = {{StreamId{kPlaces}, kUsualNeed, ago, {.elapsed = 3ms}}}});
+    out.put_bytes(std::array<uint8_t, wire::kTagBytes>{});
+    channel.overhear({.kind = wire::Kind::kFeedback, .stream = StreamId{1}, .body = feedback}, now);
+  };
+  run(2s, [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); });
+  run(3s, [&] {
+    others();
+    overhear_report(10ms);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  const Instant killed = now;
+  run(800ms, [&] {
+    others();
+    overhear_report(now - killed);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, StreamsThatAllFallSilentKeepTheirPlacesForAsLongAsABurstLasts) {
   run(2s, [&] {
     hear_offers(1, kPlaces, Standing::kSending, 5s);
@@ -118,6 +162,35 @@ TEST_F(Sharing, OnAnOverfullChannelTheOldestStreamYieldsThoughNobodyWaits) {
   run(1s, [] {});
   run(30s, [&] { hear_offers(1, 8, Standing::kSending); });
   EXPECT_EQ(channel.standing(), Standing::kYielding);
+}
+
+TEST_F(Sharing, AnOverfullChannelThatSeemsToHaveRoomNowAndThenIsStillLeftAfterOneWarning) {
+  const auto streams = [&](uint32_t count) {
+    return [=, this] { hear_offers(1, count, Standing::kSending); };
+  };
+  run(1s, [] {});
+  run(30s, streams(kPlaces));
+  ASSERT_EQ(channel.standing(), Standing::kYielding);
+  for (int fade = 0; fade < 2; ++fade) {
+    run(1s, streams(kPlaces - 1));
+    EXPECT_EQ(channel.standing(), Standing::kYielding);
+    run(1500ms, streams(kPlaces));
+  }
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(Sharing, AStreamDoesNotYieldIfTheLastWaitEndsJustBeforeItsWarningDoes) {
+  const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending); };
+  run(1s, [] {});
+  run(34s, [&] {
+    others();
+    hear_offers(30, 1, Standing::kWaiting);
+  });
+  ASSERT_EQ(channel.standing(), Standing::kYielding);
+  hear_offers(30, 1, Standing::kIdle);
+  run(2s, others);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+  EXPECT_GT(channel.claim(now).age, 36s);
 }
 
 TEST_F(Sharing, AStreamThatCannotNarrowWaitsWhileEveryPlaceIsTaken) {

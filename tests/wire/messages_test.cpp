@@ -238,7 +238,7 @@ TEST(Layout, Offer) {
   Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
   offer.trouble = SenderTrouble::kRadio;
   offer.claim = {Standing::kYielding, 31s, {0.03, 0.3, 40ms}, 0x0102, 1ms};
-  Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
+  Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 07 00989680 ff676980 6978 09c4 012c "
                      "0f 07 00000006") +
                  written(put_credential, identity.credential) +
                  hex("06 03 0136 012c 0bb8 2710 0000000000000102 14");
@@ -247,6 +247,11 @@ TEST(Layout, Offer) {
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
   EXPECT_EQ(golden.size(), 43 + 142 + 19 + 64);
+
+  constexpr size_t kFlagsAt = 22;
+  EXPECT_FALSE(parse_offer(golden).value().claim.breaks_longer);
+  golden.at(kFlagsAt) = 0x03;  // as release 0.4.0 has them
+  EXPECT_TRUE(parse_offer(golden).value().claim.breaks_longer);
 
   const Offer standing{.pose = Pose{1, -1}};
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);

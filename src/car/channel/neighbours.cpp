@@ -95,6 +95,7 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
   neighbour.standing = claim.standing;
   neighbour.need = claim.need;
   neighbour.neighbours = claim.neighbours;
+  neighbour.unused_max = claim.breaks_longer ? kUnusedMaxOfOld : kUnusedMax;
   neighbour.offered_at = arrived;
   if (neighbour.has_place()) forget_stranger(stream);
 }
@@ -125,7 +126,7 @@ bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant
 void Neighbours::note_ended(StreamId stream, CarId told, Instant arrived) {
   Neighbour* neighbour = find(stream);
   if (neighbour == nullptr) return;
-  if (last_news(*neighbour) > neighbour->ended_at) neighbour->kept_until = arrived + kUnusedMax;
+  if (last_news(*neighbour) > neighbour->ended_at) neighbour->kept_until = arrived + neighbour->unused_max;
   if (neighbour->car == told) neighbour->kept_until = arrived;
   neighbour->ended_at = arrived;
 }
@@ -151,6 +152,11 @@ void Neighbours::note_sighting(const wire::Sighting& sighting, Instant sent, boo
   forget_stranger(sighting.stream);
   neighbour.reported_at = std::max(neighbour.reported_at, turn.end);
   neighbour.vouched_at = std::max(neighbour.vouched_at, marked);
+}
+
+void Neighbours::note_alive(const wire::Sighting& sighting, Instant sent) {
+  if (Neighbour* known = find(sighting.stream))
+    known->rumoured_at = std::max(known->rumoured_at, sent - sighting.ago);
 }
 
 std::vector<wire::Sighting> Neighbours::sightings(StreamId watched, Instant now) {
@@ -202,7 +208,7 @@ int Neighbours::count_strangers(Instant now) const {
 }
 
 bool Neighbours::is_silent(const Neighbour& neighbour, Instant now) const {
-  return now - last_news(neighbour) >= kUnusedMax && !is_deaf(now);
+  return now - std::max(last_news(neighbour), neighbour.rumoured_at) >= neighbour.unused_max && !is_deaf(now);
 }
 
 // Several streams that were heard well fell silent together, and nothing has been heard since.

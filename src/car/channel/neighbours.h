@@ -30,6 +30,7 @@ inline constexpr Duration kForeseenFor = 5s;
 // A stream keeps its place through a break, or a silence, for this long. A sender that dies announces
 // nothing, and within a second no car may still call its place taken.
 inline constexpr Duration kUnusedMax = 600ms;
+inline constexpr Duration kUnusedMaxOfOld = 1s;  // see wire::Claim::breaks_longer
 
 struct Neighbour {
   StreamId stream{};
@@ -43,7 +44,9 @@ struct Neighbour {
   Instant offered_at = kLongAgo;
   Instant overheard_at = kLongAgo;
   Instant reported_at = kLongAgo;
+  Instant rumoured_at = kLongAgo;  // when any car that we overhear last heard it
   Instant ended_at = kLongAgo;
+  Duration unused_max = kUnusedMax;
   Instant kept_until = kLongAgo;  // its place, after that end
   Duration overheard_every = 1s;  // smoothed: a distant stream is decoded only now and then
 
@@ -70,6 +73,8 @@ class Neighbours {
   // `sent` is when the report would have arrived, had nothing held it up. It is `vouched` if our own receiver
   // made it.
   void note_sighting(const wire::Sighting& sighting, Instant sent, bool vouched);
+  // All that a car without a place needs of a report: a stream that we miss for a moment is still there.
+  void note_alive(const wire::Sighting& sighting, Instant sent);
 
   // The watched stream and a few others, if the car overhears any. Each call moves on to the next few.
   std::vector<wire::Sighting> sightings(StreamId watched, Instant now);

@@ -21,6 +21,10 @@ constexpr Duration kFirstUseMax = 1s;
 // A warning that the stream will yield is given this long to reach every viewer.
 constexpr Duration kWarningFlight = 300ms;
 
+// A fade or a few dropped pictures can make an overfull channel seem to have room. A warning that began again
+// each time might never end, so it is withdrawn only once it has had no reason for this long.
+constexpr Duration kReasonKeptFor = 1500ms;
+
 // A car that has just started listens before it sends, for long enough to hear a frame of each stream.
 constexpr Duration kListenForVideo = 70ms;
 
@@ -249,11 +253,16 @@ void Place::review(const wire::Need& need, Instant now) {
     become(Standing::kWaiting, now);
     since_ = *waited_since_;
   } else if (!must_make_way(need, now)) {
-    standing_ = Standing::kSending;
-  } else if (standing_ == Standing::kSending) {
-    standing_ = Standing::kYielding;
-    warned_at_ = now;
-  } else if (now - warned_at_ >= kYieldWarning + kWarningFlight) {
+    if (now - reason_at_ >= kReasonKeptFor) standing_ = Standing::kSending;
+  } else {
+    warn_or_yield(now);
+  }
+}
+
+void Place::warn_or_yield(Instant now) {
+  reason_at_ = now;
+  if (std::exchange(standing_, Standing::kYielding) == Standing::kSending) warned_at_ = now;
+  if (now - warned_at_ >= kYieldWarning + kWarningFlight) {
     become(Standing::kWaiting, now);
     wanted_at_ = now;
   }

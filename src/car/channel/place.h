@@ -51,6 +51,7 @@ class Place {
   void review_wait(const wire::Need& need, Duration room_lasts, Instant now);
   int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
   bool must_make_way(const wire::Need& need, Instant now);
+  void warn_or_yield(Instant now);
   void become(wire::Standing standing, Instant now);
 
   const Neighbours& neighbours_;
@@ -67,6 +68,7 @@ class Place {
   Instant wanting_since_ = kNever;  // for more streams to yield than the older ones that do
   Instant listening_since_ = kLongAgo;
   Instant warned_at_;
+  Instant reason_at_ = kLongAgo;   // when it last had to make way
   Instant lapsed_since_ = kNever;  // when a wait began that has ended because its viewers were not heard
   std::optional<Instant> waited_since_;  // while it has a place and has yet to use it
 };

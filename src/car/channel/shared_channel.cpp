@@ -71,13 +71,12 @@ void SharedChannel::overhear(const wire::DirectDatagram& datagram, Instant arriv
   if (datagram.kind == wire::Kind::kNotice &&
       wire::parse_notice(datagram.body).value_or(wire::Notice{}).ended)
     return neighbours_.note_ended(datagram.stream, datagram.receiver, arrived);
-  if (datagram.kind != wire::Kind::kFeedback || datagram.stream == own_.stream() || !has_place() ||
-      !settings_.shared)
-    return;
+  if (datagram.kind != wire::Kind::kFeedback || datagram.stream == own_.stream() || !settings_.shared) return;
   const std::optional<wire::Feedback> feedback = wire::parse_feedback(datagram.body);
   if (!feedback) return;
   for (const wire::Sighting& sighting : feedback->sightings) {
-    if (sighting.stream != own_.stream())
+    neighbours_.note_alive(sighting, arrived - kFeedbackAirtime);
+    if (has_place() && sighting.stream != own_.stream())
       neighbours_.note_sighting(sighting, arrived - kFeedbackAirtime, false);
   }
 }
