@@ -206,6 +206,34 @@ TEST(TileEncoder, APictureAtTheEdgeOfWhatFitsDoesNotFlicker) {
   EXPECT_EQ(changes, 1);
 }
 
+// Each spell of noise is followed by so many calm pictures. Says how many of the last of those were reduced.
+int reduced_after_spells_of_noise(const std::vector<int>& calm_spells) {
+  SeededEntropy entropy(1);
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  stream.horizon = Horizon{};
+  const auto is_reduced = [&](int noise) {
+    const SentFrame frame = send(stream, spoilt(*pictures->read().value(), 1, noise, entropy));
+    return frame.pieces.empty() || !frame.encoded.coverage.whole();
+  };
+  int reduced = 0;
+  for (const int calm : calm_spells) {
+    reduced = 0;
+    for (int n = 0; n < 10; ++n) reduced += is_reduced(60) ? 1 : 0;
+    EXPECT_GT(std::exchange(reduced, 0), 0);
+    for (int n = 0; n < calm; ++n) reduced += is_reduced(2) ? 1 : 0;
+  }
+  return reduced;
+}
+
+TEST(TileEncoder, TheWholePictureReturnsWithinSecondsHoweverOftenItWasTooHard) {
+  EXPECT_LT(reduced_after_spells_of_noise({70, 100, 160, 280, 280}), 150);
+}
+
+TEST(TileEncoder, HardPicturesOfLongAgoDoNotDelayTheWholePicture) {
+  EXPECT_LT(reduced_after_spells_of_noise({70, 100, 400, 150}), 60);
+}
+
 TEST(TileEncoder, TheWholePictureReturnsAtOnceIfThatIsWanted) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);

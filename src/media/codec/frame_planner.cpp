@@ -21,9 +21,11 @@ constexpr double kLearningGain = 0.4;
 constexpr double kSurpriseMax = 0.7;  // a repeated picture or a cut says little about the next picture
 
 // A finer grade must have fitted for this many frames, or the picture would flicker. That doubles whenever
-// one has to be given up. Bytes that change by more than this factor are followed at once.
+// one is tried, and is forgotten once the finest has lasted. Bytes that change by more than this factor are
+// followed at once.
 constexpr int kPatienceMin = 30;
-constexpr int kPatienceMax = 1800;
+constexpr int kPatienceMax = 120;
+constexpr int kFinestLasted = 2 * kPatienceMax;
 constexpr double kRequestChangeMin = 1.25;
 // What a finer grade adds has a blurred reference now, and will cost about this share once it has a sharp
 // one.
@@ -96,6 +98,8 @@ std::vector<TilePlan> FramePlanner::plan(const Scene& scene, const Limits& limit
     cause_ = limits.cause != Narrowing::kNone ? limits.cause : Narrowing::kHardPicture;
     if (slow) cause_ = Narrowing::kSlowComputer;
   }
+  finest_frames_ = grade_ == budget.finest ? std::min(finest_frames_ + 1, kFinestLasted) : 0;
+  if (finest_frames_ == kFinestLasted) patience_ = kPatienceMin;
   return tiles_of(grade_, scene, budget);
 }
 

@@ -82,6 +82,7 @@ class FramePlanner {
   double wanted_held_ = 0;  // the bytes that were wanted when the request last changed
   int fitting_frames_ = 0;  // in a row, for which a finer grade would have done
   int patience_ = 0;        // how many it takes
+  int finest_frames_ = 0;   // in a row, that had the finest grade that their bytes allow
 };
 
 }  // namespace sidelink::media
