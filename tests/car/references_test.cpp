@@ -62,6 +62,10 @@ class References : public TripTest {
   // The source reduces small frames and key frames, and so many after each.
   void expect_limits_kept_with_a_tail(int tail) {
     spoil_far_link();
+    expect_limits_kept(tail);
+  }
+
+  void expect_limits_kept(int tail) {
     std::string frames;
     int left = 0;
     count(4000, [&](const ReferenceState& state) {
@@ -108,6 +112,27 @@ TEST_F(References, TheLimitsHoldForASourceThatHoldsItsReducedPictureForTwoSecond
 }
 
 TEST_F(References, TheLimitsHoldForASourceThatTakesSomeFramesToRecover) { expect_limits_kept_with_a_tail(3); }
+
+TEST_F(References, TheLimitsHoldBesideAReceiverThatLosesNothingButWhoseFeedbackIsLate) {
+  for (const Duration lag : {250ms, 600ms}) {
+    start(0);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return datagram.path == Datagram::Path::kDirect && Street::car_at(datagram.from) == kFar ? lag : 0us;
+    };
+    expect_limits_kept(0);
+  }
+}
+
+TEST_F(References, AReceiverThatJoinsIsServedAtOnceThoughAnotherHasSpentTheRation) {
+  minute_with_a_bad_link(kHardScene);
+  for (uint32_t car = 4; car < 8; ++car) {
+    trip->add_car(CarId{car}, kSender, SiteId{0});
+    count(12, needs_key);
+    EXPECT_GT(trip->frames_shown(CarId{car}), 0);
+    trip->car(CarId{car}).unwatch(kSender, trip->now());
+    count(20, needs_key);
+  }
+}
 
 TEST_F(References, TheWholePictureIsAskedForOnceTheOthersAreToBeSpared) {
   const auto whole_wanted = [](const ReferenceState& state) { return state.whole_wanted; };

@@ -39,6 +39,8 @@ struct Watcher {
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
   Instant key_wanted_at = kLongAgo;
+  Instant behind_since = kNever;  // it has been heard, and in no burst, but has acknowledged no recent frame
+  bool lags = false;              // for longer than it takes to catch up
 
   int64_t credit = 0;  // granted in all
   int64_t spent = 0;

@@ -27,6 +27,10 @@ bool shows_that_we_are_heard(const wire::Feedback& feedback) {
 // A receiver that has none of the last eight frames has none that an encoder still keeps.
 constexpr uint64_t kRecentFrames = 0xff;
 
+// One that has just joined, or come out of a burst, catches up within this time. Until then it is refused no
+// frame.
+constexpr Duration kCatchingUpMax = 400ms;
+
 bool is_heard(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard <= kAcknowledgerSilenceMax;
 }
@@ -237,24 +241,37 @@ ReferenceState Sender::references(Instant capture) {
   return state;
 }
 
+uint64_t Sender::decoded_by(const Watcher& watcher) const {
+  const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
+  return behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
+}
+
+// A receiver can be behind without losing anything, as when its feedback is held up.
+void Sender::review_lag(Watcher& watcher, Instant capture) {
+  const bool behind = is_heard(watcher, capture) && watcher.state.burst_loss == 0 &&
+                      (decoded_by(watcher) & kRecentFrames) == 0;
+  watcher.behind_since = behind ? std::min(watcher.behind_since, capture) : kNever;
+  watcher.lags = behind && capture - watcher.behind_since >= kCatchingUpMax;
+}
+
 void Sender::find_common_frames(ReferenceState& state, Instant capture) {
-  const auto decoded_by = [this](const Watcher& watcher) {
-    const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
-    return behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
-  };
   const auto heard = [&](const Watcher& watcher) { return is_heard(watcher, capture); };
   const auto keeps_up = [&](const Watcher& watcher) {
-    return heard(watcher) && watcher.state.burst_loss == 0;
+    return heard(watcher) && watcher.state.burst_loss == 0 && !watcher.lags;
   };
   // Such a one makes every frame a key frame. Only where those do the others harm is that rationed.
   const auto holds_back = [&](const Watcher& watcher) {
     return heard(watcher) && !keeps_up(watcher) &&
            ((decoded_by(watcher) & kRecentFrames) == 0 || waits_for_key(watcher, capture));
   };
-  const auto& watchers = audience_.watchers();
+  auto& watchers = audience_.watchers();
+  const bool lagged = std::ranges::any_of(watchers, &Watcher::lags);
+  for (Watcher& watcher : watchers) review_lag(watcher, capture);
   const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
                               std::ranges::any_of(watchers, keeps_up) &&
                               std::ranges::any_of(watchers, holds_back);
+  if (burdens_others && !lagged && std::ranges::any_of(watchers, &Watcher::lags))
+    granter_.ration().note_unasked(capture - kCatchingUpMax, capture);
   const bool spares_others = burdens_others && !granter_.may_burden_others(capture);
   // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
   const bool doubts_silent =

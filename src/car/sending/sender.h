@@ -49,6 +49,8 @@ class Sender {
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
   bool waits_for_key(const Watcher& watcher, Instant capture) const;
+  uint64_t decoded_by(const Watcher& watcher) const;  // bit i: frame newest_ - i
+  void review_lag(Watcher& watcher, Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void wind_down(Instant now);

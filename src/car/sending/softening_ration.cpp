@@ -42,6 +42,10 @@ bool SofteningRation::take_burden(Instant capture, Duration interval) {
   return true;
 }
 
+void SofteningRation::note_unasked(Instant from, Instant until) {
+  if (!whole_) charge(from, until - from);
+}
+
 bool SofteningRation::wants_whole(Instant capture) const {
   return capture - asked_at_ <= kAftermathMax && !charges_.contains(capture);
 }

@@ -18,6 +18,8 @@ class SofteningRation {
   bool take_small(Instant capture, Duration interval);
   // Whether it may be built for one that is far behind. That is free for as long as such frames do no harm.
   bool take_burden(Instant capture, Duration interval);
+  // The frames of that span were built for one that only now proves to be far behind.
+  void note_unasked(Instant from, Instant until);
   // Whether that frame, if it is reduced, may be so only because earlier ones were.
   bool wants_whole(Instant capture) const;
 
