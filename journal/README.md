@@ -433,6 +433,12 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Triggered cameras that began in step never came apart](bug-cabin-11-cameras-in-step.md)
 - [Hard scenes and direct resends take more air than they should](bug-pictures-9-J39-left-open.md)
 - [A car called the channel full for a moment](bug-J44-full-for-a-moment.md)
+- [A sender of 0.4.0 came back from a break to a place that had been given away](bug-channel-1-older-senders-break.md)
+- [Nobody left an overfull channel, because the warning kept beginning again](bug-channel-2-warning-began-again.md)
+- [Pictures stayed reduced for up to a minute after a hard moment](bug-channel-3-patience-never-forgot.md)
+- [A viewer whose feedback was late kept the others' pictures reduced](bug-meter-1-late-feedback.md)
+- [A late frame held up the decoder, and made a timely one late too](bug-K9-late-frame-held-the-decoder.md)
+- [Frames that were just in time seemed to be withheld](bug-J49-just-in-time.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
 - [Four seeds of 0.2.0 stalled after their faults had healed](bug-J42-stalls-after-healing.md)
@@ -444,7 +450,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car whose repairs were off said that it was idle](bug-port-8-off-said-idle.md)
 - [A slow round trip hid every other fault of a relay](bug-pace-1-2-slowness-hid-other-faults.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)
-- [A late frame holds up the decoder, and a swamped road shows nothing](bug-K9-what-is-left.md)
+- [A swamped road shows nothing](bug-K9-what-is-left.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
 - [A recorded offer displaced a sender that was being watched](bug-replaced-2-offer-of-an-unknown-run.md)
 - [`sign --out fleet.key` destroyed the fleet's key](bug-seal-8-sign-out-overwrites.md)

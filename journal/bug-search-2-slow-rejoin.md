@@ -9,11 +9,16 @@
 **Fix.** A viewer whose last notice is under 6 s old first gives its feedback 250 ms to be answered. After that long its place may be gone, so it joins at once. In the small scenario, the
 paused viewer withheld frames in 10 of 40 seeds before, and in none of 100 now.
 
-**Option that lost,** on paper. Both ends could keep the older bound while it is tighter. But a new join is also how a wrong bound is thrown away.
+**After a longer silence** the join is needed, and could be as slow. The viewer now keeps its earlier bound for 0.8 s while that is the tighter, unless it joined because it doubted that bound.
+Its sender would have kept the bound for as long, so nothing is shown that would not have been without the join. On real cars, after 7 s without radio and with a join that took 46 ms,
+16 or 17 frames were withheld in each of three trials before, and none now. A viewer that has left, after 12 s, begins anew like any other.
 
-**What is left** has another cause, and needs no pause. After eight feedbacks that are slow by the same amount, a sender gives its bound up, because a 0.3.0 peer's clock may have been slewed.
-Keeping it could show stale frames. With half of all datagrams held up by 25 ms, that happens in 4 of 100 seeds. After a silence of over 6 s a slow join can also still cost a frame.
+**What is left, and why it must be.** After eight feedbacks that are slow by the same amount, for 0.8 s, a sender gives its bound up. Take two runs. In one, the feedbacks are held up
+by 25 ms. In the other, the viewer's clock has lost 25 ms, as a paused virtual machine's or a slewed one of 0.3.0 does, and the video is held up by 25 ms. Every stamp and every arrival
+reads the same on both cars in both runs. A frame that seems 30 ms old is timely in the first and late in the second, so promise 5 demands it and promise 1 forbids it. We keep promise 1.
 
 **Cost.** A viewer that its sender has really forgotten joins up to 250 ms later.
 
-**Test.** `RadioRange.AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain`. `KnownBug.ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound` and `KnownBugOfRange.ASlowJoinAfterALongSilenceSpoilsAGoodClockBound` are expected to fail.
+**Test.** `RadioRange.AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain`, `RadioRange.ASlowJoinAfterALongSilenceKeepsAGoodClockBound`, which was an expected failure, and
+`SenderClock.KeepsATighterBoundThroughAJoinForAMomentUnlessItWasRefuted`. `KnownBugOfRange.ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound` is expected to fail. It holds the feedbacks up
+itself, where it used to search seeds.

@@ -21,6 +21,8 @@ class ClockBound {
  public:
   // Two clocks may run apart by one part in this many: 500 ppm.
   static constexpr int kDriftDivisor = 2000;
+  // Slower samples must go on for this long before a bound is given up.
+  static constexpr Duration kDoubtedAfter = 800ms;
 
   // Keeps the sample that gives the tightest bound. Drift loosens an old one, so a newer one wins in time.
   void observe(ClockSample sample) {
@@ -55,13 +57,15 @@ class ClockBound {
 
   static Stamp translate(ClockSample by, Stamp ours) {
     const Duration since = ours - by.arrived;
-    return by.sent + (since - std::chrono::abs(since) / kDriftDivisor - 2us);
+    return by.sent + (since - loosening(since));
   }
+
+  // What drift takes off a bound over that span, and the rounding of clocks that read whole microseconds.
+  static Duration loosening(Duration span) { return std::chrono::abs(span) / kDriftDivisor + 2us; }
 
   const std::optional<ClockSample>& best() const { return best_; }
 
  private:
-  static constexpr Duration kDoubtedAfter = 800ms;
   static constexpr Duration kAlike = 4ms;
   static constexpr int kDoubtsMax = 8;
 

@@ -110,6 +110,45 @@ TEST_F(AssemblerTest, FramesGoOnWhileAKeyFrameThatWasOnlyAskedForIsAwaited) {
   EXPECT_FALSE(assembler.key_wanted());
 }
 
+// Frame 0 is late, and with a decoder of 8 ms frame 1 must be begun 62 ms after frame 0's capture.
+struct LateFrame : AssemblerTest {
+  static wire::Welcome acknowledged(wire::Welcome welcome) {
+    welcome.codec = Codec::kVp8Tiles;
+    return welcome;
+  }
+
+  std::vector<uint32_t> arrive(const std::optional<Packet>& made, Duration at) {
+    if (made) late.add(made->header, made->bytes, key, false);
+    look_again_at = late.deliver(8ms, 20ms, capture(0) + at);
+    std::vector<uint32_t> places;
+    for (const ReceivedFrame& frame : std::exchange(context.output.frames, {}))
+      places.push_back(frame.number - kFirst);
+    return places;
+  }
+
+  Assembler late{context, CarId{1}, StreamId{1}, acknowledged(welcome()), kFirst, clock};
+};
+
+TEST_F(LateFrame, IsDecodedAtOnceIfThatHoldsUpNoOther) {
+  EXPECT_THAT(arrive(packet(0, 0, 1), 51ms), ElementsAre(0));
+}
+
+TEST_F(LateFrame, MakesWayForOneThatCanBeShown) {
+  EXPECT_THAT(arrive(packet(0, 0, 1), 57ms), IsEmpty());
+  EXPECT_THAT(arrive(packet(1, 0, 1), 58ms), ElementsAre(1));
+}
+
+TEST_F(LateFrame, IsDecodedOnceTheNextCouldNotBeShownEither) {
+  EXPECT_THAT(arrive(packet(0, 0, 1), 57ms), IsEmpty());
+  EXPECT_NEAR(to_ms(look_again_at - capture(0)), 62, 0.1);
+  EXPECT_THAT(arrive({}, look_again_at - capture(0)), ElementsAre(0));
+}
+
+TEST_F(LateFrame, IsDecodedAsSoonAsTheNextRefersToIt) {
+  EXPECT_THAT(arrive(packet(0, 0, 1), 57ms), IsEmpty());
+  EXPECT_THAT(arrive(packet(1, 0, 2, 1), 58ms), ElementsAre(0));
+}
+
 TEST_F(AssemblerTest, CopiesAndPacketsOfFramesHandedOverAreUnwanted) {
   EXPECT_EQ(add(packet(0, 1, 2)), Outcome::kNew);
   EXPECT_EQ(add(packet(0, 1, 2)), Outcome::kUnwanted);

@@ -101,7 +101,7 @@ TEST_F(KnownBugOfRange, AReceiverThatReturnsShowsWholeFramesThoughItsWelcomesAre
 }
 
 // It hears an offer first, and so joins again. The feedbacks that could tighten the new bound are lost.
-TEST_F(KnownBugOfRange, ASlowJoinAfterALongSilenceSpoilsAGoodClockBound) {
+TEST_F(RadioRange, ASlowJoinAfterALongSilenceKeepsAGoodClockBound) {
   const auto missed_after_a_join_of = [&](Duration delay) {
     begin();
     const size_t welcomes = trip->sent[Kind::kWelcome];
@@ -121,7 +121,17 @@ TEST_F(KnownBugOfRange, ASlowJoinAfterALongSilenceSpoilsAGoodClockBound) {
     return trip->run_counting_missed(200ms);
   };
   EXPECT_EQ(missed_after_a_join_of(0ms), 0);
-  const size_t missed = missed_after_a_join_of(46ms);
+  EXPECT_EQ(missed_after_a_join_of(46ms), 0);
+}
+
+// To its sender, that is just how a receiver looks whose clock has stood still for 46 ms.
+TEST_F(KnownBugOfRange, ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound) {
+  begin();
+  trip->extra_delay = [](const Datagram& datagram) {
+    return datagram.kind() == Kind::kFeedback && Street::car_at(datagram.from) == kFar ? 46ms : 0ms;
+  };
+  EXPECT_EQ(trip->run_counting_missed(700ms), 0);
+  const size_t missed = trip->run_counting_missed(2s);
   known_bug([&] { EXPECT_EQ(missed, 0); });
 }
 

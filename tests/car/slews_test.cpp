@@ -52,6 +52,26 @@ TEST(KnownBug, ASenderWhoseClockIsBeingSlewedGivesLateDeadlines) {
   known_bug([&] { EXPECT_LE(lateness_since(trip, began), 0us); });
 }
 
+TEST(SenderClock, KeepsATighterBoundThroughAJoinForAMomentUnlessItWasRefuted) {
+  const Instant start{1h};
+  const wire::Stamp theirs = wire::Stamp{} + 7s;
+  const wire::ClockSample slow{wire::stamp(start + 7s - 40ms), theirs};
+  const auto looseness_ms = [&](const car::SenderClock& clock) {
+    return to_ms(wire::stamp(start + 7s) - clock.to_ours(theirs));
+  };
+  car::SenderClock clock({wire::stamp(start), wire::Stamp{}});
+  car::SenderClock refuted = clock;
+  clock.on_rejoin(slow, start + 7s);
+  clock.on_notice(slow, true, start + 7700ms);
+  EXPECT_NEAR(looseness_ms(clock), 3.5, 0.1);
+  clock.on_notice(slow, true, start + 7900ms);
+  EXPECT_NEAR(looseness_ms(clock), 40, 0.1);
+
+  refuted.on_packet(theirs, start + 6900ms);
+  refuted.on_rejoin({wire::stamp(start + 6800ms), theirs}, start + 6900ms);
+  EXPECT_NEAR(looseness_ms(refuted), 200, 0.1);
+}
+
 // A sender of 0.3.0 never gives up a bound by itself.
 TEST(SenderClock, AsksToJoinAgainWhenAnOldBoundStandsOrAPacketComesBeforeItsCapture) {
   const Instant start{1h};

@@ -50,34 +50,6 @@ TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
                       "failover.rescues_stopped", 80);
 }
 
-TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
-  expect_known_breach(R"(
-    duration_s = 10
-    video = {bitrate_mbps = 0.25, encode_ms = 45}
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 4}])",
-                      "failover.direct_video_interrupted", 10);
-}
-
-TEST(KnownBug, ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound) {
-  expect_known_breach(R"(
-    duration_s = 5.4
-    video = {bitrate_mbps = 0.25, encode_ms = 25}
-    direct = {fade_loss = 0, burst_loss = 0, reorder_share = 0.5, reorder_ms = [25, 28]}
-    convoys = [{count = 2, channel = 2}])",
-                      "failover.direct_video_interrupted", 400);
-}
-
-TEST(KnownBug, ALateFrameHoldsUpTheDecoderForATimelyOne) {
-  expect_known_breach(R"(
-    duration_s = 3
-    video = {bitrate_mbps = 0.25, built_in = true, decode_ms = 8}
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1}]
-    events = [{at_s = 2, do = "pause_car", convoy = 0, car = 0, for_s = 0.07}])",
-                      "failover.direct_video_interrupted", 30);
-}
-
 TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
   expect_known_breach(R"(
     duration_s = 10

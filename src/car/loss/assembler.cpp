@@ -93,6 +93,20 @@ bool Assembler::is_superseded(size_t position) const {
   return is_acknowledged(codec_) && position + 1 < frames_.size() && frames_[position + 1].count != 0;
 }
 
+// A late frame is not begun if the decoder would still be busy with it at the last moment at which a later
+// one can be begun. It waits until then, unless the next frame needs it.
+Instant Assembler::yields_decoder_until(size_t position, Duration decode_time, Duration frame_interval,
+                                        Instant now) const {
+  const OpenFrame& frame = frames_[position];
+  const Instant due = deadline(frame, now);
+  const bool needed = position + 1 < frames_.size() && frames_[position + 1].count != 0 &&
+                      frames_[position + 1].reference() == frame.number;
+  if (now <= due || needed || !is_acknowledged(codec_) || frame_interval <= 2 * decode_time) return kLongAgo;
+  const Instant last_moment = now + frame_interval - (now + decode_time - due) % frame_interval;
+  const Duration busy = std::min(2 * decode_time, frame_interval / 2);  // either may take longer than usual
+  return std::max(now, decoder_free_at_) + busy > last_moment ? last_moment : kLongAgo;
+}
+
 Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instant now) {
   Instant next = kNever;
   Instant earlier_hope = kLongAgo;  // until when a frame before this one might yet be shown
@@ -109,10 +123,17 @@ Instant Assembler::deliver(Duration decode_time, Duration frame_interval, Instan
       earlier_hope = std::max(earlier_hope, due - frame_interval - decode_time);
     const Instant waits_until = std::min(earlier_hope, due - decode_time - kSpareMin);
     const bool usable = has_reference(frame) && !(now >= kept_until && is_superseded(position));
-    if (frame.genuine() && usable) {
+    const Instant yields_until = usable && (frame.genuine() || frame.has_new_piece())
+                                     ? yields_decoder_until(position, decode_time, frame_interval, now)
+                                     : kLongAgo;
+    if (now < yields_until) {
+      next = std::min(next, yields_until);
+      ++position;
+    } else if (frame.genuine() && usable) {
       if (now < waits_until) return std::min(next, waits_until);
       skip_to(position);
       hand_over_first(now);
+      decoder_free_at_ = std::clamp(decoder_free_at_, now, now + kFrameDeadline) + decode_time;
       position = 0;
       next = kNever;
       earlier_hope = kLongAgo;

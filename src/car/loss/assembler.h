@@ -59,6 +59,8 @@ class Assembler {
   bool has_reference(const OpenFrame& frame) const;
   bool may_have_overtaken(const OpenFrame& frame) const;
   bool is_superseded(size_t position) const;
+  Instant yields_decoder_until(size_t position, Duration decode_time, Duration frame_interval,
+                               Instant now) const;
   void skip_to(size_t position);
   void hand_over_pieces(OpenFrame& frame);
   void hand_over_first(Instant now);
@@ -79,6 +81,7 @@ class Assembler {
   bool key_asked_for_ = false;
   std::optional<wire::Stamp> last_shown_capture_;
   uint64_t delivered_count_ = 0;
+  Instant decoder_free_at_ = kLongAgo;  // if each frame takes the usual time
 };
 
 }  // namespace sidelink::car

@@ -15,7 +15,20 @@ void SenderClock::on_notice(wire::ClockSample sample, bool calm, Instant arrived
   if (refuted_) return;
   if (sample.arrived != bound_.best()->arrived) repeats_ = 0;
   if (calm && wire::stamp(arrived) - sample.sent > kBoundLife) ++repeats_;
-  bound_.reset(sample);
+  take(sample, arrived);
+}
+
+void SenderClock::on_rejoin(wire::ClockSample welcomed, Instant now) {
+  SenderClock fresh(welcomed);
+  fresh.earlier_ = *bound_.best();
+  fresh.earlier_until_ = wants_join() ? kLongAgo : now + wire::ClockBound::kDoubtedAfter;
+  *this = fresh;
+  take(welcomed, now);
+}
+
+void SenderClock::take(wire::ClockSample sample, Instant now) {
+  bound_.reset(now < earlier_until_ ? earlier_ : sample);
+  bound_.observe(sample);
 }
 
 void SenderClock::on_packet(wire::Stamp capture, Instant arrived) {

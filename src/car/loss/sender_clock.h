@@ -14,6 +14,10 @@ class SenderClock {
  public:
   explicit SenderClock(wire::ClockSample welcomed) { bound_.reset(welcomed); }
 
+  // A join may have been slow. So unless the earlier bound was in doubt, it stays for as long as the sender
+  // would have kept it against slower messages.
+  void on_rejoin(wire::ClockSample welcomed, Instant now);
+
   // Of the newest notice. It is `calm` if it came on the direct link, and the channel is not crowded.
   void on_notice(wire::ClockSample sample, bool calm, Instant arrived);
   void on_packet(wire::Stamp capture, Instant arrived);
@@ -32,7 +36,11 @@ class SenderClock {
   bool wants_join() const;
 
  private:
+  void take(wire::ClockSample sample, Instant now);
+
   wire::ClockBound bound_;
+  wire::ClockSample earlier_;  // the bound before the last join
+  Instant earlier_until_ = kLongAgo;
   SharedClock shared_;
   int repeats_ = 0;       // calm notices in a row that told the same old bound
   bool refuted_ = false;  // every frame is then taken to be late

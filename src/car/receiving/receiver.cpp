@@ -65,7 +65,7 @@ void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welco
   channel_ = wire::Channel(keys);
   key_ = wire::Sealer(welcome.stream_key);
   take_credit(welcome, now);
-  clock_ = SenderClock(welcome.timing.clock);
+  clock_.on_rejoin(welcome.timing.clock, now);
   joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
 }
 
