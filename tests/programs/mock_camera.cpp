@@ -2,8 +2,8 @@
 // monotonic clock. MOCK_CAMERA is "FOURCC WIDTH HEIGHT STRIDE PLANES FOLDER"; with 0 planes it is
 // single-planar. FOLDER/picture is what it sees. If FOLDER/picture-1, picture-2 and so on are there too, of
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
-// silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old pictures, and with
-// FOLDER/unstamped every buffer bears the time of the start.
+// noiseless, silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old
+// pictures, and with FOLDER/unstamped every buffer bears the time of the start.
 // With FOLDER/wall the stamps are on the wall clock, and are not flagged as monotonic.
 // With FOLDER/ahead the stamps lie in the future, with slow it takes 1.5 ms to hand a buffer over, and with
 // stacked it insists on two fields, one above the other.
@@ -117,7 +117,7 @@ struct Camera {
     if (std::exchange(exposed[buffer], picture.data()) != picture.data())
       for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
         plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
-    if (format == V4L2_PIX_FMT_MJPEG) return;
+    if (format == V4L2_PIX_FMT_MJPEG || is("noiseless")) return;
     const size_t middle = size_t{stride} * (height / 2);
     for (uint32_t bit = 0; bit < kNoiseBits; ++bit)
       memory.at(buffer * kPlanesMax)[middle + bit] =

@@ -8,10 +8,13 @@ from scripted_camera import CYCLE, Camera, shoot
 
 
 class DeadCamera(FleetTest):
-    def start(self, mode: str, scene: str, options: str) -> None:
+    def start(self, mode: str, scene: str, options: str, pictures: int = 1) -> None:
         self.found_city(cars=2)
-        take = f"ffmpeg -v error -f lavfi -i {scene} -frames:v 1 {options} {self.folder}/picture"
-        subprocess.check_call(take.split())
+        take = f"ffmpeg -v error -f lavfi -i {scene} -frames:v {pictures} {options} -"
+        film = subprocess.check_output(take.split())
+        size = len(film) // pictures
+        for n in range(pictures):
+            (self.folder / (f"picture-{n}" if n else "picture")).write_bytes(film[n * size:(n + 1) * size])
         self.receiver = self.loopback_car(2, watching(1)).start()
         video = '[video]\nsource = "/dev/full"\nautostart = true\nbitrate_mbps = 1\ncapture_delay_ms = 0'
         self.sender = self.loopback_car(1, video)
@@ -31,6 +34,16 @@ class DeadCamera(FleetTest):
 
     def view_lost(self) -> bool:
         return bool(self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+
+    def drive_until_withheld(self) -> None:
+        began = time.monotonic()
+
+        def drive() -> bool:
+            north = (time.monotonic() - began) * 1e-4
+            self.sender.api("PUT", "position", latitude=north, longitude=0, speed=11, heading=0)
+            return self.view_lost() and "has frozen" in self.receiver.call("GET", "/v1/status")[1]
+
+        until("the camera is withheld", drive)
 
     def test_an_uncompressed_camera_that_freezes_is_withheld_until_it_recovers(self) -> None:
         self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo")
@@ -52,10 +65,10 @@ class DeadCamera(FleetTest):
         self.expect_both_to_say("has frozen")
         until("the view is lost", self.view_lost)
 
-    def start_h264(self, reencode: bool) -> Camera:
-        """Its sensor has frozen, and its encoder goes on refining the picture."""
+    def start_h264(self, reencode: bool, frozen: bool = True) -> Camera:
+        """If its sensor has frozen, its encoder goes on refining the picture."""
         self.found_city(cars=2)
-        port, camera = free_port(), Camera(shoot(frozen=True))
+        port, camera = free_port(), Camera(shoot(frozen=frozen))
         self.addCleanup(camera.close)
         self.receiver = self.loopback_car(2, watching(1)).start()
         video = f'rtp = "127.0.0.1:{port}"\nreencode = {str(reencode).lower()}\ncapture_delay_ms = 0'
@@ -67,16 +80,21 @@ class DeadCamera(FleetTest):
         camera = self.start_h264(reencode=True)
         self.expect_both_to_say("repeats one picture")
         self.receiver.await_more("frames_shown_total", 10)
-        began = time.monotonic()
-
-        def drive() -> bool:
-            north = (time.monotonic() - began) * 1e-4
-            self.sender.api("PUT", "position", latitude=north, longitude=0, speed=11, heading=0)
-            return self.view_lost() and "has frozen" in self.receiver.call("GET", "/v1/status")[1]
-
-        until("the camera is withheld", drive)
+        self.drive_until_withheld()
         camera.film = shoot()
         self.receiver.await_more("frames_shown_total", 10)
+
+    def test_a_camera_that_sends_its_last_two_seconds_again_is_withheld_once_its_car_moves(self) -> None:
+        self.start_h264(reencode=True, frozen=False)
+        self.receiver.await_more("frames_shown_total", 2 * CYCLE)
+        self.drive_until_withheld()
+
+    def test_a_long_loop_of_uncompressed_pictures_is_warned_of_and_withheld_once_its_car_moves(self) -> None:
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo", pictures=100)
+        (self.folder / "noiseless").touch()
+        self.expect_both_to_say("repeats one picture")
+        self.receiver.await_more("frames_shown_total", 10)
+        self.drive_until_withheld()
 
     def test_a_frozen_camera_is_withheld_if_it_is_passed_through(self) -> None:
         camera = self.start_h264(reencode=False)

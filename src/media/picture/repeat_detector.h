@@ -7,6 +7,7 @@
 #include <deque>
 #include <set>
 
+#include "base/recent_set.h"
 #include "base/time.h"
 #include "media/picture/cells.h"
 
@@ -20,41 +21,38 @@ inline constexpr size_t kLoopPicturesMax = 32;
 class RepeatDetector {
  public:
   // Give it every picture. True of one that is older than the last, and of the last once it has stood for
-  // kRepeatsMax.
+  // kRepeatsMax. More different old pictures in a row than a driver has buffers may be a recording that
+  // someone plays on purpose, and those are only old().
   bool frozen(const Picture& picture, Instant capture) {
     const uint64_t hash = hash_inside_margins(picture);
     const auto found = std::ranges::find(hashes_, hash);
     const bool repeat = found != hashes_.end();
     suspect_for_ = repeat ? kLoopPicturesMax : suspect_for_ - std::min<size_t>(suspect_for_, 1);
-    if (repeat && found == hashes_.begin()) return capture - new_at_ >= kRepeatsMax;
+    if (repeat && found == hashes_.begin()) {
+      old_ = replaying();
+      return capture - new_at_ >= kRepeatsMax;
+    }
+    old_ = repeat || remembered_.contains(hash);
+    remembered_.add(hash);
     if (repeat) {
       std::rotate(hashes_.begin() + 1, found, found + 1);  // a buffer that is stuck must not be forgotten
       return true;
     }
-    // More old pictures in a row than a driver has buffers are a recording, which someone plays on purpose.
-    long_ago_run_ = remember(hash) ? 0 : long_ago_run_ + 1;
-    const bool old = long_ago_run_ > 0 && long_ago_run_ <= kLoopPicturesMax;
-    if (!old) new_at_ = capture;
-    hashes_.insert(hashes_.begin() + (old ? 1 : 0), hash);
+    long_ago_run_ = old_ ? long_ago_run_ + 1 : 0;
+    const bool stuck = old_ && !replaying();
+    if (!stuck) new_at_ = capture;
+    hashes_.insert(hashes_.begin() + (stuck ? 1 : 0), hash);
     hashes_.resize(std::min(hashes_.size(), kLoopPicturesMax));
-    return old;
+    return stuck;
   }
 
+  bool old() const { return old_; }  // the last picture had been given before, with others between
   bool repeating() const { return suspect_for_ > 0; }  // a recent picture was not new
 
  private:
   static constexpr size_t kRememberedMax = size_t{1} << 17;  // over an hour's, at 30 a second
 
-  // Whether it is new.
-  bool remember(uint64_t hash) {
-    if (!remembered_.insert(hash).second) return false;
-    order_.push_back(hash);
-    if (order_.size() > kRememberedMax) {
-      remembered_.erase(order_.front());
-      order_.pop_front();
-    }
-    return true;
-  }
+  bool replaying() const { return long_ago_run_ > kLoopPicturesMax; }
 
   static uint64_t hash_inside_margins(const Picture& picture) {
     uint64_t hash = 0;
@@ -69,9 +67,9 @@ class RepeatDetector {
   size_t suspect_for_ = 0;       // pictures
   std::deque<uint64_t> hashes_;  // of the last new pictures
   Instant new_at_;
-  std::set<uint64_t> remembered_;  // a hash table would stall a frame as it grew
-  std::deque<uint64_t> order_;     // the same, the oldest first
-  size_t long_ago_run_ = 0;        // pictures that were remembered, and not among the last
+  RecentSet<std::multiset<uint64_t>> remembered_{kRememberedMax};  // a hash table would stall as it grew
+  size_t long_ago_run_ = 0;  // pictures that were remembered, and not among the last
+  bool old_ = false;
 };
 
 }  // namespace sidelink::media

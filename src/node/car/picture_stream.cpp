@@ -119,12 +119,16 @@ std::string_view PictureStream::why_frozen(const media::Picture& picture, Instan
                                            bool was_compressed) {
   constexpr std::string_view kRepeats = "it gives pictures that it gave before";
   stillness_.see(picture, capture);
+  const bool repeats = repeats_.frozen(picture, capture);
+  const bool still = stillness_.still();
+  const bool old = repeats_.old();
   // Only a sensor's noise tells a still scene from a frozen one. Compression removes it, and adds its own.
-  doubtful_ = stillness_.still() && (was_compressed || !stillness_.noisy());
-  if (!stillness_.still()) freeze_judge_.note_movement();
-  if (!was_compressed && repeats_.frozen(picture, capture)) return kRepeats;
-  if (!(stillness_.still() || stillness_.went_back()) || !stream_.proves_frozen(freeze_judge_)) return "";
-  return stillness_.still() ? "the car has moved, and its picture has not" : kRepeats;
+  doubtful_ = was_compressed ? still : old || (still && !stillness_.noisy());
+  if (!still && !old) freeze_judge_.note_movement();
+  if (repeats && !was_compressed) return kRepeats;
+  // A recording that is played on purpose repeats itself too, but not in a car that drives.
+  if (!(still || old || stillness_.went_back()) || !stream_.proves_frozen(freeze_judge_)) return "";
+  return still ? "the car has moved, and its picture has not" : kRepeats;
 }
 
 Result<> PictureFeed::send(const media::Picture& picture, Instant capture,
