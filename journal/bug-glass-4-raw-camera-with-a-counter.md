@@ -22,6 +22,6 @@ pictures passed for live before, and 1% do now, [on clips that it was not tuned 
 
 Leaving out the busiest strip, with no memory, caught as many. It lost because traffic that crosses before a waiting car keeps to one strip too.
 
-It costs a little on healthy dark roads, whose dashes also turn in one place: 0.9% of their pictures were withheld, against 0.5% without it. Fast counters on two
-lines, both outside the margins, still hide a freeze. `StillDetector.ACounterInTheMiddleOfThePictureHidesNoFreeze` failed before, and
+It costs a little on healthy dark roads, whose dashes also turn in one place: 0.9% of their pictures were withheld, against 0.5% without it. Counters on two
+lines hid a freeze until [the rule was replaced](bug-pane-1-one-lamp-hid-the-traffic.md), and [slow ones](bug-pane-2-slow-counters.md) still can. `StillDetector.ACounterInTheMiddleOfThePictureHidesNoFreeze` failed before, and
 `StillDetector.SomeoneWhoCrossesAStillSceneIsNotTakenForPrint` guards the other side.

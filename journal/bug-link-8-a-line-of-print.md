@@ -15,6 +15,6 @@ unlit roads behind one were withheld, against 8%. Counting faint turns for the b
 **Cost.** Light passes for print more often. In the cases of [lens-1](bug-lens-1-flickering-light.md), 2.6% of healthy pictures under lamps that flicker are withheld, against none.
 We chose the 12 levels with those cases in view.
 
-**What is left.** Counters on two lines still hide a freeze. We did not try leaving out every cell that turns often, since a dark road's dashes, which are all that moves on it, do so too.
+**What is left.** This rule hid the traffic beside a flickering lamp, and [another has taken its place](bug-pane-1-one-lamp-hid-the-traffic.md).
 
-**Test.** `StillDetector.ALongOrATallLineOfPrintHidesNoFreeze` failed before. `KnownBug.CountersOnTwoLinesHideAFreeze` shows what is left.
+**Test.** `StillDetector.ALongOrATallLineOfPrintHidesNoFreeze` failed before.

@@ -216,6 +216,11 @@ TEST(KnownBug, ALongLoopIsMissedBehindAStarvedEncoder) {
   known_bug([&] { EXPECT_EQ(verdicts.substr(70), std::string(50, 's')); });
 }
 
+TEST(KnownBug, ALoopOfOver32PicturesThatIsEncodedAnewPassesForLive) {
+  const std::string verdicts = judge(encoded(film("road", 50), "1M", 50), true);
+  known_bug([&] { EXPECT_EQ(verdicts.find('.', 70), std::string::npos); });
+}
+
 TEST(KnownBug, ACompressedBufferFromLongAgoPassesForNew) {
   std::vector<Picture> road = film("road", 61);
   road.back() = road.front();
@@ -245,6 +250,19 @@ TEST(RepeatDetector, ARecordingThatIsPlayedAgainAndAgainIsWithheldOnlyAtFirst) {
   for (size_t n = 0; n < 350; ++n) EXPECT_EQ(detector.frozen(road[n % 100], at(n)), n >= 100 && n < 132) << n;
 }
 
+TEST(RepeatDetector, EveryPictureOfALongLoopIsOldAndNoNewOneIs) {
+  const std::vector<Picture> road = film("road", 42);
+  RepeatDetector detector;
+  size_t given = 0;
+  const auto old = [&](size_t n) {
+    detector.frozen(road[n], at(given++));
+    return detector.old();
+  };
+  for (size_t n = 0; n < 200; ++n) EXPECT_EQ(old(n % 40), n >= 40) << n;
+  EXPECT_TRUE(old(39)) << "a picture of the loop that comes twice";
+  for (const size_t n : {40, 40, 3, 40, 41}) EXPECT_EQ(old(n), n == 3) << n;
+}
+
 TEST(StillDetector, ACounterInTheMiddleOfThePictureHidesNoFreeze) {
   std::vector<Picture> pictures(30, film("road", 1)[0]);
   for (size_t n = 0; n < pictures.size(); ++n)
@@ -272,9 +290,51 @@ TEST(StillDetector, ALongOrATallLineOfPrintHidesNoFreeze) {
   EXPECT_EQ(judge(with_counters({{200, 120}}, 72)).substr(30), std::string(60, 's'));
 }
 
-TEST(KnownBug, CountersOnTwoLinesHideAFreeze) {
-  const std::string verdicts = judge(with_counters({{40, 80}, {480, 240}}, 24));
-  known_bug([&] { EXPECT_EQ(verdicts.substr(30), std::string(60, 's')); });
+TEST(StillDetector, CountersOnTwoLinesHideNoFreeze) {
+  EXPECT_EQ(judge(with_counters({{40, 80}, {480, 240}}, 24)).substr(30), std::string(60, 's'));
+}
+
+// A frozen road, with a number at each end of a line. They change once in so many pictures.
+std::vector<Picture> with_numbers(size_t every) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> pictures(150, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); n += every) {
+    for (const uint16_t x : {40, 56, 72, 560, 576, 592})
+      fill(pictures[n], {x, 240, 16, 16}, {static_cast<uint8_t>(100 + entropy.next() % 48), 128, 128});
+    std::fill_n(pictures.begin() + static_cast<ptrdiff_t>(n) + 1, every - 1, pictures[n]);
+  }
+  return pictures;
+}
+
+TEST(StillDetector, NumbersThatChangeTenTimesASecondAtBothEndsOfALineHideNoFreeze) {
+  EXPECT_EQ(judge(with_numbers(3)).substr(60), std::string(90, 's'));
+}
+
+TEST(KnownBug, ASlowCounterHidesAFreezeUntilItIsKnownForPrint) {
+  const std::string verdicts = judge(with_numbers(5));
+  known_bug([&] { EXPECT_EQ(verdicts.substr(15), std::string(135, 's')); });
+}
+
+TEST(StillDetector, ALampThatFlickersHidesNoTrafficAtItsHeight) {
+  std::vector<Picture> pictures(150, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); ++n) {
+    fill(pictures[n], {static_cast<uint16_t>(20 + 3 * n), 166, 80, 28}, {235, 128, 128});
+    fill(pictures[n], {312, 170, 8, 8}, {static_cast<uint8_t>(n % 3 == 0 ? 16 : 180), 128, 128});
+  }
+  EXPECT_EQ(judge(pictures), std::string(150, '.'));
+}
+
+TEST(StillDetector, ATrainThatPassesIsNotTakenForPrint) {
+  SeededEntropy entropy(1);
+  std::vector<uint8_t> panels(200);
+  for (uint8_t& shade : panels) shade = entropy.next() % 2 == 0 ? 40 : 190;
+  for (const uint16_t height : {8, 24}) {
+    std::vector<Picture> pictures(150, film("road", 1)[0]);
+    for (size_t n = 0; n < pictures.size(); ++n)
+      for (uint16_t x = 0; x < kSize.width; x += 2)
+        fill(pictures[n], {x, 160, 2, height}, {panels[(x + 12 * n) / 16], 128, 128});
+    EXPECT_EQ(judge(pictures), std::string(150, '.')) << height;
+  }
 }
 
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {

@@ -2,68 +2,66 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 
 namespace sidelink::media {
 namespace {
 
-constexpr int kStrongTurn = 24 * Cells::kLevel;
-constexpr int kFaintTurn = 12 * Cells::kLevel;  // small digits differ little in their ink
+constexpr int kTurnMin = 12 * Cells::kLevel;  // small digits differ little in their ink
 constexpr int kTurn = 1024;
 constexpr int kFadesIn = 64;  // pictures
 constexpr int kTurnsOfPrint = 7 * kTurn / 2;
-constexpr int kTurnsOfQuickPrint = 14 * kTurn;  // no wiper turns so often
 
-constexpr int kLineRowsMax = 9;
-// Slower digits stand beside the quick ones, and the edges of both turn by less. In cells.
-constexpr int kBeside = 16;
-constexpr int kAbove = 3;
-
-// The first and the last of the rows around the busiest that turn about as often.
-std::pair<int, int> line_of(const std::vector<int>& turns) {
-  const auto of = [&](int row) { return row >= 0 && row < std::ssize(turns) ? turns[row] : 0; };
-  int top = static_cast<int>(std::ranges::max_element(turns) - turns.begin());
-  int bottom = top;
-  const int least = std::max(kTurnsOfPrint, turns[top] / 2);
-  while (of(top - 1) > least) --top;
-  while (of(bottom + 1) > least) ++bottom;
-  return {top, bottom};
-}
+// If more cells than this turn half as often as the busiest, that is light, a wiper, or a road that goes by.
+constexpr int kCellsOfPrintMax = 100;
+constexpr int kRunLengthMax = 16;  // a longer one is a train, say
+constexpr int kRunsMax = 12;       // a dark road's dashes turn in place too
 
 }  // namespace
 
-void PrintFinder::Place::see(int change, int least) {
-  const bool turned = std::abs(change) > least && (change > 0) != rose;
+void PrintFinder::Place::see(int change) {
+  const bool turned = std::abs(change) > kTurnMin && (change > 0) != rose;
   rose = rose != turned;
   turns += (turned ? kTurn : 0) - turns / kFadesIn;
 }
 
+bool PrintFinder::crowded() const {
+  const int least = std::max(std::ranges::max(places_, {}, &Place::turns).turns / 2, kTurnsOfPrint);
+  return std::ranges::count_if(places_, [&](Place place) { return place.turns > least; }) > kCellsOfPrintMax;
+}
+
+std::vector<PrintFinder::Run> PrintFinder::busiest_runs(int across) const {
+  std::vector<Run> runs;
+  for (int cell = 0; cell < std::ssize(places_); ++cell) {
+    if (places_[cell].turns <= kTurnsOfPrint) continue;
+    if (cell % across == 0 || places_[cell - 1].turns <= kTurnsOfPrint) runs.push_back({cell});
+    ++runs.back().length;
+    runs.back().turns = std::max(runs.back().turns, places_[cell].turns);
+  }
+  std::erase_if(runs, [](const Run& run) { return run.length > kRunLengthMax; });
+  std::ranges::stable_sort(runs, std::greater{}, &Run::turns);
+  runs.resize(std::min<size_t>(runs.size(), kRunsMax));
+  return runs;
+}
+
 Cells::Mask PrintFinder::see(const Cells& cells, const Cells& before) {
   const std::span<const int16_t> now = cells.values(), then = before.values();
+  places_.resize(now.size());
+  for (size_t i = 0; i < now.size(); ++i) places_[i].see(now[i] - then[i]);
+  if (crowded()) return {};
+
   const int across = cells.across();
   const int down = static_cast<int>(now.size()) / across;
-  strong_.resize(now.size());
-  faint_.resize(now.size());
-  std::vector<int> most(down);  // faint turns in each row
-  for (size_t i = 0; i < now.size(); ++i) {
-    strong_[i].see(now[i] - then[i], kStrongTurn);
-    faint_[i].see(now[i] - then[i], kFaintTurn);
-    most[i / across] = std::max(most[i / across], faint_[i].turns);
+  Cells::Mask mask(now.size());
+  // Slower digits stand beside the quick ones, and the edges of both turn by less.
+  for (const Run& run : busiest_runs(across)) {
+    const int left = std::max(run.first % across - run.length, 0);
+    const int end = std::min(run.first % across + 2 * run.length, across);
+    const int row = run.first / across;
+    for (ptrdiff_t y = std::max(row - 1, 0); y <= std::min(row + 1, down - 1); ++y)
+      std::fill_n(mask.begin() + y * across + left, end - left, 1);
   }
-  const auto mask_of = [&](int top, int bottom, int left, int right) {
-    Cells::Mask mask(now.size());
-    for (ptrdiff_t y = std::max(top - kAbove, 0); y <= std::min(bottom + kAbove, down - 1); ++y)
-      std::fill_n(mask.begin() + y * across + left, right - left + 1, 1);
-    return mask;
-  };
-  const auto [top, bottom] = line_of(most);
-  if (std::ranges::max(most) >= kTurnsOfQuickPrint && bottom - top < kLineRowsMax)
-    return mask_of(top, bottom, 0, across - 1);
-
-  const auto busiest = std::ranges::max_element(strong_, {}, &Place::turns);
-  if (busiest->turns <= kTurnsOfPrint) return {};
-  const int x = static_cast<int>(busiest - strong_.begin()) % across;
-  const int y = static_cast<int>(busiest - strong_.begin()) / across;
-  return mask_of(y, y, std::max(x - kBeside, 0), std::min(x + kBeside, across - 1));
+  return mask;
 }
 
 }  // namespace sidelink::media

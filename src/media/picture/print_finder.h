@@ -1,5 +1,7 @@
-// Finds where a camera prints a counter, which ticks on over a frozen picture. What moves passes a place by,
-// but print turns light and dark in one place, again and again.
+// Finds where a camera prints counters, which tick on over a frozen picture. What moves passes a place by,
+// but print turns light and dark in one place, again and again. So does a lamp that flickers, and so only
+// such places themselves are left out, and not the traffic beside them.
+// journal/bug-pane-1-one-lamp-hid-the-traffic.md has the measurements.
 #pragma once
 
 #include "media/picture/cells.h"
@@ -8,20 +10,28 @@ namespace sidelink::media {
 
 class PrintFinder {
  public:
-  // Give it every picture, with the one before. It finds one line at most, since a dark road's dashes turn in
-  // place too.
+  // Give it every picture, with the one before.
   Cells::Mask see(const Cells& cells, const Cells& before);
 
  private:
   struct Place {
-    void see(int change, int least);
+    void see(int change);
 
     bool rose = false;  // at its last turn
     int turns = 0;      // lately
   };
 
-  std::vector<Place> strong_;
-  std::vector<Place> faint_;  // the same places, where smaller changes count too
+  // Cells side by side that may be print.
+  struct Run {
+    int first = 0;
+    int length = 0;
+    int turns = 0;  // of its busiest
+  };
+
+  bool crowded() const;
+  std::vector<Run> busiest_runs(int across) const;
+
+  std::vector<Place> places_;  // one for each cell
 };
 
 }  // namespace sidelink::media
