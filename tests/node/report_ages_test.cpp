@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "support/known_bug.h"
 
 namespace sidelink::node {
@@ -44,6 +45,23 @@ TEST(ReportAges, ALagThatStandsIsNeverForgiven) {
       const auto age = ages.of(kDate + second * 1s, Instant{second * 1s + lag}, 1s);
       ASSERT_NEAR(to_seconds(age.value()), to_seconds(lag), 0.01) << second;
       ASSERT_TRUE(ages.is_repeat(kDate + second * 1s));
+    }
+  }
+}
+
+TEST(ReportAges, ALagThatStandsNeitherGrowsWithDriftNorWearsAwayWithJitter) {
+  SeededEntropy entropy(1);
+  for (const int ppm : {-900, -50, 0, 50, 900}) {
+    for (const Duration jitter_max : {1ms, 30ms}) {
+      ReportAges ages;
+      for (Duration time{}; time < 8h; time += 1s) {
+        const Duration stall = time % 307s == 0s && time > 0s ? 150ms : 0ms;
+        const Duration lag =
+            (time < 15s ? 0ms : 400ms) + stall + Duration(entropy.next() % jitter_max.count());
+        const auto age = ages.of(kDate + time, Instant{time + time * ppm / 1'000'000 + lag});
+        ASSERT_NEAR(to_ms(age.value()), to_ms(lag), 80)
+            << ppm << " " << to_ms(jitter_max) << " " << to_seconds(time);
+      }
     }
   }
 }

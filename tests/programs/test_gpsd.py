@@ -102,3 +102,24 @@ class Gpsd(FleetTest):
         said = car.log.read_text().count("gives fixes\n")
         list(itertools.islice(seconds, 6))
         stand_until_it_has_said(said + 1, set_back=1)
+
+    def test_one_lost_sentence_does_not_cost_every_later_fix_its_heading(self) -> None:
+        """The car stands, so only its receiver can say which way it faces."""
+        self.found_city(1)
+        port = free_port()
+        outputs = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'
+        car = self.loopback_car(1, "[cellular]\nrepair = false\n" + outputs, f'gpsd = "127.0.0.1:{port}"')
+        terminal = self.start_gpsd(port)
+        began = time.monotonic()
+        for second in range(1, 30):
+            time.sleep(max(0, began + second - time.monotonic()))
+            *places, course = sentences(second, 0, 0, 90, speed=0).splitlines(keepends=True)
+            os.write(terminal, b"".join(places))
+            time.sleep(0.1)
+            if second != 3:
+                os.write(terminal, course)
+            if second == 4:
+                car.start()
+            elif second > 4 and "no car ahead" in car.api("GET", "status")["ahead"]["reason"]:
+                return
+        self.fail(car.api("GET", "status")["ahead"])

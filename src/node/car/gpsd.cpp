@@ -14,6 +14,7 @@ constexpr Duration kLookGap = 200ms;
 constexpr Duration kConnectLook = 20ms;
 constexpr Duration kAskAfter = 1200ms;  // of silence; longer than the time between fixes
 constexpr Duration kSilenceMax = 3s;
+constexpr Duration kHoldMax = 600ms;  // for a fix's later sentences, on a slow serial line
 constexpr size_t kLineBytesMax = 100'000;
 
 // gpsd's errors are bounds that hold 95% of the time: this many standard errors on one axis, or as a radius.
@@ -73,6 +74,7 @@ Instant Gpsd::cycle() {
   }
   if (!read(now) || now - heard_at_ > kSilenceMax) return hang_up(now);
   if (!watching_) return now + kConnectLook;
+  if (now - last_came_at_ > kHoldMax) hand_on(release(now), now);
   // One that has no receiver says nothing unasked, and nor does one that has gone.
   if (now - std::max(heard_at_, asked_at_) > kAskAfter && ask("?VERSION;\n")) asked_at_ = now;
   if (heard_at_ - fixed_at_ > kPoseLife)
@@ -117,13 +119,16 @@ bool Gpsd::read(Instant now) {
   std::optional<car::Fix> newest;
   for (size_t end = 0; (end = unfinished_.find('\n')) != std::string::npos; unfinished_.erase(0, end + 1))
     if (const std::optional<car::Fix> fix = parse(unfinished_.substr(0, end), now)) newest = fix;
-  if (newest) behind_ = newest->age >= kPoseLife;
-  if (newest && !behind_) {
-    fixed_at_ = now;
-    const Result<> taken = take_(*newest);
-    say(taken ? "" : "gives a bad fix: " + taken.error().message);
-  }
+  hand_on(newest, now);
   return unfinished_.size() <= kLineBytesMax;
+}
+
+void Gpsd::hand_on(const std::optional<car::Fix>& fix, Instant now) {
+  if (fix) behind_ = fix->age >= kPoseLife;
+  if (!fix || behind_) return;
+  fixed_at_ = now;
+  const Result<> taken = take_(*fix);
+  say(taken ? "" : "gives a bad fix: " + taken.error().message);
 }
 
 std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
@@ -135,17 +140,33 @@ std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
   const timespec& time = gps_->fix.time;
   if (time.tv_sec <= 0) return fix;
   const Duration date = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-  if (ages_.is_repeat(date)) {
-    if (!last_.speed) last_.speed = fix.speed;  // which only some sentences have
-    return std::nullopt;
-  }
+  if (ages_.is_repeat(date)) return complete_with(fix, now);
   const std::optional<Duration> age = ages_.of(date, now, time_driven(std::exchange(last_, fix), fix));
   const std::optional<ReportAges::Bounds> bounds = age ? ReportAges::Bounds{*age, 0us} : ages_.bounds();
   undated_ = !bounds;
+  held_ = std::exchange(completed_, false) && bounds && !fix.heading;
   if (!bounds) return std::nullopt;
-  fix.age = bounds->least;
-  fix.age_doubt = bounds->doubt;
-  return fix;
+  last_.age = bounds->least;
+  last_.age_doubt = bounds->doubt;
+  last_came_at_ = now;
+  return held_ ? std::nullopt : std::optional(last_);
+}
+
+// Once a sentence has been lost, gpsd reports every fix before its course has come, with a speed that it has
+// worked out from the positions, and then again with the receiver's own. So if one fix was completed by a
+// later report, the next is held for that.
+std::optional<car::Fix> Gpsd::complete_with(const car::Fix& repeat, Instant now) {
+  if (last_.heading || !repeat.speed || (!repeat.heading && repeat.speed == last_.speed)) return std::nullopt;
+  last_.speed = repeat.speed;
+  last_.heading = repeat.heading;
+  completed_ = true;
+  return release(now);
+}
+
+std::optional<car::Fix> Gpsd::release(Instant now) {
+  if (!std::exchange(held_, false)) return std::nullopt;
+  last_.age += now - last_came_at_;
+  return last_;
 }
 
 void Gpsd::say(const std::string& trouble) {

@@ -31,6 +31,9 @@ class Gpsd {
   bool ask(std::string_view command) const;
   bool read(Instant now);
   std::optional<car::Fix> parse(std::string line, Instant now);
+  std::optional<car::Fix> complete_with(const car::Fix& repeat, Instant now);
+  std::optional<car::Fix> release(Instant now);
+  void hand_on(const std::optional<car::Fix>& fix, Instant now);
   void say(const std::string& trouble);
 
   const Address address_;
@@ -46,6 +49,9 @@ class Gpsd {
   bool behind_ = false;   // its last fix was too old to use
   bool undated_ = false;  // or its age was not known
   car::Fix last_;         // that had a date of its own
+  Instant last_came_at_;
+  bool completed_ = false;  // a later report has added to it
+  bool held_ = false;       // it waits for such a report
   ReportAges ages_;
   std::optional<std::string> said_;
   LoopThread thread_;

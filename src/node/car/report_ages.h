@@ -32,6 +32,8 @@ class ReportAges {
       origin_ += std::clamp(age_ - doubt_->age_before - open->doubt, -drift, drift);
     else if (age_ < kBehind)
       origin_ += drift;
+    else if (!doubt_)
+      origin_ += steady_lag_.drift_in(age_, arrived);
     last_arrived_ = arrived;
     const Duration advance = date - std::exchange(last_date_, date);
     const Duration lost = origin - origin_ - age_;
@@ -76,12 +78,35 @@ class ReportAges {
     return twice;
   }
 
+  // Tells drift from a lag that stands, by the least age of each stretch. That stays level but for drift, and
+  // is always compared with the same first one, so that jitter cannot wear the lag away.
+  class SteadyLag {
+   public:
+    Duration drift_in(Duration age, Instant now) {
+      least_ = std::min(least_, age);
+      if (now - began_ < kStretch) return 0us;
+      began_ = now;
+      const Duration moved = std::exchange(least_, Duration::max()) - level_;
+      const Duration most = kStretch / kDriftDivisor;
+      if (std::chrono::abs(moved) <= 3 * most) return std::clamp(moved, -most, most);
+      level_ += moved;
+      return 0us;
+    }
+
+   private:
+    static constexpr Duration kStretch = 10s;
+
+    Instant began_ = kLongAgo;
+    Duration least_ = Duration::max();
+    Duration level_{};
+  };
+
   struct Doubt {
     Duration age_before;
     Instant until;
   };
 
-  static constexpr int kDriftDivisor = 1000;  // allowed for, while the reports are not behind
+  static constexpr int kDriftDivisor = 1000;  // allowed for
   static constexpr Duration kBehind = 200ms;
   static constexpr Duration kStepMin = 750ms;  // receivers correct their time by whole seconds
   static constexpr Duration kDrivenError = 300ms;
@@ -99,6 +124,7 @@ class ReportAges {
   int reports_ = 1;  // of the last date
   std::deque<int> usual_reports_;
   std::optional<Doubt> doubt_;
+  SteadyLag steady_lag_;
 };
 
 }  // namespace sidelink::node
