@@ -263,6 +263,23 @@ TEST(CaptureClock, NoFrameIsCalledFreshWithoutARecentReportOfItsOwnTimestamps) {
   EXPECT_EQ(CaptureClock({.require_reports = false}).doubt(), "");
 }
 
+TEST(CaptureClock, ACameraWhoseReportsSayNothingIsNotToldThatItSendsNone) {
+  for (const double offset : {0.0, 60'000.0}) {
+    CaptureClock clock;
+    int n = 0;
+    // Gives the doubt after a report and five seconds of frames.
+    const auto film = [&](double ahead) {
+      clock.on_report({0, 0, ticks(nominal(n) + ahead), Instant{from_ms(nominal(n))}});
+      for (const int end = n + 150; n < end; ++n)
+        clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n))});
+      return std::string(clock.doubt());
+    };
+    EXPECT_THAT(film(offset), testing::HasSubstr("until the camera sends"));
+    EXPECT_THAT(film(offset), testing::HasSubstr("only repeat a frame's timestamp, or are on another clock"));
+    EXPECT_EQ(film(1), "");
+  }
+}
+
 TEST(CaptureClock, TheFirstReportTellsASlipBeforeItFromALag) {
   const auto arrival = [](int n) { return nominal(n) + (n < 6 ? 0 : 67); };
   EXPECT_LT(most_from(ages(600, arrival, nominal, {}, {{arrival, nominal}}), 11), 1);

@@ -49,6 +49,7 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
 // it would excuse any lag.
 bool CaptureClock::read_report() {
   const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
+  if (report) ++reports_in_vain_;
   const bool usable = report && std::ranges::count(timestamps_, report->timestamp) == 0;
   if (!usable) return false;
   lag_unjudged_ = reports_.empty() ? lag() : 0us;
@@ -61,6 +62,7 @@ void CaptureClock::read_age() {
   if (const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_)) {
     delay_reported_ = reports_.held_up() ? std::max(*age, delay_reported_) : *age;
     delay_lapses_ = kNever;
+    reports_in_vain_ = 0;
   } else if (arrived_ >= delay_lapses_) {
     delay_reported_ = {};
   }
@@ -84,9 +86,13 @@ bool CaptureClock::in_backlog() const {
 std::string_view CaptureClock::doubt() const {
   if (in_backlog()) return kBacklog;
   if (!timing_.require_reports || reports_.age_of(timestamps_[0], due_)) return "";
+  // ffmpeg's first report may bear its first frame's timestamp, so one says little of the rest.
+  if (reports_in_vain_ > 1)
+    return "frames are withheld because the camera's RTCP sender reports only repeat a frame's timestamp, or "
+           "are on another clock, and so do not show that they are fresh; if that cannot be changed, measure "
+           "its delay and set require_reports = false";
   return "frames are withheld until the camera sends an RTCP sender report, since nothing else shows that "
-         "they "
-         "are fresh; if it cannot send any, measure its delay and set require_reports = false";
+         "they are fresh; if it cannot send any, measure its delay and set require_reports = false";
 }
 
 bool CaptureClock::is_jump(Duration step, Duration gap) const {
