@@ -256,6 +256,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Drift at a light was taken for a shunt](bug-glass-3-drift-at-a-light.md)
 - [A frozen uncompressed camera that printed a counter had no warning](bug-glass-4-raw-camera-with-a-counter.md)
 - [A frozen camera that printed a long line came back as live](bug-link-8-a-line-of-print.md)
+- [One flickering lamp, or a train, made a busy junction frozen](bug-pane-1-one-lamp-hid-the-traffic.md)
+- [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
+- [A loop of over 32 pictures was taken for a recording, and shown as live](bug-loop-1-long-loop-shown-as-live.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
 - [After a quick restart of the car, sidelink-play showed no video for minutes](bug-glass-6-player-blind-after-a-restart.md)
 - [A starved encoder's refinements passed for movement](bug-glass-7-refinements-pass-for-movement.md)
@@ -304,6 +307,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One stale frame under a lying clock, and six that were missed](bug-K2-stale-frame-under-a-lying-clock.md)
 - [A queue that drained was taken for a slewed clock, and six frames were withheld](bug-K2-draining-queue-taken-for-a-slew.md)
 - [Frames were called fresh with no evidence](bug-K3-lags-without-evidence.md)
+- [A camera whose reports said nothing was told that it sent none](bug-pane-4-reports-that-say-nothing.md)
 - [A car that reversed or shunted was taken to face the wrong way](bug-K4-reversing-and-shunting.md)
 - [A car whose position source hangs while it stands is shown after it has left](bug-K4-hung-at-a-standstill.md)
 - [A leader whose position had expired was replaced by a car further on](bug-J18-reckoned-past-us.md)
@@ -505,5 +509,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Streams passed the warning round, and a waiting one starved](bug-lens-4-streams-passed-the-warning-round.md)
 - [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
 - [A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted](bug-lens-3-clock-set-back-unseen.md)
+- [The computer's drift was added to the age of gpsd's fixes, without bound](bug-pane-3-drift-on-a-standing-lag.md)
+- [After one lost sentence, no fix from gpsd had a heading again](bug-gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](bug-lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

@@ -9,6 +9,8 @@
 **Fix.** A car that was ahead stays in the way for as long as its expired position puts it within 6 m of us for each second of its age. None of the 400 seeds fails now.
 On seeds 1001 to 1100 of all the drives, on which nothing was tuned, 33 of 15,000 runs fail, where 41 did, and none fails that did not.
 
+On three real cars at 25 m/s, the leader gave 22 m/s in its last fix. Release 0.4.0 showed the car beyond it 5 s later. Now no car was shown from 2.6 s after that fix to the end, 10 s later.
+
 **Cost.** After passing such a car at under 6 m/s, there may be no view for up to 20 s.
 
 **What lost, and wrong guesses.** We had taken all of J18 for the limit that noise sets. Holding only cars that were surely in our lane left 5 of the 20.

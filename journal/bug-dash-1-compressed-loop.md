@@ -20,4 +20,7 @@ some scenes, in one for 94% of its pictures.
 about 80% do, as before, and so does a frozen picture: the encoder never catches up with its source, so each picture differs from all others by more than a slow road does. We
 searched 20 thresholds, and compared with 96 pictures in place of 32. The best that we saw still missed 75%, and withheld 5% of healthy pictures.
 
+**On real cars.** A real highway at 960 by 540 went through x264 at 1 Mbps, while the car drove at 14 m/s. A loop of four gave 9 more frames and then none, and a loop of 16 gave 2. Release 0.4.0
+showed every frame of the loop of four. The healthy clip was never withheld.
+
 **Test.** `StillDetector.ALoopIsSeenThroughItsEncodersNoise` failed before. `KnownBug.ALongLoopIsMissedBehindAStarvedEncoder` shows what is left.
