@@ -266,6 +266,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An old buffer that came only now and then was shown every time](bug-dash-6-occasional-old-buffer.md)
 - [A healthy camera on an unlit road at town speed was withheld as frozen](bug-dash-7-slow-night-road.md)
 - [The player showed a backlog as live after its link had stalled](bug-port-3-player-plays-a-backlog.md)
+- [A player that started inside a backlog showed it as live](bug-port-3-player-starts-in-a-backlog.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
 - [A displaced home reads as caught up while its former shards lack it](bug-model-1-displaced-home.md)

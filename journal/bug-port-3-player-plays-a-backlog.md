@@ -12,7 +12,7 @@ go back by over 10 s, or they are over ten minutes late. Otherwise the screen sa
 
 **What lost.** The SSRC cannot tell a restart, because it is the same after one, on purpose.
 
-**Cost.** If the car is a virtual machine that was paused with its clocks, or the link stays slower for good, the player must be restarted. A player that starts
-inside a backlog has no quicker frame to go by, and shows it.
+**Cost.** If the car is a virtual machine that was paused with its clocks, or the link stays slower for good, the player must be restarted. A player that started
+inside a backlog still showed it, which [has its own entry](bug-port-3-player-starts-in-a-backlog.md).
 
 **Test.** `test_what_a_link_has_held_up_is_not_played_however_long_it_held_it` failed before. `test_video_resumes_after_the_cars_computer_has_restarted` guards the other side.

@@ -69,7 +69,7 @@ std::vector<Subnet> all_subnets() {
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
     const int family = each->ifa_addr == nullptr ? AF_UNSPEC : each->ifa_addr->sa_family;
-    if (family != AF_INET && family != AF_INET6) continue;
+    if ((family != AF_INET && family != AF_INET6) || each->ifa_netmask == nullptr) continue;
     Subnet subnet{each->ifa_name, address_in(*each->ifa_addr), 0, (each->ifa_flags & IFF_UP) != 0};
     const Address mask = address_in(*each->ifa_netmask);
     for (const uint8_t byte : ip_of(mask)) subnet.prefix_bits += std::popcount(byte);
