@@ -336,6 +336,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An older copy of the city file let a revoked operator back in](bug-keys-9-older-city-file.md)
 - [After `renew`, forged handshakes delayed listed cars](bug-keys-10-renewed-list-flood.md)
 - [Two `keygen` at once, and many reloads before a stop](bug-keys-11-keygen-and-reloads.md)
+- [A relay whose data disk hung took no more reloads](bug-badge-1-hung-disk-stops-reloads.md)
 - [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)
 - [One record of what each disk has held](bug-ledger-2-one-record.md)
 - [An old `damaged-1.db` stopped the ledger](bug-ledger-3-old-damaged-file.md)

@@ -30,10 +30,7 @@ class Hangs(FleetTest):
         self.start_relays()
         self.loopback_car(1, GENERATED + "bitrate_mbps = 1").start()
         self.car = self.loopback_car(2, video + watching(1), keys)
-        mock = SIDELINK.with_name("mock_hangs.so")
-        self.car.program[:0] = [
-            "env", f"LD_PRELOAD={mock}", f"MOCK_HANGS={self.folder}", "ASAN_OPTIONS=verify_asan_link_order=0"
-        ]
+        self.car.let_hang(self.folder)
         self.car.start()
         until("it has a relay", lambda: self.car.api("GET", "status")["relay"] is not None)
         return self.car

@@ -61,6 +61,32 @@ class Reloads(FleetTest):
 
         until("the viewer has no picture", has_lost_the_picture)
 
+    def test_a_relay_whose_data_disk_hangs_takes_one_revocation_after_another(self) -> None:
+        self.sidelink("enrol", "operator", "2")
+        self.start_relays()
+        relay = self.relays[0]
+        relay.stop()
+        relay.let_hang(self.folder)
+        until("it is ready again", relay.start().ready)
+        (self.folder / "disk").touch()
+        for member in ("car", "1"), ("car", "2"), ("operator", "2"):
+            self.sidelink("revoke", *member)
+            relay.reload()
+        (self.folder / "disk").unlink()
+        kept = self.folder / "data/relay-0/city-in-use.toml"
+        until("its copy catches up", lambda: kept.exists() and kept.read_text() == self.city.read_text())
+
+    def test_a_car_reloads_while_a_second_try_to_read_its_renewal_hangs(self) -> None:
+        (self.folder / "data/car-1/renewal").mkdir(parents=True)
+        car = self.loopback_car(1, "", "site = 0")
+        car.let_hang(self.folder)
+        car.start()
+        until("the first try has failed", lambda: "it will be read again" in car.log.read_text())
+        (self.folder / "reads").touch()
+        time.sleep(2.5)  # it tries each second
+        car.reload()
+        (self.folder / "reads").unlink()
+
     def test_status_fails_unless_the_relays_have_the_very_same_file(self) -> None:
         self.start_relays()
         self.sidelink("status")

@@ -3,7 +3,7 @@
 import socket
 import time
 
-from fleet import SIDELINK, until
+from fleet import until
 from known_bug import known_bug
 from scripted_camera import Camera, age_ms, number_of, shoot
 from test_cameras import RAW, WIDTH, CameraTest
@@ -15,10 +15,7 @@ class StalledOutputs(CameraTest):
     def start(self, output: str) -> None:
         self.start_rtp(Camera(shoot()), "reencode = true", output)
         self.receiver.stop()
-        mock = SIDELINK.with_name("mock_hangs.so")
-        self.receiver.program[:0] = [
-            "env", f"LD_PRELOAD={mock}", f"MOCK_HANGS={self.folder}", "ASAN_OPTIONS=verify_asan_link_order=0"
-        ]
+        self.receiver.let_hang(self.folder)
         self.receiver.start()
 
     def test_known_bug_a_stall_makes_a_raw_picture_late(self) -> None:

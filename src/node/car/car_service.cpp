@@ -185,7 +185,7 @@ void CarService::follow_late_renewal() {
   const auto again = std::make_shared<std::packaged_task<RenewalRead()>>(
       [data = config_.member.data, trust = member_files_.city->trust] { return read_renewal(data, trust); });
   late = again->get_future().share();
-  files_.loop().post([again] { (*again)(); });
+  disk_writer_->post([again] { (*again)(); });  // not on the thread of reloads, since it may hang
 }
 
 // It is used only once it is on the disk, so the city never hears of a credential that a power cut could

@@ -31,6 +31,8 @@ class DiskWriter {
   void store(const std::filesystem::path& folder, const wire::Credential& renewal,
              std::function<void()> stored);
 
+  void post(std::function<void()> work) { disk_.loop().post(std::move(work)); }  // to the disk's thread
+
   uint64_t failures() const { return failures_ + overdue_.count(); }
   Result<> health() const;
 

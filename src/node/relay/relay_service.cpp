@@ -147,6 +147,7 @@ Result<> RelayService::start_servers() {
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
+  data_disk_.start();
   keep_city_in_use();
   if (!config_.member.http) return {};
   const auto routes = monitoring_routes(
@@ -195,7 +196,7 @@ Instant RelayService::keep_answered() {
       keeping_answered_ ? std::vector<uint64_t>() : process_->take_undated_answered();
   if (!names.empty()) {
     keeping_answered_ = true;
-    files_.loop().post([this, names = std::move(names)] {
+    data_disk_.loop().post([this, names = std::move(names)] {
       std::ignore = add_answered(config_.member.data, names);
       keeping_answered_ = false;
     });
@@ -204,7 +205,7 @@ Instant RelayService::keep_answered() {
 }
 
 void RelayService::keep_city_in_use() {
-  files_.loop().post([this, city = member_files_.city] { keep_city(config_.member, *city); });
+  data_disk_.loop().post([this, city = member_files_.city] { keep_city(config_.member, *city); });
 }
 
 Result<> RelayService::adopt(const MemberFiles& member_files) {
@@ -261,7 +262,7 @@ Instant RelayService::review_alarms() {
 
 // Reading the store blocks, so it is done off the loop.
 Instant RelayService::look_for_open_days() {
-  files_.loop().post([this, city = member_files_.city] {
+  data_disk_.loop().post([this, city = member_files_.city] {
     const ledger::ShardSet shards = ledger::layout_of(*city).shards_of(site_);
     const auto day = ledger::oldest_open_day(*store_, shards);
     const auto archives = ledger::read_archives_wanted(ledger::lone_layout(), {}, ask_store(*store_, shards));
@@ -275,7 +276,7 @@ Instant RelayService::look_for_open_days() {
 
 Instant RelayService::count_cars() {
   if (!process_->core().ledger_status().ready()) return system_now() + kCensusRetry;
-  files_.loop().post([this, files = member_files_] {
+  data_disk_.loop().post([this, files = member_files_] {
     if (const Result<CarCensus> census = take_census(*store_, files, site_, clock_.wall()))
       loop_.post([this, census] {
         census_ = *census;

@@ -86,7 +86,8 @@ class RelayService {
   Task answered_keeper_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
-  LoopThread files_;
+  LoopThread files_;      // for reloads, which a data folder that hangs must not hold up
+  LoopThread data_disk_;  // for whatever touches that folder
 };
 
 }  // namespace sidelink::node
