@@ -28,6 +28,8 @@ foreach(script ${scripts})
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
 
+sidelink_python_test(programs.on_two_cores 2 ${CMAKE_CURRENT_SOURCE_DIR} test_rotation)
+
 sidelink_python_test(programs.rolling_upgrade 4 ${CMAKE_CURRENT_SOURCE_DIR} rolling_upgrade)
 set_property(TEST programs.rolling_upgrade APPEND PROPERTY
   ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)

@@ -131,6 +131,17 @@ TEST_F(ConvoyTest, ACarThatStartsLateLosesNoPictureThatItsCameraHolds) {
             recorded(convoy->plan().cars[0].sessions[0].span.from));
 }
 
+TEST_F(ConvoyTest, ACarIsNotToldOfASilentOutageAndItsUplinksAreLost) {
+  group().handoff_every_s = {1, 1};
+  group().cellular.handoff_outage_ms = {40, 40};
+  group().cellular.silent_outages = true;
+  begin();
+  exchange_at(1020ms, 0);
+  run_until(1500ms);
+  EXPECT_THAT(cars[0].notes, ElementsAre("0 start", "0 site 0 up", "1040 site 1 up"));
+  EXPECT_THAT(fates(record::Direction::kUp), ElementsAre(CellularFate::kLost));
+}
+
 TEST_F(ConvoyTest, AHandoffLosesTheOldAddressAndBillsItsDownlinks) {
   group().handoff_every_s = {1, 1};
   group().cellular.handoff_outage_ms = {40, 40};

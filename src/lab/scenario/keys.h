@@ -83,6 +83,7 @@ void visit_cellular(auto& cellular, auto&& key) {
   key("overhead_bytes", cellular.overhead_bytes, Limits{0, 1000});
   key("handoff_outage_ms", cellular.handoff_outage_ms, kMs);
   key("handoff_new_address", cellular.handoff_new_address);
+  key("silent_outages", cellular.silent_outages);
   key("drx_inactivity_ms", cellular.drx_inactivity_ms, Limits{0, 2560});
   key("drx_on_ms", cellular.drx_on_ms, Limits{1, 1600});
   key("drx_short_cycle_ms", cellular.drx_short_cycle_ms, Limits{2, 640});

@@ -29,10 +29,6 @@ record::CarTrouble trouble_of(Fault fault) {
   }
 }
 
-ModemState modem_at(const CellularLeg& leg, RunTime time) {
-  return leg.modem_up(time) ? ModemState::kUp : ModemState::kDown;
-}
-
 constexpr Duration kTellingTime = 1ms;
 
 // When the cellular network duplicates a datagram, the copy comes this much later.
@@ -148,7 +144,8 @@ void EmulatedConvoy::apply_changes(uint32_t position, RunTime time) {
   seat.wake = seat.alive ? time : kEndOfTime;
   if (!seat.alive) return;
 
-  const ModemState modem = modem_at(legs_[position], time);
+  const ModemState modem =
+      group_.cellular.silent_outages || legs_[position].modem_up(time) ? ModemState::kUp : ModemState::kDown;
   const SiteId site = seat.site != kNoSite && car.in_handoff_outage(time) ? seat.site : car.site_at(time);
   if (site != seat.site || modem != seat.modem) seat.car->set_coverage(site, modem);
   if (modem != seat.modem) seat.modem_told = network_.now();
