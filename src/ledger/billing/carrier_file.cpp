@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "ledger/billing/date_guess.h"
 #include "ledger/row.h"
 
 namespace sidelink::ledger {
@@ -49,22 +50,28 @@ struct Reading {
   CarrierUsage usage;
 };
 
-// A column of bare numbers, under a heading that does not tell. It has dates if all of them read as dates
-// near the period in one form. An invoice's number may do so too, but it is the same in every row.
-struct NumberColumn {
-  bool other = false;  // some cell is no date, or one in another form
-  std::optional<NumberForm> form;
+// A column under a heading that does not tell. It has dates if half of its cells with digits seem to. Amounts
+// can pass for dates that are bare numbers, so those must all have one form. An invoice's number may have it
+// too, but it is the same in every row.
+struct GuessedColumn {
+  size_t cells = 0;
+  size_t dates = 0;  // in the form of the first
+  std::optional<DateGuess::Form> form;
   std::string first;
   bool varies = false;
   std::optional<Error> outside;  // of its first cell that would be outside the period
 
-  bool dates_rows_outside() const { return !other && outside && (varies || form == NumberForm::kUnixTime); }
+  bool has_dates() const { return form == DateGuess::Form::kWritten ? 2 * dates >= cells : dates == cells; }
+  bool dates_rows_outside() const {
+    using enum DateGuess::Form;
+    return has_dates() && outside && (varies || form == kUnixTime || form == kStamp || form == kWritten);
+  }
 };
 
 class Reader {
  public:
   Reader(const CsvFile& file, const CarrierColumns& columns, const SimMap& sims, const Period& period)
-      : file_(file), columns_(columns), sims_(sims), period_(period), numbers_(file.header().size()) {
+      : file_(file), columns_(columns), sims_(sims), period_(period), guessed_(file.header().size()) {
     for (const std::string& heading : file.header()) has_dates_.push_back(names_dates(heading));
     for (const DecimalMark mark : {DecimalMark::kPoint, DecimalMark::kComma}) {
       if (columns.decimal_mark == mark || columns.decimal_mark == DecimalMark::kUnknown)
@@ -96,6 +103,7 @@ class Reader {
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
     if (!sim) return fail(sim.error());
+    if (Result<> alike = check_kind(row, *sim); !alike) return alike;
     const Result<Period> days = days_of(row);
     if (!days) return fail(days.error());
     if (!overlap(period_, *days)) {
@@ -108,7 +116,7 @@ class Reader {
   }
 
   Result<CarrierUsage> finish() {
-    for (const NumberColumn& column : numbers_) {
+    for (const GuessedColumn& column : guessed_) {
       if (column.dates_rows_outside()) return fail(*column.outside);
     }
     if (doubt_ && std::ranges::count(readings_, true, &Reading::possible) != 1) return fail(*doubt_);
@@ -129,6 +137,18 @@ class Reader {
     return row.fields != file_.header() && !(no_usage && text);
   }
 
+  // A row that says "total" may be its SIM's only one, or have that word in the name of a plan.
+  Result<> check_kind(const CsvRow& row, const std::string& sim) {
+    const auto total = std::ranges::find_if(row.fields, [](const std::string& cell) {
+      return !cell.empty() && absl::ascii_isalpha(cell[0]) && says_total(cell);
+    });
+    const bool is_total = total != row.fields.end();
+    if (!sims_.contains(sim) || has_totals_.try_emplace(sim, is_total).first->second == is_total) return {};
+    return fail(file_.error(row, is_total ? static_cast<size_t>(total - row.fields.begin()) : sim_column_,
+                            "this SIM has both records and a total, which may count its bytes twice; take one "
+                            "kind of row out of the file"));
+  }
+
   const std::vector<Period>& dates_in(const std::string& text) {
     if (const auto known = dates_.find(text); known != dates_.end()) return known->second;
     if (dates_.size() == kDatesRemembered) dates_.clear();
@@ -147,15 +167,14 @@ class Reader {
     const bool searching = ++rows_checked_ <= kRowsSearchedForDates;
     for (size_t column = 0; column < row.fields.size(); ++column) {
       if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
-      note_number(row, column);
-      if (!searching && !has_dates_[column]) continue;
       const std::string& text = row.fields[column];
       const std::string& name = file_.header()[column];
-      const bool any_number = std::ranges::all_of(text, absl::ascii_isdigit) && !has_dates_[column] &&
-                              !absl::StrContains(absl::AsciiStrToLower(name), "dat");
-      const std::vector<Period>& read = dates_in(any_number ? "" : text);
-      if (read.empty() && std::ranges::any_of(text, absl::ascii_isdigit) &&
-          (has_dates_[column] || resembles_date(text)))
+      const bool tried = has_dates_[column] ||
+                         (searching && (!std::ranges::all_of(text, absl::ascii_isdigit) ||
+                                        absl::StrContains(absl::AsciiStrToLower(name), "dat")));
+      const std::vector<Period>& read = dates_in(tried ? text : "");
+      if (read.empty() && !has_dates_[column]) guess_at(row, column);
+      if (read.empty() && has_dates_[column] && std::ranges::any_of(text, absl::ascii_isdigit))
         return fail(unreadable_date(row, column));
       for (const Period& days : read) {
         has_dates_[column] = true;
@@ -170,16 +189,21 @@ class Reader {
     return {};
   }
 
-  void note_number(const CsvRow& row, size_t column) {
-    NumberColumn& numbers = numbers_[column];
+  void guess_at(const CsvRow& row, size_t column) {
+    GuessedColumn& guessed = guessed_[column];
     const std::string& text = row.fields[column];
-    if (numbers.other || text.empty()) return;
-    const auto date = number_as_date(text, period_.first);
-    numbers.other = !date || numbers.form.value_or(date->first) != date->first;
-    if (numbers.other) return;
-    if (!std::exchange(numbers.form, date->first)) numbers.first = text;
-    numbers.varies = numbers.varies || text != numbers.first;
-    if (!numbers.outside && !covers(period_, date->second)) numbers.outside = unreadable_date(row, column);
+    if ((guessed.cells >= kRowsSearchedForDates && !guessed.has_dates()) ||
+        std::ranges::none_of(text, absl::ascii_isdigit))
+      return;
+    ++guessed.cells;
+    const std::optional<DateGuess> guess = guess_date(text, period_);
+    if (!guess || guessed.form.value_or(guess->form) != guess->form) return;
+    ++guessed.dates;
+    if (!std::exchange(guessed.form, guess->form)) guessed.first = text;
+    guessed.varies = guessed.varies || text != guessed.first;
+    const auto inside = [&](const Period& days) { return covers(period_, days); };
+    if (!guessed.outside && !std::ranges::all_of(guess->readings, inside))
+      guessed.outside = unreadable_date(row, column);
   }
 
   Error unreadable_date(const CsvRow& row, size_t column) const {
@@ -240,13 +264,14 @@ class Reader {
   const CarrierColumns& columns_;
   const SimMap& sims_;
   Period period_;
-  std::vector<NumberColumn> numbers_;  // by column
+  std::vector<GuessedColumn> guessed_;  // by column
   size_t sim_column_ = 0;
   std::vector<size_t> usage_columns_;
   std::optional<size_t> date_column_;
   std::vector<bool> has_dates_;  // by column
   size_t rows_checked_ = 0;
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
+  absl::flat_hash_map<std::string, bool> has_totals_;  // by SIM
   std::vector<Reading> readings_;
   std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
   size_t rows_of_totals_ = 0;

@@ -1,10 +1,6 @@
 #include "ledger/billing/dates.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
-
-#include <cmath>
 
 namespace sidelink::ledger {
 namespace {
@@ -46,8 +42,6 @@ constexpr std::array kTimesOfDay{"%ET%H:%M:%E*S%Ez", "%ET%H:%M:%E*S",   " %H:%M:
                                  " %H:%M:%E*S %Ez",  " %H:%M:%E*S UTC", "%ET%H:%M%Ez", "%ET%H:%M",
                                  " %I:%M:%S %p",     " %I:%M %p"};
 
-constexpr size_t kDateLettersMax = 20;
-
 std::optional<sys_days> read(std::string_view text, const std::string& pattern) {
   absl::Time time;
   if (!absl::ParseTime(pattern, {text.data(), text.size()}, &time, nullptr)) return {};
@@ -80,47 +74,6 @@ std::vector<Period> readings_of(std::string_view text, DateOrder order) {
     if (period && (readings.empty() || readings[0].first != period->first)) readings.push_back(*period);
   }
   return readings;
-}
-
-bool resembles_date(std::string_view text) {
-  const auto begins_date = [&](size_t end) {
-    const std::string_view head = text.substr(0, end);
-    return head.find_first_not_of("0123456789") != std::string_view::npos &&
-           !(readings_of(head, kDay).empty() && readings_of(head, kMonth).empty());
-  };
-  for (size_t end = 0; end < std::min(text.size(), kDateLettersMax); ++end) {
-    if (absl::StrContains(" T_,", text[end]) && begins_date(end)) return true;
-  }
-  constexpr size_t kStampDigits = 14;
-  return begins_date(text.size()) || read(text, "%b-%y") || read(text, "%b %y") ||
-         (text.size() == kStampDigits && text.starts_with("20") && read(text.substr(0, 8), "%E4Y%m%d"));
-}
-
-std::optional<std::pair<NumberForm, Period>> number_as_date(std::string_view text, sys_days near) {
-  constexpr days kNear{731};
-  constexpr double kSpreadsheetEpoch = 25'569;  // their number for 1970-01-01
-  const auto is_near = [&](double day) {
-    return std::abs(day - static_cast<double>(near.time_since_epoch().count())) <= kNear.count();
-  };
-  const auto whole = [](double day) {
-    const sys_days first{days{static_cast<int64_t>(day)}};
-    return Period{first, first};
-  };
-  double number = 0;
-  if (!absl::SimpleAtod({text.data(), text.size()}, &number)) return {};
-  for (const double per_second : {1.0, 1e3, 1e6, 1e9}) {
-    if (const double day = number / per_second / 86'400; is_near(day))
-      return {{NumberForm::kUnixTime, whole(day)}};
-  }
-  if (const double day = number - kSpreadsheetEpoch; is_near(day))
-    return {{NumberForm::kSpreadsheetDay, whole(day)}};
-  for (const auto& [number_form, form] :
-       {std::pair{NumberForm::kYearMonth, Form{.pattern = "%E4Y%m", .month = true}},
-        {NumberForm::kYearMonthDay, Form{"%E4Y%m%d"}}}) {
-    const std::optional<Period> period = read(text, form);
-    if (period && abs(period->first - near) <= kNear) return {{number_form, *period}};
-  }
-  return {};
 }
 
 }  // namespace sidelink::ledger
