@@ -24,7 +24,8 @@ int main(int argc, char** argv) try {
   auto capture = std::chrono::steady_clock::now();
   for (int frame = 0; frame < frames; ++frame) {
     std::ranges::fill(pixels, 128);
-    for (int i = 0; i < kWidth * kHeight; ++i) pixels[i] = (i % kWidth + 3 * frame) ^ (i / kWidth + frame);
+    for (int i = 0; i < kWidth * kHeight; ++i)
+      pixels[i] = ((i % kWidth + 3 * frame) ^ (i / kWidth + frame)) + frame / 127;
     std::this_thread::sleep_until(capture += std::chrono::microseconds(33'333));
     const SidelinkAdvice advice = car.advise(capture);
     if (!advice.watched) continue;

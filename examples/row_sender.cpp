@@ -26,7 +26,8 @@ class Sensor {
   int await_rows(int wanted) {
     std::this_thread::sleep_until(capture_ + 2ms + 6000us * wanted / kHeight);
     for (; rows_ < wanted; ++rows_)
-      for (int x = 0; x < kWidth; ++x) pixels_[rows_ * kWidth + x] = (x + 3 * frame_) ^ (rows_ + frame_);
+      for (int x = 0; x < kWidth; ++x)
+        pixels_[rows_ * kWidth + x] = ((x + 3 * frame_) ^ (rows_ + frame_)) + frame_ / 127;
     return rows_;
   }
 

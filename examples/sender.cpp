@@ -15,7 +15,8 @@ int main(int argc, char** argv) try {
   std::vector<uint8_t> pixels(kWidth * kHeight * 3 / 2, 128);
   auto capture = std::chrono::steady_clock::now();
   for (int frame = 0; frame < frames; ++frame) {
-    for (int i = 0; i < kWidth * kHeight; ++i) pixels[i] = (i % kWidth + 3 * frame) ^ (i / kWidth + frame);
+    for (int i = 0; i < kWidth * kHeight; ++i)
+      pixels[i] = ((i % kWidth + 3 * frame) ^ (i / kWidth + frame)) + frame / 127;
     std::this_thread::sleep_until(capture += std::chrono::microseconds(33'333));
     car.send_image({kWidth, kHeight, pixels}, capture);
   }

@@ -4,7 +4,7 @@ import os
 import socket
 import subprocess
 
-from fleet import GENERATED, SIDELINK, FleetTest, free_port, until
+from fleet import GENERATED, SIDELINK, FleetTest, free_port, until, watching
 
 # Small, so that a busy test machine can still encode and decode in time.
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 0.5\nautostart = true\n'
@@ -116,6 +116,14 @@ class Car(FleetTest):
 
     def test_the_example_that_sends_rows_streams_too(self) -> None:
         self.stream_from_example("example_row_sender")
+
+    def test_an_examples_own_pictures_are_not_taken_for_a_frozen_cameras(self) -> None:
+        self.found_city(cars=2)
+        self.loopback_car(2, watching(1)).start()
+        config = self.loopback_car(1, "").config
+        for name in "example_sender", "example_row_sender":
+            ran = subprocess.run([SIDELINK.with_name(name), config, "7"], capture_output=True, text=True, check=True)
+            self.assertNotIn("frozen", ran.stderr, name)
 
     def stream_from_example(self, name: str) -> None:
         self.found_city(cars=2)
