@@ -337,6 +337,16 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [After `renew`, forged handshakes delayed listed cars](bug-keys-10-renewed-list-flood.md)
 - [Two `keygen` at once, and many reloads before a stop](bug-keys-11-keygen-and-reloads.md)
 - [A relay whose data disk hung took no more reloads](bug-badge-1-hung-disk-stops-reloads.md)
+- [A car refused a key file from a fleet key that it had learnt](bug-badge-2-key-file-from-a-learnt-key.md)
+- [Cars that missed a rotation which 0.4.0 had begun were not listed](bug-badge-3-rotation-begun-by-0.4.0.md)
+- [An interrupted `renew .` changed some key files and not the list](bug-badge-4-interrupted-renewal-of-key-files.md)
+- [A user whose first group was the car's was refused by the local API](bug-badge-5-first-group.md)
+- [One failed read of its renewal kept a car from starting](bug-pane-5-one-failed-read-of-the-renewal.md)
+- [A client that did not wait for its answers was refused in silence](bug-pane-6-client-that-does-not-wait.md)
+- [The record's files had changed with no upgrade step](bug-pane-7-record-formats-without-a-step.md)
+- [The examples were taken for frozen cameras](bug-pane-8-examples-repeat-their-pictures.md)
+- [`reconcile` still added next month's rows unasked](bug-chest-3-dates-in-other-forms.md)
+- [`reconcile` added a SIM's subtotal to its records](bug-chest-4-subtotal-added-to-records.md)
 - [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)
 - [One record of what each disk has held](bug-ledger-2-one-record.md)
 - [An old `damaged-1.db` stopped the ledger](bug-ledger-3-old-damaged-file.md)
@@ -432,6 +442,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`keygen` into `sign` through a pipe could hang](bug-seal-6-pipe-into-sign.md)
 - [The documents disagreed, or promised less than the brief](bug-J46-documents-disagreed.md)
 - [The checker's last allowances](bug-J55-last-allowances.md)
+- [The lab told its cars of every outage](bug-J57-lab-tells-of-outages.md)
 - [A viewer missed frames while it rejoined after a blackout](bug-search-1-rejoin-after-a-blackout.md)
 - [A killed sender's place was called taken](bug-J54-killed-senders-place.md)
 - [The ledger lacked the frames that were due while a stream waited](bug-checker-3-frames-due-while-waiting.md)

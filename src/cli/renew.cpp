@@ -12,12 +12,18 @@ struct Options {
   int days = 0;
 };
 
-Result<wire::Credential> renew(FleetFolder& folder, const std::filesystem::path& path, int days) {
+bool lies_in(const FleetFolder& folder, const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::equivalent(std::filesystem::absolute(path, error).parent_path(),
+                                     std::filesystem::absolute(folder.city_path(), error).parent_path(), error);
+}
+
+Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days) {
   Result<wire::Identity> identity = wire::load_identity(path);
   if (!identity) return fail(identity.error());
   if (const Result<> ours = folder.check_ours(identity->credential, path); !ours) return fail(ours.error());
   identity->credential = folder.fleet().renew(identity->credential, expiry_after(days));
-  return wire::save_identity(behind_link(path), *identity).map([&] { return identity->credential; });
+  return identity;
 }
 
 Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {
@@ -62,6 +68,27 @@ Result<int> renew_list(FleetFolder& folder, int days) {
   return kExitOk;
 }
 
+// A file in the fleet's folder changes together with the list. Any other is written only after the list, since
+// a member whose credential outlasts the listed one would be offered no renewal. If that fails, `made` says why.
+Result<> save(FleetFolder& folder, const std::vector<std::filesystem::path>& paths,
+              std::vector<Result<wire::Identity>>& made) {
+  for (const Result<wire::Identity>& identity : made) {
+    if (identity) list_renewed_file(folder, identity->credential);
+  }
+  const auto draft = [&](size_t i) {
+    return made[i] && lies_in(folder, paths[i]) ? wire::save_identity(folder.draft_of(paths[i]), *made[i]) : Result<>();
+  };
+  const auto write_elsewhere = [&](size_t i) {
+    if (!made[i] || lies_in(folder, paths[i])) return Result<>();
+    if (const Result<> saved = wire::save_identity(behind_link(paths[i]), *made[i]); !saved)
+      made[i] = fail(saved.error());
+    return Result<>();
+  };
+  return for_each_index(paths.size(), kKeyFilesAtOnce, draft)
+      .and_then([&] { return folder.save_credentials(); })
+      .and_then([&] { return for_each_index(paths.size(), kKeyFilesAtOnce, write_elsewhere); });
+}
+
 // One bad file does not hold up the rest of the fleet.
 Result<int> run(const Options& options) {
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
@@ -73,24 +100,23 @@ Result<int> run(const Options& options) {
     if (files.empty()) return fail("{}: holds no key files of cars, relays or operators", given.string());
     all.insert(all.end(), files.begin(), files.end());
   }
-  std::vector<Result<wire::Credential>> made(all.size());
+  std::vector<Result<wire::Identity>> made(all.size());
   std::ignore = for_each_index(all.size(), kKeyFilesAtOnce, [&](size_t i) {
     made[i] = renew(*folder, all[i], options.days);
     return Result<>();
   });
+  if (const Result<> saved = save(*folder, all, made); !saved) return fail(saved.error());
   size_t failures = 0;
   WallTime earliest = WallTime::max();
   for (size_t i = 0; i < all.size(); ++i) {
-    if (const Result<wire::Credential>& credential = made[i]) {
-      list_renewed_file(*folder, *credential);
-      earliest = std::min(earliest, credential->expiry);
-      if (all.size() <= kListedMax)
-        fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(credential->expiry));
+    if (made[i]) {
+      const WallTime expiry = made[i]->credential.expiry;
+      earliest = std::min(earliest, expiry);
+      if (all.size() <= kListedMax) fmt::print("{}: good until {}\n", all[i].string(), wire::date_of(expiry));
     } else if (++failures <= kListedMax) {
-      fmt::print(stderr, "sidelink: {}\n", credential.error().message);
+      fmt::print(stderr, "sidelink: {}\n", made[i].error().message);
     }
   }
-  if (const Result<> saved = folder->save_credentials(); !saved) return fail(saved.error());
   if (all.size() > std::max(kListedMax, failures))
     fmt::print("Renewed {} key files, good until {}\n", all.size() - failures, wire::date_of(earliest));
   if (failures > 0) return fail("key files not renewed: {}", failures);

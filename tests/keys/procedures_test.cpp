@@ -232,6 +232,7 @@ TEST_F(Procedures, ARenewalThatCouldNotBeReadIsNotGivenUp) {
   };
   const std::filesystem::path file = folder / "van/renewal";
   std::filesystem::create_directory(file);
+  EXPECT_THAT(car_in("van", 150).error().message, testing::StartsWith(file.string()));
   const node::MemberFiles started = load(nullptr);
   ASSERT_TRUE(started.late_renewal.valid());
   std::filesystem::remove(file);
@@ -251,6 +252,26 @@ TEST_F(Procedures, AListWithoutTheNewKeyAsksForTheCityFile) {
   bare.add(*list().find(Role::kCar, 17));
   ASSERT_TRUE(write_file_atomically(folder / "van/credentials.csv", to_csv(bare)));
   EXPECT_THAT(car_in("van").error().message, HasSubstr("copy the newest city file too"));
+}
+
+TEST_F(Procedures, AKeyFileFromAFleetKeyThatTheCarDoesNotKnowAsksForTheList) {
+  make_own_keys("van", 17);
+  run({"rotate fleet", "renew car-1.key"});
+  std::filesystem::copy(folder / "car-1.key", folder / "van/car.key",
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_THAT(car_in("van").error().message, HasSubstr("van/credentials.csv"));
+  hand("van", "credentials.csv");
+  EXPECT_TRUE(car_in("van"));
+}
+
+TEST_F(Procedures, ACarThatMissedARotationWhichAnEarlierReleaseBeganIsCalledVoid) {
+  run({"rotate fleet", "renew --days 100", "renew car-1.key --days 110"});
+  CredentialList bare = list();
+  bare.set_records({});
+  ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", to_csv(bare)));
+  std::filesystem::remove(folder / "known-keys.csv");
+  run({"rotate fleet --finish"});
+  EXPECT_THAT(void_cars(member("car-1").credential), ElementsAre(2, 3, 4));
 }
 
 TEST_F(Procedures, ARotationDoesNotFinishWhileItWouldShutMembersOut) {
@@ -346,7 +367,6 @@ struct Interruption {
   friend std::ostream& operator<<(std::ostream& out, const Interruption& each) { return out << each.command; }
 };
 
-// Each command is killed, or finds the disk full, at each of its writes in turn.
 struct Interrupted : Procedures, testing::WithParamInterface<Interruption> {
   void expect_whole_folder() const {
     const CredentialList listed = list();
@@ -368,26 +388,58 @@ struct Interrupted : Procedures, testing::WithParamInterface<Interruption> {
   }
 };
 
-TEST_P(Interrupted, ACommandThatIsRunAgainLeavesTheFolderWhole) {
-  run({GetParam().before});
+// The command is killed, or finds the disk full, at each of its writes in turn.
+void after_each_interruption(const std::filesystem::path& folder, const char* command,
+                             const std::function<void()>& check, const std::function<void()>& before = [] {}) {
   const ScratchFolder first;
-  std::filesystem::copy(folder.path(), first.path());
+  std::filesystem::copy(folder, first.path());
   size_t interruptions = 0;
   for (const char* fault : {"/^rename:signal=KILL", "fsync:signal=KILL", "fsync:error=ENOSPC"}) {
     for (int when = 1;; ++when, ++interruptions) {
-      std::filesystem::remove_all(folder.path());
-      std::filesystem::copy(first.path(), folder.path());
+      std::filesystem::remove_all(folder);
+      std::filesystem::copy(first.path(), folder);
       const std::string traced = fmt::format(
           "cd '{}' && ASAN_OPTIONS=detect_leaks=0 strace -f -o /dev/null -e inject={}:when={} '{}' {}",
-          folder.path().string(), fault, when, SIDELINK_PROGRAM, GetParam().command);
+          folder.string(), fault, when, SIDELINK_PROGRAM, command);
+      before();
       if (std::system(("exec >/dev/null 2>&1; " + traced).c_str()) == 0) break;
       ASSERT_LT(when, 40) << traced;
       SCOPED_TRACE(traced);
-      SCOPED_TRACE(error_of(GetParam().command));
-      expect_whole_folder();
+      check();
     }
   }
   EXPECT_GE(interruptions, 3);
+}
+
+TEST_F(Procedures, AnInterruptedRenewalOfKeyFilesChangesThemAllWithTheListOrNone) {
+  after_each_interruption(folder.path(), "renew car-1.key car-2.key --days 200", [&] {
+    run({"enrol car 9"});
+    const WallTime listed = list().find(Role::kCar, 1)->credential.expiry;
+    for (const char* car : {"car-1", "car-2"})
+      EXPECT_LT(std::chrono::abs(member(car).credential.expiry - listed), 24h) << car;
+  });
+}
+
+TEST_F(Procedures, AKeyFileElsewhereNeverOutlastsTheList) {
+  const ScratchFolder elsewhere;
+  const auto put_back = [&] {
+    std::filesystem::copy(folder / "car-1.key", elsewhere / "car-1.key",
+                          std::filesystem::copy_options::overwrite_existing);
+  };
+  const std::string command = fmt::format("renew '{}' --days 200", elsewhere.path().string());
+  after_each_interruption(folder.path(), command.c_str(), [&] {
+    run({"enrol car 9"});
+    EXPECT_LE(load_identity(elsewhere / "car-1.key").value().credential.expiry,
+              list().find(Role::kCar, 1)->credential.expiry);
+  }, put_back);
+}
+
+TEST_P(Interrupted, ACommandThatIsRunAgainLeavesTheFolderWhole) {
+  run({GetParam().before});
+  after_each_interruption(folder.path(), GetParam().command, [&] {
+    SCOPED_TRACE(error_of(GetParam().command));
+    expect_whole_folder();
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -1,13 +1,14 @@
 // Preloaded into a car, this stands for a disk and a name server that have stopped answering. MOCK_HANGS
 // names a folder. Each sync waits while it has a file `disk`, and each search for a name while it has
 // `names`. While it has `reads`, so does each opening of a file in a folder `data`.
-// A file `stall` holds an output up for 100 ms, just as it hands a picture to the kernel.
+// A file `misread` makes the next opening of a stored renewal fail. A file `stall` holds an output up for 100 ms, just as it hands a picture to the kernel.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netdb.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdarg>
 #include <cstdint>
 #include <cstdlib>
@@ -23,10 +24,14 @@ Function* after_hang(const char* trigger, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-// Once for each file `stall`, which it removes.
-void stall() {
+// True once for each such file, which it removes.
+bool take(const char* trigger) {
   const char* folder = std::getenv("MOCK_HANGS");  // NOLINT(concurrency-mt-unsafe): nothing sets it
-  if (folder != nullptr && unlink((std::string(folder) + "/stall").c_str()) == 0) usleep(100'000);
+  return folder != nullptr && unlink((std::string(folder) + "/" + trigger).c_str()) == 0;
+}
+
+void stall() {
+  if (take("stall")) usleep(100'000);
 }
 
 }  // namespace
@@ -40,6 +45,10 @@ extern "C" int open(const char* path, int flags,
   va_start(rest, flags);
   const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(rest, mode_t) : 0;
   va_end(rest);
+  if (std::string_view(path).ends_with("/renewal") && take("misread")) {
+    errno = EIO;
+    return -1;
+  }
   const bool kept = std::string_view(path).find("/data/") != std::string_view::npos;
   return after_hang<decltype(open)>(kept ? "reads" : "nothing", "open")(path, flags, mode);
 }

@@ -1,6 +1,8 @@
 """The procedures of docs/security.md as written. One car is parked throughout, and one is stolen."""
 
+import base64
 import shutil
+import tomllib
 
 from fleet import Member, until
 from homes import CITY, LIST, HomesTest
@@ -31,8 +33,12 @@ class KeyProcedures(HomesTest):
 
     def assert_served(self, viewer: Member, site: int) -> None:
         """A move needs a new handshake, so it shows that the keys work now."""
+        cars, other = (self.sender, viewer), (site + 1) % len(self.relays)
+        for car in cars:  # since a failover may have taken them to that site already
+            car.api("PUT", "site", site=other)
+        until(f"neither is at {site}", lambda: all(car.api("GET", "status")["relay"] != site for car in cars))
         before = {name: self.relays[site].metric(name) for name in ("attaches_total", "seats_total")}
-        for car in (self.sender, viewer):
+        for car in cars:
             car.api("PUT", "site", site=site)
         until(f"both are at {site}", lambda: all(self.relays[site].metric(n) > before[n] for n in before))
         viewer.await_more("frames_received_total", 15)
@@ -86,6 +92,26 @@ class KeyProcedures(HomesTest):
         self.assert_served(self.viewer, 1)
         self.assertEqual(self.expiring(14), {"3": "file"})
         self.assert_only_the_parked_car_returns_with(LIST)
+
+        self.deliver([self.viewer], CITY)  # by which only its stored renewal is good
+        self.viewer.stop()
+        self.viewer.let_hang(self.folder)
+        (self.folder / "misread").touch()
+        self.viewer.start().await_more("frames_received_total", 15)
+        self.assertFalse((self.folder / "misread").exists())
+
+    def test_a_car_that_has_learnt_a_new_fleet_key_takes_a_key_file_that_it_signed(self) -> None:
+        self.sidelink("rotate", "fleet")
+        self.deliver(self.relays, CITY)
+        state = self.home(self.viewer) / "data/car-2/state"
+        newest = base64.b64decode(tomllib.loads((self.folder / CITY).read_text())["fleet"]["records"][-1])
+        until("it has stored that key", lambda: state.exists() and newest in state.read_bytes())
+        self.sidelink("revoke", "car", "2")
+        self.sidelink("enrol", "car", "2")
+        self.deliver([self.viewer], "key")
+        self.deliver(self.relays, CITY)
+        self.viewer.stop()
+        self.assert_served(self.viewer.start(), 1)
 
     def test_new_keys_for_the_relays_and_a_stolen_one(self) -> None:
         self.sidelink("rotate", "relay", "0-2")

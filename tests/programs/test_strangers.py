@@ -1,6 +1,7 @@
 """Other users of the car's computer, and other hosts, can neither be its camera nor drive its API."""
 
 import os
+import signal
 import socket
 import subprocess
 import unittest
@@ -40,10 +41,25 @@ class Strangers(CameraTest):
         car.prefix = []
         self.assertEqual(car.api("DELETE", "watching/1")["watching"], [])
 
+    def test_a_client_that_does_not_wait_for_its_answer_is_named_in_the_log(self) -> None:
+        car = self.loopback_car(2, "").start()
+        host, port = car.http.split(":")
+        car.send(signal.SIGSTOP)
+        with socket.create_connection((host, int(port))) as client:
+            client.sendall(f"DELETE /v1/site HTTP/1.1\r\nHost: {car.http}\r\n\r\n".encode())
+        car.send(signal.SIGCONT)
+        until("the log says why", lambda: "refused: its socket is closed" in car.log.read_text())
+
     def test_a_member_of_the_cars_group_is_its_own_software(self) -> None:
+        self.expect_own_software(STRANGER, "navigator")
+
+    def test_so_is_a_user_whose_first_group_it_is(self) -> None:
+        self.expect_own_software(os.getegid(), "")
+
+    def expect_own_software(self, first_group: int, listed: str) -> None:
         car = self.loopback_car(2, "")
-        Path(self.folder, "passwd").write_text(f"navigator:x:{STRANGER}:{STRANGER}::/:/bin/false\n")
-        Path(self.folder, "group").write_text(f"cars:x:{os.getegid()}:navigator\n")
+        Path(self.folder, "passwd").write_text(f"navigator:x:{STRANGER}:{first_group}::/:/bin/false\n")
+        Path(self.folder, "group").write_text(f"cars:x:{os.getegid()}:{listed}\n")
         mounts = "; ".join(f"mount --bind {self.folder}/{name} /etc/{name}" for name in ("passwd", "group"))
         car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts + '; exec "$@"', "-"]
         car.start().prefix = ["setpriv", f"--reuid={STRANGER}", f"--regid={STRANGER}", "--clear-groups"]

@@ -70,7 +70,12 @@ CarService::CarService(CarConfig config, MemberFiles member_files)
 
 Result<CarService::Handle> CarService::open(CarConfig config) {
   log_in_background();
-  Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kCar, Clock().wall());
+  const auto add_learnt = [&](wire::Trust& trust) {
+    const auto read = [data = config.member.data] { return stored_revocations(data); };
+    for (const Bytes& record : ask_disk(read, std::vector<Bytes>())) trust.apply_revocations(record);
+  };
+  Result<MemberFiles> member_files =
+      load_member_files(config.member, wire::Role::kCar, Clock().wall(), nullptr, add_learnt);
   if (!member_files) return fail(member_files.error());
   if (config.site && member_files->city->find(*config.site) == nullptr) {
     // On a car that has driven before, the site has been retired since, and nobody is there to mend the
@@ -278,8 +283,11 @@ void CarService::reload_in_background() {
 Result<> CarService::reload() {
   EventLoop& loop = network_.loop();
   const MemberFiles running = ask(loop, [&] { return member_files_; });
+  const auto add_learnt = [&](wire::Trust& trust) {
+    trust.catch_up_with(ask(loop, [&] { return process_->core().trust(); }));
+  };
   const Result<MemberFiles> loaded =
-      load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running);
+      load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running, add_learnt);
   ask(loop, [&] {
     reloaded_ = loaded.has_value();
     if (!loaded) return;

@@ -1,5 +1,7 @@
 #include "node/car/local_api.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/number.h"
@@ -9,6 +11,8 @@ namespace sidelink::node {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr Duration kRefusalsLoggedEvery = 60s;
 
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
@@ -225,12 +229,19 @@ HttpReply delete_site(CarService& service, const HttpRequest&) {
 }  // namespace
 
 std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) {
-  const auto route = [&service, &users](Method method, const char* pattern,
+  const auto logged_at = std::make_shared<std::atomic<Instant>>(kLongAgo);
+  const auto route = [&service, &users, &logged_at](Method method, const char* pattern,
                                         HttpReply (*handle)(CarService&, const HttpRequest&)) {
-    const auto guarded = [&service, &users, method, handle](const HttpRequest& request) {
+    const auto guarded = [&service, &users, logged_at, method, handle](const HttpRequest& request) {
       const Result<> allowed =
           method == Method::kGet ? Result<>() : users.own(Transport::kTcp, request.peer, request.local);
-      return allowed ? handle(service, request) : error_reply(kForbidden, allowed.error().message);
+      if (allowed) return handle(service, request);
+      // A client that has closed its socket never sees the answer.
+      if (const Instant now = system_now(); logged_at->load() + kRefusalsLoggedEvery < now) {
+        *logged_at = now;
+        spdlog::warn("a request to the local API was refused: {}", allowed.error().message);
+      }
+      return error_reply(kForbidden, allowed.error().message);
     };
     return Route{method, pattern, guarded, true};
   };

@@ -12,6 +12,7 @@
 namespace sidelink::node {
 namespace {
 
+constexpr const char* kName = "state";
 constexpr int kReadTries = 3;
 constexpr std::string_view kUnreadMark = ".unread-";
 constexpr std::string_view kDamagedMark = ".damaged";
@@ -71,7 +72,8 @@ struct Reading {
 };
 using enum Reading::Outcome;
 
-Result<Reading> read_once(const std::filesystem::path& path, CarId car) {
+// `car` is the one whose entries it must hold, if that is known.
+Result<Reading> read_once(const std::filesystem::path& path, std::optional<CarId> car) {
   const Result<std::string> content = read_file(path);
   if (!content && errno == ENOENT) return Reading{kWhole};
   if (!content) return is_disk_fault(errno) ? Result<Reading>(Reading{kUnreadable}) : fail(content.error());
@@ -89,13 +91,13 @@ Result<Reading> read_once(const std::filesystem::path& path, CarId car) {
   CarState state = decode(in, format);
   if (!in.finished()) return Reading{kDamaged};
   for (const LedgerEntry& entry : state.entries)
-    if (entry.key.car != car)
+    if (car && entry.key.car != *car)
       return fail("{}: holds unreported bytes of car {}, and this is car {}", path.string(),
-                  raw(entry.key.car), raw(car));
+                  raw(entry.key.car), raw(*car));
   return Reading{kWhole, std::move(state)};
 }
 
-Result<Reading> read_state(const std::filesystem::path& path, CarId car) {
+Result<Reading> read_state(const std::filesystem::path& path, std::optional<CarId> car) {
   Result<Reading> reading = read_once(path, car);
   for (int tries = 1; tries < kReadTries && reading && reading->outcome != kWhole; ++tries)
     reading = read_once(path, car);
@@ -111,12 +113,16 @@ void set_aside(const std::filesystem::path& path, const std::filesystem::path& p
 
 }  // namespace
 
+std::vector<Bytes> stored_revocations(const std::filesystem::path& folder) {
+  return read_state(folder / kName, std::nullopt).value_or(Reading{kUnreadable}).state.revocations;
+}
+
 Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error && !is_disk_fault(error.value())) return fail("{}: {}", folder.string(), error.message());
   StateFile file;
-  file.path_ = folder / "state";
+  file.path_ = folder / kName;
   file.car_ = car;
   if (error) return file;
   file.lock_ = Descriptor(::open((folder / "lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));

@@ -21,6 +21,9 @@ struct CarState {
   friend bool operator==(const CarState&, const CarState&) = default;
 };
 
+// Those in that folder's file, as far as it can be read. It changes nothing, and takes no lock.
+std::vector<Bytes> stored_revocations(const std::filesystem::path& folder);
+
 class StateFile {
  public:
   // Makes the folder and locks it. A folder that is in use, or that holds a newer release's file or another

@@ -10,6 +10,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <memory>
 #include <sstream>
 #include <vector>
 
@@ -98,14 +99,19 @@ std::optional<uid_t> listed_owner_of_socket(Transport transport, const Address& 
 OwnUsers::OwnUsers() : users_{0, geteuid()}, group_(std::to_string(getegid())) {
   std::vector<char> group_text(kEntryBytesMax);
   std::vector<char> user_text(kEntryBytesMax);
+  passwd user{};
+  passwd* known = nullptr;
+  // A group does not list those whose first group it is. getpwent would disturb a program that hosts the car.
+  const std::unique_ptr<FILE, decltype(&fclose)> accounts(fopen("/etc/passwd", "re"), fclose);
+  while (accounts && fgetpwent_r(accounts.get(), &user, user_text.data(), user_text.size(), &known) == 0) {
+    if (user.pw_gid == getegid()) users_.insert(user.pw_uid);
+  }
   group entry{};
   group* found = nullptr;
   if (getgrgid_r(getegid(), &entry, group_text.data(), group_text.size(), &found) != 0 || found == nullptr)
     return;
   group_ = entry.gr_name;
   for (char** member = entry.gr_mem; *member != nullptr; ++member) {
-    passwd user{};
-    passwd* known = nullptr;
     if (getpwnam_r(*member, &user, user_text.data(), user_text.size(), &known) == 0 && known != nullptr)
       users_.insert(user.pw_uid);
   }
@@ -113,9 +119,10 @@ OwnUsers::OwnUsers() : users_{0, geteuid()}, group_(std::to_string(getegid())) {
 
 Result<> OwnUsers::own(Transport transport, const Address& from, const Address& to) const {
   const std::optional<uid_t> user = owner_of_socket(transport, from, to);
-  if (!user) return fail("its socket is closed, so its user is not known");
+  if (!user) return fail("its socket is closed, so its user is not known; keep it open until any answer has come");
   if (users_.contains(*user)) return {};
-  return fail("user {} is not the car's own: if it should be, add it to the group {}, and restart the car",
+  return fail("user {} is not the car's own: if it should be, run `adduser NAME {}`, and restart the car. A "
+              "group that only its process has does not count",
               *user, group_);
 }
 

@@ -18,7 +18,7 @@ std::optional<uid_t> owner_of_socket(Transport transport, const Address& from, c
 // The same from /proc, which is slower, for a kernel that lacks sock_diag.
 std::optional<uid_t> listed_owner_of_socket(Transport transport, const Address& from, const Address& to);
 
-// Root, this process's user, and those that its group lists as members when this is made. The same users may
+// Root, this process's user, and the accounts that are in its group when this is made. The same users may
 // read a raw output's pipe.
 class OwnUsers {
  public:

@@ -45,6 +45,10 @@ void warn_if_foreign(const wire::CredentialList& list, const wire::Trust& trust,
                 list_path(config).string(), config.city.string());
 }
 
+bool is_from_unknown_key(const wire::Credential& credential, const wire::Trust& trust) {
+  return credential.issuer > trust.keys().back().number;
+}
+
 Result<> check_credential(const wire::Credential& credential, const wire::Listed* listed,
                           const wire::Trust& trust, const MemberConfig& config, WallTime wall) {
   if (trust.accepts(credential, wall)) return {};
@@ -74,16 +78,18 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
     return fail(
         "{}: the fleet key that signed this credential is retired; put a list from `sidelink renew` at {}",
         name, list_path(config).string());
+  if (is_from_unknown_key(credential, trust))
+    return fail("{}: signed by a fleet key that {} does not know; copy the newest city file, or put the fleet's {} at {}",
+                name, config.city.string(), wire::kCredentialListName, list_path(config).string());
   return fail("{}: not signed by the fleet of {}", name, config.city.string());
 }
+
+bool is_ready(const LateRenewal& read) { return read.wait_for(0s) == std::future_status::ready; }
 
 // A car waits for a slow disk only if it can do nothing without what is stored there. Gives the read if it is
 // still under way, or has failed.
 LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& credential, wire::Trust& trust,
                                 WallTime wall, const MemberFiles* running) {
-  const auto is_ready = [](const LateRenewal& read) {
-    return read.wait_for(0s) == std::future_status::ready;
-  };
   LateRenewal read = running != nullptr ? running->late_renewal : LateRenewal();
   const bool begun = read.valid() && (!is_ready(read) || read.get().first);
   if (!begun) read = ask_disk([data = config.data, trust] { return read_renewal(data, trust); }).share();
@@ -178,7 +184,9 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
 }
 
 RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
+  constexpr int kTries = 3;
   auto found = load_renewal(data, known);
+  for (int tries = 1; tries < kTries && !found; ++tries) found = load_renewal(data, known);
   return {std::move(found), std::move(known)};
 }
 
@@ -190,7 +198,7 @@ void log_reload(const Result<>& outcome) {
 }
 
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
-                                      const MemberFiles* running) {
+                                      const MemberFiles* running, const std::function<void(wire::Trust&)>& add_learnt) {
   Result<wire::City> city = wire::load_city(config.city);
   if (!city) return fail(city.error());
   Result<wire::Identity> identity = wire::load_identity(config.identity);
@@ -225,13 +233,18 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   const uint32_t revocations_given = city->trust.revocation_version();
+  if (add_learnt && (is_from_unknown_key(credential, city->trust) ||
+                     (listed != nullptr && is_from_unknown_key(listed->credential, city->trust))))
+    add_learnt(city->trust);
   const LateRenewal late = role == wire::Role::kCar
                                ? take_stored_renewal(config, credential, city->trust, wall, running)
                                : LateRenewal();
   // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
-  if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good)
-    return fail(good.error());
+  if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good) {
+    const bool unread = late.valid() && is_ready(late) && !late.get().first;
+    return unread ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message) : fail(good.error());
+  }
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) *list = {};

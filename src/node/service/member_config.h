@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -46,9 +47,11 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 
 // The identity gets the longest-lasting credential for its keys: the key file's, the list's, or a stored
 // renewal. Also checks that it has that role, and that the city's fleet accepts it. On a reload, `running` is
-// what it is to replace: the member must stay the same, and the city must not go back.
+// what it is to replace: the member must stay the same, and the city must not go back. `add_learnt` applies
+// the records that a car has learnt on the road, and is called only if a credential's fleet key is unknown.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
-                                      const MemberFiles* running = nullptr);
+                                      const MemberFiles* running = nullptr,
+ const std::function<void(wire::Trust&)>& add_learnt = {});
 // For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
 // The record that ends a rotation ends the relay's old key, whichever key file it has.
