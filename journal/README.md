@@ -341,6 +341,10 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Cars that missed a rotation which 0.4.0 had begun were not listed](bug-badge-3-rotation-begun-by-0.4.0.md)
 - [An interrupted `renew .` changed some key files and not the list](bug-badge-4-interrupted-renewal-of-key-files.md)
 - [A user whose first group was the car's was refused by the local API](bug-badge-5-first-group.md)
+- [A relay that had taken a forked chain refused every later revocation](bug-badge-6-forked-chain-kept-for-good.md)
+- [`status` called a relay whose credential had lapsed a stranger](bug-badge-7-lapsed-relay-called-a-stranger.md)
+- [A reload that could not read the renewal put a void credential back](bug-badge-8-reload-drops-a-good-credential.md)
+- [A relay whose disk hung did not stop](bug-badge-lead-relay-stop-waits-for-its-disk.md)
 - [One failed read of its renewal kept a car from starting](bug-pane-5-one-failed-read-of-the-renewal.md)
 - [A client that did not wait for its answers was refused in silence](bug-pane-6-client-that-does-not-wait.md)
 - [The record's files had changed with no upgrade step](bug-pane-7-record-formats-without-a-step.md)

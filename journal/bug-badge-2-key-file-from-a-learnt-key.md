@@ -6,7 +6,7 @@
 
 **Cause.** The key file was judged by the city file, the list and the stored renewal. The records that the car had learnt on the road were applied only afterwards.
 
-**Fix.** When a credential names a fleet key that is not known, the car applies the records in its state file, or on a reload those that it runs with. If that key is still
+**Fix.** When a credential names a fleet key that is not known, a starting car applies the records in its state file. A reload starts from those that it runs with. If that key is still
 unknown, as on a parked car, the error asks for the list or the newest city file.
 
 **Cost.** Such a start reads the state file twice, and waits for up to 2 s for it.

@@ -17,12 +17,6 @@ namespace {
 constexpr Duration kSignalPoll = 20ms;
 constexpr Duration kOpeningWait = 100ms;  // after a stop
 
-// What is left behind may wake, and must not find the static objects destroyed.
-int leave_behind() {
-  node::await_log();
-  std::_Exit(kExitOk);
-}
-
 Result<int> run(const std::string& path) try {
   node::EventLoop loop;
   node::CarService::Handle car;
@@ -39,7 +33,7 @@ Result<int> run(const std::string& path) try {
       run_detached([path] { return node::load_car_config(path, true).and_then(node::CarService::open); });
   while (!stop_wanted && opening.wait_for(kSignalPoll) != std::future_status::ready)
     loop.run(node::system_now() + 1ms);
-  if (opening.wait_for(kOpeningWait) != std::future_status::ready) return leave_behind();
+  if (opening.wait_for(kOpeningWait) != std::future_status::ready) node::exit_past_hung_threads();
   auto opened = opening.get();
   if (!opened) return fail(opened.error());
   car = std::move(*opened);
@@ -52,7 +46,8 @@ Result<int> run(const std::string& path) try {
   node::run_under_watchdog(loop, [&] { car->offers(); });
   const bool whole = node::CarService::close(car.release());
   spdlog::info("stopped");
-  return whole ? kExitOk : leave_behind();
+  if (!whole) node::exit_past_hung_threads();
+  return kExitOk;
 } catch (const std::system_error& error) {
   return fail("{}", error.what());
 }

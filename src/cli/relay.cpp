@@ -2,9 +2,12 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <future>
+#include <thread>
 
 #include "base/background.h"
 #include "cli/command.h"
+#include "node/io/clock.h"
 #include "node/io/signals.h"
 #include "node/relay/relay_service.h"
 #include "node/service/log.h"
@@ -13,13 +16,29 @@
 namespace sidelink::cli {
 namespace {
 
+constexpr Duration kStopWithin = 4900ms;
+
+// The ledger survives being cut short, as it does a kill.
+void close_by(std::unique_ptr<node::RelayService> relay, Instant until) {
+  std::promise<void> closed;
+  const std::jthread timer([until, done = closed.get_future()] {
+    if (done.wait_for(until - node::system_now()) == std::future_status::ready) return;
+    spdlog::error("the disk has not answered in time, and is not waited for");
+    node::exit_past_hung_threads();
+  });
+  relay.reset();
+  closed.set_value();
+}
+
 Result<int> run(const std::string& path) {
   const Result<node::RelayConfig> config = node::load_relay_config(path);
   if (!config) return fail(config.error());
   node::log_in_background();
   node::EventLoop loop;
   std::unique_ptr<node::RelayService> relay;
+  Instant stop_by = kNever;
   const auto stop = [&] {
+    stop_by = std::min(stop_by, node::system_now() + kStopWithin);
     spdlog::info("handing cars over");
     relay->hand_over([&](bool complete) {
       if (!complete) spdlog::warn("no other relay took over in time; cars keep what was not acknowledged");
@@ -33,7 +52,7 @@ Result<int> run(const std::string& path) {
   spdlog::info(relay->describe());
   run_promptly();
   node::run_under_watchdog(loop);
-  relay.reset();
+  close_by(std::move(relay), stop_by);
   spdlog::info("stopped");
   return kExitOk;
 }

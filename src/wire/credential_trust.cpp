@@ -162,6 +162,14 @@ bool Trust::extends(const Trust& other) const {
   return root() == other.root() && std::ranges::mismatch(theirs, state_->records).in1 == theirs.end();
 }
 
+bool Trust::voids_all_that(const Trust& other) const {
+  const auto is_void_here = [&](const auto& entry) {
+    return revoked(entry.first.first, entry.first.second, entry.second.serial_min - 1);
+  };
+  return extends(other) || (root() == other.root() && keys() == other.keys() &&
+                            std::ranges::all_of(other.state_->revoked, is_void_here));
+}
+
 std::vector<Bytes> Trust::records_to_newest_key() const {
   const auto wanted = std::span(state_->records).first(state_->records_to_newest_key);
   return {wanted.begin(), wanted.end()};

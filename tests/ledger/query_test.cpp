@@ -287,6 +287,11 @@ TEST_F(Service, ARevocationStopsAQueryThatIsUnderWay) {
   EXPECT_THAT(read.error().message, HasSubstr("credential"));
 }
 
+TEST_F(Service, ARelayWhoseCredentialHasLapsedIsNotCalledAStranger) {
+  serve(0, fleet.issue(wire::Role::kRelay, 0, entropy, WallTime{1s}));
+  EXPECT_THAT(QueryClient(city, operator_identity).status(site(0)).error().message, HasSubstr("has expired"));
+}
+
 TEST_F(Service, BelievesOnlyTheRelayThatTheCityNames) {
   serve(0, fleet.issue(wire::Role::kRelay, 1, entropy));
   serve(1, wire::Fleet(entropy).issue(wire::Role::kRelay, 1, entropy));

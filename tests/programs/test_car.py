@@ -122,8 +122,7 @@ class Car(FleetTest):
         self.loopback_car(2, watching(1)).start()
         config = self.loopback_car(1, "").config
         for name in "example_sender", "example_row_sender":
-            ran = subprocess.run([SIDELINK.with_name(name), config, "7"], capture_output=True, text=True, check=True)
-            self.assertNotIn("frozen", ran.stderr, name)
+            self.assertNotIn("frozen", subprocess.check_output([SIDELINK.with_name(name), config, "7"], text=True))
 
     def stream_from_example(self, name: str) -> None:
         self.found_city(cars=2)

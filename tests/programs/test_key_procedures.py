@@ -93,6 +93,12 @@ class KeyProcedures(HomesTest):
         self.assertEqual(self.expiring(14), {"3": "file"})
         self.assert_only_the_parked_car_returns_with(LIST)
 
+        (renewal,) = self.home(self.sender).glob("**/renewal")
+        renewal.unlink()
+        renewal.mkdir()
+        self.sender.reload()
+        self.assertTrue(self.sender.ready(), "a reload that cannot read the renewal keeps the one in use")
+
         self.deliver([self.viewer], CITY)  # by which only its stored renewal is good
         self.viewer.stop()
         self.viewer.let_hang(self.folder)

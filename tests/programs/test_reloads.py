@@ -44,6 +44,16 @@ class Reloads(FleetTest):
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
         self.sidelink("status")
 
+    def test_a_relay_leaves_a_forked_chain_only_for_one_that_has_all_its_revocations(self) -> None:
+        self.start_relays()
+        self.sidelink("revoke", "car", "1")
+        self.relays[0].reload()
+        self.city.write_text(self.first_city)
+        for car, outcome in ("2", "not reloaded"), ("1", "reloaded"):
+            self.relays[0].stop()
+            self.sidelink("revoke", "car", car)
+            self.relays[0].start().reload(outcome)
+
     def test_a_reload_that_is_refused_still_brings_its_revocations(self) -> None:
         self.start_relays()
         self.loopback_car(1, GENERATED, "site = 0").start()
@@ -75,6 +85,19 @@ class Reloads(FleetTest):
         (self.folder / "disk").unlink()
         kept = self.folder / "data/relay-0/city-in-use.toml"
         until("its copy catches up", lambda: kept.exists() and kept.read_text() == self.city.read_text())
+
+    def test_such_a_relay_still_stops_in_time(self) -> None:
+        self.start_relays()
+        relay = self.relays[0]
+        relay.stop()
+        relay.let_hang(self.folder)
+        until("it is ready again", relay.start().ready)
+        (self.folder / "disk").touch()
+        self.sidelink("revoke", "car", "1")
+        relay.reload()
+        began = time.monotonic()
+        self.assertEqual(relay.stop(), 0)
+        self.assertLess(time.monotonic() - began, 5 + 2)  # with slack for a busy machine
 
     def test_a_car_reloads_while_a_second_try_to_read_its_renewal_hangs(self) -> None:
         (self.folder / "data/car-1/renewal").mkdir(parents=True)

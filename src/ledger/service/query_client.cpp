@@ -70,7 +70,7 @@ class QueryClient::Session {
     bool takes_batches = true;
     std::mutex mutex;
     Admit admit;
-    bool impostor = false;
+    const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
     Error failure;
     std::chrono::steady_clock::time_point next_try;
@@ -94,8 +94,15 @@ class QueryClient::Session {
     return answers;
   }
 
+  static const char* refusal_of(const wire::Credential& credential, SiteId id, const wire::Trust& trust) {
+    if (credential.role != wire::Role::kRelay || credential.id != raw(id) || !trust.issued(credential))
+      return "something other than this fleet's relay answers";
+    if (trust.accepts(credential, wall_time_now())) return nullptr;
+    return "by this machine's clock its credential has expired, so it needs the list from `sidelink renew`,";
+  }
+
   static const char* explain(httplib::Error error, const Lane& lane) {
-    if (lane.impostor) return "something other than this fleet's relay answers";
+    if (lane.refusal != nullptr) return lane.refusal;
     if (error == httplib::Error::Read || error == httplib::Error::Write)
       return "no answer, or this credential was refused,";
     return "unreachable";
@@ -103,9 +110,8 @@ class QueryClient::Session {
 
   void open(Lane& lane, const wire::Site& site) const {
     lane.admit = [this, &lane, id = site.id](const wire::Credential& credential) {
-      lane.impostor = credential.role != wire::Role::kRelay || credential.id != raw(id) ||
-                      !client_.city_.trust.accepts(credential, wall_time_now());
-      return !lane.impostor;
+      lane.refusal = refusal_of(credential, id, client_.city_.trust);
+      return lane.refusal == nullptr;
     };
     lane.http = std::make_unique<httplib::SSLClient>(ip_to_string(site.query), site.query.port);
     httplib::SSLClient& http = *lane.http;

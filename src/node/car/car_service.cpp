@@ -282,12 +282,15 @@ void CarService::reload_in_background() {
 
 Result<> CarService::reload() {
   EventLoop& loop = network_.loop();
-  const MemberFiles running = ask(loop, [&] { return member_files_; });
-  const auto add_learnt = [&](wire::Trust& trust) {
-    trust.catch_up_with(ask(loop, [&] { return process_->core().trust(); }));
-  };
+  const MemberFiles running = ask(loop, [&] {
+    MemberFiles files = member_files_;
+    const auto with_learnt = std::make_shared<wire::City>(*files.city);
+    with_learnt->trust.catch_up_with(process_->core().trust());
+    files.city = with_learnt;
+    return files;
+  });
   const Result<MemberFiles> loaded =
-      load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running, add_learnt);
+      load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running);
   ask(loop, [&] {
     reloaded_ = loaded.has_value();
     if (!loaded) return;

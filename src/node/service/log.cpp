@@ -58,9 +58,14 @@ const std::shared_ptr<BackgroundSink>& the_sink() {
   return sink;
 }
 
+void await_log() { the_sink()->await_written(); }
+
 }  // namespace
 
-void await_log() { the_sink()->await_written(); }
+void exit_past_hung_threads() {
+  await_log();
+  std::_Exit(EXIT_SUCCESS);
+}
 
 void log_in_background() {
   static std::once_flag once;

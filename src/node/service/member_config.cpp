@@ -115,7 +115,7 @@ void restore_kept_records(const MemberConfig& config, wire::Trust& trust) {
   if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return;
   const Result<wire::City> kept = wire::load_city(kept_city_path(config));
   if (!kept) return spdlog::warn("{}; it is passed over", kept.error().message);
-  if (kept->trust.root() != trust.root() || trust.extends(kept->trust)) return;
+  if (kept->trust.root() != trust.root() || trust.voids_all_that(kept->trust)) return;
   spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
                 kept_city_path(config).string());
   trust = kept->trust;
@@ -219,7 +219,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                   running->city->version);
     if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
       return fail(
-          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}",
+          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}, or "
+ "repeat the revocations of that file in yours and restart this relay",
           config.city.string(), kept_city_path(config).string());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {

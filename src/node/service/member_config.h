@@ -48,7 +48,7 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 // The identity gets the longest-lasting credential for its keys: the key file's, the list's, or a stored
 // renewal. Also checks that it has that role, and that the city's fleet accepts it. On a reload, `running` is
 // what it is to replace: the member must stay the same, and the city must not go back. `add_learnt` applies
-// the records that a car has learnt on the road, and is called only if a credential's fleet key is unknown.
+// the records that a starting car has stored, and is called only if a credential's fleet key is unknown.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running = nullptr,
  const std::function<void(wire::Trust&)>& add_learnt = {});
