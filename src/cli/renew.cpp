@@ -15,7 +15,8 @@ struct Options {
 bool lies_in(const FleetFolder& folder, const std::filesystem::path& path) {
   std::error_code error;
   return std::filesystem::equivalent(std::filesystem::absolute(path, error).parent_path(),
-                                     std::filesystem::absolute(folder.city_path(), error).parent_path(), error);
+                                     std::filesystem::absolute(folder.city_path(), error).parent_path(),
+                                     error);
 }
 
 Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days) {
@@ -68,15 +69,17 @@ Result<int> renew_list(FleetFolder& folder, int days) {
   return kExitOk;
 }
 
-// A file in the fleet's folder changes together with the list. Any other is written only after the list, since
-// a member whose credential outlasts the listed one would be offered no renewal. If that fails, `made` says why.
+// A file in the fleet's folder changes together with the list. Any other is written only after the list,
+// since a member whose credential outlasts the listed one would be offered no renewal. If that fails, `made`
+// says why.
 Result<> save(FleetFolder& folder, const std::vector<std::filesystem::path>& paths,
               std::vector<Result<wire::Identity>>& made) {
   for (const Result<wire::Identity>& identity : made) {
     if (identity) list_renewed_file(folder, identity->credential);
   }
   const auto draft = [&](size_t i) {
-    return made[i] && lies_in(folder, paths[i]) ? wire::save_identity(folder.draft_of(paths[i]), *made[i]) : Result<>();
+    return made[i] && lies_in(folder, paths[i]) ? wire::save_identity(folder.draft_of(paths[i]), *made[i])
+                                                : Result<>();
   };
   const auto write_elsewhere = [&](size_t i) {
     if (!made[i] || lies_in(folder, paths[i])) return Result<>();

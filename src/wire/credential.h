@@ -100,7 +100,7 @@ class Trust {
   bool apply_revocations(ByteView record);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
-  bool extends(const Trust& other) const;  // its chain begins with all of the other's
+  bool extends(const Trust& other) const;         // its chain begins with all of the other's
   bool voids_all_that(const Trust& other) const;  // it extends that one, or has forked and revoked no less
   std::vector<Bytes> records_to_newest_key() const;
 

@@ -389,8 +389,9 @@ struct Interrupted : Procedures, testing::WithParamInterface<Interruption> {
 };
 
 // The command is killed, or finds the disk full, at each of its writes in turn.
-void after_each_interruption(const std::filesystem::path& folder, const char* command,
-                             const std::function<void()>& check, const std::function<void()>& before = [] {}) {
+void after_each_interruption(
+    const std::filesystem::path& folder, const char* command, const std::function<void()>& check,
+    const std::function<void()>& before = [] {}) {
   const ScratchFolder first;
   std::filesystem::copy(folder, first.path());
   size_t interruptions = 0;
@@ -427,11 +428,14 @@ TEST_F(Procedures, AKeyFileElsewhereNeverOutlastsTheList) {
                           std::filesystem::copy_options::overwrite_existing);
   };
   const std::string command = fmt::format("renew '{}' --days 200", elsewhere.path().string());
-  after_each_interruption(folder.path(), command.c_str(), [&] {
-    run({"enrol car 9"});
-    EXPECT_LE(load_identity(elsewhere / "car-1.key").value().credential.expiry,
-              list().find(Role::kCar, 1)->credential.expiry);
-  }, put_back);
+  after_each_interruption(
+      folder.path(), command.c_str(),
+      [&] {
+        run({"enrol car 9"});
+        EXPECT_LE(load_identity(elsewhere / "car-1.key").value().credential.expiry,
+                  list().find(Role::kCar, 1)->credential.expiry);
+      },
+      put_back);
 }
 
 TEST_P(Interrupted, ACommandThatIsRunAgainLeavesTheFolderWhole) {

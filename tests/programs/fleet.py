@@ -82,7 +82,9 @@ class Member:
     def let_hang(self, folder: Path) -> None:
         """From its next start, files in that folder make its calls hang, as mock_hangs.cpp says."""
         mock = SIDELINK.with_name("mock_hangs.so")
-        self.program[:0] = ["env", f"LD_PRELOAD={mock}", f"MOCK_HANGS={folder}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+        self.program[:0] = [
+            "env", f"LD_PRELOAD={mock}", f"MOCK_HANGS={folder}", "ASAN_OPTIONS=verify_asan_link_order=0"
+        ]
 
     def reload(self, outcome: str = "reloaded") -> None:
         before = self.log.read_text().count(f"] {outcome}")

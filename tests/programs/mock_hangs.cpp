@@ -1,7 +1,8 @@
 // Preloaded into a car, this stands for a disk and a name server that have stopped answering. MOCK_HANGS
 // names a folder. Each sync waits while it has a file `disk`, and each search for a name while it has
 // `names`. While it has `reads`, so does each opening of a file in a folder `data`.
-// A file `misread` makes the next opening of a stored renewal fail. A file `stall` holds an output up for 100 ms, just as it hands a picture to the kernel.
+// A file `misread` makes the next opening of a stored renewal fail. A file `stall` holds an output up for 100
+// ms, just as it hands a picture to the kernel.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netdb.h>

@@ -122,7 +122,8 @@ class Car(FleetTest):
         self.loopback_car(2, watching(1)).start()
         config = self.loopback_car(1, "").config
         for name in "example_sender", "example_row_sender":
-            self.assertNotIn("frozen", subprocess.check_output([SIDELINK.with_name(name), config, "7"], text=True))
+            said = subprocess.check_output([SIDELINK.with_name(name), config, "7"], text=True)
+            self.assertNotIn("frozen", said)
 
     def stream_from_example(self, name: str) -> None:
         self.found_city(cars=2)

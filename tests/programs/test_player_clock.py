@@ -38,7 +38,8 @@ class PlayerClock(unittest.TestCase):
 
             def arrival(captured: float) -> float:
                 # Frames are repaired for a while, and then all are quick.
-                return captured + 0.002 + (slowest if captured < seed / 40 else draw.uniform(0, min(slowest, 0.03)))
+                delay = slowest if captured < seed / 40 else draw.uniform(0, min(slowest, 0.03))
+                return captured + 0.002 + delay
 
             frames = shown(arrival)
             self.assertLess(frames[0][0], 1.2, f"seed {seed}")

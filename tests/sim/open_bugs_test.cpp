@@ -33,7 +33,8 @@ TEST(KnownBug, FramesThatAViewerNeverHeardOfAreNotCountedAsDue) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
     duration_s = 10
     convoys = [{count = 1, receivers = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 0, do = "blackout", site = 0, for_s = 5, level = 1}])"), 1);
+    events = [{at_s = 0, do = "blackout", site = 0, for_s = 5, level = 1}])"),
+                                                1);
   const auto counted = judgement.summary["ledger"]["frames_due"].get<double>();
   ASSERT_GT(counted, 0);
   known_bug([&] { EXPECT_GT(counted, 0.9 * judgement.summary["frames"]["due"].get<double>()); });

@@ -137,7 +137,8 @@ struct CellularSpec {
   // carrier usually keeps the address. Turn it on to model one that does not. See journal/switches.md.
   bool handoff_new_address = false;
   // Cars are not told that they have no service, and the carrier bills what they send meanwhile. It is off
-  // because the manual asks integrators to tell them. Turn it on for those who do not. See journal/switches.md.
+  // because the manual asks integrators to tell them. Turn it on for those who do not. See
+  // journal/switches.md.
   bool silent_outages = false;
   // Modems sleep after this long without a packet (link/drx.h). It is off, at 0, because the brief's network
   // has no such delay. Turn it on to model a real carrier's. See journal/sleeping-modems.md.

@@ -144,9 +144,10 @@ class Reader {
     });
     const bool is_total = total != row.fields.end();
     if (!sims_.contains(sim) || has_totals_.try_emplace(sim, is_total).first->second == is_total) return {};
-    return fail(file_.error(row, is_total ? static_cast<size_t>(total - row.fields.begin()) : sim_column_,
-                            "this SIM has both records and a total, which may count its bytes twice; take one "
-                            "kind of row out of the file"));
+    return fail(
+        file_.error(row, is_total ? static_cast<size_t>(total - row.fields.begin()) : sim_column_,
+                    "this SIM has both records and a total, which may count its bytes twice; take one "
+                    "kind of row out of the file"));
   }
 
   const std::vector<Period>& dates_in(const std::string& text) {
@@ -169,9 +170,9 @@ class Reader {
       if (column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
       const std::string& text = row.fields[column];
       const std::string& name = file_.header()[column];
-      const bool tried = has_dates_[column] ||
-                         (searching && (!std::ranges::all_of(text, absl::ascii_isdigit) ||
-                                        absl::StrContains(absl::AsciiStrToLower(name), "dat")));
+      const bool tried =
+          has_dates_[column] || (searching && (!std::ranges::all_of(text, absl::ascii_isdigit) ||
+                                               absl::StrContains(absl::AsciiStrToLower(name), "dat")));
       const std::vector<Period>& read = dates_in(tried ? text : "");
       if (read.empty() && !has_dates_[column]) guess_at(row, column);
       if (read.empty() && has_dates_[column] && std::ranges::any_of(text, absl::ascii_isdigit))

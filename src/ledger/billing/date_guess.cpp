@@ -93,7 +93,8 @@ std::vector<Part> parts_of(std::string_view text) {
       });
       if (name != kMonthNames.end()) parts.push_back({static_cast<unsigned>(name - kMonthNames.begin()) + 1});
     } else if (run.size() >= 8) {
-      parts.insert(parts.end(), {part_of(run.substr(0, 4)), part_of(run.substr(4, 2)), part_of(run.substr(6, 2))});
+      parts.insert(parts.end(),
+                   {part_of(run.substr(0, 4)), part_of(run.substr(4, 2)), part_of(run.substr(6, 2))});
     } else if (run.size() > 2 || !(text.substr(0, at).ends_with(':') || text.substr(end).starts_with(':'))) {
       parts.push_back(part_of(run));
     }
@@ -105,7 +106,8 @@ std::optional<DateGuess> guess_from_words(std::string_view text, const Period& n
   const std::vector<Part> parts = parts_of(text);
   std::vector<Period> readings;
   const auto note = [&](Part of_year, Part of_month, std::optional<Part> of_day) {
-    if (const std::optional<Period> days = days_of(of_year, of_month, of_day, near)) readings.push_back(*days);
+    if (const std::optional<Period> days = days_of(of_year, of_month, of_day, near))
+      readings.push_back(*days);
   };
   for (size_t at = 0; at + 3 <= parts.size() && readings.empty(); ++at) {
     note(parts[at], parts[at + 1], parts[at + 2]);

@@ -231,7 +231,7 @@ HttpReply delete_site(CarService& service, const HttpRequest&) {
 std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) {
   const auto logged_at = std::make_shared<std::atomic<Instant>>(kLongAgo);
   const auto route = [&service, &users, &logged_at](Method method, const char* pattern,
-                                        HttpReply (*handle)(CarService&, const HttpRequest&)) {
+                                                    HttpReply (*handle)(CarService&, const HttpRequest&)) {
     const auto guarded = [&service, &users, logged_at, method, handle](const HttpRequest& request) {
       const Result<> allowed =
           method == Method::kGet ? Result<>() : users.own(Transport::kTcp, request.peer, request.local);

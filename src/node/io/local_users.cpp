@@ -119,11 +119,13 @@ OwnUsers::OwnUsers() : users_{0, geteuid()}, group_(std::to_string(getegid())) {
 
 Result<> OwnUsers::own(Transport transport, const Address& from, const Address& to) const {
   const std::optional<uid_t> user = owner_of_socket(transport, from, to);
-  if (!user) return fail("its socket is closed, so its user is not known; keep it open until any answer has come");
+  if (!user)
+    return fail("its socket is closed, so its user is not known; keep it open until any answer has come");
   if (users_.contains(*user)) return {};
-  return fail("user {} is not the car's own: if it should be, run `adduser NAME {}`, and restart the car. A "
-              "group that only its process has does not count",
-              *user, group_);
+  return fail(
+      "user {} is not the car's own: if it should be, run `adduser NAME {}`, and restart the car. A "
+      "group that only its process has does not count",
+      *user, group_);
 }
 
 }  // namespace sidelink::node

@@ -79,8 +79,10 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
         "{}: the fleet key that signed this credential is retired; put a list from `sidelink renew` at {}",
         name, list_path(config).string());
   if (is_from_unknown_key(credential, trust))
-    return fail("{}: signed by a fleet key that {} does not know; copy the newest city file, or put the fleet's {} at {}",
-                name, config.city.string(), wire::kCredentialListName, list_path(config).string());
+    return fail(
+        "{}: signed by a fleet key that {} does not know; copy the newest city file, or put the fleet's {} "
+        "at {}",
+        name, config.city.string(), wire::kCredentialListName, list_path(config).string());
   return fail("{}: not signed by the fleet of {}", name, config.city.string());
 }
 
@@ -198,7 +200,8 @@ void log_reload(const Result<>& outcome) {
 }
 
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
-                                      const MemberFiles* running, const std::function<void(wire::Trust&)>& add_learnt) {
+                                      const MemberFiles* running,
+                                      const std::function<void(wire::Trust&)>& add_learnt) {
   Result<wire::City> city = wire::load_city(config.city);
   if (!city) return fail(city.error());
   Result<wire::Identity> identity = wire::load_identity(config.identity);
@@ -219,8 +222,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                   running->city->version);
     if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
       return fail(
-          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}, or "
- "repeat the revocations of that file in yours and restart this relay",
+          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}, "
+          "or "
+          "repeat the revocations of that file in yours and restart this relay",
           config.city.string(), kept_city_path(config).string());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {
@@ -244,7 +248,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good) {
     const bool unread = late.valid() && is_ready(late) && !late.get().first;
-    return unread ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message) : fail(good.error());
+    return unread
+               ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message)
+               : fail(good.error());
   }
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);

@@ -51,7 +51,7 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 // the records that a starting car has stored, and is called only if a credential's fleet key is unknown.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running = nullptr,
- const std::function<void(wire::Trust&)>& add_learnt = {});
+                                      const std::function<void(wire::Trust&)>& add_learnt = {});
 // For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
 // The record that ends a rotation ends the relay's old key, whichever key file it has.
