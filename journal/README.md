@@ -470,6 +470,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [All relays restarted, and a blind receiver and its sender missed each other](bug-K8-all-restart-in-a-blackout.md)
 - [A car whose repairs were off said that it was idle](bug-port-8-off-said-idle.md)
 - [A slow round trip hid every other fault of a relay](bug-pace-1-2-slowness-hid-other-faults.md)
+- [A relay that made every repair late was kept if it was only a little slower](bug-pace-2-slightly-slower-relay-was-kept.md)
+- [The wait for a quicker relay outlasted the failover's 2 s](bug-meter-2-3-standby-outlasted-the-failover.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)
 - [A swamped road shows nothing](bug-K9-what-is-left.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)

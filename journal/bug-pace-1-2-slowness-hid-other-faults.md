@@ -1,9 +1,8 @@
 # A slow round trip hid every other fault of a relay
 
-**Found by** a model that tested from outside, as pace-1 and pace-2.
+**Found by** a model that tested from outside, as pace-1. [pace-2](bug-pace-2-slightly-slower-relay-was-kept.md) has the same cause.
 
-**How it showed.** With round trips of 50 ms or more, a relay that was cut off from a receiver was never left, and 0 of 47 damaged frames were rescued. Nor was a relay that took 53 ms
-and made every repair late, while its neighbours took 30.
+**How it showed.** With round trips of 50 ms or more, a relay that was cut off from a receiver was never left, and 0 of 47 damaged frames were rescued.
 
 **Cause.** A relay is in one trouble at a time, and "slow" outranked "astray". A slow relay is left only for one that is 25 ms sooner in a race, so no audition ever began.
 

@@ -517,6 +517,100 @@ TEST_F(Recovery, AFailoverDoesNotWaitForEachOfManySlowNeighbours) {
   EXPECT_LE(time_to_round_trip(kNear), 2s);
 }
 
+struct ManySlowNeighbours : Recovery {
+  // Gives the relay in use, which is the only quick one.
+  SiteId begin_among(size_t relays) {
+    Plan plan = Trip::plan();
+    plan.relays = relays;
+    plan.all_neighbours = true;
+    begin(plan);
+    const SiteId used = trip->car(kSender).relay().value();
+    trip->extra_delay = [this, used](const Datagram& datagram) {
+      return !is_cellular(datagram) ? 0ms : touches(datagram, used) ? lag : 32ms;
+    };
+    lag = 0ms;
+    return used;
+  }
+
+  Duration time_to_leave(SiteId site) {
+    const Instant began = trip->now();
+    while (trip->car(kFar).relay().value_or(site) == site && trip->now() < began + 6s) trip->run(1ms);
+    return trip->now() - began;
+  }
+
+  std::chrono::milliseconds lag{};
+};
+
+TEST_F(ManySlowNeighbours, ARelayThatDiesOrLagsJustAfterARoundIsLeftInTime) {
+  for (const bool dies : {false, true}) {
+    const SiteId used = begin_among(30);
+    const size_t rounds = trip->sent[Kind::kAnswerDown];
+    while (trip->sent[Kind::kAnswerDown] == rounds) trip->run(1ms);
+    if (dies) trip->stop_relay(used);
+    lag = 60ms;
+    EXPECT_LE(time_to_leave(used), 2s) << dies;
+  }
+}
+
+TEST_F(ManySlowNeighbours, ARelayThatDropsRepairsIsLeftInTime) {
+  for (const size_t relays : {9, 30}) {
+    const SiteId used = begin_among(relays);
+    trip->run(1s);
+    trip->drops = [](const Datagram& datagram) { return datagram.kind() == Kind::kRepair; };
+    lose_a_packet_of_every(5);
+    while (trip->sent[Kind::kUpload] == 0) trip->run(1ms);
+    EXPECT_LE(time_to_leave(used), 2s) << relays;
+  }
+}
+
+// Each try waits for the frames that pay for it.
+TEST_F(Recovery, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
+  Duration longest{};
+  for (const uint16_t quick : {0, 1, 2, 3, 5, 6, 7, 8}) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    trip.emplace(plan);
+    trip->add_car(CarId{4}, kSender, kMiddle);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return is_cellular(datagram) && !touches(datagram, SiteId(quick)) ? 25ms : 0ms;
+    };
+    while (trip->frames_shown(kFar) == 0) trip->run(1ms);
+    const Instant began = trip->now();
+    while (trip->car(kFar).relay() != SiteId(quick) && trip->now() < began + 6s) trip->run(1ms);
+    longest = std::max(longest, trip->now() - began);
+  }
+  EXPECT_LE(longest, 2s);
+}
+
+struct SlowCell : Recovery {
+  // A thin stream begins while its own site's relay is dead. The first relay that `names` gives then serves
+  // nothing but attaches.
+  Duration time_to_start_losing(const std::function<std::optional<Address>(const Datagram&)>& names) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    trip.emplace(plan);
+    trip->add_car(CarId{4}, kSender, kMiddle);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->stop_relay(kMiddle);
+    trip->extra_delay = [](const Datagram& datagram) { return is_cellular(datagram) ? 82ms : 0ms; };
+    trip->drops = [this, names](const Datagram& datagram) {
+      if (!lost) lost = names(datagram);
+      return datagram.to == lost && datagram.kind() != Kind::kAttach;
+    };
+    return time_to_round_trip(kFar);
+  }
+
+  std::optional<Address> lost;
+};
+
+TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
+  const Duration took = time_to_start_losing([](const Datagram& datagram) {
+    return datagram.kind() == Kind::kAttached ? std::optional(datagram.from) : std::nullopt;
+  });
+  EXPECT_LE(took, 2s);
+}
+
 using KnownBugOfRepairs = Recovery;
 
 // An audition and a move take seven round trips.
@@ -533,24 +627,16 @@ TEST_F(KnownBugOfRepairs, ARelayThatIsCutOffFromAReceiverIsLeftInTimeInAVerySlow
   known_bug([&] { EXPECT_LE(took, 2s); });
 }
 
-// Each try waits for the frames that pay for it.
-TEST_F(KnownBugOfRepairs, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
-  Duration longest{};
-  for (const uint16_t quick : {0, 1, 2, 3, 5, 6, 7, 8}) {
-    Plan plan = thin_plan(0.5, 0.9);
-    plan.relays = 9;
-    trip.emplace(plan);
-    trip->add_car(CarId{4}, kSender, kMiddle);
-    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
-    trip->extra_delay = [=](const Datagram& datagram) {
-      return is_cellular(datagram) && !touches(datagram, SiteId(quick)) ? 25ms : 0ms;
-    };
-    while (trip->frames_shown(kFar) == 0) trip->run(1ms);
-    const Instant began = trip->now();
-    while (trip->car(kFar).relay() != SiteId(quick) && trip->now() < began + 6s) trip->run(1ms);
-    longest = std::max(longest, trip->now() - began);
-  }
-  known_bug([&] { EXPECT_LE(longest, 2s); });
+using KnownBugOfSlowCells = SlowCell;
+
+// It dies just after its answer, and is found out only after the move.
+TEST_F(KnownBugOfSlowCells, ANewThinStreamSurvivesTheDeathOfTheRelayThatItChose) {
+  const Duration took = time_to_start_losing([](const Datagram& datagram) {
+    return goes_up(datagram, kSender) && datagram.kind() != Kind::kAttach ? std::optional(datagram.to)
+                                                                          : std::nullopt;
+  });
+  EXPECT_LT(took, 4s);
+  known_bug([&] { EXPECT_LE(took, 2s); });
 }
 
 TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {

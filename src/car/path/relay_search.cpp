@@ -23,11 +23,6 @@ Instant RelaySearch::all_tried(SiteId in_use, Instant since) const {
   return last;
 }
 
-int64_t RelaySearch::slow_count(Instant since) const {
-  return std::ranges::count_if(
-      rivals_, [&](const auto& each) { return each.second.slow && tried_since(each.first, since); });
-}
-
 int64_t RelaySearch::reach(SiteId site) const {
   if (!link_.in_reach(link_.home(), site)) return -1;
   return std::ranges::count_if(homes_, [&](SiteId home) { return link_.in_reach(home, site); });

@@ -46,8 +46,7 @@ class RelaySearch {
   Instant tried_at(SiteId site) const { return rival(site).tried; }
   // When the last of the other relays was tried. It is kNever if one has not been since then.
   Instant all_tried(SiteId in_use, Instant since) const;
-  int64_t slow_count(Instant since) const;  // of the relays that have been tried since then
-  int64_t reach(SiteId site) const;         // how many receivers can reach it, or -1 if we cannot
+  int64_t reach(SiteId site) const;  // how many receivers can reach it, or -1 if we cannot
   bool misplaced(SiteId in_use, Instant now) const;
   bool would_do(SiteId site, SiteId in_use, Trouble trouble, Instant now) const;
   // In trouble that began at `since`. It is kNever if no relay would do.

@@ -22,7 +22,7 @@ void SenderPath::begin(Instant now) {
                 : affordable()            ? PathState::kWorking
                                           : PathState::kThin;
   if (repairs()) link_.enter(stream_);
-  trouble_since_ = wakeup_ = now;
+  contact_.served_well = trouble_since_ = wakeup_ = now;
 }
 
 void SenderPath::end(Instant now) {
@@ -81,7 +81,6 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId site = delivery.place.site;
   const wire::Reply& reply = delivery.message.reply;
   wakeup_ = now;
-  if (delivery.round_trip && *delivery.round_trip < kFrameDeadline) quick_at_ = now;
   if (reply.unfit) search_.shun(site, now + kShunTime);
   for (Peer& peer : values(peers_)) {
     if (reply.strangers) peer.seats[site].introduced = false;
@@ -97,6 +96,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.asked >= leader_.answer.trip.sent) leader_ = {};
   if (delivery.round_trip && delivery.asked >= contact_.began) {
     contact_.took = *delivery.round_trip;
+    if (contact_.took < kFrameDeadline && !reply.unfit) contact_.served_well = delivery.asked;
     contact_.slow_since = contact_.took < kFrameDeadline  ? kNever
                           : contact_.slow_since == kNever ? now
                                                           : contact_.slow_since;
@@ -154,8 +154,7 @@ void SenderPath::tick(Instant now) {
   // The relay must hear from the car's new address before it can send anything more.
   if (moved && session(relay_) != nullptr) call(relay_, now);
   if (is_due(leader_.wins, now)) on_winner(Answer(leader_.answer), now);
-  if (standby_ && is_due(standby_ends(now), now))
-    move_to(standby_->answer.site, standby_->answer.trip.took, now);
+  if (standby_ && is_due(standby_ends(), now)) move_to(standby_->site, standby_->trip.took, now);
   auditions_.expire(now);
   if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
       won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
@@ -170,7 +169,7 @@ void SenderPath::tick(Instant now) {
     serving_ = relay_;
   const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
   const bool was_astray = std::exchange(astray_, std::ranges::any_of(values(peers_), ill_served));
-  const Trouble trouble = standby_ ? standby_->trouble : find_trouble(now);
+  const Trouble trouble = standby_ ? trouble_ : find_trouble(now);
   // A doubt that ends in silence is one trouble.
   if (trouble > trouble_ && (trouble != kSilent || trouble_ != kDoubted)) trouble_since_ = now;
   // A slow relay may have been so for long, and this is a new reason to search.

@@ -125,6 +125,7 @@ class SenderPath {
     Duration took{};              // by the last round trip
     Instant slow_since = kNever;  // kLongAgo once that is known to be no spike
     Instant unfit_until = kLongAgo;
+    Instant served_well = began;  // the last call that had a quick and fit reply
     Instant asked = kNever, called = kLongAgo,
             replied_to = began;  // calls: the oldest open, the newest, and the newest answered
     Instant summoned = kLongAgo;
@@ -142,11 +143,6 @@ class SenderPath {
   struct Leader {
     Answer answer;
     Instant wins = kNever;
-  };
-  // The best of the rivals that have won, while all of those are unfit or too slow for repairs.
-  struct Standby {
-    Answer answer;
-    Trouble trouble{};  // of the relay that it replaces
   };
 
   StreamAt place(SiteId site) const { return {site, stream_, context_.id()}; }
@@ -178,7 +174,7 @@ class SenderPath {
   void on_rival(const RelayLink::Delivery& delivery, Instant now);
   bool may_have_returned(Instant now) const;
   void on_winner(const Answer& winner, Instant now);
-  Instant standby_ends(Instant now) const;
+  Instant standby_ends() const;
   void move_to(SiteId site, Duration took, Instant now);
 
   // sender_auditions.cpp
@@ -197,12 +193,11 @@ class SenderPath {
   Trouble trouble_ = Trouble::kSilent;
   bool astray_ = false;  // a receiver is ill served, whatever worse trouble there is
   Instant trouble_since_ = kLongAgo;
-  Instant quick_at_ = kLongAgo;  // the last round trip, to any relay, that left time for a repair
   SiteId relay_ = kNoSite;
   SiteId serving_ = kNoSite;  // the same, or the last one while it works and the receivers are on their way
   Contact contact_;
   Leader leader_;
-  std::optional<Standby> standby_;
+  std::optional<Answer> standby_;  // the best rival that has won, while all of those are poor
   Auditions auditions_;
   Instant summoned_ = kLongAgo;  // anyone, to any relay
   uint8_t summons_count_ = 0;

@@ -7,13 +7,7 @@ namespace {
 using enum Trouble;
 using std::views::values;
 
-// However many relays are left to try, a stream that has none must move in time to prove its new path.
-constexpr Duration kStandbyMax = 1200ms;
-
 constexpr double kLongSearchShare = 0.2;  // of the income
-
-// If so many are slow and none is quick, the car's own cell is taken to be the cause.
-constexpr int64_t kSlowRelaysMax = 3;
 
 bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
 
@@ -137,18 +131,21 @@ void SenderPath::on_winner(const Answer& winner, Instant now) {
   const auto rank = [&](const Answer& answer, Duration handicap) {
     return std::tuple(!answer.fit, -search_.reach(answer.site), answer.trip.took + handicap);
   };
-  if (!standby_) standby_ = {winner, std::max(trouble_, kDoubted)};
-  if (rank(winner, kClearlySooner) < rank(standby_->answer, 0us)) standby_->answer = winner;
+  // A standby may die unseen, so of two that are alike the newer is taken, unless the older is our own
+  // site's.
+  const Duration handicap = standby_ && standby_->site == link_.home() ? kClearlySooner : -kClearlySooner / 2;
+  if (!standby_ || rank(winner, handicap) < rank(*standby_, 0us)) standby_ = winner;
+  trouble_ = std::max(trouble_, kDoubted);
 }
 
-// A stream that has no relay does not wait in a cell that has long been slow, where none will be quicker.
-Instant SenderPath::standby_ends(Instant now) const {
-  const bool slow_cell =
-      standby_->trouble == kSilent && standby_->answer.fit && now - quick_at_ > kFailoverMax;
-  if (slow_cell && search_.slow_count(quick_at_) >= kSlowRelaysMax) return now;
-  const Instant tried = search_.all_tried(relay_, slow_cell ? quick_at_ : trouble_since_) + kFrameDeadline;
-  const bool has_none = standby_->trouble == kDoubted || standby_->trouble == kSilent;
-  return has_none && standby_->answer.fit ? std::min(tried, trouble_since_ + kStandbyMax) : tried;
+// The relay in use may have failed just after it last served well. However many others are left to try, the
+// move must then begin in time for a summons, a call and the answers, and for paying for them.
+Instant SenderPath::standby_ends() const {
+  Instant failed = contact_.served_well;
+  for (const Peer& peer : values(peers_)) failed = std::min(failed, peer.lost);
+  const Duration proving = gathering_time() + 2 * standby_->trip.took + kRepeatGap;
+  return std::min(search_.all_tried(relay_, trouble_since_) + kFrameDeadline,
+                  failed + kFailoverMax - proving);
 }
 
 // Blind receivers are told through the old relay, which may work after all.
