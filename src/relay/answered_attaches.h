@@ -6,9 +6,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <utility>
 
+#include "base/recent_set.h"
 #include "relay/config.h"
 
 namespace sidelink::relay {
@@ -16,33 +16,26 @@ namespace sidelink::relay {
 class AnsweredAttaches {
  public:
   explicit AnsweredAttaches(const std::vector<uint64_t>& undated) {
-    for (const uint64_t name : undated) add_to(undated_, name);
+    for (const uint64_t name : undated) undated_.add(name);
   }
 
-  bool contains(uint64_t name) const { return names_.contains(name); }
+  bool contains(uint64_t name) const { return dated_.contains(name) || undated_.contains(name); }
 
   void add(uint64_t name, bool dated) {
-    add_to(dated ? dated_ : undated_, name);
-    if (!dated) untaken_ = std::min(untaken_ + 1, undated_.size());
+    (dated ? dated_ : undated_).add(name);
+    if (!dated) untaken_ = std::min(untaken_ + 1, undated_.oldest_first().size());
   }
 
   std::vector<uint64_t> take_undated() {
-    return {undated_.end() - static_cast<ptrdiff_t>(std::exchange(untaken_, 0)), undated_.end()};
+    const auto end = undated_.oldest_first().end();
+    return {end - static_cast<ptrdiff_t>(std::exchange(untaken_, 0)), end};
   }
 
  private:
-  void add_to(std::deque<uint64_t>& order, uint64_t name) {
-    if (order.size() == kAnsweredMax) {
-      names_.erase(order.front());
-      order.pop_front();
-    }
-    names_.insert(name);
-    order.push_back(name);
-  }
+  using Names = RecentSet<absl::flat_hash_set<uint64_t>>;
 
-  absl::flat_hash_set<uint64_t> names_;
-  std::deque<uint64_t> dated_;  // each with the oldest first
-  std::deque<uint64_t> undated_;
+  Names dated_{kAnsweredMax};
+  Names undated_{kAnsweredMax};
   size_t untaken_ = 0;
 };
 
