@@ -320,6 +320,12 @@ TEST_P(KnownBug, ASourceThatHangsAtAStandstillKeepsACarThatHasLeft) {
   known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
+TEST_P(KnownBug, ALeaderThatOffersNoPositionForLongIsLookedPast) {
+  const Driver leader{.far = steady(22, 14), .fixes_until = 30s};
+  const std::vector<int> shown = drive({{steady(0, 14)}, leader, {steady(44, 14)}}, 70s);
+  known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
+}
+
 TEST_P(KnownBug, NoisyFixesNowAndThenMissTheLeader) {
   gnss = kReceivers[2];
   int missed = 0;

@@ -90,18 +90,17 @@ class Gpsd(FleetTest):
         until("it has found gpsd", lambda: "has no fix" in car.log.read_text())
         began, seconds = time.monotonic(), itertools.count(1)
 
-        def stand_until_it_has_said(times: int, set_back: int) -> None:
+        def stand_until_it_says(words: str, set_back: int) -> None:
             for second in itertools.islice(seconds, 20):
                 time.sleep(max(0, began + second - time.monotonic()))
                 os.write(terminal, sentences(second - set_back, 0, 0, 0, speed=0))
-                if second > 3 and car.log.read_text().count("gives fixes\n") >= times:
+                if second > 3 and words in car.log.read_text().rsplit("gpsd at", 1)[1]:
                     return
             self.fail(car.log.read_text())
 
-        stand_until_it_has_said(1, set_back=0)
-        said = car.log.read_text().count("gives fixes\n")
+        stand_until_it_says("gives fixes\n", set_back=0)
         list(itertools.islice(seconds, 6))
-        stand_until_it_has_said(said + 1, set_back=1)
+        stand_until_it_says("gives fixes that may be a second late, so the car offers no position", set_back=1)
 
     def test_one_lost_sentence_does_not_cost_every_later_fix_its_heading(self) -> None:
         """The car stands, so only its receiver can say which way it faces."""

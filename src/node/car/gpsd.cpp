@@ -128,7 +128,10 @@ void Gpsd::hand_on(const std::optional<car::Fix>& fix, Instant now) {
   if (!fix || behind_) return;
   fixed_at_ = now;
   const Result<> taken = take_(*fix);
-  say(taken ? "" : "gives a bad fix: " + taken.error().message);
+  if (!taken) return say("gives a bad fix: " + taken.error().message);
+  say(fix->age_doubt > 0us ? "gives fixes that may be a second late, so the car offers no position: if their "
+                             "clock was only set back, restart the car"
+                           : "");
 }
 
 std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
