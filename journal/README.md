@@ -219,7 +219,13 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Answers to uplinks that were held past midnight went under the day before](bug-checker-5-held-past-midnight.md)
 - [H.264 that lacked its last bytes was shown if ffmpeg decoded it](bug-J11-last-bytes.md)
 - [A thin stream had more than its rate](bug-pictures-19-thin-stream-overshoots.md)
-- [What is left open in pictures, and why](bug-pictures-left-open.md)
+- [A server that makes up its reports hides its camera's lag](bug-K3-made-up-reports.md)
+- [A peer of 0.3.0 whose clock is slewed makes frames late](bug-J7-slewed-peer.md)
+- [Bytes that are altered inside a camera, and still decode, are shown](bug-J11-altered-bytes.md)
+- [A local camera whose delay is not declared is taken to need 20 ms](bug-J14-undeclared-delay.md)
+- [A faint road user can fade from a small frame](bug-J19-faint-road-users.md)
+- [H.265 with intra refresh cannot be joined](bug-cabin-12c-h265-intra-refresh.md)
+- [A camera that counts frames is withheld for good after a slip](bug-J32-slip-that-no-report-shows.md)
 - [A new seat was not told its car's headers](bug-wheel-6-headers-not-told-again.md)
 - [A relay that made every repair late was kept for good](bug-core-2-late-relay-was-kept.md)
 - [A relay took a longer route for a crowded cell](bug-core-3-longer-route-taken-for-a-crowd.md)
@@ -364,6 +370,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A narrow MTU made a stream thin](bug-link-3-narrow-mtu.md)
 - [Ordinary jitter made a stream change relay every second](bug-link-4-jitter-moved-streams.md)
 - [An unnamed modem's own route let the video through](bug-link-5-wide-route.md)
+- [A radio that came back under another name was never used again](bug-port-2-radio-under-a-new-name.md)
+- [A modem that came back under another name carried a display's video](bug-port-5-modem-under-a-new-name.md)
+- [Offers crossed the modem until something had used its gateway](bug-link-9-offers-before-the-gateway.md)
 - [The fence refused a radio that is routed by source address](bug-link-6-routed-by-source.md)
 - [Undoing an addition dropped a disk uncounted](bug-office-1-undone-addition.md)
 - [A change of domains hid three lost disks](bug-office-2-domain-change.md)
@@ -404,6 +413,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One bad link kept the others' pictures reduced](bug-pictures-4-bad-link.md)
 - [A viewer with a bad link was shown nothing for up to 12 s](bug-wheel-2-bad-link-shut-out.md)
 - [One bad link kept the others' pictures reduced past the limits, through the encoder's own delay](bug-port-1-ration-missed-the-aftermath.md)
+- [The built-in encoder kept a good viewer's pictures reduced for over 15 s a minute](bug-port-10-encoder-stayed-reduced.md)
 - [A stream that could not shrink jumped the queue](bug-pictures-5-fixed-stream-jumped-the-queue.md)
 - [A slow radio, a yield or a turn hid the frozen camera's warning](bug-pictures-6-warning-hidden.md)
 - [A night road was withheld once its camera slowed down](bug-pictures-7-night-road.md)
@@ -528,6 +538,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Streams passed the warning round, and a waiting one starved](bug-lens-4-streams-passed-the-warning-round.md)
 - [Video crossed a modem whose subnet was the display's own](bug-lens-2-same-subnet.md)
 - [A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted](bug-lens-3-clock-set-back-unseen.md)
+- [After a receiver's clock was set back, ordinary drift ended the car's position](bug-link-7-drift-ended-the-position.md)
+- [A car offered no position without saying so, and its follower looked past it](bug-pane-9-no-position-and-no-word.md)
 - [The computer's drift was added to the age of gpsd's fixes, without bound](bug-pane-3-drift-on-a-standing-lag.md)
 - [After one lost sentence, no fix from gpsd had a heading again](bug-gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](bug-lens-1-flickering-light.md)

@@ -11,7 +11,7 @@ order of its numbers, so if the least and the greatest ending agree, the true on
 last bit, so it needs no second command.
 
 **What lost, and wrong guesses.** No flag of ffmpeg's notices the cut. Refusing these forms would refuse intra refresh. Bytes that are altered and
-still decode have no fix: the result is a valid stream of another picture, and no codec or RTP carries a checksum from before the damage.
+still decode have no fix: the result is a valid stream of another picture, as [its own entry](bug-J11-altered-bytes.md) shows.
 
 **Cost.** Such a camera is decoded twice, side by side. At 720p in 4:2:2 two real cars showed 150 of 150 frames, as before.
 

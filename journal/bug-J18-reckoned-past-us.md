@@ -16,6 +16,6 @@ On three real cars at 25 m/s, the leader gave 22 m/s in its last fix. Release 0.
 **What lost, and wrong guesses.** We had taken all of J18 for the limit that noise sets. Holding only cars that were surely in our lane left 5 of the 20.
 
 **What is left.** Most of the 33 show no car for a while, or drop one late. In a few another car is shown for a time. Any run of noisy fixes from the
-next lane can also come from ours, so no rule avoids both. `KnownBug.NoisyFixesNowAndThenMissTheLeader` shows the commonest.
+next lane can also come from ours, so no rule avoids both, and a stricter one only trades a wrong car for blanks. `KnownBug.NoisyFixesNowAndThenMissTheLeader` shows the commonest.
 
 **Test.** `ExactFixes.ALeaderWhoseLastSpeedWasTooLow...`, and `OneReceiver.NoNoiseReplacesALeaderThatHasLostItsFix`.

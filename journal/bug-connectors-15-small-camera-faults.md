@@ -8,7 +8,7 @@
 **Cause.** The write had no limit, each request had a new memory of the camera, only one SPS was kept, and the scheme was compared with its case.
 
 **Fix.** The write gives up after 3 s. The service keeps the memory. [Sets are kept by id](bug-connectors-4-lost-pps.md). Any address needs the delay.
-H.265 with intra refresh [cannot be joined](bug-pictures-left-open.md). The wait for a stalled ffmpeg is no longer blamed on a slow computer.
+H.265 with intra refresh [cannot be joined](bug-cabin-12c-h265-intra-refresh.md). The wait for a stalled ffmpeg is no longer blamed on a slow computer.
 
 **Cost.** None that we know.
 

@@ -20,9 +20,10 @@ second, distances are too long by that way. Cars behind do not see this one as t
 connection has no lag, and the car's own clock is often set from the same receiver. We first allowed up to 3 s, and reckoned the way at the fix's own speed. A model that
 tested from outside (link-1) then had a car with late fixes set off from a light, and it was shown the car behind. The way now allows for speeding up at 4 m/s².
 We also offered such positions, since others could only take the car to be further back. But that changes the order of cars, and a follower looked past its leader (link-6).
-And ordinary drift between the two clocks moved the loss away from a whole second, which ended the position after minutes or hours (link-7). Drift is now followed.
+And ordinary drift between the two clocks moved the loss away from a whole second, which ended the position after minutes or hours ([link-7](bug-link-7-drift-ended-the-position.md)). Drift is now followed.
 
-**What is left.** A step of 2 to 9 s in a longer gap gives the same reports as a lag of that length, and so old a fix may be from before a turn. It still gives no
+**What is left.** A step of 2 to 9 s in a longer gap gives the same reports as a lag of that length, and so old a fix may be from before a turn. No later report tells them apart either: a steady lag shifts
+every fix alike, as a step does. So any rule that gives a position in the one case gives a wrong one in the other. It still gives no
 position, as `KnownBug.AClockThatIsSetBackByTwoSecondsInAGapGivesNoPosition` shows.
 
 **Test.** `ReportAges.ADateThatHasTheReportsOfTwoFixes...`, `ReportAges.ASecondThatIsLostInAGap...`, `ReportAges.DriftDoesNotEnd...`, `OnDemand.APositionThatMayBeLate...`, the two `FixesThatMayBeLate...`, and with the real gpsd

@@ -100,7 +100,7 @@ class Gpsd(FleetTest):
 
         stand_until_it_says("gives fixes\n", set_back=0)
         list(itertools.islice(seconds, 6))
-        stand_until_it_says("gives fixes that may be a second late, so the car offers no position", set_back=1)
+        stand_until_it_says("may be a second late, so the car offers no position", set_back=1)
 
     def test_one_lost_sentence_does_not_cost_every_later_fix_its_heading(self) -> None:
         """The car stands, so only its receiver can say which way it faces."""
