@@ -224,6 +224,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Bytes that are altered inside a camera, and still decode, are shown](bug-J11-altered-bytes.md)
 - [A local camera whose delay is not declared is taken to need 20 ms](bug-J14-undeclared-delay.md)
 - [A faint road user can fade from a small frame](bug-J19-faint-road-users.md)
+- [H.265 with several slices and SAO has slightly wrong colours](bug-J20-colours-at-slices.md)
 - [H.265 with intra refresh cannot be joined](bug-cabin-12c-h265-intra-refresh.md)
 - [A camera that counts frames is withheld for good after a slip](bug-J32-slip-that-no-report-shows.md)
 - [A new seat was not told its car's headers](bug-wheel-6-headers-not-told-again.md)
