@@ -110,6 +110,30 @@ Duration least_spacing(std::vector<Instant> ready, Duration error, SeededEntropy
   return least;
 }
 
+TEST(TriggeredCameras, ComeApartIfOneRateIsAMultipleOfTheOther) {
+  constexpr Duration kLength = 6ms;
+  for (const Duration other_period : {kPeriod / 2, 2 * kPeriod, 3 * kPeriod}) {
+    for (const Duration offset : {-2ms, 0ms, 2ms}) {
+      const std::array periods{kPeriod, other_period};
+      std::array ready{Instant{1h}, Instant{1h} + offset};
+      const auto turn_of = [&](size_t camera) {
+        const Instant last = ready.at(camera) - periods.at(camera);
+        return Turn{last, last, last + kLength, kLength};
+      };
+      while (ready[0] < Instant{1h} + 10s) {
+        const size_t own = ready[0] <= ready[1] ? 0 : 1;
+        const std::array other{Neighbour{.need = {.period = periods.at(1 - own)}, .turn = turn_of(1 - own)}};
+        ready.at(own) += periods.at(own) +
+                         shift_to_clear(other, StreamId{own}, turn_of(own), periods.at(own), ready.at(own));
+      }
+      const Duration cycle = std::ranges::min(periods);
+      const Duration apart = std::chrono::abs(ready[0] - ready[1]) % cycle;
+      EXPECT_GE(std::min(apart, cycle - apart), kLength)
+          << to_ms(other_period) << " ms, " << to_ms(offset) << " ms";
+    }
+  }
+}
+
 TEST(TriggeredCameras, ThatBeginInStepComeApart) {
   SeededEntropy entropy(1);
   for (const size_t cameras : {2, 3, 6}) {

@@ -117,12 +117,14 @@ Duration shift_to_clear(std::span<const Neighbour> neighbours, StreamId stream, 
   Duration after = kClearance;
   bool in_step = false;
   for (const Neighbour& each : neighbours) {
-    // A stream of another frame rate slides past ours whatever we do.
-    if (!each.is_foreseen(now) || std::chrono::abs(each.need.period - period) > period / 50) continue;
-    const Duration ahead = ((each.turn.ready - own.ready) % period + period) % period;
-    in_step = in_step || std::min(ahead, period - ahead) < kInStep;
+    if (!each.is_foreseen(now)) continue;
+    // Unless one frame rate is a multiple of the other, its turns slide past ours whatever we do.
+    const Duration cycle = std::min(period, each.need.period);
+    if ((std::max(period, each.need.period) + cycle / 50) % cycle > cycle / 25) continue;
+    const Duration ahead = ((each.turn.ready - own.ready) % cycle + cycle) % cycle;
+    in_step = in_step || std::min(ahead, cycle - ahead) < kInStep;
     after = std::min(after, ahead - own.length);
-    before = std::min(before, period - ahead - each.turn.length);
+    before = std::min(before, cycle - ahead - each.turn.length);
   }
   if (in_step) {
     const auto round = static_cast<uint64_t>(own.ready.time_since_epoch() / kLotKeptFor);
