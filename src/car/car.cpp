@@ -123,7 +123,7 @@ struct Car::Parts {
     context.channel.pass(context.output.direct, before, now);
   }
 
-  void on_offer(ByteView datagram, Instant arrived) {
+  void on_offer(ByteView datagram, Instant arrived, Instant now) {
     absl::InlinedVector<CarId, kWatchesMax> watched;
     absl::InlinedVector<StreamId, kWatchesMax> live;
     for (const Watch& watch : watches) {
@@ -133,7 +133,7 @@ struct Car::Parts {
     const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched, live);
     Watch* watch = car ? find_watch(*car) : nullptr;
     if (watch == nullptr) return;
-    watch->note_offer();
+    watch->note_offer(now);
     waits.note_offer(*car, offers.find(*car)->offer, arrived);
   }
 
@@ -306,7 +306,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
   context.channel.overhear(*parsed, arrived);
   switch (parsed->kind) {
     case wire::Kind::kOffer:
-      return on_offer(datagram, arrived);
+      return on_offer(datagram, arrived, now);
     case wire::Kind::kRecords:
       offers.on_records(datagram, now);
       return enforce_trust(now);
