@@ -471,6 +471,10 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A viewer whose feedback was late kept the others' pictures reduced](bug-meter-1-late-feedback.md)
 - [A late frame held up the decoder, and made a timely one late too](bug-K9-late-frame-held-the-decoder.md)
 - [Frames that were just in time seemed to be withheld](bug-J49-just-in-time.md)
+- [Triggered cameras of 30 and 15 frames a second were never parted](bug-meter-4-cameras-at-multiple-rates.md)
+- [A waiting sender that the others could not hear starved](bug-meter-5-unheard-sender-starved.md)
+- [A viewer that was heard only over cellular kept the others' pictures reduced](bug-meter-6-unheard-viewer-reduced-the-others.md)
+- [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)
 - [Four seeds of 0.2.0 stalled after their faults had healed](bug-J42-stalls-after-healing.md)

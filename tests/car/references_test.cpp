@@ -18,9 +18,9 @@ class References : public TripTest {
                   .reduced_hold = reduced_hold});
   }
 
-  void start_source(SourceInfo source) {
+  void start_source(SourceInfo source, bool repair = false) {
     Plan plan = Trip::plan();
-    plan.policy.repair = false;
+    plan.policy.repair = repair;
     trip.emplace(plan);
     source.codec = Codec::kVp8Tiles;
     trip->car(kSender).start_streaming(source);
@@ -120,6 +120,29 @@ TEST_F(References, TheLimitsHoldBesideAReceiverThatLosesNothingButWhoseFeedbackI
       return datagram.path == Datagram::Path::kDirect && Street::car_at(datagram.from) == kFar ? lag : 0us;
     };
     expect_limits_kept(0);
+  }
+}
+
+// The scene is too hard for a frame whose reference is over four frames old, and for the 30 frames after one.
+TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularOrNotAtAll) {
+  for (const bool cellular : {true, false}) {
+    start_source({.floor_bytes_per_s = 6'000 / 0.033, .nominal_bytes_per_s = 24'000 / 0.033}, true);
+    trip->drops = [=](const Datagram& datagram) {
+      return Street::car_at(datagram.from) == kFar && (datagram.path == Datagram::Path::kDirect || !cellular);
+    };
+    std::string frames;
+    int left = 0;
+    count(cellular ? 1818 : 330, [&](const ReferenceState& state) {
+      left = state.key_wanted || (state.decoded & 0xf) == 0 ? 31
+             : state.whole_wanted                           ? 0
+                                                            : std::max(0, left - 1);
+      trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
+      frames += left > 0 ? 'r' : '-';
+      return false;
+    });
+    EXPECT_EQ(frames.find(std::string(151, 'r')), std::string::npos) << cellular;
+    EXPECT_GT(std::ranges::count(frames, 'r'), 0);
+    EXPECT_LT(std::ranges::count(frames, 'r'), 454);
   }
 }
 

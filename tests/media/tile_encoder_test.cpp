@@ -234,6 +234,21 @@ TEST(TileEncoder, HardPicturesOfLongAgoDoNotDelayTheWholePicture) {
   EXPECT_LT(reduced_after_spells_of_noise({70, 100, 400, 150}), 60);
 }
 
+TEST(TileEncoder, SmallFramesOfASlowCameraKeepTheLeastRate) {
+  for (const double fps : {10, 12, 15}) {
+    const EncoderSettings settings{.format = {.size = {640, 360}, .fps = fps}, .bitrate_mbps = 2};
+    const auto pictures = road(settings);
+    TiledStream stream(settings);
+    stream.least_bytes_per_s = 62'500;
+    const size_t wanted = std::max(kSmallestFrameBytes, static_cast<size_t>(stream.least_bytes_per_s / fps));
+    double bytes = 0;
+    for (int n = 0; n < 60; ++n)
+      bytes += static_cast<double>(send(stream, *pictures->read().value(), wanted).encoded.bytes);
+    EXPECT_GE(bytes / 60 * fps, stream.least_bytes_per_s) << fps;
+    EXPECT_LT(bytes / 60, 1.06 * static_cast<double>(wanted)) << fps;
+  }
+}
+
 TEST(TileEncoder, TheWholePictureReturnsAtOnceIfThatIsWanted) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);

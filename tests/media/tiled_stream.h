@@ -33,6 +33,7 @@ class TiledStream {
     request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
     request.receivers.full_frames_only = full_frames_only;
     request.receivers.whole_wanted = whole_wanted;
+    request.receivers.least_bytes_per_s = least_bytes_per_s;
     SentFrame sent;
     sent.encoded = encoder_
                        ->encode(picture, request,
@@ -66,6 +67,7 @@ class TiledStream {
   RowWaiter await_rows;
   bool full_frames_only = false;
   bool whole_wanted = false;
+  double least_bytes_per_s = 0;
 
  private:
   std::unique_ptr<TileEncoder> encoder_;

@@ -11,6 +11,7 @@
 #include "car/path/sender_path.h"
 #include "car/sending/advertiser.h"
 #include "car/sending/budget.h"
+#include "car/sending/lag.h"
 #include "car/sending/packetizer.h"
 #include "wire/channel.h"
 #include "wire/joining.h"
@@ -39,8 +40,7 @@ struct Watcher {
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
   Instant key_wanted_at = kLongAgo;
-  Instant behind_since = kNever;  // it has been heard, and in no burst, but has acknowledged no recent frame
-  bool lags = false;              // for longer than it takes to catch up
+  Lag lag;
 
   int64_t credit = 0;  // granted in all
   int64_t spent = 0;

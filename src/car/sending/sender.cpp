@@ -1,5 +1,7 @@
 #include "car/sending/sender.h"
 
+#include <bit>
+
 namespace sidelink::car {
 namespace {
 
@@ -25,11 +27,7 @@ bool shows_that_we_are_heard(const wire::Feedback& feedback) {
 }
 
 // A receiver that has none of the last eight frames has none that an encoder still keeps.
-constexpr uint64_t kRecentFrames = 0xff;
-
-// One that has just joined, or come out of a burst, catches up within this time. Until then it is refused no
-// frame.
-constexpr Duration kCatchingUpMax = 400ms;
+constexpr uint32_t kRecentFrames = 8;
 
 bool is_heard(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard <= kAcknowledgerSilenceMax;
@@ -224,6 +222,7 @@ bool Sender::key_wanted(Instant capture) const {
 
 ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
+  state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
   if (!begun()) return state;
   state.full_frames_only = !std::ranges::all_of(audience_.welcomed(capture), &Watcher::shows_reduced);
@@ -246,41 +245,52 @@ uint64_t Sender::decoded_by(const Watcher& watcher) const {
   return behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
 }
 
-// A receiver can be behind without losing anything, as when its feedback is held up.
-void Sender::review_lag(Watcher& watcher, Instant capture) {
-  const bool behind = is_heard(watcher, capture) && watcher.state.burst_loss == 0 &&
-                      (decoded_by(watcher) & kRecentFrames) == 0;
-  watcher.behind_since = behind ? std::min(watcher.behind_since, capture) : kNever;
-  watcher.lags = behind && capture - watcher.behind_since >= kCatchingUpMax;
+bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames) const {
+  return static_cast<uint32_t>(std::countr_zero(decoded_by(watcher))) >= frames;
+}
+
+// Says since when frames have been built for a receiver that only now proves to lag.
+Instant Sender::review_lags(Instant capture) {
+  const Duration period = context_.channel.period();
+  // Among other streams, acknowledgements are further apart, and one may be lost.
+  const uint32_t frames = kRecentFrames + 2 * (context_.channel.frames_per_feedback(capture) - 1);
+  Instant since = kNever;
+  for (Watcher& watcher : audience_.watchers()) {
+    const bool sound = is_heard(watcher, capture) && watcher.state.burst_loss == 0;
+    if (!sound) watcher.lag.note_excused();
+    if (watcher.lag.note(sound && has_none_of_last(watcher, frames), period, capture))
+      since = std::min(since, watcher.lag.since() - kRecentFrames * period);
+  }
+  return since;
 }
 
 void Sender::find_common_frames(ReferenceState& state, Instant capture) {
+  const Instant lagging_since = review_lags(capture);
+  const auto& watchers = audience_.watchers();
   const auto heard = [&](const Watcher& watcher) { return is_heard(watcher, capture); };
-  const auto keeps_up = [&](const Watcher& watcher) {
-    return heard(watcher) && watcher.state.burst_loss == 0 && !watcher.lags;
-  };
-  // Such a one makes every frame a key frame. Only where those do the others harm is that rationed.
-  const auto holds_back = [&](const Watcher& watcher) {
-    return heard(watcher) && !keeps_up(watcher) &&
-           ((decoded_by(watcher) & kRecentFrames) == 0 || waits_for_key(watcher, capture));
-  };
-  auto& watchers = audience_.watchers();
-  const bool lagged = std::ranges::any_of(watchers, &Watcher::lags);
-  for (Watcher& watcher : watchers) review_lag(watcher, capture);
-  const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
-                              std::ranges::any_of(watchers, keeps_up) &&
-                              std::ranges::any_of(watchers, holds_back);
-  if (burdens_others && !lagged && std::ranges::any_of(watchers, &Watcher::lags))
-    granter_.ration().note_unasked(capture - kCatchingUpMax, capture);
-  const bool spares_others = burdens_others && !granter_.may_burden_others(capture);
   // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
   const bool doubts_silent =
       std::ranges::none_of(watchers, heard) || capture - last_key_capture_ > kAcknowledgerSilenceMax;
+  const auto keeps_up = [&](const Watcher& watcher) {
+    return heard(watcher) && watcher.state.burst_loss == 0 && !watcher.lag.lags();
+  };
+  // Such a one makes a frame a key frame, or nearly as dear. Only where those do the others harm is that
+  // rationed.
+  const auto holds_back = [&](const Watcher& watcher) {
+    if (!heard(watcher)) return doubts_silent;
+    return watcher.lag.lags() || (!keeps_up(watcher) && (has_none_of_last(watcher, kRecentFrames) ||
+                                                         waits_for_key(watcher, capture)));
+  };
+  const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
+                              std::ranges::any_of(watchers, keeps_up) &&
+                              std::ranges::any_of(watchers, holds_back);
+  if (burdens_others && lagging_since != kNever) granter_.ration().note_unasked(lagging_since, capture);
+  const bool spares_others = burdens_others && !granter_.may_burden_others(capture);
   state.key_wanted = granter_.chain_broken();
   state.newest = newest_;
   state.decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX;
   for (const Watcher& watcher : watchers) {
-    if (heard(watcher) ? spares_others && holds_back(watcher) : !doubts_silent) continue;
+    if (holds_back(watcher) ? spares_others : !heard(watcher)) continue;
     state.key_wanted |= waits_for_key(watcher, capture);
     state.decoded &= heard(watcher) ? decoded_by(watcher) : 0;
   }

@@ -50,7 +50,8 @@ class Sender {
   bool wanted(const SourceFrame& frame, Instant now) const;
   bool waits_for_key(const Watcher& watcher, Instant capture) const;
   uint64_t decoded_by(const Watcher& watcher) const;  // bit i: frame newest_ - i
-  void review_lag(Watcher& watcher, Instant capture);
+  bool has_none_of_last(const Watcher& watcher, uint32_t frames) const;
+  Instant review_lags(Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void wind_down(Instant now);

@@ -43,6 +43,7 @@ bool SofteningRation::take_burden(Instant capture, Duration interval) {
 }
 
 void SofteningRation::note_unasked(Instant from, Instant until) {
+  from = std::max(from, until - kStretchPause);
   if (!whole_) charge(from, until - from);
 }
 

@@ -30,6 +30,8 @@ constexpr double kStrictBytesMax = 1.25 * kSmallestFrameBytes;
 constexpr double kFullShareMin = 0.5;
 // The smallest frames keep at least this share of their size, which pays for a repair path.
 constexpr double kStrictFloorShare = 0.5;
+// Frames come out a little under or over their aim, and must not fall short of the least rate.
+constexpr double kLeastMargin = 1.03;
 constexpr Leeway kStrict{0.9, 0.9, 1};
 constexpr Leeway kSmall{0.97, 1, 1.2};
 // A hard moment, such as a key frame or the end of a burst, borrows bytes so as to keep its detail.
@@ -93,23 +95,29 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
   const double share = receivers.small ? std::min(1.0, wanted / usual_bytes()) : 1;
   const bool strict = !usual_ && receivers.small && wanted <= kStrictBytesMax;
   const Leeway leeway = usual_ ? kUsual : strict ? kStrict : kSmall;
-  const double aim = leeway.aim * wanted * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
+  const double least =
+      usual_ || !receivers.small
+          ? 0
+          : std::min(kLeastMargin * receivers.least_bytes_per_s * to_seconds(span_), usual_bytes());
+  const double allowed = std::max(wanted, least / leeway.aim);
+  const double aim = leeway.aim * allowed * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
   const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(span_);
   const Grade softest = receivers.full_frames_only ? kFull : kSoftest;
   const double most = std::max({bytes_left(), floor, kSqueezedShare * wanted});
-  return {.wanted = wanted,
-          .aim = std::min(aim, most),
-          .room = std::min(usual_ && debt_ > kBorrowingMax ? aim : leeway.room * wanted, std::max(most, aim)),
-          .limit = std::min(leeway.limit * wanted, std::max(most, aim)),
-          .floor = std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0),
-          .strict = strict,
-          .finest = std::min(softest, share >= kFullShareMin ? kFull
-                                      : strict               ? kSoftest
-                                                             : kSoft),
-          .softest = softest,
-          .band_quantiser_max = quantiser_for_step(scale * kBandStepMax),
-          .quantiser_max = quantiser_for_step(scale * std::lerp(kBandStepMax, kStepMax, share))};
+  return {
+      .wanted = wanted,
+      .aim = std::min(aim, most),
+      .room = std::min(usual_ && debt_ > kBorrowingMax ? aim : leeway.room * allowed, std::max(most, aim)),
+      .limit = std::min(leeway.limit * allowed, std::max(most, aim)),
+      .floor = std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0),
+      .strict = strict,
+      .finest = std::min(softest, share >= kFullShareMin ? kFull
+                                  : strict               ? kSoftest
+                                                         : kSoft),
+      .softest = softest,
+      .band_quantiser_max = quantiser_for_step(scale * kBandStepMax),
+      .quantiser_max = quantiser_for_step(scale * std::lerp(kBandStepMax, kStepMax, share))};
 }
 
 bool Budgeter::skips(double least_bytes) {
