@@ -17,6 +17,8 @@ tries came to nothing. A viewer now hurries again once the stream has its place.
 **Cost.** Two more offers a second while a receiver is not heard, and a few more joins at a stream's start.
 
 **What is left.** A viewer needs the sender's signed offer to join, and has no message with which to ask for one. So enough lost offers still delay it.
+No rule removes that, since the offer holds the key to which a join is sealed. A message that asks for an offer would bring the cost of each loss from 230 ms down to about a frame. It would be new on the wire,
+anyone could send it, and a viewer whose sender is out of range would send it without end, so we did not build it.
 
 **Test.** `CrowdedRadio.AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther` took 2.5 s before. `SharedChannel.StreamsThatEndUnheardHoldNoOtherUp` is the road. The rest is
 `KnownBugOfOffers.AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost`.

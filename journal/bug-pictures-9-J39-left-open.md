@@ -8,7 +8,8 @@
   four packets, so it would also have to excuse more waits. And a stream that has a larger share cannot see that its scene has become easy again.
 - The encoder could skip pictures to keep its share, as it does for a thin stream. By the sizes above, that would be a quarter to a third of them.
 
-Either takes pictures from drivers to leave air for other services. An operator who needs that air can lower `channel_percent`.
+There is no third. Seven true pictures of six packets take 93% of the air, so on a full channel either a stream waits, or frames are skipped, or the share is exceeded.
+Either mend takes pictures from drivers to leave air for other services. An operator who needs that air can lower `channel_percent`.
 
 **J39.** [Several designs of a guard](airtime.md) all left the resend harmful on a crowded channel. A lightly crowded channel with resends, where they help most, looks to one car like a
 heavily crowded one without them. The resend stays off by default.

@@ -17,6 +17,10 @@ Its sender would have kept the bound for as long, so nothing is shown that would
 by 25 ms. In the other, the viewer's clock has lost 25 ms, as a paused virtual machine's or a slewed one of 0.3.0 does, and the video is held up by 25 ms. Every stamp and every arrival
 reads the same on both cars in both runs. A frame that seems 30 ms old is timely in the first and late in the second, so promise 5 demands it and promise 1 forbids it. We keep promise 1.
 
+That is dear. A tester held a viewer's feedback up by 45 ms, and 401 of 510 frames were withheld. The viewer could keep its bound for as long as video seems no quicker than before, which a clock
+that had lost time would make it seem. That would end the withholding until drift had worn the bound out, after about a minute. But it would show stale frames in the second run above for as
+long, where they now stop after 1.6 s, so we did not build it.
+
 **Cost.** A viewer that its sender has really forgotten joins up to 250 ms later.
 
 **Test.** `RadioRange.AReceiverThatHearsAnOfferFirstAfterAShortSilenceDoesNotJoinAgain`, `RadioRange.ASlowJoinAfterALongSilenceKeepsAGoodClockBound`, which was an expected failure, and

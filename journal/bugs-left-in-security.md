@@ -9,4 +9,16 @@
 | K12, J24, J25, limits of the design | Each needs a feature: a key for each receiver's packets, operators' roles, and a signed city file. | `KnownBugOfSecurity.AReceiverCannotSpoilTheOthersFrames`, `KnownBugOfSecurity.ACityFileWhoseRelayKeyWasSwappedIsRefused` |
 | J45, a sender's own count reads high | It pays for the largest answer that each message could cause. An idle stream's count was 8.6% over its bill. | `KnownBugOfReports.ASendersCountOfAnIdleStreamsSpendIsTheBill` |
 
+We looked again for a mend of J21 or J22 within today's messages, on paper, and built none.
+
+| idea | why not |
+| --- | --- |
+| Count an offer only if its video is heard too. | That passes the test and stops nobody, since whoever replays an offer can send a header. |
+| Ignore offers that were signed far away. | A recording made on the spot defeats it, and a wrong fix of our own would hide real neighbours. |
+| Yield only to streams whose offers name ours. | A name is one bit of 64, so a recording of a full channel names us one time in nine. It also does nothing for a stream that waits. |
+| Join each holder, since only a live one can answer. | A join is lent credit and sought at the relays, which that stream pays for. |
+| Bound forged marks more tightly. | They are already held to the signed period and load. Within those, a forged mark has the same bytes as a true one. |
+
+The fourth would mend J21 with one new flag, for a join that wants only an answer. Holders of 0.4.0 must not be sent it, so recordings of their offers would work until none is left in the fleet.
+
 J27, a relay's memory under a long flood, was not tried again. `Outsider.AFloodGrowsNoMemory` holds for the core alone.
