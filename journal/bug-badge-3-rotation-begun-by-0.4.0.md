@@ -9,6 +9,6 @@
 **Fix.** In such a list, every credential before the listed one may be the old key's. A car is then void unless a relay has seen it with the listed credential, or with the
 newest key. A list that 0.4.0 wrote also lacks the records that lead to the new key, so the changelog asks for one `renew`.
 
-**Cost.** After a rotation under 0.4.0, a parked car that lacks the latest renewal is listed with `file` until it drives, even if its own credential is from the new key.
+**Cost.** After a rotation under 0.4.0, a parked car that lacks the latest renewal is listed with `file` until it drives, even if its own credential is from the new key. That was too dear, and [latch-1](bug-latch-1-sound-cars-called-void.md) narrowed the rule.
 
 **Test.** `Procedures.ACarThatMissedARotationWhichAnEarlierReleaseBeganIsCalledVoid` failed before.

@@ -10,7 +10,7 @@
 
 **What lost.** Changing chains in a reload would leave running sessions with numbers of records that mean something else.
 
-**Not tried.** A car that has learnt the other chain from that relay cannot follow the new one. By the code it stays so until its state file is removed.
+**Wrong guess.** Our first steps for the operator were wrong in two ways, as [latch-3](bug-latch-3-cars-on-the-other-chain.md) and latch-4 showed.
 
 **Cost.** None.
 

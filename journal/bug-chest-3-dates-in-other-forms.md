@@ -10,7 +10,7 @@ half a car's bytes, and the command said that all cars agreed.
 **Fix.** `guess_date` knows no forms. It splits a cell into numbers and months' names, and tries each order of year, month and day. A column has dates if half of its cells with
 digits have a guess, and the file is refused if a guess lies outside the period. That replaces both the old test and the one for bare numbers.
 
-**Cost.** A column of invoice numbers such as `INV-2027-02-0042` needs `--date-column none` in January. Months' names are known only in English.
+**Cost.** A column of invoice numbers such as `INV-2027-02-0042` needed `--date-column none` in January, until [latch-7](bug-latch-7-sound-files-refused.md). Months' names are known only in English.
 
 **What lost.** Refusing at the first cell with a guess would take one price such as `11.2027` for a month.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A known SIM made a row a record, whatever its other cells said.
 
-**Fix.** A file is refused if a SIM has both rows that say "total" and rows that do not. The error gives the line.
+**Fix.** A file is refused if a SIM has both rows that say "total" and rows that do not. The error gives the line. That refused sound files, and [latch-7](bug-latch-7-sound-files-refused.md) replaced the rule.
 
 **What lost.** Leaving such rows out would lose a SIM's only row, and every row of a plan that is called "Total Connect".
 

@@ -88,8 +88,12 @@ Result<> FleetFolder::load_credentials() {
   if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
   return wire::load_credential_list(credentials_path()).map([&](const wire::CredentialList& list) {
     std::vector<wire::Credential> foreign;
-    for (const auto& [member, line] : list.members()) {
+    // Release 0.4.0 does not list the old key's last date. While its rotation is under way, any credential
+    // before the new key's is taken for the old one's.
+    const bool undated = list.records().empty() && fleet_.trust().keys().size() > 1;
+    for (auto [member, line] : list.members()) {
       const wire::Credential& held = line.credential;
+      if (undated && held.issuer == fleet_.trust().keys().back().number) line.old_key_expiry = held.expiry - 1s;
       const wire::Listed* known = credentials_.find(held.role, held.id);
       if ((known != nullptr && known->credential == held) || fleet_.trust().once_issued(held) ||
           fleet_.trust().revoked(held.role, held.id, held.serial))

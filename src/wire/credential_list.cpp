@@ -63,10 +63,7 @@ Result<Lines> read_lines(const std::filesystem::path& path) {
     if (row.fields[column] == file->header()[column]) return {};
     std::optional<Listed> listed = decode(row.fields[column]);
     if (!listed) return fail(file->error(row, column, "it is damaged or cut short"));
-    if (old_key)
-      listed->old_key_expiry += 1s * parse_number<uint32_t>(row.fields[*old_key]).value_or(0);
-    else if (listed->credential.issuer != 0)  // from 0.4.0, so any earlier credential may be the old key's
-      listed->old_key_expiry = listed->credential.expiry - 1s;
+    if (old_key) listed->old_key_expiry += 1s * parse_number<uint32_t>(row.fields[*old_key]).value_or(0);
     if (voided) listed->void_expiry += 1s * parse_number<uint32_t>(row.fields[*voided]).value_or(0);
     if (records) take_records(row.fields[*records], lines);
     lines.listed.push_back(*listed);

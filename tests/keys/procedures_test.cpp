@@ -7,6 +7,7 @@
 #include "keys/key_commands.h"
 #include "ledger/standings.h"
 #include "node/service/stored_renewal.h"
+#include "support/known_bug.h"
 #include "wire/renewal.h"
 
 namespace sidelink::wire {
@@ -31,6 +32,13 @@ struct Procedures : KeyCommands {
     for (const ledger::ExpiringCar& car : ledger::expiring_cars(list(), standings, city().trust, {}))
       cars.insert(raw(car.car));
     return cars;
+  }
+
+  void list_as_an_earlier_release_did() const {
+    CredentialList bare = list();
+    bare.set_records({});
+    ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", to_csv(bare)));
+    std::filesystem::remove(folder / "known-keys.csv");
   }
 
   // As an earlier release did, whoever had not been renewed.
@@ -266,12 +274,37 @@ TEST_F(Procedures, AKeyFileFromAFleetKeyThatTheCarDoesNotKnowAsksForTheList) {
 
 TEST_F(Procedures, ACarThatMissedARotationWhichAnEarlierReleaseBeganIsCalledVoid) {
   run({"rotate fleet", "renew --days 100", "renew car-1.key --days 110"});
-  CredentialList bare = list();
-  bare.set_records({});
-  ASSERT_TRUE(write_file_atomically(folder / "credentials.csv", to_csv(bare)));
-  std::filesystem::remove(folder / "known-keys.csv");
+  list_as_an_earlier_release_did();
   run({"rotate fleet --finish"});
   EXPECT_THAT(void_cars(member("car-1").credential), ElementsAre(2, 3, 4));
+}
+
+TEST_F(Procedures, ACarThatCameThroughAnEarlierReleasesRotationIsNotCalledVoid) {
+  run({"rotate fleet", "renew . --days 100", "rotate fleet --finish", "renew --days 130"});
+  list_as_an_earlier_release_did();
+  run({"renew --days 160"});
+  EXPECT_EQ(void_cars(member("car-1").credential).count(1), 0);
+}
+
+using KnownBugOfProcedures = Procedures;
+
+TEST_F(KnownBugOfProcedures, ACarThatMissedARotationWhichAnEarlierReleaseFinishedIsNotCalledVoid) {
+  run({"rotate fleet", "renew --days 100", "rotate fleet --finish"});
+  list_as_an_earlier_release_did();
+  run({"renew --days 130"});
+  known_bug([&] { EXPECT_EQ(void_cars(member("car-1").credential).count(1), 1); });
+}
+
+TEST_F(Procedures, AKeyFileBehindALinkThatCannotBeWrittenHoldsUpNoOther) {
+  // Its name leaves no room for that of a draft beside it.
+  const std::filesystem::path far = folder / "secrets" / std::string(250, 'k');
+  std::filesystem::create_directory(far.parent_path());
+  std::filesystem::rename(folder / "car-1.key", far);
+  std::filesystem::create_symlink(far, folder / "car-1.key");
+  const WallTime before = member("car-2").credential.expiry;
+  EXPECT_THAT(error_of("renew . --days 200"), HasSubstr("key files not renewed: 1"));
+  EXPECT_GT(member("car-2").credential.expiry, before);
+  run({"revoke car 3"});
 }
 
 TEST_F(Procedures, ARotationDoesNotFinishWhileItWouldShutMembersOut) {

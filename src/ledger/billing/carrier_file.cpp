@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include <cmath>
+#include <map>
+#include <numeric>
 
 #include "ledger/billing/date_guess.h"
 #include "ledger/row.h"
@@ -17,8 +19,9 @@ constexpr size_t kDatesRemembered = 100'000;
 
 bool says_total(const std::string& cell) {
   static constexpr std::array kWords{"total", "totals", "subtotal", "sum",    "summe",
-                                     "summa", "totalt", "totale",   "totaal", "gesamt"};
-  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-"));
+                                     "summa", "totalt", "totale",   "totaal", "gesamt", "zwischensumme"};
+  if (std::ranges::none_of(cell, absl::ascii_isalpha)) return false;
+  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-(*"));
   return std::ranges::find_first_of(words, kWords) != words.end();
 }
 
@@ -42,12 +45,50 @@ bool names_dates(const std::string& heading) {
          });
 }
 
+// A row that says "total" may be its SIM's only one, or have that word in the name of a plan. It is a subtotal
+// if such rows add up to about as much as the SIM's others, for most of the SIMs that have both.
+class Subtotals {
+ public:
+  void add(const CsvFile& file, const CsvRow& row, const std::string& sim, double bytes) {
+    const size_t totals = std::ranges::count_if(row.fields, says_total);
+    Sums& sums = by_sim_[sim];
+    sums.bytes.at(std::min(totals, sums.bytes.size() - 1)) += bytes;
+    if (totals <= sums.totals_max) return;
+    sums.totals_max = totals;
+    const auto last = std::find_if(row.fields.rbegin(), row.fields.rend(), says_total);
+    sums.error = file.error(row, row.fields.rend() - last - 1,
+                            "this SIM has both records and a total of them; take one kind of row out of the file");
+  }
+
+  Result<> check_none() const {
+    constexpr double kRounding = 0.02;
+    size_t mixed = 0;
+    std::map<std::string, Error> doubled;
+    for (const auto& [sim, sums] : by_sim_) {
+      const double most = sums.bytes.at(std::min(sums.totals_max, sums.bytes.size() - 1));
+      const double rest = std::reduce(sums.bytes.begin(), sums.bytes.end()) - most;
+      mixed += most != 0 && rest != 0 ? 1 : 0;
+      if (std::abs(most - rest) < kRounding * most) doubled.emplace(sim, sums.error);
+    }
+    return 2 * doubled.size() > mixed ? fail(doubled.begin()->second) : Result<>();
+  }
+
+ private:
+  struct Sums {
+    std::array<double, 3> bytes{};  // by how many of a row's cells say so
+    size_t totals_max = 0;
+    Error error;  // of the first row with that many
+  };
+  absl::flat_hash_map<std::string, Sums> by_sim_;
+};
+
 // A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
 // last.
 struct Reading {
   DecimalMark mark;
   bool possible = true;
   CarrierUsage usage;
+  Subtotals subtotals;
 };
 
 // A column under a heading that does not tell. It has dates if half of its cells with digits seem to. Amounts
@@ -61,10 +102,10 @@ struct GuessedColumn {
   bool varies = false;
   std::optional<Error> outside;  // of its first cell that would be outside the period
 
-  bool has_dates() const { return form == DateGuess::Form::kWritten ? 2 * dates >= cells : dates == cells; }
+  bool has_dates() const { return is_plainly_dated() ? 2 * dates >= cells : dates == cells; }
+  bool is_plainly_dated() const { return form == DateGuess::Form::kWritten || form == DateGuess::Form::kStamp; }
   bool dates_rows_outside() const {
-    using enum DateGuess::Form;
-    return has_dates() && outside && (varies || form == kUnixTime || form == kStamp || form == kWritten);
+    return has_dates() && outside && (varies || form == DateGuess::Form::kUnixTime || is_plainly_dated());
   }
 };
 
@@ -103,7 +144,6 @@ class Reader {
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
     if (!sim) return fail(sim.error());
-    if (Result<> alike = check_kind(row, *sim); !alike) return alike;
     const Result<Period> days = days_of(row);
     if (!days) return fail(days.error());
     if (!overlap(period_, *days)) {
@@ -120,7 +160,9 @@ class Reader {
       if (column.dates_rows_outside()) return fail(*column.outside);
     }
     if (doubt_ && std::ranges::count(readings_, true, &Reading::possible) != 1) return fail(*doubt_);
-    CarrierUsage usage = std::move((readings_.front().possible ? readings_.front() : readings_.back()).usage);
+    Reading& reading = readings_.front().possible ? readings_.front() : readings_.back();
+    if (const Result<> single = reading.subtotals.check_none(); !single) return fail(single.error());
+    CarrierUsage usage = std::move(reading.usage);
     usage.rows_of_totals = rows_of_totals_;
     usage.rows_outside_period = rows_outside_period_;
     return usage;
@@ -135,19 +177,6 @@ class Reader {
         std::ranges::all_of(usage_columns_, [&](size_t column) { return row.fields[column].empty(); });
     const bool text = sim.empty() || absl::ascii_isalpha(sim[0]);
     return row.fields != file_.header() && !(no_usage && text);
-  }
-
-  // A row that says "total" may be its SIM's only one, or have that word in the name of a plan.
-  Result<> check_kind(const CsvRow& row, const std::string& sim) {
-    const auto total = std::ranges::find_if(row.fields, [](const std::string& cell) {
-      return !cell.empty() && absl::ascii_isalpha(cell[0]) && says_total(cell);
-    });
-    const bool is_total = total != row.fields.end();
-    if (!sims_.contains(sim) || has_totals_.try_emplace(sim, is_total).first->second == is_total) return {};
-    return fail(
-        file_.error(row, is_total ? static_cast<size_t>(total - row.fields.begin()) : sim_column_,
-                    "this SIM has both records and a total, which may count its bytes twice; take one "
-                    "kind of row out of the file"));
   }
 
   const std::vector<Period>& dates_in(const std::string& text) {
@@ -234,6 +263,7 @@ class Reader {
     for (Reading& reading : readings_) {
       Usage& sum = car ? reading.usage.by_car[*car] : reading.usage.without_car[sim];
       ++sum.records;
+      const int64_t before = sum.bytes;
       for (const size_t column : usage_columns_) {
         const Result<double> amount = amount_in(row, column, reading);
         if (!amount) return fail(amount.error());
@@ -246,6 +276,7 @@ class Reader {
           return fail(file_.error(row, column, "usage must be under 280 TB a car"));
         }
       }
+      reading.subtotals.add(file_, row, sim, static_cast<double>(sum.bytes - before));
     }
     return {};
   }
@@ -272,7 +303,6 @@ class Reader {
   std::vector<bool> has_dates_;  // by column
   size_t rows_checked_ = 0;
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
-  absl::flat_hash_map<std::string, bool> has_totals_;  // by SIM
   std::vector<Reading> readings_;
   std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
   size_t rows_of_totals_ = 0;

@@ -104,22 +104,29 @@ std::vector<Part> parts_of(std::string_view text) {
 
 std::optional<DateGuess> guess_from_words(std::string_view text, const Period& near) {
   const std::vector<Part> parts = parts_of(text);
+  if (parts.size() == 4 && std::ranges::count(text, '.') == 3 && !absl::StrContains({text.data(), text.size()}, ' '))
+    return {};  // an IP address
   std::vector<Period> readings;
   const auto note = [&](Part of_year, Part of_month, std::optional<Part> of_day) {
     if (const std::optional<Period> days = days_of(of_year, of_month, of_day, near))
       readings.push_back(*days);
   };
-  for (size_t at = 0; at + 3 <= parts.size() && readings.empty(); ++at) {
+  for (size_t at = 0; at + 3 <= parts.size();) {
+    const size_t before = readings.size();
     note(parts[at], parts[at + 1], parts[at + 2]);
     note(parts[at + 2], parts[at + 1], parts[at]);
     note(parts[at + 2], parts[at], parts[at + 1]);
+    at += readings.size() > before ? 3 : 1;
   }
+  // A month without a day must stand alone, since plans and invoices are often named after one.
   const auto note_month = [&](Part of_year, Part of_month) {
-    if (of_month.digits == 0 || (of_month.digits == 2 && of_year.digits == 4)) note(of_year, of_month, {});
+    if (of_month.digits == 0 ||
+        (of_month.digits == 2 && of_year.digits == 4 && std::ranges::none_of(text, absl::ascii_isalpha)))
+      note(of_year, of_month, {});
   };
-  for (size_t at = 0; at + 2 <= parts.size() && readings.empty(); ++at) {
-    note_month(parts[at], parts[at + 1]);
-    note_month(parts[at + 1], parts[at]);
+  if (parts.size() == 2) {
+    note_month(parts[0], parts[1]);
+    note_month(parts[1], parts[0]);
   }
   if (readings.empty()) return {};
   if (text.find(':') != std::string_view::npos) {  // its time zone is not known
