@@ -352,12 +352,20 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`status` called a relay whose credential had lapsed a stranger](bug-badge-7-lapsed-relay-called-a-stranger.md)
 - [A reload that could not read the renewal put a void credential back](bug-badge-8-reload-drops-a-good-credential.md)
 - [A relay whose disk hung did not stop](bug-badge-lead-relay-stop-waits-for-its-disk.md)
+- [Sound parked cars were listed as void after an upgrade](bug-latch-1-sound-cars-called-void.md)
+- [One key file that could not be written jammed the fleet's folder](bug-latch-2-link-jams-the-fleets-folder.md)
+- [The cure for a forked chain left cars on the other one](bug-latch-3-cars-on-the-other-chain.md)
+- [The cure for a forked chain failed if it took one command](bug-latch-4-fork-mended-in-one-command.md)
 - [One failed read of its renewal kept a car from starting](bug-pane-5-one-failed-read-of-the-renewal.md)
 - [A client that did not wait for its answers was refused in silence](bug-pane-6-client-that-does-not-wait.md)
 - [The record's files had changed with no upgrade step](bug-pane-7-record-formats-without-a-step.md)
 - [The examples were taken for frozen cameras](bug-pane-8-examples-repeat-their-pictures.md)
+- [A paced reader could miss VIEW LOST at every refresh](bug-proof-1-paced-reader-finds-the-pipe-empty.md)
 - [`reconcile` still added next month's rows unasked](bug-chest-3-dates-in-other-forms.md)
 - [`reconcile` added a SIM's subtotal to its records](bug-chest-4-subtotal-added-to-records.md)
+- [`reconcile` missed a range of dates, and stamps among zeros](bug-latch-5-ranges-of-dates.md)
+- [Some subtotals were still added to their records](bug-latch-6-subtotals-still-added.md)
+- [`reconcile` refused sound files](bug-latch-7-sound-files-refused.md)
 - [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)
 - [One record of what each disk has held](bug-ledger-2-one-record.md)
 - [An old `damaged-1.db` stopped the ledger](bug-ledger-3-old-damaged-file.md)

@@ -105,6 +105,30 @@ TEST_F(RawOutputTest, AReaderThatMissesEveryRoadIsToldThatTheViewIsLost) {
   EXPECT_FALSE(is_road(read(kBytes)));
 }
 
+// A paced reader may come each time in the instant between one road and the next.
+TEST_F(RawOutputTest, RoadsThatFollowEachOtherUnreadLeaveRoomForALostView) {
+  connect();
+  bool told = false;
+  // On a busy machine, the lost view may have given way again before it is read.
+  for (int tries = 0; tries < 10 && !told; ++tries) {
+    std::future<Delivery> taken = show(1h);
+    begin_road();
+    read(kBytes - 1000);
+    taken.wait();
+    std::future<Delivery> missed = show(1h);
+    std::this_thread::sleep_for(200ms);
+    std::future<Delivery> next = show(1h);
+    missed.wait();
+    told = !is_road(read(kBytes));
+    if (told) {
+      begin_road();
+      read(kBytes - 1000);
+    }
+    EXPECT_EQ(next.get(), Delivery::kTaken);
+  }
+  EXPECT_TRUE(told);
+}
+
 TEST_F(RawOutputTest, ARoadInWhichTheReaderStallsIsNeverCompleted) {
   connect();
   std::future<Delivery> delivery = show(1s);

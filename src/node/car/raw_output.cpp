@@ -22,6 +22,7 @@ constexpr std::string_view kFrameMark = "FRAME\n";
 constexpr Duration kReaderPoll = 50ms;
 constexpr Duration kRoadPoll = 1ms;
 constexpr Duration kLostViewPoll = 10ms;
+constexpr Duration kRefreshMax = 50ms;  // of a screen that paces its reader
 constexpr Duration kFarewellMax = 100ms;
 
 constexpr Duration kWakeTime = 500us;  // of a reader that is waiting
@@ -162,8 +163,13 @@ class RawOutput final : public Screen {
     if (next_.pages && now + kWakeTime > begin_by(next_))
       settle(next_, free ? Delivery::kLate : Delivery::kUnread);
     if (!free || (!next_.pages && now < lost_at_)) return;
-    if (!next_.pages && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_));
-    current_ = next_.pages ? std::exchange(next_, {}) : Item{lost_view_};
+    // The pipe is empty for an instant between two roads, and a paced reader may come just then each time. So
+    // the first lost view after a road goes ahead of the next, and stays for one refresh.
+    const bool first_lost = now >= lost_at_ && lost_stays_until_ == kNever;
+    if (first_lost) lost_stays_until_ = now + kRefreshMax;
+    const bool road = next_.pages && !first_lost;
+    if (!road && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_));
+    current_ = road ? std::exchange(next_, {}) : Item{lost_view_};
     unread_at_ = untouched_at_ = now;
   }
 
@@ -172,7 +178,8 @@ class RawOutput final : public Screen {
   void review_current(Instant now) {
     size_t read = sent_ - pipe_->unread();
     const bool expired = current_.is_road() && now >= begin_by(current_);
-    const bool gives_way = read <= kFrameMark.size() && (next_.pages || expired || current_.withdrawn);
+    const bool displaced = next_.pages && (current_.is_road() || now >= lost_stays_until_);
+    const bool gives_way = read <= kFrameMark.size() && (displaced || expired || current_.withdrawn);
     const bool stalled =
         current_.is_road() && now - media::kViewLostAfter > current_.deadline - kFrameDeadline;
     if (read < bytes_ && (gives_way || stalled)) read = sent_ -= pipe_->take_back();
@@ -180,6 +187,7 @@ class RawOutput final : public Screen {
     if (read == bytes_) {
       if (!current_.withdrawn) lost_at_ = unread_at_ + media::kViewLostAfter;
       reader_has_road_ = current_.is_road();
+      lost_stays_until_ = reader_has_road_ ? kNever : kLongAgo;
       sent_ = 0;
       settle(current_, Delivery::kTaken, unread_at_);
     } else if (gives_way && read <= kFrameMark.size()) {
@@ -222,6 +230,7 @@ class RawOutput final : public Screen {
     settle(current_, of_current);
     sent_ = 0;
     cut_short_ = false;
+    lost_stays_until_ = kLongAgo;
   }
 
   const std::filesystem::path path_;
@@ -241,6 +250,7 @@ class RawOutput final : public Screen {
   Instant untouched_at_;  // and not to have begun it
   Item next_;
   Instant lost_at_ = kLongAgo;  // unless the reader has taken another picture by then, the view is lost
+  Instant lost_stays_until_ = kLongAgo;  // kNever while none has been offered since the reader's last road
   std::string lost_reason_;
   LoopThread thread_;
   Task task_;
