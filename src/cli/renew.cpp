@@ -15,7 +15,8 @@ struct Options {
 // A link does not: if the file behind it cannot be written, a change that has it could never be finished.
 bool lies_in(const FleetFolder& folder, const std::filesystem::path& path) {
   std::error_code error;
-  return behind_link(path) == path && std::filesystem::equivalent(std::filesystem::absolute(path, error).parent_path(),
+  return behind_link(path) == path &&
+         std::filesystem::equivalent(std::filesystem::absolute(path, error).parent_path(),
                                      std::filesystem::absolute(folder.city_path(), error).parent_path(),
                                      error);
 }

@@ -128,19 +128,35 @@ TEST(Reconcile, ADateThatIsABareNumberIsNeverAddedUnaskedUnderAnyHeading) {
 }
 
 TEST(Reconcile, ADateInAnyCommonFormIsNeverAddedUnaskedUnderAnyHeading) {
-  for (const std::string date :
-       {"08-04-27 10:15", "27-04-08", "Apr 8 2027 10:15AM", "Thu, 08 Apr 2027 10:15:00 GMT",
-        "Thursday, April 8, 2027", "8. 4. 2027", "08.04.2027.", "20270408T101500Z", "202704081015",
-        "270408101500", "2027-04-08-10.15.00", "2027-04-08+01:00", "08APR2027:10:15:00", "'2027-04-08",
-        "2027/04", "04.2027", "2027-03-31 23:30 EST", "2019-03-08 10:15 CET", "2027-03-15 - 2027-04-14", "Mar 15, 2027 to Apr 14, 2027"})
+  for (const std::string date : {"08-04-27 10:15",
+                                 "27-04-08",
+                                 "Apr 8 2027 10:15AM",
+                                 "Thu, 08 Apr 2027 10:15:00 GMT",
+                                 "Thursday, April 8, 2027",
+                                 "8. 4. 2027",
+                                 "08.04.2027.",
+                                 "20270408T101500Z",
+                                 "202704081015",
+                                 "270408101500",
+                                 "2027-04-08-10.15.00",
+                                 "2027-04-08+01:00",
+                                 "08APR2027:10:15:00",
+                                 "'2027-04-08",
+                                 "2027/04",
+                                 "04.2027",
+                                 "2027-03-31 23:30 EST",
+                                 "2019-03-08 10:15 CET",
+                                 "2027-03-15 - 2027-04-14",
+                                 "Mar 15, 2027 to Apr 14, 2027"})
     EXPECT_THAT(used("sim;start;bytes\na;" + date + ";5\na;n/a;1\n"), HasSubstr("may be a date")) << date;
   EXPECT_THAT(used("sim;start;bytes\na;20270408101500;5\na;0;1\n"), HasSubstr("may be a date"));
 }
 
 TEST(Reconcile, OtherCellsWithNumbersAreNotTakenForDates) {
   for (const std::string cell :
-       {"Fleet 2048 5G", "172.25.3.7", "10.1.26.5", "INV-2027-04-0001", "IoT 2024-03", "10.64.3.7", "1.2027", "10:04:27", "46701234567", "INV-2027-03-0042",
-        "356938035643809", "May", "v1.4.2", "Mon, 08 Mar 2027 10:15:00 GMT"})
+       {"Fleet 2048 5G", "172.25.3.7", "10.1.26.5", "INV-2027-04-0001", "IoT 2024-03", "10.64.3.7", "1.2027",
+        "10:04:27", "46701234567", "INV-2027-03-0042", "356938035643809", "May", "v1.4.2",
+        "Mon, 08 Mar 2027 10:15:00 GMT"})
     EXPECT_EQ(used("sim;note;bytes\na;" + cell + ";5\n"), "5") << cell;
   EXPECT_EQ(used("sim;cost;bytes\na;11.2027;5\na;0.1200;5\na;3.5000;5\n"), "15");
 }

@@ -18,10 +18,11 @@ constexpr size_t kRowsSearchedForDates = 100;
 constexpr size_t kDatesRemembered = 100'000;
 
 bool says_total(const std::string& cell) {
-  static constexpr std::array kWords{"total", "totals", "subtotal", "sum",    "summe",
-                                     "summa", "totalt", "totale",   "totaal", "gesamt", "zwischensumme"};
+  static constexpr std::array kWords{"total",  "totals", "subtotal", "sum",    "summe",        "summa",
+                                     "totalt", "totale", "totaal",   "gesamt", "zwischensumme"};
   if (std::ranges::none_of(cell, absl::ascii_isalpha)) return false;
-  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-(*"));
+  const std::vector<std::string> words =
+      absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-(*"));
   return std::ranges::find_first_of(words, kWords) != words.end();
 }
 
@@ -45,8 +46,8 @@ bool names_dates(const std::string& heading) {
          });
 }
 
-// A row that says "total" may be its SIM's only one, or have that word in the name of a plan. It is a subtotal
-// if such rows add up to about as much as the SIM's others, for most of the SIMs that have both.
+// A row that says "total" may be its SIM's only one, or have that word in the name of a plan. It is a
+// subtotal if such rows add up to about as much as the SIM's others, for most of the SIMs that have both.
 class Subtotals {
  public:
   void add(const CsvFile& file, const CsvRow& row, const std::string& sim, double bytes) {
@@ -56,8 +57,9 @@ class Subtotals {
     if (totals <= sums.totals_max) return;
     sums.totals_max = totals;
     const auto last = std::find_if(row.fields.rbegin(), row.fields.rend(), says_total);
-    sums.error = file.error(row, row.fields.rend() - last - 1,
-                            "this SIM has both records and a total of them; take one kind of row out of the file");
+    sums.error =
+        file.error(row, row.fields.rend() - last - 1,
+                   "this SIM has both records and a total of them; take one kind of row out of the file");
   }
 
   Result<> check_none() const {
@@ -103,7 +105,9 @@ struct GuessedColumn {
   std::optional<Error> outside;  // of its first cell that would be outside the period
 
   bool has_dates() const { return is_plainly_dated() ? 2 * dates >= cells : dates == cells; }
-  bool is_plainly_dated() const { return form == DateGuess::Form::kWritten || form == DateGuess::Form::kStamp; }
+  bool is_plainly_dated() const {
+    return form == DateGuess::Form::kWritten || form == DateGuess::Form::kStamp;
+  }
   bool dates_rows_outside() const {
     return has_dates() && outside && (varies || form == DateGuess::Form::kUnixTime || is_plainly_dated());
   }

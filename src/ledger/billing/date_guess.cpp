@@ -104,7 +104,8 @@ std::vector<Part> parts_of(std::string_view text) {
 
 std::optional<DateGuess> guess_from_words(std::string_view text, const Period& near) {
   const std::vector<Part> parts = parts_of(text);
-  if (parts.size() == 4 && std::ranges::count(text, '.') == 3 && !absl::StrContains({text.data(), text.size()}, ' '))
+  if (parts.size() == 4 && std::ranges::count(text, '.') == 3 &&
+      !absl::StrContains({text.data(), text.size()}, ' '))
     return {};  // an IP address
   std::vector<Period> readings;
   const auto note = [&](Part of_year, Part of_month, std::optional<Part> of_day) {

@@ -222,7 +222,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                   running->city->version);
     if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
       return fail(
-          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}. If the "
+          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}. "
+          "If the "
           "relays' copies differ, docs/security.md has the steps",
           config.city.string(), kept_city_path(config).string());
     city->trust.catch_up_with(running->city->trust);
