@@ -91,6 +91,21 @@ TEST_F(OutboxTest, ATotalWithoutAMajoritySurvivesAPowerCutAndIsSavedLater) {
   EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
 }
 
+TEST_F(OutboxTest, AReportWithoutAMajorityIsSavedLaterThoughItsCarNeverRepeatsIt) {
+  cut = true;
+  submit(entry_of(1, 10, 20), 77);
+  run(3s);
+  submit(entry_of(1, 30, 40, 2), 78);  // its shard has stalled by now
+  run(400ms);
+  relays[0].disk.totals.clear();
+  relays[0].start(SiteId{0}, entropy);
+  cut = false;
+  run(4s);
+  for (const Row& row : {to_row(entry_of(1, 10, 20)), to_row(entry_of(1, 30, 40, 2))})
+    EXPECT_EQ(relays[1].disk.totals[row.key], row);
+  EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
+}
+
 TEST_F(OutboxTest, AFullDiskGetsTheTotalOnceItHasRoom) {
   cut = true;
   relays[0].store->set_full(true);

@@ -81,9 +81,26 @@ void Outbox::send(Waiting& waiting, Instant now) {
 // A report also tells a stalled shard that has nothing else waiting whether it may go on.
 void Outbox::send(const relay::Submission& report, Instant now) {
   const Row first = to_row(report.entries.front());
-  if (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0) return;
+  if (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0)
+    return take_on(report.entries, now);
   replica_.submit(ticket_first_ + in_flight_.size(), report.entries);
-  in_flight_.push_back({now, report.ticket, first});
+  in_flight_.push_back({now, report.ticket, first, {report.entries.begin(), report.entries.end()}});
+}
+
+// The other half of the room is for totals that no car has.
+void Outbox::take_on(std::span<const LedgerEntry> reported, Instant now) {
+  for (const LedgerEntry& entry : reported) {
+    if (entry.key.side != Side::kStanding && entry.up + entry.down > 0 && waiting_.size() < kWaitingMax / 2)
+      add(to_row(entry), now);
+  }
+}
+
+void Outbox::take_on_late_reports(Instant now) {
+  for (; watched_first_ - ticket_first_ < in_flight_.size(); ++watched_first_) {
+    InFlight& oldest = in_flight_[watched_first_ - ticket_first_];
+    if (!oldest.unsaved.empty() && now - oldest.sent < kRetryAfter) return;
+    take_on(std::exchange(oldest.unsaved, {}), now);
+  }
 }
 
 size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
@@ -153,6 +170,7 @@ void Outbox::tick(Instant now) {
   // A round that went out early because it was full does none of the periodic work.
   if (now < last_round_ + kRoundInterval) return;
   last_round_ = now;
+  take_on_late_reports(now);
   for (; !in_flight_.empty() && now - in_flight_.front().sent > kTicketLife; ++ticket_first_)
     in_flight_.pop_front();
   retry_shards(now);
@@ -161,7 +179,8 @@ void Outbox::tick(Instant now) {
 
 Instant Outbox::next_wakeup() const {
   if (fresh_.size() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
-  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty();
+  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() &&
+                    watched_first_ - ticket_first_ == in_flight_.size();
   return idle ? kNever : last_round_ + kRoundInterval;
 }
 
@@ -179,6 +198,7 @@ std::vector<Ticket> Outbox::take_saved() {
     if (ticket - ticket_first_ >= in_flight_.size()) continue;
     InFlight& answered = in_flight_[ticket - ticket_first_];
     answered.sent = kLongAgo;
+    answered.unsaved = std::vector<LedgerEntry>();
     shards_[answered.row.key.shard()].unanswered_since = kNever;
     answered.report != 0 ? reports.push_back(answered.report) : stop_waiting(answered.row);
   }

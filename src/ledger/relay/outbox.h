@@ -1,11 +1,13 @@
 // Stands between a relay and its replica, and sees to it that the relay's own totals are saved. Nobody else
 // knows of a downlink that was lost, so a total that no majority has taken at once goes to this relay's own
-// disk, and is submitted again until one has, after a restart too. Cars repeat their own reports.
+// disk, and is submitted again until one has, after a restart too. Cars repeat their own reports, but
+// may lose their disks first, so the totals of a report that is not saved at once are taken on in the same
+// way.
 //
 // Timers:
 //   round  every 100 ms, so that one datagram to a home carries many entries
 //   keep   a total that has waited for 200 ms is written to the disk
-//   retry  and one that has for 500 ms is submitted again
+//   retry  and one that has for 500 ms is submitted again, or taken on if it is a report's
 //   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved;
 //          after 10 s, only every 500 ms
 #pragma once
@@ -49,12 +51,15 @@ class Outbox {
     Instant sent;
     Ticket report = 0;  // or else it is this row, of the relay's own
     Row row;
+    std::vector<LedgerEntry> unsaved{};  // of the report, until they are saved or taken on
   };
 
   bool stalled(Shard shard, Instant now) const;
   void add(const Row& row, Instant now);
   void send(Waiting& waiting, Instant now);
   void send(const relay::Submission& report, Instant now);
+  void take_on(std::span<const LedgerEntry> reported, Instant now);
+  void take_on_late_reports(Instant now);
   void plan_to_keep(Waiting& waiting, Instant now);
   void stop_waiting(const Row& row);
   size_t retry(Shard shard, size_t count_max, Instant now);
@@ -81,6 +86,7 @@ class Outbox {
   std::vector<Row> to_forget_;
   std::pmr::deque<InFlight> in_flight_{&pool_};
   Ticket ticket_first_ = 1;
+  Ticket watched_first_ = 1;  // no earlier report has totals left to take on
   Shard probe_next_ = 0;
   Instant last_round_ = kLongAgo;
 };
