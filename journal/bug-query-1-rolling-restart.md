@@ -1,6 +1,6 @@
 # A rolling restart failed a long close or backup
 
-**Found by** a reading of the code, and shown on real processes.
+**Found by** a reading of the code, and by a model that tested from outside, as chest-7.
 
 **How it showed.** Relays were restarted one at a time while a month was being closed. The command exited 1, though a majority was ready throughout.
 

@@ -105,6 +105,31 @@ TEST_F(EarlierBills, AStreamThatGoesOnAtAnotherSiteHidesNoLostLeg) {
   }
 }
 
+TEST_F(EarlierBills, AShardThatHasFilledUpSinceItsLegsWereNotedIsReadInPieces) {
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_EQ(lacking(), 0);
+  lose_every_disk_and_restore(city_, {});
+  std::vector<LedgerEntry> legs;
+  for (uint32_t car = raw(kCar); legs.size() < 6000; ++car) {
+    for (size_t leg = 0; leg < 300 && shard_of(CarId{car}) == kShard; ++leg)
+      legs.emplace_back(count(0, Side::kCar, 10, 0, 1 + leg / 30, CarId{car})).key.site = site(1 + leg % 30);
+  }
+  save(legs);
+  size_t lines_max = 0;
+  const AskSite measuring = [&](SiteId home, const Question& question) {
+    return city_.ask()(home, question).map([&](Answer answer) {
+      size_t lines = 0;
+      for (const Answer::CarDay& each : answer.car_days) lines += each.lines.size();
+      lines_max = std::max(lines_max, lines);
+      return answer;
+    });
+  };
+  EXPECT_THAT(
+      BillsSeen::load(folder_ / "seen")->find_shortfall(today_, layout_, {}, kShard, measuring).value(),
+      testing::ElementsAre(std::pair(day(0), 100)));
+  EXPECT_LT(lines_max, 3000);
+}
+
 class KnownBugOfEarlierBills : public EarlierBills {};
 
 TEST_F(KnownBugOfEarlierBills, LateStreamsHideALostOneInAnOpenDayThatIsLongOver) {

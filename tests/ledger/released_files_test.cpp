@@ -4,6 +4,7 @@
 #include "ledger/open_store.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/whole_reads.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -197,6 +198,13 @@ TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
 TEST_F(Version4, AnArchiveWithAdjustmentsIsNotBlamedForLackingTheDayBefore) {
   const fs::path archive = folder_ / "archive.db";
   EXPECT_EQ(read_doubts(lone_layout(), {}, open_backup(archive).value())->warning(), "");
+}
+
+struct KnownBugOfVersion4 : Version4 {};
+
+TEST_F(KnownBugOfVersion4, AnArchiveAnswersForDaysThatItDoesNotHold) {
+  const Day other{std::chrono::year{2027} / 1 / 7};
+  known_bug([&] { EXPECT_FALSE(bill_from_backup(folder_ / "archive.db", {other, other}, {})); });
 }
 
 TEST_F(Version4, ARestoredArchiveGetsTheManifestsThatItLacks) {

@@ -230,8 +230,11 @@ TEST_F(Restoring, AnArchiveWithAnAdjustmentIsSureByItselfAndOnlyOfItsOwnDays) {
   ASSERT_TRUE(close_and_archive(layout_, day(1), day(1), folder_ / "day.db", connect()));
   EXPECT_EQ(doubts_in("day.db", {}).warning(), "");
   EXPECT_EQ(bill_from_backup(folder_ / "day.db", {}, {}).value(), lines(1, 1, {}).value());
-  EXPECT_THAT(bill_from_backup(folder_ / "day.db", {day(0), day(0)}, {}).error().message,
-              HasSubstr("holds only the days"));
+  for (const Filter& other : {Filter{day(0), day(0)}, Filter{day(0), day(1)}, Filter{day(1), day(2)},
+                              Filter{.day_first = day(0)}, Filter{.day_last = day(2)}}) {
+    const auto bill = bill_from_backup(folder_ / "day.db", other, {});
+    EXPECT_THAT(bill ? "a bill" : bill.error().message, HasSubstr("holds only the days"));
+  }
 }
 
 TEST_F(Restoring, ADayThatWasClosedAgainElsewhereIsArchivedBesideItsFirstArchive) {

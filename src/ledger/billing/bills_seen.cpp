@@ -25,23 +25,13 @@ constexpr std::string_view kAdjustmentsWord = "adjustments";
 // A loss is hidden only if all that it touched has grown since, which more lines than this make unlikely.
 constexpr size_t kStreamsKeptByLegMax = 64;
 
+constexpr uint64_t kLegsAtOnce = 2000;  // for each of many threads
+
 uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
 uint64_t lack(uint64_t before, uint64_t now) { return before - std::min(before, now); }
 uint64_t name_of(const BillLine& line, bool by_leg) {
   const uint64_t stream = mix(mix(raw(line.stream)) + raw(line.car));
   return by_leg ? mix(stream + raw(line.site)) : stream;
-}
-
-std::map<uint64_t, uint64_t> own_bytes_by_name(const std::vector<BillLine>& lines, bool by_leg) {
-  std::map<uint64_t, uint64_t> all;
-  for (const BillLine& line : lines) {
-    if (own_bytes(line) > 0) all[name_of(line, by_leg)] += own_bytes(line);
-  }
-  return all;
-}
-
-bool has_few_streams(const std::vector<BillLine>& lines) {
-  return own_bytes_by_name(lines, false).size() <= kStreamsKeptByLegMax;
 }
 
 // It is the file's first line, so that a file which is cut short still has it.
@@ -237,15 +227,12 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
     const bool running = figures.open && day >= today - kOneDay;
     bool undated_due = false;
     if (running || !before.streams.empty() || (figures.open && figures.adjustments > 0)) {
-      Question question{
-          layout.fingerprint(), shard, {day, day}, {.site = before.by_leg && !before.streams.empty()}};
-      Result<std::vector<BillLine>> lines = read_shard_bill(layout, question, ask);
-      if (lines && running && has_few_streams(*lines) && !std::exchange(question.grouping.site, true))
-        lines = read_shard_bill(layout, question, ask);
+      Question question{layout.fingerprint(), shard, {day, day}, {.site = false}};
+      const Result<std::vector<BillLine>> lines = read_shard_bill(layout, question, ask);
       if (!lines) return fail(lines.error());
-      figures.by_leg = question.grouping.site && has_few_streams(*lines);
-      undated_due = figures.take_streams(*lines, before);
-      if (!running) figures.streams = Streams();
+      undated_due = figures.take_adjustments(*lines);
+      if (Result<> read = figures.read_streams(*lines, before, running, layout, question, ask); !read)
+        return read;
     }
     if (undated_due || before.undated > 0) with_undated.push_back(day);
   }
@@ -300,8 +287,7 @@ Result<> BillsSeen::read_what_moved_on(const BillsSeen& earlier, const std::vect
 }
 
 // Says whether undated bytes are due.
-bool BillsSeen::Figures::take_streams(const std::vector<BillLine>& lines, const Figures& before) {
-  std::map<uint64_t, uint64_t> all = own_bytes_by_name(lines, by_leg);
+bool BillsSeen::Figures::take_adjustments(const std::vector<BillLine>& lines) {
   bool undated_due = false;
   adjustments = 0;
   for (const BillLine& line : lines) {
@@ -309,13 +295,45 @@ bool BillsSeen::Figures::take_streams(const std::vector<BillLine>& lines, const 
     if (!may_move) adjustments += line.adjustment;
     undated_due |= may_move;
   }
-  streams.assign(all.begin(), all.end());
-  streams_read = true;
-  if (before.by_leg != by_leg) all = own_bytes_by_name(lines, before.by_leg);
-  for (const auto& [name, kept] : before.streams) {
-    if (kept > all[name]) lacking_in_streams[name] = kept - all[name];
-  }
   return undated_due;
+}
+
+// `lines` answer the question, which is for one shard's day by stream.
+Result<> BillsSeen::Figures::read_streams(const std::vector<BillLine>& lines, const Figures& before,
+                                          bool keep, const Layout& layout, Question question,
+                                          const AskSite& ask) {
+  std::map<uint64_t, uint64_t> by_stream, legs;
+  for (const BillLine& line : lines) {
+    if (own_bytes(line) > 0) by_stream[name_of(line, false)] += own_bytes(line);
+  }
+  const bool few = by_stream.size() <= kStreamsKeptByLegMax;
+  const bool had_legs = before.by_leg && !before.streams.empty();
+  by_leg = few && keep;
+  const LineSink take_legs = [&](const std::vector<BillLine>& some) {
+    for (const BillLine& line : some) {
+      const uint64_t name = name_of(line, true);
+      if (own_bytes(line) > 0 &&
+          (by_leg || std::ranges::binary_search(before.streams, name, {}, &Streams::value_type::first)))
+        legs[name] += own_bytes(line);
+    }
+    return Result<>();
+  };
+  if (by_leg || had_legs) {
+    question.grouping.site = true;
+    question.filter.shard = question.shard;
+    // A shard that has filled up since its legs were noted can have 100,000.
+    Result<> read =
+        few ? read_shard_bill(layout, question, ask).and_then(take_legs)
+            : read_bill_in_slices(layout, question.filter, question.grouping, ask, take_legs, 1, kLegsAtOnce);
+    if (!read) return read;
+  }
+  if (const auto& all = by_leg ? legs : by_stream; keep) streams.assign(all.begin(), all.end());
+  streams_read = true;
+  for (const auto& [name, kept] : before.streams) {
+    if (const uint64_t lacking = lack(kept, (had_legs ? legs : by_stream)[name]))
+      lacking_in_streams[name] = lacking;
+  }
+  return {};
 }
 
 uint64_t BillsSeen::Figures::lack_of_bytes(const Figures& before) const {

@@ -63,7 +63,9 @@ class BillsSeen {
     uint64_t later_adjustments = 0;  // the same for earlier days' entries
     int64_t restated = 0;            // what earlier days have gained since then by being closed again
 
-    bool take_streams(const std::vector<BillLine>& lines, const Figures& before);
+    bool take_adjustments(const std::vector<BillLine>& lines);
+    Result<> read_streams(const std::vector<BillLine>& lines, const Figures& before, bool keep,
+                          const Layout& layout, Question question, const AskSite& ask);
     uint64_t lack_of_bytes(const Figures& before) const;
     uint64_t lack_of_adjustments(const Figures& before) const;
   };

@@ -79,10 +79,11 @@ Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
   return on_file(backup, [&]() -> Result<Filter> {
     const std::optional<std::pair<Day, Day>> period = LedgerFile(backup, Database::Access::kRead).period();
     if (!period) return filter;
-    filter.day_first = std::max(filter.day_first, period->first);
-    filter.day_last = std::min(filter.day_last, period->second);
+    if (filter.day_first == Filter().day_first) filter.day_first = period->first;
+    if (filter.day_last == Filter().day_last) filter.day_last = period->second;
     filter.due_is_stated = true;
-    if (filter.day_first <= filter.day_last) return filter;
+    if (std::ranges::is_sorted(std::array{period->first, filter.day_first, filter.day_last, period->second}))
+      return filter;
     return fail("{}: it holds only the days from {} to {}", backup.string(), to_string(period->first),
                 to_string(period->second));
   });
