@@ -541,6 +541,10 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Lost adjustments passed once two later days were closed](bug-till-3-adjustments-after-two-closes.md)
 - [A day that a restore had made up was called short for good](bug-till-4-made-up-day-stayed-short.md)
 - [Undated bytes that only a rival statement had were called lost](bug-tally-2-undated-bytes-of-a-rival.md)
+- [A day's archive answered for its whole month](bug-chest-1-archive-answered-for-a-month.md)
+- [A bill early in the day made the next one take gigabytes](bug-chest-2-early-bill-took-gigabytes.md)
+- [A restart hid a put-back disk from a witness that returned later](bug-J1-restart-before-the-witness.md)
+- [A relay without a majority dropped the reports that it had received](bug-K5-dropped-reports.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

@@ -29,5 +29,14 @@ later would leave bills sure for up to 10 s.
 **Test.** `LossDates.ALossReachesTheDayOnWhichItsDisksWereLastSeenHoweverSlowTheClocksAreSince`, seen to fail without the fix, and
 `LossDates.ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss`. On five real relays the old bill was sure after 75 s, and the new one was not.
 
-**What is left.** The lost disks may have worked on past midnight, unheard by any survivor. Three clocks that are slow then look like two that are fast, and to believe
-the two would let them put all bills in doubt. `KnownBug.ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay` shows it.
+## Disks that worked on unheard
+
+**Fix.** A home adds to each other home's last reading the time that has passed since, by its own monotonic clock. It gives the time that a majority has so reached with each catch-up, and a loss
+reaches that far too. No clock that is stepped later has a say in it.
+
+**Cost.** Four bytes in a catch-up's first reply. If a majority of the clocks were fast when a survivor was cut off, a loss before it hears them again reaches as far as they would.
+
+**Test.** `LossDates.ALossReachesADayThatBeganAfterItsDisksWereLastHeard`, seen to fail without the fix. It was not tried on real processes.
+
+**What is left.** If every survivor has restarted too, nothing measures the time since. Three clocks that are slow then look just like two that are fast, and to believe the two would let them put all
+bills in doubt. So that has no fix. `KnownBug.ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay` shows it.

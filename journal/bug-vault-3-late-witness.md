@@ -23,5 +23,4 @@ ways, which we showed in virtual time.
 
 **What is left.** A shard that caught up by counting, as after `sidelink recover`, is still given up when the witness returns. If two more disks are lost just then, the doubt
 is false, and if two relays are down, bills wait for one. The relay does not know whether the disks that it counted were put back too, so sparing it could give a sure bill that is low.
-`KnownBugOfWitnesses.ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns` shows it. Also, a relay that restarts between its catch-up and the witness's return
-is not found out, which is part of J1.
+`KnownBugOfWitnesses.ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns` shows it.

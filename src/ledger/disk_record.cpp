@@ -69,6 +69,13 @@ Bytes encode(const DiskRecord& record) {
     for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) put_time(out, sighting->time);
   }
   out.put(record.whole_since);
+  for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
+  for (const Start& start : record.unwitnessed) {
+    put_stamp(out, start.found_at);
+    out.put(start.life);
+    put_shards(out, start.as_found);
+    put_shards(out, start.counted);
+  }
   return bytes;
 }
 
@@ -87,6 +94,9 @@ DiskRecord decode_disk_record(ByteReader in) {
       sighting->time = in.remaining() > 0 ? get_time(in) : WallTime{};
   }
   record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
+  for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
+  while (in.remaining() > 0)
+    record.unwitnessed.push_back({get_stamp(in), in.get<Incarnation>(), get_shards(in), get_shards(in)});
   return record;
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
 #include "ledger/incarnation.h"
@@ -43,6 +44,7 @@ struct Sighting {
 struct Sightings {
   Sighting newest;
   Sighting earlier;  // all others together
+  Stamp heard{};     // from that site itself, and not through others
 
   bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
   ShardSet shards() const { return newest.shards | earlier.shards; }
@@ -52,6 +54,17 @@ struct Sightings {
   ShardSet lost_by(Incarnation life, const Claim& claim) const;
 
   friend bool operator==(const Sightings&, const Sightings&) = default;
+};
+
+// How one life found the disk, kept until every witness has had its say. A witness that saw a stamp between
+// the two shows that the disk had been put back, however often it has restarted since.
+struct Start {
+  Stamp found_at;
+  Incarnation life{};
+  ShardSet as_found;   // no catch-up has regained these since
+  ShardSet counted{};  // these may have been counted as sound before they were regained
+
+  friend bool operator==(const Start&, const Start&) = default;
 };
 
 struct DiskRecord {
@@ -64,6 +77,7 @@ struct DiskRecord {
   Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
                      // count
   Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
+  std::vector<Start> unwitnessed{};
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

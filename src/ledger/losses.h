@@ -9,7 +9,8 @@
 //
 // Each home notes when it learnt of a loss, and its date is the time by which a majority had. So fewer wrong
 // clocks than that neither hide a loss nor stretch it. Until it has a date, a loss touches every day. More
-// slow clocks do not hide it either, as it reaches at least the time at which its disks were last seen.
+// slow clocks do not hide it either, as it reaches at least the time at which its disks were last seen, plus
+// the time that has passed since for a home that has kept running.
 //
 // A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
 // of the homes have each copied all that those hold. The first home to see that says so in a row, since the

@@ -31,6 +31,7 @@ TEST_F(KnownBug, ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierD
     restart_empty(city_, site(i));
     city_.nodes[site(i)].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
   }
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city_.start(site(i)));
   city_.links.clear();
   city_.run_for(45s);
   const Doubts doubts = read_doubts(layout_, {day(1), day(1), kCar}, city_.ask()).value();

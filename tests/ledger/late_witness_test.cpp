@@ -46,6 +46,22 @@ class LateWitness {
     for (const SiteId id : {first, second}) restart_empty(city, id);
     ASSERT_TRUE(comes_up(city, 5s));
   }
+  void restart_all_but_witness() {
+    for (const SiteId id : layout.sites()) ASSERT_TRUE(id == witness_ || city.start(id));
+    catch_up_without_witness();
+  }
+  void catch_up_without_witness() {
+    for (const SiteId id : layout.sites()) {
+      if (id != witness_) do_without_witness(id);
+    }
+    ASSERT_TRUE(comes_up(city, 5s));
+    city.run_for(2s);
+  }
+  // It learns of the later lives from that site, before it hears the others.
+  void witness_reaches_first(SiteId id) {
+    city.links[{id, witness_}].cut = city.links[{witness_, id}].cut = false;
+    city.run_for(12s);
+  }
   void witness_returns() {
     city.links.clear();
     city.run_for(5s);
@@ -110,6 +126,43 @@ TEST(LateWitnesses, FindOutThreeDisksThoughTheThirdCaughtUpFromThoseThatHadCount
   scene.witness_returns();
   ASSERT_TRUE(city.all_ready());
   EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+}
+
+TEST(LateWitnesses, FindOutThreeDisksThatHaveRestartedSinceTheyCaughtUp) {
+  for (const bool hearsay_first : {false, true}) {
+    LateWitness scene = with_a_witness_that_is_no_home();
+    const std::span<const SiteId> homes = scene.layout.homes(kShard);
+    scene.put_back({homes[0], homes[1], homes[2]});
+    scene.catch_up_without_witness();
+    for (int times = 0; times < 2; ++times) scene.restart_all_but_witness();
+    ASSERT_THAT(scene.doubts().value().losses, IsEmpty());
+    if (hearsay_first) scene.witness_reaches_first(homes[3]);
+    scene.witness_returns();
+    ASSERT_TRUE(scene.city.all_ready());
+    EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty())) << hearsay_first;
+  }
+}
+
+TEST(LateWitnesses, LeaveADiskThatAMajorityVouchedForThoughAllHaveRestartedSince) {
+  LateWitness scene(5, site(4));
+  scene.put_back({site(0)});
+  scene.catch_up_without_witness();
+  scene.restart_all_but_witness();
+  scene.lose_two_disks_as_witness_returns(site(1), site(2));
+  EXPECT_THAT(scene.doubts().value().losses, IsEmpty());
+}
+
+TEST(LateWitnesses, RaiseNoDoubtOverDisksThatOnlyRestartedAndEndTheirWait) {
+  LateWitness scene(5, site(4));
+  ASSERT_TRUE(comes_up(scene.city, 5s));
+  ASSERT_TRUE(saves(scene.city, site(0), {count(0, Side::kCar, 100, 0)}));
+  cut_off(scene.city, site(4), true);
+  for (int times = 0; times < 2; ++times) scene.restart_all_but_witness();
+  scene.lose_two_disks_as_witness_returns(site(1), site(2));
+  EXPECT_THAT(scene.doubts().value().losses, IsEmpty());
+  scene.city.run_for(2s);
+  for (const auto& [id, node] : scene.city.nodes)
+    EXPECT_THAT(node.disk.membership.record.unwitnessed, IsEmpty());
 }
 
 TEST(KnownBugOfWitnesses, ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns) {

@@ -67,6 +67,29 @@ TEST(LossDates, ALossReachesTheDayOnWhichItsDisksWereLastSeenHoweverSlowTheClock
   }
 }
 
+TEST(LossDates, ALossReachesADayThatBeganAfterItsDisksWereLastHeard) {
+  ModelCity city(5, 1);
+  const auto ten_seconds_before = [](Day midnight) {
+    return [=](Instant now) {
+      return midnight - 10s + std::chrono::floor<std::chrono::seconds>(now - Instant{});
+    };
+  };
+  for (auto& [id, node] : city.nodes) node.replica->set_clock(ten_seconds_before(day(1)));
+  city.run_for(3s);
+  for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  city.run_for(12s);
+  ASSERT_TRUE(saves(city, site(0), {count(1, Side::kCar, 100, 0)}));
+  for (const SiteId id : first_sites(3)) {
+    restart_empty(city, id);
+    city.nodes[id].replica->set_clock(ten_seconds_before(day(-3)));
+  }
+  city.links.clear();
+  ASSERT_TRUE(comes_up(city, 5s));
+  for (int second = 0; second < 30; ++second, city.run_for(1s))
+    ASSERT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar})) << second;
+  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(2), day(999), kCar}));
+}
+
 TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
   ModelCity city(5, 1);
   for (const int today : {200, 0}) {

@@ -28,19 +28,60 @@ void Context::read_record() {
   for (const auto& [site, sightings] : seen) {
     record.seen[site].add(sightings.earlier);
     record.seen[site].add(sightings.newest);
+    record.seen[site].heard = std::max(record.seen[site].heard, sightings.heard);
   }
 }
 
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
   caught_up.reset();
-  counted.reset();
+  counted_.reset();
   if (record.found_at.life != record_on_disk.caught_up_in)
     record.found_at = {record_on_disk.caught_up_in, store_.commits()};
   at_start_ = record.found_at;
   record_failed = false;
   regained_.reset();
   sight(self, {});
+  note_start();
+}
+
+void Context::note_start() {
+  if (at_start_.life == Incarnation{} || put_back()) return;
+  std::vector<Start>& starts = record.unwitnessed;
+  if (!starts.empty() && starts.back().found_at == at_start_) {
+    starts.back().life = incarnation;
+  } else if (starts.size() < kStartsMax) {
+    starts.push_back({at_start_, incarnation, record.held});
+  }
+}
+
+void Context::note_counted(Shard shard) {
+  counted_.set(shard);
+  for (Start& start : record.unwitnessed) {
+    if (!start.as_found[shard] || start.counted[shard]) continue;
+    start.counted.set(shard);
+    record_news = true;
+  }
+}
+
+void Context::check_starts(const Stamp& seen) {
+  std::erase_if(record.unwitnessed, [&](const Start& start) {
+    if (seen <= start.found_at || seen.life >= start.life) return false;
+    give_up(start.as_found);
+    note_put_back(start.counted);
+    return true;
+  });
+}
+
+void Context::settle_starts(bool all_witnesses_heard) {
+  const auto is_settled = [&](const Start& start) {
+    return all_witnesses_heard || ((start.as_found | start.counted) & layout.shards_of(self)).none();
+  };
+  record_news |= std::erase_if(record.unwitnessed, is_settled) > 0;
+}
+
+void Context::note_put_back(const ShardSet& counted) {
+  put_back_news_ = put_back_news_.value_or(ShardSet()) | counted;
 }
 
 bool Context::put_back() const {
@@ -51,7 +92,8 @@ void Context::sight(SiteId site, const Sighting& sighting) {
   const bool known = put_back();
   if (sighting.shards.any()) record_news |= record.seen[site].add(sighting);
   if (site != self) return;
-  put_back_news_ |= !known && put_back();
+  if (!known && put_back()) note_put_back(counted_);
+  check_starts(sighting.stamp);
   give_up(sightings_of(self).lost_by(incarnation, {record.held, at_start_, regained_}));
 }
 
@@ -76,6 +118,7 @@ bool Context::hold(Shard shard, bool moved) {
   record.held.set(shard);
   if (moved) record.moved.set(shard);
   regained_.set(shard);
+  for (Start& start : record.unwitnessed) start.as_found.reset(shard);
   record.caught_up_in = incarnation;
   return record_on_disk.held[shard] && (record_on_disk.caught_up_in == incarnation || record_failed);
 }

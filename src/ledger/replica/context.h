@@ -59,8 +59,13 @@ class Context {
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
   // Adds to the record. One of this site shows whether its own disk was put back.
   void sight(SiteId site, const Sighting& sighting);
-  // Whether this life has just been shown to have begun on a disk that was put back.
-  bool take_put_back() { return std::exchange(put_back_news_, false); }
+  // The same for the last stamp that a witness had from an earlier life of this site.
+  void check_starts(const Stamp& seen);
+  // Drops the starts that no witness can say anything more about.
+  void settle_starts(bool all_witnesses_heard);
+  // If the disk has just been shown to have been put back: the shards on which it may have passed for sound.
+  std::optional<ShardSet> take_put_back() { return std::exchange(put_back_news_, {}); }
+  void note_counted(Shard shard);  // as sound, here or elsewhere
   void give_up(const ShardSet& shards);
   const Sightings& sightings_of(SiteId site) const;
   // Adds the shard to the record, and says whether it may be voted for yet.
@@ -74,8 +79,6 @@ class Context {
   Layout layout;
   Incarnation incarnation{};
   ShardSet caught_up;  // the shards for which this replica votes and answers
-  // The shards on which this disk, as this life found it, may have been counted as sound, here or elsewhere.
-  ShardSet counted;
   DiskRecord record;
   DiskRecord record_on_disk;
   bool record_news = false;    // it is worth a write of its own
@@ -88,6 +91,7 @@ class Context {
 
  private:
   static constexpr size_t kRowsWaitingMax = 250'000;
+  static constexpr size_t kStartsMax = 32;  // an absent witness can speak only of the first
 
   struct Waiting {
     size_t weight = 0;
@@ -96,11 +100,15 @@ class Context {
 
   void read_record();
   bool put_back() const;
+  void note_put_back(const ShardSet& counted);
+  void note_start();
 
   Store& store_;
   Stamp at_start_;
   ShardSet regained_;
-  bool put_back_news_ = false;
+  // The shards on which this disk, as this life found it, may have been counted as sound.
+  ShardSet counted_;
+  std::optional<ShardSet> put_back_news_;
   uint64_t generation_;
   std::deque<Waiting> waiting_;
   size_t rows_waiting_ = 0;

@@ -36,8 +36,8 @@ constexpr uint8_t kDeaf = 16;
 
 constexpr uint8_t kHasTestimony = 128;
 constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
-constexpr size_t kTestimonyBytesMax =
-    2 + kHomesMax * sizeof(SiteId) + kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(uint32_t));
+constexpr size_t kTestimonyBytesMax = 2 + sizeof(uint32_t) + kHomesMax * sizeof(SiteId) +
+                                      kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(uint32_t));
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
@@ -52,6 +52,7 @@ void put(ByteWriter& out, const Hello& hello) {
   put_shards(out, hello.more->claim.moved);
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
+  put_stamp(out, hello.more->last_heard);
   const std::optional<Sighting>& earlier = hello.more->put_back_from;
   if (hello.more->begun.any() || earlier) put_shards(out, hello.more->begun);
   if (!earlier) return;
@@ -68,6 +69,7 @@ void get(ByteReader& in, Hello& hello) {
   if (in.remaining() == 0) return;
   hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
+  hello.more->last_heard = get_stamp(in);
   if (in.remaining() > 0) hello.more->begun = get_shards(in);
   if (in.remaining() > 0) hello.more->put_back_from = {get_stamp(in), get_shards(in)};
 }
@@ -81,6 +83,7 @@ void put(ByteWriter& out, const Testimony& testimony) {
     put_stamp(out, stamp);
     put_time(out, time);
   }
+  put_time(out, testimony.reckoned);
 }
 
 void get(ByteReader& in, Testimony& testimony) {
@@ -91,6 +94,7 @@ void get(ByteReader& in, Testimony& testimony) {
     const Stamp stamp = get_stamp(in);
     testimony.sightings.emplace_back(site, stamp, get_time(in));
   }
+  testimony.reckoned = get_time(in);
   if (testimony.previous_homes.size() > kHomesMax) in.reject();
 }
 

@@ -28,6 +28,7 @@ struct Hello {
     ShardSet begun;  // of the shards that the receiver has lost, those seen with a majority of their homes
     WallTime time{};
     std::optional<Sighting> put_back_from{};  // of the receiver's earlier lives, if this one began with less
+    Stamp last_heard{};                       // from an earlier life of the receiver itself
   };
   std::optional<More> more{};
 };
@@ -64,6 +65,7 @@ struct ListRequest {
 struct Testimony {
   std::vector<SiteId> previous_homes;  // while a change is under way
   std::vector<std::tuple<SiteId, Stamp, WallTime>> sightings;
+  WallTime reckoned{};  // see Roster::reckon_time()
 };
 
 struct ListReply {

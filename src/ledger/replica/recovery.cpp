@@ -51,7 +51,7 @@ SiteId Recovery::former_home(Shard shard) const {
 }
 
 Testimony Recovery::testimony(Shard shard) const {
-  Testimony testimony;
+  Testimony testimony{.reckoned = roster_.reckon_time(shard)};
   if (previous_)
     testimony.previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
   std::set<SiteId> sites(testimony.previous_homes.begin(), testimony.previous_homes.end());
@@ -94,6 +94,7 @@ void Recovery::on_result(const PullResult& result) {
   // Even a pull that fails tells these, so a home with a damaged file learns them too.
   if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
   if (context_.layout.has(result.former)) progress.formers.insert(result.former);
+  progress.reckoned = std::max(progress.reckoned, result.reckoned);
   // A retry is left to the next plan, so that a full disk does not make the relay spin.
   if (!result.merged) return void(++progress.turn);
   progress.merged.insert(result.source);
@@ -252,7 +253,8 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
     const uint64_t random = context_.entropy.next();
     for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, random));
   }
-  const WallTime seen = last_seen(shard, lost.emptied);
+  // The lost disks may have worked on for long after they were last heard.
+  const WallTime seen = std::max(last_seen(shard, lost.emptied), progress_[shard].reckoned);
   for (size_t i = 0, losses = rows.size(); i < losses && is_plausible(day_of(seen)); ++i)
     rows.push_back(last_seen_row(rows[i], seen));
   return rows;
@@ -325,7 +327,7 @@ void Recovery::advance(Shard shard) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
-    if (progress.vouched.size() < context_.layout.majority()) context_.counted.set(shard);
+    if (progress.vouched.size() < context_.layout.majority()) context_.note_counted(shard);
     progress.complete = true;
     return finish(shard);
   }

@@ -77,6 +77,7 @@ class Recovery {
     std::map<SiteId, Claim> claims;       // as they were when their last pulls began
     std::vector<SiteId> previous_homes;
     std::set<SiteId> formers;
+    WallTime reckoned{};         // the latest time that a source has reckoned
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
     bool begun = false;          // the shard was known to have begun before any of `merged` was pulled

@@ -97,10 +97,10 @@ void Replica::step_down(Incarnation successor) {
 // A witness that is no home of a shard, or that comes late, tells each disk that was put back by itself.
 // Until then those count each other as sound, and may have caught up on that. Any other shard was regained
 // from a majority, and must stay sound, or it would count as lost beside later losses.
-void Replica::start_over_if_others_may_not_know() {
+void Replica::start_over_if_others_may_not_know(const ShardSet& counted) {
   const bool others_may_be_counting = context_.layout.sites().size() > kHomesMax && !context_.ready();
-  if (!others_may_be_counting && context_.counted.none()) return;
-  context_.give_up(context_.counted);
+  if (!others_may_be_counting && counted.none()) return;
+  context_.give_up(counted);
   begin_life(context_.incarnation, context_.now + kPutBackSilence);
 }
 
@@ -176,7 +176,7 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   if (context_.disk_behind()) return;
   note_lives();
   const Shard shard = request.range.first.shard();
-  if (!context_.caught_up[shard] && roster_.said_behind(from, shard)) context_.counted.set(shard);
+  if (!context_.caught_up[shard] && roster_.said_behind(from, shard)) context_.note_counted(shard);
   ListReply reply{request.id, request.level, context_.caught_up[shard], recovery_.former_home(shard)};
   reply.moving = !membership_.previous.empty();
   if (request.level == Level::kDay) {
@@ -214,7 +214,9 @@ void Replica::tick(Instant now) {
   context_.now = now;
   if (context_.renew_if_file_lost()) take_new_file();
   if (const std::optional<Incarnation> successor = roster_.successor()) step_down(*successor);
-  if (context_.take_put_back()) start_over_if_others_may_not_know();
+  if (const std::optional<ShardSet> counted = context_.take_put_back())
+    start_over_if_others_may_not_know(*counted);
+  if (!context_.record.unwitnessed.empty()) context_.settle_starts(roster_.reached_all_fellow_homes());
   note_lives();
   int outcomes = 0;
   while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;

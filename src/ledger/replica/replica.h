@@ -81,7 +81,7 @@ class Replica {
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
   void step_down(Incarnation successor);
-  void start_over_if_others_may_not_know();
+  void start_over_if_others_may_not_know(const ShardSet& counted);
   void begin_life(Incarnation after, Instant silent_until);
   void take_new_file();
   bool in_a_change() const;

@@ -93,17 +93,44 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
 }
 
 void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
+  if (const Stamp& heard = context_.sightings_of(site).heard; heard.life < peer.incarnation)
+    peer.last_heard = heard;
   if (hello.more) {
     peer.claim = hello.more->claim;
     if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
     if (hello.more->put_back_from) context_.sight(context_.self, *hello.more->put_back_from);
     times_[site] = hello.more->time;
-    if (hello.more->commits > 0)
-      context_.sight(site, {{peer.incarnation, hello.more->commits}, hello.caught_up, hello.more->time});
+    context_.check_starts(hello.more->last_heard);
+    if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, *hello.more);
   } else if (!hello.takes_more) {
     peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
     context_.sight(site, {{peer.incarnation}, hello.caught_up});
   }
+}
+
+void Roster::note_progress(SiteId site, const Peer& peer, const Hello::More& more) {
+  const Stamp stamp{peer.incarnation, more.commits};
+  context_.sight(site, {stamp, peer.caught_up, more.time});
+  // A life that cannot hear this replica is not told what came before it, so the next one must be.
+  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us) heard = std::max(heard, stamp);
+  auto& [newest, earlier] = readings_[site];
+  if (newest.life != peer.incarnation) earlier = std::exchange(newest, {});
+  newest = {peer.incarnation, newest.caught_up | peer.caught_up, more.time, context_.now};
+}
+
+WallTime Roster::reckon_time(Shard shard) const {
+  std::vector<WallTime> times;
+  for (const SiteId home : context_.layout.homes(shard)) {
+    WallTime& time = times.emplace_back(home == context_.self ? context_.wall(context_.now) : WallTime{});
+    const auto found = readings_.find(home);
+    if (found == readings_.end()) continue;
+    const auto held =
+        std::ranges::find_if(found->second, [&](const Reading& each) { return each.caught_up[shard]; });
+    if (held != found->second.end())
+      time = held->time + std::chrono::floor<std::chrono::seconds>(context_.now - held->at);
+  }
+  std::ranges::sort(times, std::greater{});
+  return std::max(times[context_.layout.majority() - 1], WallTime{});
 }
 
 // Only of shards that the site has lost: a new city's homes are seen with theirs while the last is still
@@ -139,8 +166,12 @@ void Roster::greet(SiteId site) {
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .disk_lost = (context_.layout.shards_of(context_.self) & ~claim.held).any()};
   if (peer.takes_more)
-    hello.more = {claim, context_.commits(), seen_begun(site, peer.incarnation), context_.wall(context_.now),
-                  put_back_from(site, peer)};
+    hello.more = {claim,
+                  context_.commits(),
+                  seen_begun(site, peer.incarnation),
+                  context_.wall(context_.now),
+                  put_back_from(site, peer),
+                  peer.last_heard};
   context_.send(site, hello);
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -229,6 +260,8 @@ std::vector<SiteId> Roster::never_reached() const {
   std::erase(sites, context_.self);
   return sites;
 }
+
+bool Roster::reached_all_fellow_homes() const { return std::ranges::includes(reached_, fellow_homes_); }
 
 size_t Roster::shards_without_majority() const {
   const ShardSet own = context_.layout.shards_of(context_.self);

@@ -53,6 +53,10 @@ class Roster {
   Claim claim_of(SiteId site) const;
   bool takes_more(SiteId site) const;         // see Hello
   std::vector<SiteId> never_reached() const;  // under this layout, in this replica's life
+  bool reached_all_fellow_homes() const;      // likewise
+  // The time that a majority of the shard's homes have reached by now, if each one's clock has run on since
+  // this process last heard it hold the shard.
+  WallTime reckon_time(Shard shard) const;
   bool begun(Shard shard) const {
     return begun_[shard];
   }                                        // a peer has seen this site and a majority of its homes with it
@@ -70,6 +74,14 @@ class Roster {
     Claim claim;
     bool takes_more = false;
     Instant heard = kLongAgo;
+    Stamp last_heard{};  // before this life
+  };
+  // The last reading of one life's clock.
+  struct Reading {
+    Incarnation life{};
+    ShardSet caught_up{};
+    WallTime time{};
+    Instant at{};
   };
   struct Watch {
     Instant hello_due = kLongAgo;
@@ -77,6 +89,7 @@ class Roster {
   };
 
   void note_disk(SiteId site, Peer& peer, const Hello& hello);
+  void note_progress(SiteId site, const Peer& peer, const Hello::More& more);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
   void greet(SiteId site);
@@ -87,6 +100,8 @@ class Roster {
   std::vector<SiteId> fellow_homes_;  // ascending
   std::set<SiteId> reached_;
   std::map<SiteId, WallTime> times_;
+  std::map<SiteId, std::array<Reading, 2>>
+      readings_;                 // of its last two lives that caught up, the newest first
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   bool news_ = true;
