@@ -545,6 +545,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A bill early in the day made the next one take gigabytes](bug-chest-2-early-bill-took-gigabytes.md)
 - [A restart hid a put-back disk from a witness that returned later](bug-J1-restart-before-the-witness.md)
 - [A relay without a majority dropped the reports that it had received](bug-K5-dropped-reports.md)
+- [Too many lost disks went unnoticed during the upgrade](bug-chest-8-loss-in-a-mixed-city.md)
+- [A change of sites during the upgrade recorded a loss that never happened](bug-chest-5-old-relay-lost-again.md)
+- [Sound disks told a relay of 0.4.0 that they were lost](bug-chest-6-sound-disks-said-lost.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

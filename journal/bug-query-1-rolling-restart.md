@@ -11,4 +11,4 @@ fifth of a query's time. Commands still ask such a relay last.
 
 **Cost.** A relay that hung for the whole minute of a timeout is left out for four more.
 
-**Test.** `Service.OneQueryOutlastsARestartOfEachRelayInTurn`, seen to fail without the fix, and `Service.ARelayThatHangsIsNotWaitedForAtEachQuestion`.
+**Test.** `Service.OneQueryOutlastsARestartOfEachRelayInTurn`, seen to fail without the fix, and `Service.ARelayThatHangsIsNotWaitedForAtEachQuestion`. The tester's script holds.

@@ -31,6 +31,12 @@ inline void restart_empty(ModelCity& city, SiteId id) {
   ASSERT_TRUE(city.start(id).has_value());
 }
 
+inline void restart_on_a_file_of_format_4(ModelCity& city, SiteId id) {
+  city.stop(id);
+  city.nodes[id].disk.membership.record = {.held = ~ShardSet()};
+  ASSERT_TRUE(city.start(id).has_value());
+}
+
 // In a city of five.
 inline void lose_every_disk_and_restore(ModelCity& city, const decltype(MemoryDisk::totals)& backup) {
   city.acknowledged.clear();

@@ -80,7 +80,12 @@ Ticket ModelCity::submit(SiteId id, std::vector<LedgerEntry> entries) {
 void ModelCity::tick(SiteId id) {
   Replica& replica = *nodes.at(id).replica;
   replica.tick(now);
-  for (const Outgoing& message : replica.take_messages()) {
+  for (Outgoing& message : replica.take_messages()) {
+    if (auto read = rewrite_hello ? decode(message.bytes) : std::nullopt;
+        read && std::holds_alternative<Hello>(read->body)) {
+      rewrite_hello(id, message.to, std::get<Hello>(read->body));
+      message.bytes = encode(*read);
+    }
     bytes_sent += message.bytes.size();
     const Link& link = links[{id, message.to}];
     if (link.cut || entropy.next() % 100 < loss_percent) continue;

@@ -57,6 +57,7 @@ class ModelCity {
   SeededEntropy entropy;
   std::map<SiteId, Node> nodes;
   std::map<std::pair<SiteId, SiteId>, Link> links;
+  std::function<void(SiteId from, SiteId to, Hello&)> rewrite_hello;
   unsigned loss_percent = 0;
   unsigned duplicate_percent = 0;
   Duration jitter = 200us;

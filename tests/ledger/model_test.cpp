@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "ledger/city_steps.h"
 #include "ledger/model_city.h"
 #include "ledger/seeds.h"
 #include "ledger/whole_reads.h"
@@ -27,6 +28,12 @@ class Storm {
       if (draw(8) == 0) strike();
       city_.check_everything();
     }
+  }
+
+  void rage_after_an_upgrade(Duration span) {
+    ASSERT_TRUE(comes_up(city_, 20s));
+    for (const SiteId id : sites_) restart_on_a_file_of_format_4(city_, id);
+    rage(span);
   }
 
   // Disks are lost as fast as the promise allows, over links so bad that entries keep only three copies and
@@ -317,6 +324,8 @@ TEST(LedgerModel, TheSameWhenADiskIsLostWhileANewCityBegins) {
     storm.heal_and_demand_progress();
   }
 }
+
+TEST(LedgerModel, TheSameAfterAnUpgrade) { search(15, &Storm::rage_after_an_upgrade); }
 
 TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::haunt); }
 

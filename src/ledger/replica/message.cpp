@@ -31,6 +31,7 @@ SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Inca
 
 constexpr uint8_t kDiskLost = 1;
 constexpr uint8_t kDiskKept = 2;  // release 0.4.0 reads both
+constexpr uint8_t kKnewEarlierLife = 4;
 constexpr uint8_t kTakesMore = 8;
 constexpr uint8_t kDeaf = 16;
 
@@ -44,7 +45,8 @@ void put(ByteWriter& out, const Hello& hello) {
   out.put(static_cast<uint8_t>(hello.watching));
   put_shards(out, hello.caught_up);
   out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : kDiskKept) |
-                               (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0)));
+                               (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0) |
+                               (hello.knew_earlier_life ? kKnewEarlierLife : 0)));
   if (!hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
@@ -65,6 +67,7 @@ void get(ByteReader& in, Hello& hello) {
   const auto flags = in.get<uint8_t>();
   hello.disk_lost = (flags & kDiskLost) != 0;
   hello.takes_more = (flags & kTakesMore) != 0;
+  hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
   hello.deaf = (flags & kDeaf) != 0;
   if (in.remaining() == 0) return;
   hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};

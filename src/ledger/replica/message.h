@@ -18,9 +18,12 @@ struct Hello {
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
   bool deaf = false;  // the sender has not heard the receiver lately
-  // Release 0.4.0 takes no hello with more than this, and says only whether any of its shards is not held.
+  // Release 0.4.0 takes no hello with more than this, and says only whether its disk was lost.
   bool disk_lost = false;
   bool takes_more = true;
+  // The sender's disk had caught up, and knew an earlier life of the receiver. It stands in for the record
+  // that 0.4.0 did not keep.
+  bool knew_earlier_life = false;
 
   struct More {
     Claim claim;

@@ -135,6 +135,11 @@ void Recovery::forget_outdated_merges(Shard shard, const std::vector<SiteId>& so
   Progress& progress = progress_[shard];
   // In a new city, a home that was empty when it was merged may be one that has begun the shard since.
   if (roster_.begun(shard) && !std::exchange(progress.begun, true)) progress.merged.clear();
+  // That a relay of 0.4.0 holds the shard may be learnt only from a later source.
+  std::erase_if(progress.merged, [&](SiteId site) {
+    return !roster_.takes_more(site) && !progress.claims.at(site).held[shard] &&
+           roster_.claim_of(site).held[shard];
+  });
   std::map<SiteId, Incarnation> lives;
   for (const SiteId site : sources) {
     if (const auto incarnation = roster_.incarnation_of(site)) lives[site] = *incarnation;
@@ -188,7 +193,26 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
   if (std::ranges::none_of(now, has_moved)) add(before, progress.previous_homes);
   // Release 0.4.0 names only the home that was displaced.
   if (progress.previous_homes.empty()) add(now, progress.formers);
+  // Each disk that was emptied then counts for itself, as in 0.4.0. Every majority has one of those.
+  if (roster_.known_without_record() && !context_.record.held[shard]) {
+    count_empty_disks_as_lost(progress, now);
+    count_empty_disks_as_lost(progress, before);
+  }
   return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
+}
+
+// All but a newcomer's. Release 0.4.0 does not name that one, so any one is then taken for it.
+void Recovery::count_empty_disks_as_lost(const Progress& progress, std::vector<HomeDisk>& disks) const {
+  const std::vector<SiteId>& earlier = progress.previous_homes;
+  const auto is_newcomer = [&](SiteId site) {
+    return !earlier.empty() && std::ranges::count(earlier, site) == 0;
+  };
+  if (is_newcomer(context_.self)) return;
+  bool spare_one = progress.moving && earlier.empty();
+  for (HomeDisk& home : disks) {
+    if (home.disk == Disk::kEmpty && !is_newcomer(home.site) && !std::exchange(spare_one, false))
+      home.disk = Disk::kLost;
+  }
 }
 
 bool Recovery::others_hold_everything() const {

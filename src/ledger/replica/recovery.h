@@ -97,6 +97,7 @@ class Recovery {
   Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
   LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
+  void count_empty_disks_as_lost(const Progress& progress, std::vector<HomeDisk>& disks) const;
   bool is_held(Shard shard) const;
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;

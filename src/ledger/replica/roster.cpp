@@ -61,7 +61,7 @@ void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
-    peer = {life.incarnation, peer.on_disk};
+    peer = {life.incarnation, peer.on_disk, peer.incarnation != Incarnation{}};
     news_ = true;
   }
 }
@@ -95,6 +95,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
 void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
   if (const Stamp& heard = context_.sightings_of(site).heard; heard.life < peer.incarnation)
     peer.last_heard = heard;
+  known_without_record_ |= hello.knew_earlier_life;
   if (hello.more) {
     peer.claim = hello.more->claim;
     if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
@@ -103,8 +104,8 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
     context_.check_starts(hello.more->last_heard);
     if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, *hello.more);
   } else if (!hello.takes_more) {
-    peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
     context_.sight(site, {{peer.incarnation}, hello.caught_up});
+    peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
   }
 }
 
@@ -156,17 +157,30 @@ std::optional<Sighting> Roster::put_back_from(SiteId site, const Peer& peer) con
   return began.life != Incarnation{} && began < earlier.stamp ? std::optional(earlier) : std::nullopt;
 }
 
+// A whole disk lacks the shards that a change has only now given it.
+bool Roster::disk_is_lost() const {
+  const ShardSet held = context_.claim().held;
+  return (context_.layout.shards_of(context_.self) & ~held).any() &&
+         (held.none() || context_.record.held_since != context_.record.whole_since);
+}
+
+bool Roster::knew_earlier_life(SiteId site, const Peer& peer) const {
+  const bool file_is_older = context_.record.held.any() && context_.record.held_since == Incarnation{};
+  return (file_is_older && peer.has_restarted) ||
+         (met(site) && !peer.takes_more && context_.sightings_of(site).before(peer.incarnation).shards.any());
+}
+
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
-  const Claim claim = context_.claim();
   Hello hello{.known = peer.incarnation,
               .watching = watch != watches_.end(),
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
-              .disk_lost = (context_.layout.shards_of(context_.self) & ~claim.held).any()};
+              .disk_lost = disk_is_lost(),
+              .knew_earlier_life = knew_earlier_life(site, peer)};
   if (peer.takes_more)
-    hello.more = {claim,
+    hello.more = {context_.claim(),
                   context_.commits(),
                   seen_begun(site, peer.incarnation),
                   context_.wall(context_.now),
@@ -245,7 +259,13 @@ bool Roster::said_behind(SiteId site, Shard shard) const {
 Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
-  return found == peers_.end() ? Claim{} : found->second.claim;
+  if (found == peers_.end()) return {};
+  Claim claim = found->second.claim;
+  // Until it restarts, 0.4.0 calls a new disk lost again whenever a change of sites puts it behind.
+  const Sighting& seen = context_.sightings_of(site).newest;
+  if (met(site) && !takes_more(site) && seen.stamp.life == found->second.incarnation)
+    claim.held |= seen.shards;
+  return claim;
 }
 
 bool Roster::takes_more(SiteId site) const {

@@ -59,7 +59,10 @@ class Roster {
   WallTime reckon_time(Shard shard) const;
   bool begun(Shard shard) const {
     return begun_[shard];
-  }                                        // a peer has seen this site and a majority of its homes with it
+  }  // a peer has seen this site and a majority of its homes with it
+  // A disk from 0.4.0, which cannot say what others held, had caught up and knew an earlier life of this
+  // site.
+  bool known_without_record() const { return known_without_record_; }
   size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
   bool all_ready() const;                  // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
@@ -68,6 +71,7 @@ class Roster {
   struct Peer {
     Incarnation incarnation{};
     Incarnation on_disk{};
+    bool has_restarted = false;  // this process has known an earlier life
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
@@ -92,6 +96,8 @@ class Roster {
   void note_progress(SiteId site, const Peer& peer, const Hello::More& more);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
+  bool disk_is_lost() const;
+  bool knew_earlier_life(SiteId site, const Peer& peer) const;
   void greet(SiteId site);
 
   Context& context_;
@@ -104,6 +110,7 @@ class Roster {
       readings_;                 // of its last two lives that caught up, the newest first
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
+  bool known_without_record_ = false;
   bool news_ = true;
   Instant silent_until_ = kLongAgo;
   Instant next_wake_ = kNever;

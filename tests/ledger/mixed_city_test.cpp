@@ -1,0 +1,98 @@
+// Lost disks in a city that is being upgraded. A relay of 0.4.0 is played by one whose hellos are cut down to
+// that release's.
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+
+namespace sidelink::ledger {
+namespace {
+
+struct MixedCity {
+  MixedCity(size_t count, std::set<SiteId> old_sites)
+      : city(count, 1), sites(first_sites(count)), old(std::move(old_sites)) {
+    city.rewrite_hello = [this](SiteId from, SiteId to, Hello& hello) {
+      hello.takes_more &= !old.contains(from) && !old.contains(to);
+      if (old.contains(from) && replaced.contains(from))
+        hello.disk_lost = hello.caught_up != Layout(sites).shards_of(from);
+      if (old.contains(to) && hello.disk_lost) said_lost.insert(from);
+    };
+    EXPECT_TRUE(comes_up(city, 5s));
+    city.run_for(2s);
+    said_lost.clear();
+  }
+
+  void replace_disk(SiteId id) {
+    replaced.insert(id);
+    restart_empty(city, id);
+  }
+  void retire(SiteId id) {
+    city.stop(id);
+    std::erase(sites, id);
+    give_file(city, sites);
+  }
+  bool ends_in_doubt() {
+    EXPECT_TRUE(comes_up(city, 10s));
+    city.run_for(2s);
+    return !read_doubts(Layout(sites), {}, city.ask()).value().losses.empty();
+  }
+
+  ModelCity city;
+  std::vector<SiteId> sites;
+  std::set<SiteId> old;
+  std::set<SiteId> replaced;   // until it restarts, 0.4.0 calls such a disk lost whenever it is behind
+  std::set<SiteId> said_lost;  // to a relay of 0.4.0
+};
+
+TEST(MixedCities, TooManyEmptyDisksAreALossThoughTheSurvivorsKeepNoRecord) {
+  for (const size_t lost : {2, 3}) {
+    MixedCity mixed(5, {site(3), site(4)});
+    for (const SiteId id : first_sites(lost)) mixed.replace_disk(id);
+    EXPECT_EQ(mixed.ends_in_doubt(), lost == 3);
+  }
+}
+
+TEST(MixedCities, TooManyEmptyDisksAreALossThoughTheSurvivorHasJustBeenUpgraded) {
+  for (const size_t lost : {1, 2}) {
+    MixedCity mixed(3, {});
+    for (const SiteId id : first_sites(lost)) mixed.replace_disk(id);
+    for (size_t i = lost; i < 3; ++i) restart_on_a_file_of_format_4(mixed.city, site(i));
+    EXPECT_EQ(mixed.ends_in_doubt(), lost == 2);
+  }
+}
+
+TEST(MixedCities, ANewSiteIsNoThirdLostDisk) {
+  MixedCity mixed(5, {site(2), site(3), site(4)});
+  mixed.sites.push_back(site(5));
+  give_file(mixed.city, mixed.sites);
+  for (const SiteId id : first_sites(2)) mixed.replace_disk(id);
+  EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+TEST(MixedCities, AnOldRelaysDiskThatHasCaughtUpIsNotLostAgainInAChangeOfSites) {
+  MixedCity mixed(3, {site(0), site(1)});
+  mixed.replace_disk(site(1));
+  ASSERT_FALSE(mixed.ends_in_doubt());
+  mixed.retire(site(0));
+  EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+TEST(MixedCities, ANewSiteLearnsFromOthersThatSuchDisksHaveCaughtUp) {
+  MixedCity mixed(3, {site(0), site(1)});
+  for (const SiteId id : first_sites(2)) {
+    mixed.replace_disk(id);
+    ASSERT_FALSE(mixed.ends_in_doubt());
+  }
+  mixed.sites.push_back(site(3));
+  give_file(mixed.city, mixed.sites);
+  EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+TEST(MixedCities, OnlyADiskThatWasLostSaysSoToAnOldRelay) {
+  MixedCity mixed(6, {site(4)});
+  mixed.replace_disk(site(1));
+  mixed.retire(site(0));
+  EXPECT_FALSE(mixed.ends_in_doubt());
+  EXPECT_THAT(mixed.said_lost, testing::ElementsAre(site(1)));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
