@@ -274,6 +274,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A healthy camera on an unlit road at town speed was withheld as frozen](bug-dash-7-slow-night-road.md)
 - [The player showed a backlog as live after its link had stalled](bug-port-3-player-plays-a-backlog.md)
 - [A player that started inside a backlog showed it as live](bug-port-3-player-starts-in-a-backlog.md)
+- [A pause in a draining backlog let the player show it](bug-frost-3-pause-in-a-backlog.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
 - [A bill that may be short exited 0](bug-J1-doubtful-bills.md)
 - [A displaced home reads as caught up while its former shards lack it](bug-model-1-displaced-home.md)
@@ -356,6 +357,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One key file that could not be written jammed the fleet's folder](bug-latch-2-link-jams-the-fleets-folder.md)
 - [The cure for a forked chain left cars on the other one](bug-latch-3-cars-on-the-other-chain.md)
 - [The cure for a forked chain failed if it took one command](bug-latch-4-fork-mended-in-one-command.md)
+- [Relays could leave the chain that every car was on](bug-latch-8-relays-left-their-cars-chain.md)
 - [One failed read of its renewal kept a car from starting](bug-pane-5-one-failed-read-of-the-renewal.md)
 - [A client that did not wait for its answers was refused in silence](bug-pane-6-client-that-does-not-wait.md)
 - [The record's files had changed with no upgrade step](bug-pane-7-record-formats-without-a-step.md)

@@ -100,8 +100,9 @@ class Trust {
   bool apply_revocations(ByteView record);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
-  bool extends(const Trust& other) const;         // its chain begins with all of the other's
-  bool voids_all_that(const Trust& other) const;  // it extends that one, or has forked and revoked no less
+  bool extends(const Trust& other) const;  // its chain begins with all of the other's
+  // It extends the other, or has forked, and would leave nobody on either chain short of a revocation.
+  bool may_replace(const Trust& other) const;
   std::vector<Bytes> records_to_newest_key() const;
 
   const FleetKey& root() const;               // where the chain starts; it may since have been retired

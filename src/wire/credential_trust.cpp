@@ -162,12 +162,18 @@ bool Trust::extends(const Trust& other) const {
   return root() == other.root() && std::ranges::mismatch(theirs, state_->records).in1 == theirs.end();
 }
 
-bool Trust::voids_all_that(const Trust& other) const {
-  const auto is_void_here = [&](const auto& entry) {
-    return revoked(entry.first.first, entry.first.second, entry.second.serial_min - 1);
+// Cars that have followed the other chain take only the records after its end.
+bool Trust::may_replace(const Trust& other) const {
+  const auto voids_all = [](const Trust& one, const Trust& of) {
+    return one.keys() == of.keys() && std::ranges::all_of(of.state_->revoked, [&](const auto& entry) {
+             return one.revoked(entry.first.first, entry.first.second, entry.second.serial_min - 1);
+           });
   };
-  return extends(other) || (root() == other.root() && keys() == other.keys() &&
-                            std::ranges::all_of(other.state_->revoked, is_void_here));
+  if (extends(other)) return true;
+  Trust of_its_cars = other;
+  of_its_cars.catch_up_with(*this);
+  return root() == other.root() && revocation_version() >= other.revocation_version() &&
+         voids_all(*this, other) && voids_all(of_its_cars, *this);
 }
 
 std::vector<Bytes> Trust::records_to_newest_key() const {

@@ -31,6 +31,17 @@ class PlayerClock(unittest.TestCase):
                 self.assertLess(max(age for _, age in frames), 0.05)
                 self.assertLess(frames[0][0], 2 / (1 - 1 / pace) + 0.7)
 
+    def test_nor_does_a_pause_in_that_draining_end_its_wait(self) -> None:
+        for pause_s in 0.2, 0.4, 2:
+            frames = shown(lambda made: max(made + 0.01, 4 + made / 1.5 + pause_s * (made > 6)), 30)
+            self.assertLess(max(age for _, age in frames), 0.05, pause_s)
+
+    def test_frames_that_it_waits_out_have_deadlines_of_their_own(self) -> None:
+        """GStreamer's parser of H.264 replaces a timestamp that repeats."""
+        clock = PLAYER["CarClock"]()
+        deadlines = {clock.deadline(3000 * each, 9 + each / FPS, ("127.0.0.1", 5004)) for each in range(9)}
+        self.assertEqual(len(deadlines), 9)
+
     def test_on_a_sound_link_every_frame_is_shown_soon_after_the_start(self) -> None:
         for seed in range(200):
             draw = random.Random(seed)

@@ -49,7 +49,8 @@ class Reloads(FleetTest):
         self.sidelink("revoke", "car", "1")
         self.relays[0].reload()
         self.city.write_text(self.first_city)
-        for car, outcome in ("2", "not reloaded"), ("1", "reloaded"):
+        # Cars on the relay's chain take only later records, so car 2 must be revoked in one of those too.
+        for car, outcome in ("2", "not reloaded"), ("1", "not reloaded"), ("2", "reloaded"):
             self.relays[0].stop()
             self.sidelink("revoke", "car", car)
             self.relays[0].start().reload(outcome)

@@ -117,7 +117,7 @@ void restore_kept_records(const MemberConfig& config, wire::Trust& trust) {
   if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return;
   const Result<wire::City> kept = wire::load_city(kept_city_path(config));
   if (!kept) return spdlog::warn("{}; it is passed over", kept.error().message);
-  if (kept->trust.root() != trust.root() || trust.voids_all_that(kept->trust)) return;
+  if (kept->trust.root() != trust.root() || trust.may_replace(kept->trust)) return;
   spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
                 kept_city_path(config).string());
   trust = kept->trust;
