@@ -15,3 +15,6 @@ every relay is out for seconds and only another one returns, the receiver still 
 **Cost.** About 0.4 kB a second for each such receiver. Its search of the other relays ends about 0.6 s sooner.
 
 **Test.** `Recovery.ABlindReceiverThatHasSpentItsCreditInAnOutageGetsAPathAgain`.
+
+**On the real programs.** A receiver of 4 Mbps was blind while all of nine relays were out for 3.6 to 5.9 s. Its path was back within 1.5 s in four runs in which all restarted, and within 1.3 s in four in which
+only its last relay returned.

@@ -9,4 +9,6 @@ drew under today's program. All four keep every promise. In their last 4.5 s eve
 
 **Cause.** We did not find it. In the old records those receivers went on hearing from their relays, so the path was up. The path has been rewritten since, and we do not know which change mended this.
 
+**Status.** It is closed. Those four seeds of 0.2.0 are all the evidence that there ever was, and the code that failed them is gone. No seed of 3,000 fresh ones stalls after its faults have healed.
+
 **Test.** None was added. The search still judges the healed time of every seed.

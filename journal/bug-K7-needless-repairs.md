@@ -24,4 +24,4 @@ late or prove needless, it has gone 5 s without a rescue.
 **Cost.** At 1 Mbps, 8.95% of frames are missed, against 8.93%. `street`, `real-street`, `busy-street` and `reorder` miss as many as before.
 
 **Test.** `ThinStream.LearnsHowLateTheSecondOfTwoPacketsCanBe` and `Reserve.OrdinaryRepairsLeaveOneForAReceiverThatIsOverdue`.
-`KnownBug.OneOfAThinStreamsReceiversGoesSecondsWithoutARescue` is expected to fail.
+[A third entry](bug-K7-reserve-went-to-the-first.md) has the rest.

@@ -27,3 +27,5 @@ cell, and the only quick one comes last of nine, it needs up to 2.3 s. [One dead
 **Cost.** In the slow cells a run's worst failover takes 980 ms on average, against 920. With many failed relays it takes 770, against 900.
 
 **Test.** `ThinStream.FailsOverInTimeWhenThreeRelaysFailTogether` and `Recovery.AStreamPassesOverASlowRelayThatAnswersFirst`.
+
+**On the real programs.** New streams of 0.5 Mbps began among nine relays, of which one or two were cut off or dropped repairs. All ten had a path within 1.5 s.

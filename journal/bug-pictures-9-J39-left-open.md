@@ -15,3 +15,12 @@ Either mend takes pictures from drivers to leave air for other services. An oper
 heavily crowded one without them. The resend stays off by default.
 
 **Test.** `KnownBugOfSharing.AStreamClaimsTheSizeThatItsSmallestFramesReallyHave` and `KnownBugOfResends.TheyDoNoHarmOnACrowdedChannel` are expected to fail.
+
+**A later attempt at J39** gave the guard two thresholds, so that resends which stop at 30% of damaged frames resume only at 20%. It lessened the harm, did not end it, and cost the light crowding where resends
+help most. It was not kept. These are the frames missed by ten convoys in 20 s, over three seeds.
+
+| crowding | resends off | on | two thresholds | and no extra copy of a request |
+| --- | --- | --- | --- | --- |
+| 0.1 | 5.6% | 1.2% | 1.9% | not run |
+| 0.3 | 7.9% | 13.7% | 10.7% | 10.2% |
+| 0.5 | 11.3% | 18.5% | 14.9% | 13.5% |

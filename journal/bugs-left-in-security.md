@@ -1,6 +1,6 @@
 # What recordings, forgers and altered members can still do
 
-**Found by** reading, by a model, as J21, J22, J24, J25, J27, J45 and K12. None is fixed. Each has a line in the README's known issues.
+**Found by** reading, by a model, as J21, J22, J24, J25, J45 and K12. None is fixed. Each has a line in the README's known issues.
 
 | id | what a mend would take | the test that shows it |
 | --- | --- | --- |
@@ -21,4 +21,4 @@ We looked again for a mend of J21 or J22 within today's messages, on paper, and 
 
 The fourth would mend J21 with one new flag, for a join that wants only an answer. Holders of 0.4.0 must not be sent it, so recordings of their offers would work until none is left in the fleet.
 
-J27, a relay's memory under a long flood, was not tried again. `Outsider.AFloodGrowsNoMemory` holds for the core alone.
+J27 has since been [measured](bug-J27-memory-under-a-flood.md).

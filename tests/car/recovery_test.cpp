@@ -611,6 +611,43 @@ TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
   EXPECT_LE(took, 2s);
 }
 
+// Each receiver loses a packet of every third frame, and no two lose the same. So twenty chances take 2 s,
+// and a rescue is owed every 4 s. The stream can pay for about one a second.
+struct KnownBugOfThinStreams : Recovery {
+  void SetUp() override {
+    begin(thin_plan(0.5, 0.9));
+    trip->add_car(CarId{4}, kSender, SiteId{0});
+    trip->run(1s);
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return !packet || packet->index != 0 || packet->frame % 3 != raw(listener) % 3;
+    };
+    trip->run(12s);
+    time_to_repair(repairs() + 1);
+  }
+
+  int64_t repairs() { return std::ranges::count(trip->repairs, kFar, &Trip::Repair::car); }
+  Duration time_to_repair(int64_t count) {
+    const Instant began = trip->now();
+    while (repairs() < count && trip->now() < began + 20s) trip->run(1ms);
+    return trip->now() - began;
+  }
+  Duration time_to_rescue_after(int64_t late) {
+    const int64_t last_late = repairs() + late;
+    trip->extra_delay = [this, last_late](const Datagram& datagram) {
+      return datagram.kind() == Kind::kRepair && goes_down(datagram, kFar) && repairs() <= last_late ? 45ms
+                                                                                                     : 0ms;
+    };
+    return time_to_repair(last_late + 1);
+  }
+};
+
+TEST_F(KnownBugOfThinStreams, OneOfTheReceiversGoesSecondsWithoutARescue) {
+  const Duration took = time_to_rescue_after(3);
+  EXPECT_LT(took, 20s);
+  known_bug([&] { EXPECT_LE(took, 4s); });
+}
+
 using KnownBugOfRepairs = Recovery;
 
 // An audition and a move take seven round trips.
