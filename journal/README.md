@@ -321,6 +321,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car whose position source hangs while it stands is shown after it has left](bug-K4-hung-at-a-standstill.md)
 - [A leader whose position had expired was replaced by a car further on](bug-J18-reckoned-past-us.md)
 - [A bill was short when one end forgot and the other had no keys](bug-K5-one-end-forgets.md)
+- [Reports left out the bytes that only their car had counted](bug-K5-reports-left-out-bytes.md)
 - [A restarted receiver was barred by its earlier run](bug-K6-restarted-receiver-was-barred.md)
 - [Thin streams spent their rescues on handoffs](bug-K7-thin-streams-followed-their-senders.md)
 - [Failover took up to 4.7 s in a slow cell](bug-K8-failover-in-a-slow-cell.md)

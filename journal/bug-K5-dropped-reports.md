@@ -26,4 +26,4 @@ if no count of them had a second's reach to a disk that survived.
 | 88300534, 88302209, 88302264 | 344 to 828 bytes of receivers' tries and reports, which were undated, without a seat, or lost | only if the car had made one more report |
 | 88301402 | 12,895 bytes of a stream whose relay was cut off and then put back | only if the sender had also reported to a second relay |
 
-A report to another relay needs a session there, and a stream's budget for both. That was not built.
+A report to another relay needs a session there, and a stream's budget for both. That was not built. [A closer look](bug-K5-reports-left-out-bytes.md) mended three of these seeds, among them 88301929.

@@ -23,6 +23,8 @@ attach. That count has only bytes which the car has stored as undated for good, 
 downlink lost all of its attaches with its disk. The tests are `Billing.AReceiverReportsItsTriesAtOtherRelaysWhileItSearches` and
 `UndatedAttach.CarriesOnWhatItsCarHasCountedAsUndatedForGood`.
 
+[Later searches](bug-K5-reports-left-out-bytes.md) found more.
+
 **What is left.** Each of these also needs the end that could count to lose its disk or its last second.
 
 - A downlink to a car's earlier run, and an uplink to a relay's earlier run with no attach after it, were sealed with keys that died with a process. To the other

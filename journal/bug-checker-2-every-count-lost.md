@@ -12,4 +12,6 @@ acknowledged, since there was no majority.
 Copying counts between a stream's cars by radio would cover the case in which one of them keeps its disk, as in seeds 93000799 and 93000977. That needs a new message, and
 a rule for what one car may say of another's bill. We did not build it.
 
+A sender could also copy its reports to a second relay while the first acknowledges none. [Seed 88301402](bug-K5-reports-left-out-bytes.md#what-is-left) would need that.
+
 **Test.** `KnownBug.DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCounts`.

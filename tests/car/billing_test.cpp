@@ -237,6 +237,53 @@ TEST_F(Billing, AReceiverReportsItsTriesAtOtherRelaysWhileItSearches) {
             early);
 }
 
+// The sender's relay stops hearing it, so only the sender has the count of what it then sends there.
+struct BillingAtADeadRelay : TripTest {
+  void SetUp() override {
+    trip.emplace(stream_of(4, 2));
+    trip->drops = [&](const Datagram& datagram) {
+      if (!is_uplink_of(kSender, datagram)) return false;
+      if (datagram.to != trip->city.sites[0].address) {
+        sent_elsewhere.emplace(datagram.kind(), sent_there);
+        return false;
+      }
+      sent_there += datagram.bytes.size() + kIpv4HeaderBytes;
+      return dead;
+    };
+    trip->run(4s);
+    dead = true;
+  }
+
+  // Gives what had been sent to the dead relay by then.
+  uint64_t run_until_another_relay_is_sent(Kind kind) {
+    for (const Instant end = trip->now() + 2s; !sent_elsewhere.contains(kind) && trip->now() < end;)
+      trip->run(1ms);
+    return sent_elsewhere.at(kind);
+  }
+
+  uint64_t reported() { return trip->outcome().ledger[{kSender, SiteId{0}, Side::kCar}].first; }
+
+  bool dead = false;
+  uint64_t sent_there = 0;
+  std::map<Kind, uint64_t> sent_elsewhere;
+};
+
+TEST_F(BillingAtADeadRelay, TheFirstCallToTheNextRelayTellsOfIt) {
+  const uint64_t sent = run_until_another_relay_is_sent(Kind::kHeartbeat);
+  trip->machine(kSender).paused = true;
+  trip->run(2s);
+  EXPECT_EQ(reported(), sent);
+}
+
+TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheRelayThatHasAnsweredSince) {
+  const uint64_t sent = run_until_another_relay_is_sent(Kind::kAttach);
+  trip->camera.on = false;
+  trip->car(kSender).stop_streaming(trip->now());
+  trip->run(4s);
+  EXPECT_GT(sent_there, sent);
+  EXPECT_EQ(reported(), sent_there);
+}
+
 TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   trip.emplace(stream_of(4, 1));
   size_t overtakers = 0;

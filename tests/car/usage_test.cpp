@@ -46,7 +46,7 @@ struct Usage : testing::Test {
 
   void save(StreamId stream) {
     const wire::UsageReport report = usage->report(on_day(stream, kToday), kSite, 0, 16);
-    usage->note_reported(report);
+    usage->note_reported(report, WriterId{7});
     usage->note_saved(report.number);
   }
 
@@ -97,6 +97,23 @@ TEST_F(Usage, ASealThatAnEarlierReleaseStoredIsNeitherReportedNorKept) {
   usage.emplace(context);
   EXPECT_EQ(usage->report(on_day(kStream, kToday), kSite, 0, 16).entries.size(), 1);
   EXPECT_THAT(usage->to_store(), testing::IsEmpty());
+}
+
+TEST_F(Usage, ShortReportsTellOfEveryLegsBytesBeforeTheyRepeatAnyOrTellOfVideo) {
+  attach(kToday + 1h);
+  usage->count_video(kStream, {.due = 1});
+  const std::vector<StreamId> ended{make_stream_id(Day{}, 0x1'0000), make_stream_id(Day{}, 0x2'0000)};
+  for (const StreamId stream : ended) send(stream);
+  const StreamId leading = on_day(kStream, kToday);
+  EXPECT_EQ(usage->news_count(leading, kSite, WriterId{7}), 0);  // those streams may still make their own
+  pass(1s);
+  for (const StreamId stream : ended) {
+    const wire::UsageReport report = usage->report(leading, kSite, 0, 2, WriterId{7});
+    EXPECT_EQ(report.entries.at(1).stream, on_day(stream, kToday));
+    usage->note_reported(report, WriterId{7});
+  }
+  EXPECT_EQ(usage->news_count(leading, kSite, WriterId{7}), 0);
+  EXPECT_EQ(usage->news_count(leading, kSite, WriterId{8}), 2);
 }
 
 TEST_F(Usage, WhatWasDatedBeforeItWasEverStoredIsReportedAtOnce) {

@@ -120,9 +120,13 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   message.heartbeat.receipt_wanted = false;
   // The relay carries our count on from the last that it heard. Uplinks that it has missed since then would
   // hide those that it now gets, should we lose power. So a call has that one entry, outside the reports'
-  // rhythm.
-  const bool counts = session != nullptr && (session->owes_report || (is_call && spare));
-  if (counts && send(route, message, 1, now)) return true;
+  // rhythm. It takes along what this relay has not been told of other legs, such as those of a search.
+  if (session != nullptr && (session->owes_report || (is_call && spare))) {
+    const size_t news =
+        usage_.news_count(on_day(route.place.stream, usage_.today()), route.place.site, session->name);
+    if (news > 0 && send(route, message, std::min(1 + news, kShortReportEntries), now, false)) return true;
+    if (send(route, message, 1, now, false)) return true;
+  }
   return send(route, message, 0, now);
 }
 
@@ -133,7 +137,8 @@ void RelayLink::report_if_overdue(const Route& route, Instant now) {
     send(route, message, wire::kReportEntriesMax, now);
 }
 
-bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now) {
+bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
+                     bool in_rhythm) {
   const StreamAt& place = route.place;
   if (place.sender != context_.id() && !message.probe) message.probe.emplace();
   std::optional<Bytes> datagram = online() ? sessions_.begin(place, message.kind()) : std::nullopt;
@@ -159,10 +164,10 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
                                  caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
     return false;
   if (heartbeat.report) {
-    usage_.note_reported(*heartbeat.report);
+    usage_.note_reported(*heartbeat.report, session->name);
     sessions_.note_reported(place);
   }
-  if (heartbeat.report && entries_max > 1) {
+  if (heartbeat.report && in_rhythm) {
     reported_at_ = now;
     awaited_in_ = session->name;
   }
@@ -232,6 +237,8 @@ void RelayLink::tick(Instant now) {
       continue;
     }
     report.due = now + (online() ? kLastReportGap : kAnswerWait);
+    // Its own relay has left it unanswered, and any other can save it as well.
+    if (now - report.began >= kLastReportGap) report.place = sessions_.answered_last(report.place);
     wire::UpMessage message{{.closing = true}};
     size_t entries_max = wire::kReportEntriesMax;
     while (entries_max > 0 && !send({report.place, report.fund}, message, entries_max, now)) entries_max /= 2;

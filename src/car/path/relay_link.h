@@ -68,7 +68,8 @@ class RelayLink {
 
   bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
-  bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now);
+  bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
+            bool in_rhythm = true);
 
   Context& context_;
   UsageLog& usage_;

@@ -68,6 +68,16 @@ const RelaySession* RelaySessions::find(const StreamAt& place) const {
   return found == sessions_.end() ? nullptr : &*found;
 }
 
+StreamAt RelaySessions::answered_last(const StreamAt& place) const {
+  const RelaySession* last = nullptr;
+  for (const RelaySession& session : sessions_) {
+    if (session.place.stream == place.stream && session.place.sender == place.sender &&
+        (last == nullptr || session.answered > last->answered))
+      last = &session;
+  }
+  return last == nullptr ? place : last->place;
+}
+
 std::optional<Bytes> RelaySessions::begin(const StreamAt& place, Kind kind) {
   const RelaySession* session = find(place);
   if (kind == Kind::kProbeUp ? !secret_for(place.site) : session == nullptr) return {};
@@ -207,6 +217,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   });
   if (echoed == sent_.end()) return;
   delivery.asked = echoed->at;
+  session.answered = std::max(session.answered, echoed->at);
   session.tariff = echoed->tariff;
   if (reply.status) {
     session.clock.observe_trip(delivery.asked, echoed->kind == Kind::kAnswerUp,

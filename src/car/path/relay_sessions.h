@@ -29,6 +29,7 @@ struct RelaySession {
   wire::Channel channel;  // a seat only opens with it
   uint32_t attach_number = 0;
   Instant last_heard;
+  Instant answered = kLongAgo;  // when the newest message that it has echoed was sent
   RelayClock clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
@@ -59,6 +60,8 @@ class RelaySessions {
   std::optional<Bytes> write_attach(const StreamAt& place);
   void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
+  // The same stream, at the relay that has answered its latest message.
+  StreamAt answered_last(const StreamAt& place) const;
   const RelaySession* find(const StreamAt& place) const;  // the newest
   RelayClock& clock_at(const StreamAt& place) {           // there must be a session
     return std::ranges::find(sessions_, place, &RelaySession::place)->clock;

@@ -20,6 +20,9 @@ constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 // A car's standing is reported this often, and also at once when it changes.
 constexpr Duration kStandingGap = 1h;
 
+// Another stream's leg that was used this recently is left to that stream's own reports.
+constexpr Duration kInUseFor = 1s;
+
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
   uint64_t sum = totals.up + totals.down;
@@ -79,6 +82,10 @@ void UsageLog::date_as(Day day) {
 
 EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
   return {context_.id(), stream_on_day, site, Side::kCar, context_.writer};
+}
+
+EntryKey UsageLog::key_of(const wire::ReportEntry& entry) const {
+  return {context_.id(), entry.stream, entry.site, entry.side, entry.writer.value_or(context_.writer)};
 }
 
 void UsageLog::file(const LedgerEntry& entry) {
@@ -151,18 +158,38 @@ wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) 
   return {key.stream, key.site, writer, totals.up, totals.down, totals.video};
 }
 
-// Gives the entries for a report. `first` leads, and is followed by unacknowledged entries: those of the same
-// stream, and then those of the oldest days.
+bool UsageLog::is_news(const EntryKey& key, const Totals& totals, const EntryKey& first,
+                       std::optional<WriterId> session) const {
+  const bool in_use = key.writer == context_.writer && now_ - totals.last_use < kInUseFor;
+  if (key == first || (in_use && !same_stream(key.stream, first.stream))) return false;
+  return totals.up + totals.down >
+         std::max(totals.bytes_saved, totals.told_in == session ? totals.bytes_told : 0);
+}
+
+size_t UsageLog::news_count(StreamId stream_on_day, SiteId site, WriterId session) const {
+  const EntryKey first = key_of(stream_on_day, site);
+  return std::ranges::count_if(
+      totals_, [&](const auto& each) { return is_news(each.first, each.second, first, session); });
+}
+
+// Gives the entries for a report. `first` leads, then comes the news, and then the other unacknowledged
+// entries. Each group has those of the same stream, and then those of the oldest days.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
   if (const Totals* totals = find(first)) entries.front() = entry_of(first, *totals);
+  std::vector<wire::ReportEntry> others;
   for (const auto& [key, totals] : totals_) {
-    if (key != first && sum_of(totals) > totals.saved) entries.push_back(entry_of(key, totals));
+    if (key != first && sum_of(totals) > totals.saved)
+      (is_news(key, totals, first, staying_in) ? entries : others).push_back(entry_of(key, totals));
   }
-  relay_counts_.add_unsaved(entries, staying_in, now_);
-  std::ranges::stable_partition(
-      entries, [&](const wire::ReportEntry& entry) { return same_stream(entry.stream, first.stream); });
+  relay_counts_.add_unsaved(others, staying_in, now_);
+  const auto of_stream = [&](const wire::ReportEntry& entry) {
+    return same_stream(entry.stream, first.stream);
+  };
+  std::ranges::stable_partition(entries, of_stream);
+  std::ranges::stable_partition(others, of_stream);
+  entries.insert(entries.end(), others.begin(), others.end());
   entries.resize(std::min(entries.size(), count_max));
   return entries;
 }
@@ -193,11 +220,17 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   }
 }
 
-void UsageLog::note_reported(const wire::UsageReport& report) {
+void UsageLog::note_reported(const wire::UsageReport& report, WriterId session) {
   report_number_ = (report_number_ + 1) % wire::kReportNumbers;
   if (report.entries.empty()) return;
   if (reports_.size() == kReportsKept) reports_.pop_front();
   reports_.push_back(report);
+  for (const wire::ReportEntry& entry : report.entries) {
+    const auto found = totals_.find(key_of(entry));
+    if (found == totals_.end()) continue;
+    found->second.bytes_told = entry.up + entry.down;
+    found->second.told_in = session;
+  }
 
   const wire::ReportEntry& first = report.entries.front();
   std::erase_if(reported_to_, [&](const auto& each) { return same_stream(each.first, first.stream); });
@@ -209,12 +242,12 @@ void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
   for (const wire::ReportEntry& entry : report->entries) {
-    const EntryKey key{context_.id(), entry.stream, entry.site, entry.side,
-                       entry.writer.value_or(context_.writer)};
+    const EntryKey key = key_of(entry);
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found == totals_.end()) continue;
     found->second.saved = std::max(found->second.saved, sum_of(entry));
+    found->second.bytes_saved = std::max(found->second.bytes_saved, entry.up + entry.down);
     put_away(found);
   }
   if (report->standing) {

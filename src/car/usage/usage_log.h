@@ -40,7 +40,10 @@ class UsageLog {
   // closing.
   wire::UsageReport report(StreamId stream_on_day, SiteId site, size_t carrier_bytes, size_t entries_max,
                            std::optional<WriterId> staying_in = {}) const;
-  void note_reported(const wire::UsageReport& report);
+  // How many legs besides that one have bytes that are unacknowledged, and that were not yet reported in that
+  // session. They come first in its reports, since this car may have the only count of them.
+  size_t news_count(StreamId stream_on_day, SiteId site, WriterId session) const;
+  void note_reported(const wire::UsageReport& report, WriterId session);
   void note_saved(wire::ReportNumber number);
 
   // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.
@@ -59,6 +62,9 @@ class UsageLog {
     uint64_t down = 0;
     Video video;
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
+    uint64_t bytes_saved = 0;
+    uint64_t bytes_told = 0;  // in the last report that had them
+    WriterId told_in{};
     Instant last_use;
   };
 
@@ -66,8 +72,11 @@ class UsageLog {
   void file(const LedgerEntry& entry);
   void date_as(Day day);
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
+  EntryKey key_of(const wire::ReportEntry& entry) const;
   const Totals* find(const EntryKey& key) const;
   void put_away(std::map<EntryKey, Totals>::iterator totals);
+  bool is_news(const EntryKey& key, const Totals& totals, const EntryKey& first,
+               std::optional<WriterId> session) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
   wire::ReportEntry entry_of(const EntryKey& key, const Totals& totals) const;
