@@ -6,7 +6,7 @@
 
 **Cause.** Drift was allowed for only while reports were under 200 ms behind, so that it could not wear a true lag away.
 
-**Fix.** The least age of each 10 s is held level with the first such, by up to 1,000 ppm either way. If it moves by over 30 ms, the lag has changed, and that is the new level. In the tester's script the
+**Fix.** The least age of each 10 s is held level with the first such, by up to 1,000 ppm either way. If it moves by over 30 ms [for long](bug-frost-2-wavering-lag-added-up.md), the lag has changed, and that is the new level. In the tester's script the
 error in position now goes from 0.09 to 0.14 m.
 
 **What lost.** A fixed allowance, even of 100 ppm, wears a lag away on a clock that does not drift: a second in three hours.

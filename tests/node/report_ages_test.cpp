@@ -66,6 +66,19 @@ TEST(ReportAges, ALagThatStandsNeitherGrowsWithDriftNorWearsAwayWithJitter) {
   }
 }
 
+TEST(ReportAges, ALagThatWaversDoesNotAddUp) {
+  SeededEntropy entropy(1);
+  for (const bool jitters : {false, true}) {
+    ReportAges ages;
+    for (Duration time{}; time < 8h; time += 1s) {
+      const Duration wave = time % 80s >= 60s ? 45ms : (time % 80s < 20s ? 20ms : 0ms);
+      const Duration lag = time < 15s ? 0us : 400ms + (jitters ? Duration(entropy.next() % 200'000) : wave);
+      ASSERT_NEAR(to_ms(ages.of(kDate + time, Instant{time + lag}).value()), to_ms(lag), 120)
+          << jitters << " " << to_seconds(time);
+    }
+  }
+}
+
 TEST(ReportAges, ASuddenLagThatNothingExplainsGivesNoAgeUntilItEnds) {
   for (const Duration hole : {0s, 1s, 5s}) {
     ReportAges ages;

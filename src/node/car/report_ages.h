@@ -86,19 +86,24 @@ class ReportAges {
       least_ = std::min(least_, age);
       if (now - began_ < kStretch) return 0us;
       began_ = now;
-      const Duration moved = std::exchange(least_, Duration::max()) - level_;
+      const Duration least = std::exchange(least_, Duration::max());
+      const Duration moved = least - level_.value_or(least);
       const Duration most = kStretch / kDriftDivisor;
-      if (std::chrono::abs(moved) <= 3 * most) return std::clamp(moved, -most, most);
-      level_ += moved;
-      return 0us;
+      astray_ = std::chrono::abs(moved) > 3 * most ? astray_ + 1 : 0;
+      if (!level_ || astray_ >= kAstrayMax) level_ = least;
+      return astray_ > 0 ? 0us : std::clamp(moved, -most, most);
     }
 
    private:
     static constexpr Duration kStretch = 10s;
+    // Only a change that lasts so many stretches is a new level, or each return from one would pass for
+    // drift.
+    static constexpr int kAstrayMax = 12;
 
     Instant began_ = kLongAgo;
     Duration least_ = Duration::max();
-    Duration level_{};
+    std::optional<Duration> level_;
+    int astray_ = 0;  // stretches in a row
   };
 
   struct Doubt {
