@@ -264,6 +264,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A frozen uncompressed camera that printed a counter had no warning](bug-glass-4-raw-camera-with-a-counter.md)
 - [A frozen camera that printed a long line came back as live](bug-link-8-a-line-of-print.md)
 - [One flickering lamp, or a train, made a busy junction frozen](bug-pane-1-one-lamp-hid-the-traffic.md)
+- [On an unlit road at speed, the dashes were taken for print](bug-frost-1-dashes-taken-for-print.md)
 - [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
 - [A loop of over 32 pictures was taken for a recording, and shown as live](bug-loop-1-long-loop-shown-as-live.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
@@ -568,6 +569,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [After a receiver's clock was set back, ordinary drift ended the car's position](bug-link-7-drift-ended-the-position.md)
 - [A car offered no position without saying so, and its follower looked past it](bug-pane-9-no-position-and-no-word.md)
 - [The computer's drift was added to the age of gpsd's fixes, without bound](bug-pane-3-drift-on-a-standing-lag.md)
+- [A lag of gpsd's reports that wavered added up](bug-frost-2-wavering-lag-added-up.md)
 - [After one lost sentence, no fix from gpsd had a heading again](bug-gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](bug-lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

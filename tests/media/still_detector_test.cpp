@@ -337,6 +337,23 @@ TEST(StillDetector, ATrainThatPassesIsNotTakenForPrint) {
   }
 }
 
+TEST(StillDetector, DashesThatGoByQuicklyInTheDarkAreNotTakenForPrint) {
+  SeededEntropy entropy(1);
+  std::vector<uint8_t> worn(100);
+  for (uint8_t& shade : worn) shade = static_cast<uint8_t>(100 + entropy.next() % 120);
+  std::vector<Picture> pictures(200, Picture(kSize));
+  for (int n = 0; Picture & picture : pictures) {
+    fill(picture, {0, 0, 640, 360}, {20, 128, 128});
+    for (uint16_t y = 224; y < 304; ++y) {
+      const int way = 820 * n + n * n / 3 + 1'000'000 / (y - 180);  // millimetres, from 25 to 29 m/s
+      std::fill_n(picture.row(0, y) + 140 + y, 8, 120);
+      if (way % 12'000 < 3000) std::fill_n(picture.row(0, y) + 500 - y, 8, worn[way / 12'000]);
+    }
+    ++n;
+  }
+  EXPECT_EQ(judge(pictures), std::string(200, '.'));
+}
+
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);

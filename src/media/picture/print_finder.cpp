@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <set>
 
 namespace sidelink::media {
 namespace {
@@ -16,6 +17,19 @@ constexpr int kTurnsOfPrint = 7 * kTurn / 2;
 constexpr int kCellsOfPrintMax = 100;
 constexpr int kRunLengthMax = 16;  // a longer one is a train, say
 constexpr int kRunsMax = 12;       // a dark road's dashes turn in place too
+// Dashes lie on a track of many rows. So runs in more adjoining rows than a line of print has are print only
+// if they turn more often than dashes can go by.
+constexpr int kLineRowsMax = 4;
+constexpr int kTurnsOfQuickPrint = 16 * kTurn;
+
+// How many of the rows are in one stack with that one.
+int adjoining(const std::set<int>& rows, int row) {
+  int top = row;
+  int end = row + 1;
+  while (rows.contains(top - 1)) --top;
+  while (rows.contains(end)) ++end;
+  return end - top;
+}
 
 }  // namespace
 
@@ -40,6 +54,12 @@ std::vector<PrintFinder::Run> PrintFinder::busiest_runs(int across) const {
   }
   std::erase_if(runs, [](const Run& run) { return run.length > kRunLengthMax; });
   std::ranges::stable_sort(runs, std::greater{}, &Run::turns);
+  std::set<int> rows;  // without those that the road had turned before it froze, and that are fading
+  for (const Run& run : runs)
+    if (run.turns > runs.front().turns / 2) rows.insert(run.first / across);
+  std::erase_if(runs, [&](const Run& run) {
+    return run.turns < kTurnsOfQuickPrint && adjoining(rows, run.first / across) > kLineRowsMax;
+  });
   runs.resize(std::min<size_t>(runs.size(), kRunsMax));
   return runs;
 }
