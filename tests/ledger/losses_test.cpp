@@ -126,6 +126,33 @@ TEST(ADisplacedHome, ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved) {
   EXPECT_TRUE(comes_up(city, 5s));
 }
 
+TEST(ANewHome, ThatReturnsMakesUpNoLossAmongTheEarlierOnes) {
+  ModelCity city(6, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  std::vector<SiteId> sites = first_sites(6);
+  const Layout before(sites);
+  const std::span<const SiteId> homes = before.homes(kShard);
+  const SiteId newcomer = *std::ranges::find_if(sites, [&](SiteId id) { return !before.is_home(id, kShard); });
+  for (const SiteId id : homes.last(2)) cut_off(city, id, true);
+  ASSERT_TRUE(saves(city, homes[0], {count(0, Side::kCar, 100, 0)}));
+  for (const SiteId id : homes.first(3)) city.stop(id);
+  city.run_for(100ms);
+  city.links.clear();
+  for (const SiteId id : homes.first(3)) city.nodes[id].disk = {};
+  std::erase(sites, homes[0]);
+  give_file(city, sites);
+  city.stop(newcomer);
+  for (int round = 0; round < 8; ++round, city.run_for(1s)) {
+    for (auto& [id, node] : city.nodes) ASSERT_TRUE(!node.replica || node.replica->write_off({&newcomer, 1}, day(0)));
+  }
+  ASSERT_TRUE(in_doubt(city, sites));
+  ASSERT_TRUE(city.start(newcomer));
+  city.run_for(45s);
+  ASSERT_THAT(read_entries(Layout(sites), {.car = kCar}, city.ask()).value(), testing::IsEmpty());
+  EXPECT_TRUE(in_doubt(city, sites));
+}
+
 // In a city of three, site 1 has lost its disk and another is missing. That loss is accepted.
 class AcceptedLoss : public testing::Test {
  protected:

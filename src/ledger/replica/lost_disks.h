@@ -26,6 +26,7 @@ struct LostDisks {
   std::vector<SiteId> emptied;  // those that count, and are not absent
   size_t beyond_cover = 0;      // how many more there are than the ledger covers
   bool majority = false;        // some entry may have been on these alone
+  size_t wanted_back = 0;       // so many absent disks, whichever they are, bring it within the cover
 };
 
 // `before` has the shard's homes before a change that it has yet to get through, if there is one. `begun`

@@ -262,7 +262,7 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   std::vector<SiteId> absent =
       without(sources, [&](SiteId site) { return progress_[shard].has_merged(site); });
   const LostDisks lost = lost_disks(shard, absent);
-  size_t disks_wanted = lost.beyond_cover;
+  size_t disks_wanted = lost.wanted_back;
   if (const std::vector<SiteId> unreached = wanted_to_begin(shard); !unreached.empty()) {
     absent = unreached;
     disks_wanted = std::max(disks_wanted, unreached.size());

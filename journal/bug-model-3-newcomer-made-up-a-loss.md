@@ -1,0 +1,16 @@
+# A new home that returned ended the doubt of a loss that it had no part in
+
+**Found by** `LedgerModel`, past the cover, at seed 10004234. It was one of about 8,000 fresh seeds of that model.
+
+**How it showed.** A site was retired, and two more of a shard's homes lost their disks. The shard's new home was missing, and the loss was accepted. When that home returned, the bill was sure
+without an acknowledged entry.
+
+**Cause.** An accepted loss records how many missing disks must return. That was the number beyond the cover, among either the earlier or the present homes, and any missing disk counted toward it.
+
+**Fix.** The number also includes the missing disks that are not among those homes, since they may be the first to return.
+
+**What lost,** on paper. To record which disks count for which homes would end such a doubt sooner, but needs a new kind of row.
+
+**Cost.** A loss that is accepted during a change of sites may wait for one more disk than it needs.
+
+**Test.** `ANewHome.ThatReturnsMakesUpNoLossAmongTheEarlierOnes`, seen to fail without the fix. The seed passes. It was not tried on real processes.
