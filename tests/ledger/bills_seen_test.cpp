@@ -130,6 +130,24 @@ TEST_F(EarlierBills, AShardThatHasFilledUpSinceItsLegsWereNotedIsReadInPieces) {
   EXPECT_LT(lines_max, 3000);
 }
 
+TEST_F(EarlierBills, AnotherCarsLateBytesHideNoLossInADayThatIsLongOver) {
+  uint32_t other = raw(kCar) + 1;
+  while (shard_of(CarId{other}) != kShard) ++other;
+  today_ = day(20);
+  save({count(0, Side::kCar, 70, 0)});
+  for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
+  Rows both = back_up();
+  lose_every_disk_and_restore(city_, {});
+  save({count(0, Side::kCar, 100, 0, 2, CarId{other})});
+  EXPECT_EQ(lacking(), 70);
+  close_now(0);
+  EXPECT_EQ(lacking(), 70);
+  add(both, back_up());
+  lose_every_disk_and_restore(city_, both);
+  for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(lacking(), 0);
+  EXPECT_THAT(read_file(folder_ / "seen").value(), testing::Not(testing::HasSubstr("cars")));
+}
+
 class KnownBugOfEarlierBills : public EarlierBills {};
 
 TEST_F(KnownBugOfEarlierBills, LateStreamsHideALostOneInAnOpenDayThatIsLongOver) {

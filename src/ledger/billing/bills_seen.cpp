@@ -20,12 +20,20 @@ constexpr std::string_view kHeading =
     "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
 constexpr std::string_view kStreamsWord = "streams";
 constexpr std::string_view kLegsWord = "legs";
+constexpr std::string_view kCarsWord = "cars";
 constexpr std::string_view kAdjustmentsWord = "adjustments";
 
 // A loss is hidden only if all that it touched has grown since, which more lines than this make unlikely.
 constexpr size_t kStreamsKeptByLegMax = 64;
 
 constexpr uint64_t kLegsAtOnce = 2000;  // for each of many threads
+
+// Long enough for a fleet that closes each month, and a bound for one that never does.
+constexpr std::chrono::days kCarsKeptFor{62};
+constexpr std::chrono::days kCarsReadAtOnce{8};
+
+// Yesterday may be today by the cars' clocks.
+bool is_running(Day day, Day today) { return day >= today - kOneDay; }
 
 uint64_t own_bytes(const BillLine& line) { return line.billed.total() - line.adjustment; }
 uint64_t lack(uint64_t before, uint64_t now) { return before - std::min(before, now); }
@@ -103,7 +111,7 @@ Result<BillsSeen> BillsSeen::load(const std::filesystem::path& path) {
 
 bool BillsSeen::parse(const std::vector<std::string>& words) {
   const std::string& kind = words.front();
-  const size_t date = kind == kStreamsWord || kind == kLegsWord || kind == kAdjustmentsWord ? 1 : 0;
+  const size_t date = kind == kStreamsWord || kind == kLegsWord || kind == kCarsWord || kind == kAdjustmentsWord ? 1 : 0;
   if (words.size() < date + 2) return false;
   const Result<Period> day = parse_period(words[date]);
   if (!day) return false;
@@ -126,8 +134,9 @@ bool BillsSeen::parse(const std::vector<std::string>& words) {
         std::tie(numbers[1], numbers[2], numbers[3]);
     return true;
   }
-  figures.by_leg = kind == kLegsWord;
-  for (size_t i = 1; i + 1 < numbers.size(); i += 2) figures.streams.emplace_back(numbers[i], numbers[i + 1]);
+  figures.by_leg |= kind == kLegsWord;
+  Streams& pairs = kind == kCarsWord ? figures.cars : figures.streams;
+  for (size_t i = 1; i + 1 < numbers.size(); i += 2) pairs.emplace_back(numbers[i], numbers[i + 1]);
   return numbers.size() % 2 == 1;
 }
 
@@ -135,16 +144,20 @@ std::string BillsSeen::text() const {
   std::map<Day, std::array<uint64_t, kShards>> totals;
   std::string text(kHeading);
   const auto out = std::back_inserter(text);
+  const auto put_pairs = [&](std::string_view kind, Day day, size_t shard, const Streams& pairs) {
+    if (pairs.empty()) return;
+    fmt::format_to(out, "{} {} {}", kind, to_string(day), shard);
+    for (const auto& [name, bytes] : pairs) fmt::format_to(out, " {} {}", name, bytes);
+    text += '\n';
+  };
   for (size_t shard = 0; shard < kShards; ++shard) {
     for (const auto& [day, figures] : shards_[shard]) {
       if (figures.bytes > 0) totals[day][shard] = figures.bytes;
       if (figures.adjustments + figures.undated > 0)
         fmt::format_to(out, "{} {} {} {} {} {}\n", kAdjustmentsWord, to_string(day), shard,
                        figures.adjustments, figures.undated, figures.as_of);
-      if (figures.streams.empty()) continue;
-      fmt::format_to(out, "{} {} {}", figures.by_leg ? kLegsWord : kStreamsWord, to_string(day), shard);
-      for (const auto& [name, bytes] : figures.streams) fmt::format_to(out, " {} {}", name, bytes);
-      text += '\n';
+      put_pairs(figures.by_leg ? kLegsWord : kStreamsWord, day, shard, figures.streams);
+      put_pairs(kCarsWord, day, shard, figures.cars);
     }
   }
   for (const auto& [day, bytes] : totals)
@@ -174,6 +187,7 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
               std::max<int64_t>(static_cast<int64_t>(figures.adjustments) + figures.restated, 0));
       }
       // A bill that was read earlier can be noted later.
+      if (figures.bytes + figures.later_bytes >= known.bytes) changed |= std::exchange(known.cars, figures.cars) != figures.cars;
       if (figures.streams_read && figures.bytes == known.bytes) {
         changed |= std::exchange(known.streams, figures.streams) != figures.streams;
         known.by_leg = figures.by_leg;
@@ -223,8 +237,7 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
   std::vector<Day> with_undated, short_days;
   for (auto& [day, figures] : within(filter, days)) {
     const Figures& before = earlier.figures_of(shard, day);
-    // Yesterday may be today by the cars' clocks.
-    const bool running = figures.open && day >= today - kOneDay;
+    const bool running = figures.open && is_running(day, today);
     bool undated_due = false;
     if (running || !before.streams.empty() || (figures.open && figures.adjustments > 0)) {
       Question question{layout.fingerprint(), shard, {day, day}, {.site = false}};
@@ -236,6 +249,7 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
     }
     if (undated_due || before.undated > 0) with_undated.push_back(day);
   }
+  if (Result<> read = read_cars(earlier, today, layout, filter, shard, ask); !read) return read;
   if (Result<> read = read_what_was_restated(earlier, layout, filter, shard, ask); !read) return read;
   for (const auto& [day, figures] : within(filter, days)) {
     const Figures& before = earlier.figures_of(shard, day);
@@ -246,6 +260,39 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
   if (!undated) return fail(undated.error());
   for (const Day day : with_undated) days[day].undated = *undated;
   return short_days.empty() ? Result<>() : read_what_moved_on(earlier, short_days, layout, shard, ask);
+}
+
+// A day whose total is still the same to the byte is not read again.
+Result<> BillsSeen::read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter, Shard shard,
+                              const AskSite& ask) {
+  const auto keeps = [&](Day day) { return figures_of(shard, day).open && !is_running(day, today) && day >= today - kCarsKeptFor; };
+  std::map<Day, std::map<uint64_t, uint64_t>> changed;
+  for (auto& [day, figures] : within(filter, shards_[shard])) {
+    const Figures& before = earlier.figures_of(shard, day);
+    if (before.cars.empty() ? keeps(day) && figures.bytes > 0 : figures.bytes != before.bytes) {
+      changed.try_emplace(day);
+    } else if (keeps(day)) {
+      figures.cars = before.cars;
+    }
+  }
+  for (auto first = changed.begin(); first != changed.end();) {
+    const auto end = changed.lower_bound(first->first + kCarsReadAtOnce);
+    const Question question{layout.fingerprint(), shard, {first->first, std::prev(end)->first}, {.stream = false, .site = false}};
+    const Result<std::vector<BillLine>> lines = read_shard_bill(layout, question, ask);
+    if (!lines) return fail(lines.error());
+    for (const BillLine& line : *lines) {
+      if (changed.contains(line.day) && own_bytes(line) > 0) changed[line.day][raw(line.car)] += own_bytes(line);
+    }
+    first = end;
+  }
+  for (auto& [day, cars] : changed) {
+    Figures& figures = shards_[shard][day];
+    if (keeps(day)) figures.cars.assign(cars.begin(), cars.end());
+    for (const auto& [car, kept] : earlier.figures_of(shard, day).cars) {
+      if (const uint64_t lacking = lack(kept, cars[car])) figures.lacking_in_cars[car] = lacking;
+    }
+  }
+  return {};
 }
 
 Result<> BillsSeen::read_what_was_restated(const BillsSeen& earlier, const Layout& layout,
@@ -278,8 +325,9 @@ Result<> BillsSeen::read_what_moved_on(const BillsSeen& earlier, const std::vect
          day != short_days.end() && *day < line.day; ++day) {
       Figures& figures = shards_[shard][*day];
       (*day == own ? figures.later_bytes : figures.later_adjustments) += line.billed.total();
-      const auto stream =
-          figures.lacking_in_streams.find(name_of(line, earlier.figures_of(shard, *day).by_leg));
+      const auto car = figures.lacking_in_cars.find(raw(line.car));
+      if (*day == own && car != figures.lacking_in_cars.end()) car->second = lack(car->second, line.billed.total());
+      const auto stream = figures.lacking_in_streams.find(name_of(line, earlier.figures_of(shard, *day).by_leg));
       if (stream != figures.lacking_in_streams.end())
         stream->second = lack(stream->second, line.billed.total());
     }
@@ -339,7 +387,9 @@ Result<> BillsSeen::Figures::read_streams(const std::vector<BillLine>& lines, co
 uint64_t BillsSeen::Figures::lack_of_bytes(const Figures& before) const {
   uint64_t in_streams = 0;
   for (const auto& [name, lacking] : lacking_in_streams) in_streams += lacking;
-  return std::max(in_streams, lack(before.bytes, bytes + later_bytes));
+  uint64_t in_cars = 0;
+  for (const auto& [car, lacking] : lacking_in_cars) in_cars += lacking;
+  return std::max({in_streams, in_cars, lack(before.bytes, bytes + later_bytes)});
 }
 
 uint64_t BillsSeen::Figures::lack_of_adjustments(const Figures& before) const {

@@ -2,15 +2,15 @@
 // no relay can see, as when every disk was lost or put back at once.
 //
 // It keeps each shard's total for each day. New bytes would hide a loss in a day that is still running, so
-// for such a day it also keeps each stream's, and each leg's if the shard has few streams. Adjustments are
-// kept apart. Closing can move undated ones to another day, so a day in which some were due keeps the shard's
-// total of undated bytes instead.
+// for such a day it also keeps each stream's, and each leg's if the shard has few streams. For an older open
+// day it keeps each car's. Adjustments are kept apart. Closing can move undated ones to another day, so a day
+// in which some were due keeps the shard's total of undated bytes instead.
 //
 // A day that was closed while the relays lacked bytes has them made up by later days' adjustments. What
 // a day gains or loses by being closed again, the adjustments after it must lose or gain.
 //
 // The file has a checksum, and a line for each day, with its date and a number for each shard. Further lines
-// have the streams or the adjustments of one shard's day.
+// have the streams, the cars or the adjustments of one shard's day.
 #pragma once
 
 #include <filesystem>
@@ -54,11 +54,13 @@ class BillsSeen {
     uint64_t undated = 0;      // the whole shard's, in whichever day they are billed
     Streams streams{};
     bool by_leg = false;  // the hashes are of the site too
+    Streams cars{};  // by their numbers
 
     // These are not in the file.
     bool open = false;
     bool streams_read = false;
     std::map<uint64_t, uint64_t> lacking_in_streams{};
+    std::map<uint64_t, uint64_t> lacking_in_cars{};
     uint64_t later_bytes = 0;        // of this day's entries, which later days bill. Read only if it is short
     uint64_t later_adjustments = 0;  // the same for earlier days' entries
     int64_t restated = 0;            // what earlier days have gained since then by being closed again
@@ -76,6 +78,7 @@ class BillsSeen {
   const Figures& figures_of(Shard shard, Day day) const;
   Result<> read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
                               Shard shard, const AskSite& ask);
+  Result<> read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter, Shard shard, const AskSite& ask);
   Result<> read_what_was_restated(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
                                   Shard shard, const AskSite& ask);
   Result<> read_what_moved_on(const BillsSeen& earlier, const std::vector<Day>& short_days,
