@@ -557,6 +557,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A change of sites during the upgrade recorded a loss that never happened](bug-chest-5-old-relay-lost-again.md)
 - [Sound disks told a relay of 0.4.0 that they were lost](bug-chest-6-sound-disks-said-lost.md)
 - [A new home that returned ended the doubt of a loss that it had no part in](bug-model-3-newcomer-made-up-a-loss.md)
+- [A power cut during a change of sites makes sound disks of 0.4.0 pass for lost](bug-latch-9-power-cut-in-a-mixed-change.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

@@ -133,7 +133,8 @@ TEST(ANewHome, ThatReturnsMakesUpNoLossAmongTheEarlierOnes) {
   std::vector<SiteId> sites = first_sites(6);
   const Layout before(sites);
   const std::span<const SiteId> homes = before.homes(kShard);
-  const SiteId newcomer = *std::ranges::find_if(sites, [&](SiteId id) { return !before.is_home(id, kShard); });
+  const SiteId newcomer =
+      *std::ranges::find_if(sites, [&](SiteId id) { return !before.is_home(id, kShard); });
   for (const SiteId id : homes.last(2)) cut_off(city, id, true);
   ASSERT_TRUE(saves(city, homes[0], {count(0, Side::kCar, 100, 0)}));
   for (const SiteId id : homes.first(3)) city.stop(id);
@@ -144,7 +145,8 @@ TEST(ANewHome, ThatReturnsMakesUpNoLossAmongTheEarlierOnes) {
   give_file(city, sites);
   city.stop(newcomer);
   for (int round = 0; round < 8; ++round, city.run_for(1s)) {
-    for (auto& [id, node] : city.nodes) ASSERT_TRUE(!node.replica || node.replica->write_off({&newcomer, 1}, day(0)));
+    for (auto& [id, node] : city.nodes)
+      ASSERT_TRUE(!node.replica || node.replica->write_off({&newcomer, 1}, day(0)));
   }
   ASSERT_TRUE(in_doubt(city, sites));
   ASSERT_TRUE(city.start(newcomer));

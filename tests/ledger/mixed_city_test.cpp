@@ -2,6 +2,7 @@
 // that release's.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
+#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -84,6 +85,19 @@ TEST(MixedCities, ANewSiteLearnsFromOthersThatSuchDisksHaveCaughtUp) {
   mixed.sites.push_back(site(3));
   give_file(mixed.city, mixed.sites);
   EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+// The new site is not running yet, so the change cannot finish before the power cut.
+TEST(KnownBugOfMixedCities, OldRelaysInTheirFirstRunAreTakenForLostAfterAPowerCutInAChange) {
+  MixedCity mixed(3, {site(0), site(1)});
+  mixed.replaced = mixed.old;
+  mixed.sites.push_back(site(3));
+  give_file(mixed.city, mixed.sites);
+  mixed.city.stop(site(3));
+  mixed.city.run_for(1s);
+  for (const SiteId id : mixed.sites) ASSERT_TRUE(mixed.city.start(id));
+  const bool in_doubt = mixed.ends_in_doubt();
+  known_bug([&] { EXPECT_FALSE(in_doubt); });
 }
 
 TEST(MixedCities, OnlyADiskThatWasLostSaysSoToAnOldRelay) {
