@@ -111,7 +111,8 @@ Result<BillsSeen> BillsSeen::load(const std::filesystem::path& path) {
 
 bool BillsSeen::parse(const std::vector<std::string>& words) {
   const std::string& kind = words.front();
-  const size_t date = kind == kStreamsWord || kind == kLegsWord || kind == kCarsWord || kind == kAdjustmentsWord ? 1 : 0;
+  const size_t date =
+      kind == kStreamsWord || kind == kLegsWord || kind == kCarsWord || kind == kAdjustmentsWord ? 1 : 0;
   if (words.size() < date + 2) return false;
   const Result<Period> day = parse_period(words[date]);
   if (!day) return false;
@@ -187,7 +188,8 @@ Result<> BillsSeen::save(const std::filesystem::path& path) const {
               std::max<int64_t>(static_cast<int64_t>(figures.adjustments) + figures.restated, 0));
       }
       // A bill that was read earlier can be noted later.
-      if (figures.bytes + figures.later_bytes >= known.bytes) changed |= std::exchange(known.cars, figures.cars) != figures.cars;
+      if (figures.bytes + figures.later_bytes >= known.bytes)
+        changed |= std::exchange(known.cars, figures.cars) != figures.cars;
       if (figures.streams_read && figures.bytes == known.bytes) {
         changed |= std::exchange(known.streams, figures.streams) != figures.streams;
         known.by_leg = figures.by_leg;
@@ -263,9 +265,11 @@ Result<> BillsSeen::read_shard_details(const BillsSeen& earlier, Day today, cons
 }
 
 // A day whose total is still the same to the byte is not read again.
-Result<> BillsSeen::read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter, Shard shard,
-                              const AskSite& ask) {
-  const auto keeps = [&](Day day) { return figures_of(shard, day).open && !is_running(day, today) && day >= today - kCarsKeptFor; };
+Result<> BillsSeen::read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
+                              Shard shard, const AskSite& ask) {
+  const auto keeps = [&](Day day) {
+    return figures_of(shard, day).open && !is_running(day, today) && day >= today - kCarsKeptFor;
+  };
   std::map<Day, std::map<uint64_t, uint64_t>> changed;
   for (auto& [day, figures] : within(filter, shards_[shard])) {
     const Figures& before = earlier.figures_of(shard, day);
@@ -277,11 +281,13 @@ Result<> BillsSeen::read_cars(const BillsSeen& earlier, Day today, const Layout&
   }
   for (auto first = changed.begin(); first != changed.end();) {
     const auto end = changed.lower_bound(first->first + kCarsReadAtOnce);
-    const Question question{layout.fingerprint(), shard, {first->first, std::prev(end)->first}, {.stream = false, .site = false}};
+    const Question question{
+        layout.fingerprint(), shard, {first->first, std::prev(end)->first}, {.stream = false, .site = false}};
     const Result<std::vector<BillLine>> lines = read_shard_bill(layout, question, ask);
     if (!lines) return fail(lines.error());
     for (const BillLine& line : *lines) {
-      if (changed.contains(line.day) && own_bytes(line) > 0) changed[line.day][raw(line.car)] += own_bytes(line);
+      if (changed.contains(line.day) && own_bytes(line) > 0)
+        changed[line.day][raw(line.car)] += own_bytes(line);
     }
     first = end;
   }
@@ -326,8 +332,10 @@ Result<> BillsSeen::read_what_moved_on(const BillsSeen& earlier, const std::vect
       Figures& figures = shards_[shard][*day];
       (*day == own ? figures.later_bytes : figures.later_adjustments) += line.billed.total();
       const auto car = figures.lacking_in_cars.find(raw(line.car));
-      if (*day == own && car != figures.lacking_in_cars.end()) car->second = lack(car->second, line.billed.total());
-      const auto stream = figures.lacking_in_streams.find(name_of(line, earlier.figures_of(shard, *day).by_leg));
+      if (*day == own && car != figures.lacking_in_cars.end())
+        car->second = lack(car->second, line.billed.total());
+      const auto stream =
+          figures.lacking_in_streams.find(name_of(line, earlier.figures_of(shard, *day).by_leg));
       if (stream != figures.lacking_in_streams.end())
         stream->second = lack(stream->second, line.billed.total());
     }

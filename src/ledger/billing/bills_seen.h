@@ -54,7 +54,7 @@ class BillsSeen {
     uint64_t undated = 0;      // the whole shard's, in whichever day they are billed
     Streams streams{};
     bool by_leg = false;  // the hashes are of the site too
-    Streams cars{};  // by their numbers
+    Streams cars{};       // by their numbers
 
     // These are not in the file.
     bool open = false;
@@ -78,7 +78,8 @@ class BillsSeen {
   const Figures& figures_of(Shard shard, Day day) const;
   Result<> read_shard_details(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
                               Shard shard, const AskSite& ask);
-  Result<> read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter, Shard shard, const AskSite& ask);
+  Result<> read_cars(const BillsSeen& earlier, Day today, const Layout& layout, const Filter& filter,
+                     Shard shard, const AskSite& ask);
   Result<> read_what_was_restated(const BillsSeen& earlier, const Layout& layout, const Filter& filter,
                                   Shard shard, const AskSite& ask);
   Result<> read_what_moved_on(const BillsSeen& earlier, const std::vector<Day>& short_days,
