@@ -20,4 +20,5 @@ We did not trace the four. The machine was busy, and they needed only 4 ms to sp
 **Cost.** A late frame is acknowledged up to that much later, or never.
 
 **Test.** `StalledSender.ALateFrameDoesNotHoldUpTheDecoderForATimelyOne` was an expected failure. Its frames now have one size, because the checker allows each only the usual decoding time, and so
-convicted a large frame that nothing had held up. It and three tests of `LateFrame` failed before.
+convicted a large frame that nothing had held up. It and three tests of `LateFrame` failed before. The old scene still fails in 1 seed of 100, and stays as
+`KnownBug.AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld`.

@@ -57,11 +57,8 @@ class ClockBound {
 
   static Stamp translate(ClockSample by, Stamp ours) {
     const Duration since = ours - by.arrived;
-    return by.sent + (since - loosening(since));
+    return by.sent + (since - std::chrono::abs(since) / kDriftDivisor - 2us);
   }
-
-  // What drift takes off a bound over that span, and the rounding of clocks that read whole microseconds.
-  static Duration loosening(Duration span) { return std::chrono::abs(span) / kDriftDivisor + 2us; }
 
   const std::optional<ClockSample>& best() const { return best_; }
 

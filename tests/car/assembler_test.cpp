@@ -138,6 +138,10 @@ TEST_F(LateFrame, MakesWayForOneThatCanBeShown) {
   EXPECT_THAT(arrive(packet(1, 0, 1), 58ms), ElementsAre(1));
 }
 
+TEST_F(LateFrame, MakesWayAlsoIfOnlyASlowerDecodeThanUsualWouldHoldThatOneUp) {
+  EXPECT_THAT(arrive(packet(0, 0, 1), 53ms), IsEmpty());
+}
+
 TEST_F(LateFrame, IsDecodedOnceTheNextCouldNotBeShownEither) {
   EXPECT_THAT(arrive(packet(0, 0, 1), 57ms), IsEmpty());
   EXPECT_NEAR(to_ms(look_again_at - capture(0)), 62, 0.1);

@@ -74,6 +74,26 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
                       "failover.no_path_before_joining", 20);
 }
 
+TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
+  expect_known_breach(R"(
+    duration_s = 10
+    video = {bitrate_mbps = 0.25, encode_ms = 45}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 4}])",
+                      "failover.direct_video_interrupted", 10);
+}
+
+// About one seed in 100.
+TEST(KnownBug, AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld) {
+  expect_known_breach(R"(
+    duration_s = 3
+    video = {bitrate_mbps = 0.25, built_in = true, decode_ms = 8}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1}]
+    events = [{at_s = 2, do = "pause_car", convoy = 0, car = 0, for_s = 0.07}])",
+                      "failover.direct_video_interrupted", 2000);
+}
+
 TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
   expect_known_breach(R"(
     duration_s = 10

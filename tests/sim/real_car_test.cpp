@@ -83,16 +83,6 @@ TEST(RealCar, AClipsTilesAreChargedOneByOne) {
   EXPECT_LT(frames["stages_ms"]["whole"]["decoding"], 2);
 }
 
-// No bound is given up within 1.6 s.
-TEST(SlowEncoder, EveryFrameIsShownThatTheBestClockBoundJustAllows) {
-  expect_no_breach(R"(
-    duration_s = 1.6
-    video = {bitrate_mbps = 0.25, encode_ms = 45}
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 25}])",
-                   "failover.direct_video_interrupted", 10);
-}
-
 // The checker allows each frame the usual time to decode, so all have the usual size.
 TEST(StalledSender, ALateFrameDoesNotHoldUpTheDecoderForATimelyOne) {
   expect_no_breach(R"(

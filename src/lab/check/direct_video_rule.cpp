@@ -89,8 +89,8 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
 
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
 // learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
-// bound is loose by that feedback's delay, and by the drift until the deadline. This is how much the best
-// such bound exceeds the link's least delay when the frame is whole.
+// bound is loose by that feedback's delay, and by the drift since. This is how much the best such bound
+// exceeds the link's least delay when the frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const bool shared = convoy.channel().is_shared();
   if (!shared && is_real(convoy)) return {};
@@ -108,7 +108,7 @@ Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& 
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
     if (message.car != viewing.receiver || message.stream != frame.sent->stream) continue;
     if (const Instant heard = arrival_at(message, sender); heard <= echoed)
-      best = std::min(best, heard - message.at + wire::ClockBound::loosening(frame.deadline() - heard));
+      best = std::min(best, heard - message.at + (whole - heard) / wire::ClockBound::kDriftDivisor);
   }
   return best == kFrameDeadline
              ? 0us
