@@ -501,6 +501,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The wait for a quicker relay outlasted the failover's 2 s](bug-meter-2-3-standby-outlasted-the-failover.md)
 - [A thin stream's reserve went to whoever asked first](bug-K7-reserve-went-to-the-first.md)
 - [Repairs are bought that are likelier to be late than not](bug-J40-unlikely-repairs.md)
+- [A sender's count of its stream's spending read high](bug-J45-senders-count-read-high.md)
 - [A relay's memory seemed to grow under a long flood](bug-J27-memory-under-a-flood.md)
 - [What 3,000 fresh seeds still break](search-after-0.4.0.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)

@@ -52,7 +52,8 @@ struct Car::Parts {
   void count_stream_bytes() {
     const uint64_t sent = context.counters[Counter::kStreamBytes];
     if (sender && sent > stream_bytes_counted) {
-      const int64_t spend = sender->cellular_spent() - std::exchange(spend_counted, sender->cellular_spent());
+      const int64_t spend = std::max<int64_t>(sender->cellular_spent() - spend_counted, 0);
+      spend_counted += spend;
       usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted,
                                            .stream_spend = static_cast<uint64_t>(spend)});
     }

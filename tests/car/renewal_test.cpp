@@ -1,6 +1,5 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
 #include "ledger/standings.h"
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -131,17 +130,15 @@ TEST_F(Reports, FramesWhoseRepairsWouldBeLateAreLaidToTheCell) {
   EXPECT_GT(video.missed_slow_cell, (video.due - video.shown) * 2 / 3);
 }
 
-using KnownBugOfReports = Reports;
-TEST_F(KnownBugOfReports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
+// The sender's count is up to a second older than the relay's, so the stream must be long for that to vanish.
+TEST_F(Reports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
   begin();
-  trip->run(20s);
+  trip->run(150s);
   const ledger::Grouping all{false, false, false, false, false};
   const ledger::BillLine total =
       ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
-  known_bug([&] {
-    EXPECT_NEAR(static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total()), 1,
-                0.01);
-  });
+  EXPECT_NEAR(static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total()), 1,
+              0.01);
 }
 
 TEST_F(Reports, ASendersCountOfItsStreamsSpendIsCloseToTheBill) {

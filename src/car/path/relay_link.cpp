@@ -15,16 +15,24 @@ constexpr Duration kSettleGap = 1ms;
 constexpr Duration kSettleWaitMax = 50ms;
 constexpr size_t kSmallBodyBytes = 32;  // a report of two or three entries
 
-// The most that the downlinks which a message causes can be billed.
-size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
+constexpr size_t kProbeBytesMax = wire::kBareProbeBytesMax + wire::kTryBytesMax;
+
+// The most that the downlinks which a message brings its own car can be billed.
+size_t reply_bytes(const wire::UpMessage& message, const Prices& prices) {
   const size_t reply = prices.billed_down(wire::kReplyBytesMax);
-  const size_t probe_bytes = wire::kBareProbeBytesMax + wire::kTryBytesMax;
-  size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * probe_bytes : 0;
+  size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * kProbeBytesMax : 0;
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
-  if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + probe_bytes;
+  return bytes;
+}
+
+// The same for all the downlinks that it causes.
+size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
+  const size_t reply = prices.billed_down(wire::kReplyBytesMax);
+  size_t bytes = reply_bytes(message, prices);
+  if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + kProbeBytesMax;
   if (message.probe && !message.probe->feedback.empty())
     bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
   for (const wire::Answer& answer : message.answers) {
@@ -172,6 +180,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
     awaited_in_ = session->name;
   }
   sessions_.send(place, std::move(*datagram), now);
+  sessions_.note_reply_paid(reply_bytes(message, context_.prices(route.allowance)));
   if (message.probe && message.probe->trying) sessions_.note_tried();
   return true;
 }

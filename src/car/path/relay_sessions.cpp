@@ -199,11 +199,11 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
       usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
   delivery.header_bytes = billed - datagram.size();
-  if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
+  if (parsed->kind != Kind::kRepair) take_in(*session, delivery, billed);
   return delivery;
 }
 
-void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
+void RelaySessions::take_in(RelaySession& session, Delivery& delivery, uint64_t billed) {
   const wire::Reply& reply = delivery.message.reply;
   session.more_revocations = reply.more_revocations;
   if (reply.status) {
@@ -219,6 +219,11 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   delivery.asked = echoed->at;
   session.answered = std::max(session.answered, echoed->at);
   session.tariff = echoed->tariff;
+  // Receivers pay for their feedback, and for the whole of a downlink that they hurried on.
+  if (std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent)) {
+    for (const wire::Probe& probe : delivery.message.probes) billed -= probe.feedback.size();
+    if (echoed->reply_paid > billed) delivery.overpaid = static_cast<int64_t>(echoed->reply_paid - billed);
+  }
   if (reply.status) {
     session.clock.observe_trip(delivery.asked, echoed->kind == Kind::kAnswerUp,
                                {reply.status->sent, wire::stamp(delivery.arrived)}, reply.held);

@@ -49,6 +49,7 @@ class RelaySessions {
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
     size_t header_bytes = 0;             // what it was billed beyond its payload
+    int64_t overpaid = 0;  // what we paid ahead for this reply, beyond what it was billed
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
@@ -70,6 +71,7 @@ class RelaySessions {
   std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
 
   void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
+  void note_reply_paid(size_t bytes) { sent_.back().reply_paid = bytes; }  // for the last message
   void note_reported(const StreamAt& place) {
     std::ranges::find(sessions_, place, &RelaySession::place)->owes_report = false;
   }
@@ -98,6 +100,7 @@ class RelaySessions {
     Instant at;
     Tariff tariff;  // what a relay that has had it takes for ours
     bool trying = false;
+    size_t reply_paid = 0;
   };
 
   const std::optional<wire::PairSecret>& secret_for(SiteId site);
@@ -106,7 +109,7 @@ class RelaySessions {
   Tariff plain_tariff(SiteId site) const;
   void keep_unopened(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived);
   void count_unopened(RelaySession& session);
-  void take_in(RelaySession& session, Delivery& delivery);
+  void take_in(RelaySession& session, Delivery& delivery, uint64_t billed);
   void transmit(Sent sent, Bytes datagram, Instant send_by);
 
   Context& context_;

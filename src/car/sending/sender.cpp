@@ -19,6 +19,9 @@ constexpr Duration kGapSlack = kCaptureGapMax / wire::ClockBound::kDriftDivisor;
 // A wish for a key frame that was sent before the last one could have arrived is already met.
 constexpr Duration kKeyFrameFlight = 55ms;
 
+// Its sender never sees an answer's downlink, whose counts and optional fields leave about this much unused.
+constexpr int64_t kAnswerOverpaidBytes = 7;
+
 // Of feedback that came over cellular. A probe's wants a notice whenever the direct link has brought none for
 // a round, and a request names single packets only if others have come.
 bool shows_that_we_are_heard(const wire::Feedback& feedback) {
@@ -335,6 +338,7 @@ void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Ins
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   budget_.note_answered(delivery.asked);
   if (delivery.place.stream != stream_ || delivery.place.sender != context_.id() || !path_.repairs()) return;
+  overpaid_ += delivery.overpaid;
   update_path(now);
   path_.on_delivery(delivery, now);
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);
@@ -412,6 +416,7 @@ void Sender::answer_probes(Instant now) {
   }
   if (!path_.send_answers(answers, now)) return;
   for (const wire::Answer& answer : answers) {
+    overpaid_ += kAnswerOverpaidBytes;
     watcher_of(answer).wants_notice = false;
     granter_.note_answer(watcher_of(answer), *answer.echo, now);
   }
