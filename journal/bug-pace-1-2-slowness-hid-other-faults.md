@@ -13,10 +13,12 @@ as raced. Those auditions leave the served receivers their rescues, as others do
 timed. That was asked for only if the last journey was quick, and the last was usually a repair that the relay had refused. It now goes by the last three answers. In our test that
 had failed 13 of 14 failovers from a dead relay.
 
-**What is left.** Noticing, an audition and a move take about nine round trips, besides 1.2 s of waits. With round trips of 136 ms we measured 2.06 s, and with 240 ms 2.65 s. Moving
-without an audition would still take about 2.3 s there, by our sums, and a deaf receiver would then keep its stream moving for ever. We did not build that.
+**A third cause.** After a relay had passed its audition, the receiver was summoned and called for once more, although its try had already come. That try is now answered at the move. With round trips of 136, 186 and
+240 ms, the worst of seven phases took 1.84, 2.01 and 2.12 s before, and takes 1.71, 1.83 and 1.88 s.
+
+**What is left.** With round trips of 276 to 400 ms we measured 2.4 to 4.0 s. Moving without an audition would be quicker, but a deaf receiver would then keep its stream moving for ever. We did not build that.
 
 **Cost.** In a slow cell, a stream with a late receiver pays for auditions too.
 
 **Test.** `Recovery.ARelayThatIsCutOffFromAReceiverIsLeftThoughEveryRoundTripIsSlow` and the three tests after it.
-`KnownBugOfRepairs.ARelayThatIsCutOffFromAReceiverIsLeftInTimeInAVerySlowCell` is expected to fail.
+`SlowCell.ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf120Ms` shows the third cause. `KnownBugOfSlowCells.ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf200Ms` is expected to fail.

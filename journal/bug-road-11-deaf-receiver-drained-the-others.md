@@ -16,3 +16,6 @@ with the pace alone. We first asked for two thirds, and settled for half. The fi
 **Cost.** A thin stream finds a relay that heals later more slowly than in 2 s, if there are many.
 
 **Test.** `Recovery.AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers`.
+
+**A later attempt** kept the served receivers' two repairs from the search's first second as well. It changed nothing: they had 2 repairs in 5 s, against 4 with no fault. The search itself cannot be slower. When only one relay
+of nine reached the receiver, a stream of 0.6 Mbps took up to 1.8 s to find it, and until then a deaf receiver looks the same. Eight auditions cost about 8 kB, or three repairs, from the same cap.

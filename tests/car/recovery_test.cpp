@@ -601,8 +601,24 @@ struct SlowCell : Recovery {
     return time_to_round_trip(kFar);
   }
 
+  Duration time_past_a_cut_with_legs_slower_by(Duration slower, Duration phase = {}) {
+    begin_with(5);
+    trip->extra_delay = [=](const Datagram& datagram) { return is_cellular(datagram) ? slower : 0ms; };
+    trip->run(4s + phase);
+    const SiteId site = trip->car(kSender).relay().value();
+    trip->drops = [=](const Datagram& datagram) {
+      return is_on_leg(datagram, kFar) && touches(datagram, site);
+    };
+    return time_to_round_trip(kFar);
+  }
+
   std::optional<Address> lost;
 };
+
+TEST_F(SlowCell, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf120Ms) {
+  for (Duration phase{}; phase < 700ms; phase += 100ms)
+    EXPECT_LE(time_past_a_cut_with_legs_slower_by(112ms, phase), 2s) << to_ms(phase);
+}
 
 TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
   const Duration took = time_to_start_losing([](const Datagram& datagram) {
@@ -649,22 +665,14 @@ TEST_F(KnownBugOfThinStreams, OneOfTheReceiversGoesSecondsWithoutARescue) {
 }
 
 using KnownBugOfRepairs = Recovery;
+using KnownBugOfSlowCells = SlowCell;
 
-// An audition and a move take seven round trips.
-TEST_F(KnownBugOfRepairs, ARelayThatIsCutOffFromAReceiverIsLeftInTimeInAVerySlowCell) {
-  begin_with(5);
-  trip->extra_delay = [](const Datagram& datagram) { return is_cellular(datagram) ? 112ms : 0ms; };
-  trip->run(4s);
-  const SiteId site = trip->car(kSender).relay().value();
-  trip->drops = [=](const Datagram& datagram) {
-    return is_on_leg(datagram, kFar) && touches(datagram, site);
-  };
-  const Duration took = time_to_round_trip(kFar);
+// Noticing, an audition and its answer take over five round trips, besides the waits.
+TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf200Ms) {
+  const Duration took = time_past_a_cut_with_legs_slower_by(190ms);
   EXPECT_LT(took, 4s);
   known_bug([&] { EXPECT_LE(took, 2s); });
 }
-
-using KnownBugOfSlowCells = SlowCell;
 
 // It dies just after its answer, and is found out only after the move.
 TEST_F(KnownBugOfSlowCells, ANewThinStreamSurvivesTheDeathOfTheRelayThatItChose) {

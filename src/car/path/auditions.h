@@ -12,6 +12,7 @@
 
 #include "car/common/config.h"
 #include "car/path/timing.h"
+#include "wire/cellular.h"
 
 namespace sidelink::car {
 
@@ -33,6 +34,12 @@ struct Lateness {
   bool stopped = false;  // so no repair is granted
 };
 
+struct CollectedProbe {
+  wire::Probe probe;
+  Instant asked;  // the call
+  Instant arrived;
+};
+
 class Auditions {
  public:
   // A receiver that the relay must reach.
@@ -44,6 +51,7 @@ class Auditions {
     std::optional<uint16_t> number;  // of its sounding
     Instant sounded;
     bool passed = false;
+    std::optional<CollectedProbe> last_try;  // without its feedback
   };
   struct Audition {
     SiteId site{};

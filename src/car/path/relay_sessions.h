@@ -49,7 +49,7 @@ class RelaySessions {
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
     size_t header_bytes = 0;             // what it was billed beyond its payload
-    int64_t overpaid = 0;  // what we paid ahead for this reply, beyond what it was billed
+    int64_t overpaid = 0;                // what we paid ahead for this reply, beyond what it was billed
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}

@@ -45,14 +45,28 @@ void SenderPath::run_auditions(Instant now) {
 
 // A blind receiver that has no path cannot report a sounding. It passes with a try that it sent after our
 // answer should have come.
-void SenderPath::on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived) {
+void SenderPath::on_audition_probe(Auditions::Audition& audition, const CollectedProbe& collected) {
+  const auto& [probe, asked, arrived] = collected;
   Auditions::Subject* subject = audition.subject(probe.car);
   if (subject == nullptr || !peers_.contains(probe.car)) return;
   const Peer& peer = peers_.at(probe.car);
+  subject->last_try.emplace(collected).probe.feedback = {};
   subject->tried = !peer.news.blind || !peer.missed();
   if (!subject->tried)
     subject->passed =
         peer.answered == kLongAgo || arrived - probe.held > peer.missed_since + round_trip().wait();
+}
+
+// A receiver that has no path has had no later answer, so its try is answered without another summons and
+// call.
+void SenderPath::on_audition_won(const Auditions::Audition& won, Instant now) {
+  absl::InlinedVector<CollectedProbe, kReceiversMax> tries;
+  for (const Auditions::Subject& subject : won.subjects) {
+    if (subject.passed && subject.last_try && misses(subject.car)) tries.push_back(*subject.last_try);
+  }
+  trouble_ = won.needs_all ? kMisplaced : kAstray;
+  move_to(won.site, won.took, now);
+  for (const CollectedProbe& each : tries) on_probe(each, now);
 }
 
 std::vector<SenderPath::Sounding> SenderPath::soundings_owed() {

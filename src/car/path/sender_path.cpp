@@ -104,7 +104,8 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
       contact_.call_at = std::min(contact_.call_at, now + kRepeatGap - contact_.took);  // was it a spike?
     if (now >= contact_.slow_since + kRepeatGap / 2) contact_.slow_since = kLongAgo;
   }
-  for (const wire::Probe& probe : delivery.message.probes) on_probe(delivery, probe, now);
+  for (const wire::Probe& probe : delivery.message.probes)
+    on_probe({probe, delivery.asked, delivery.arrived}, now);
   for (Peer& peer : values(peers_)) {
     if (!peer.owed && peer.due <= delivery.asked) peer.missed_since = std::min(peer.missed_since, now);
   }
@@ -158,10 +159,8 @@ void SenderPath::tick(Instant now) {
   auditions_.expire(now);
   if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
       won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
-      (won->needs_all || astray_)) {
-    trouble_ = won->needs_all ? kMisplaced : kAstray;
-    move_to(won->site, won->took, now);
-  }
+      (won->needs_all || astray_))
+    on_audition_won(Auditions::Audition(*won), now);
   const auto awaited = [&](const Peer& peer) {
     return peer.answered == kLongAgo && reaches(peer.news.car, now);
   };

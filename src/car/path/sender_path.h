@@ -159,7 +159,7 @@ class SenderPath {
   // sender_rounds.cpp
   bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
                     bool reply_wanted = false);
-  void on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now);
+  void on_probe(const CollectedProbe& collected, Instant now);
   void run_round(Instant now);
   void summon(Peer& peer, SiteId site, Instant now);
   void call(SiteId site, Instant now, int64_t kept = 0);
@@ -180,7 +180,8 @@ class SenderPath {
   // sender_auditions.cpp
   void audition(SiteId site, Duration took, Instant now);
   void run_auditions(Instant now);
-  void on_audition_probe(Auditions::Audition& audition, const wire::Probe& probe, Instant arrived);
+  void on_audition_probe(Auditions::Audition& audition, const CollectedProbe& collected);
+  void on_audition_won(const Auditions::Audition& won, Instant now);
 
   Context& context_;
   RelayLink& link_;

@@ -66,21 +66,22 @@ bool SenderPath::take_reminder(CarId car, Instant now) {
   return true;
 }
 
-void SenderPath::on_probe(const RelayLink::Delivery& delivery, const wire::Probe& probe, Instant now) {
+void SenderPath::on_probe(const CollectedProbe& collected, Instant now) {
+  const auto& [probe, asked, arrived] = collected;
   if (!peers_.contains(probe.car)) return;
   Peer& peer = peers_.at(probe.car);
   Seat& seat = peer.seats[relay_];
   // Until the relay has replied to an invitation, a probe may be from the car's earlier run, whose counter
   // must not bar this one's.
-  if (seat.heard == kLongAgo && (probe.urgent || delivery.asked < seat.invited)) return;
+  if (seat.heard == kLongAgo && (probe.urgent || asked < seat.invited)) return;
   const bool repeated = probe.counter < seat.counter_min;
   seat.heard = now;
   seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
   if (probe.trying) peer.news.home = probe.trying->home;
   // A probe comes again until its answer has reached the relay.
-  if (!probe.answer_wanted || (repeated && delivery.asked <= peer.answered)) return;
+  if (!probe.answer_wanted || (repeated && asked <= peer.answered)) return;
   const bool trying = probe.trying || (peer.owed && peer.trying);
-  peer.owed = {probe.counter, delivery.arrived - probe.held - contact_.took / 2};
+  peer.owed = {probe.counter, arrived - probe.held - contact_.took / 2};
   // A receiver that tries twice in a row may not hear our answers, and a blind one cannot say whether it has.
   if (!std::exchange(peer.trying, trying) || !trying)
     peer.missed_since = trying && peer.news.blind ? now : kNever;

@@ -78,7 +78,7 @@ void SenderPath::on_rival(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.kind != wire::Kind::kAttached) {
     if (Auditions::Audition* audition = auditions_.at(site)) {
       for (const wire::Probe& probe : delivery.message.probes)
-        on_audition_probe(*audition, probe, delivery.arrived);
+        on_audition_probe(*audition, {probe, delivery.asked, delivery.arrived});
     }
     return;
   }
