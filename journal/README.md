@@ -559,6 +559,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Sound disks told a relay of 0.4.0 that they were lost](bug-chest-6-sound-disks-said-lost.md)
 - [A new home that returned ended the doubt of a loss that it had no part in](bug-model-3-newcomer-made-up-a-loss.md)
 - [A power cut during a change of sites makes sound disks of 0.4.0 pass for lost](bug-latch-9-power-cut-in-a-mixed-change.md)
+- [A new site's restart recorded the loss of every disk](bug-folio-1-restarted-newcomer.md)
+- [Disks that were put back by several lives escaped a late witness](bug-folio-2-lives-counted-again.md)
+- [A site that never ran counted as a lost disk](bug-folio-3-site-that-never-ran.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

@@ -6,11 +6,11 @@
 
 **Cause.** Until it restarts, such a relay says that its disk is lost whenever it is behind, as after a change of sites. The new release took it at its word.
 
-**Fix.** A relay of 0.4.0 holds each shard with which anyone has seen it caught up in its present life. If that is learnt after it was merged, it is merged again.
+**Fix.** Its hellos also say that the disk has caught up, and that now counts.
 
-**Wrong guess.** At first only a relay's own sightings counted. That mended a retirement, but a site that was added had none, and the tester's script with `--add` still failed.
+**Wrong guesses.** We first went by sightings of the same life. A relay's own mended a retirement, but a new site had none. Those of others mended that, until [there were no others](bug-folio-1-restarted-newcomer.md).
 
-**Cost.** At most one more comparison of digests for each shard and such relay.
+**Cost.** None.
 
-**Test.** `MixedCities.AnOldRelaysDiskThatHasCaughtUpIsNotLostAgainInAChangeOfSites` and `MixedCities.ANewSiteLearnsFromOthersThatSuchDisksHaveCaughtUp`, both seen to fail without the fix.
+**Test.** `MixedCities.AnOldRelaysDiskThatHasCaughtUpIsNotLostAgainInAChangeOfSites` and `MixedCities.ANewSiteIsToldThatSuchDisksHaveCaughtUp`, both seen to fail without the fix.
 The tester's script holds in both forms.

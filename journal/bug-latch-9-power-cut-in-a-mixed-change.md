@@ -8,7 +8,7 @@ so the open days' bills exit 1 for good. No byte is lost.
 **Cause.** Such a relay [calls its disk lost during a change](bug-chest-5-old-relay-lost-again.md), and also writes that to its file. After the restart it says so in a new life, in which nobody has
 seen it hold anything. Its hellos are then those of a relay that was really emptied.
 
-**What was tried.** The tester's script still fails with the fix of chest-5, which goes by sightings in the same life. Two rules were weighed and not built, since each could give a sure bill that is low.
+**What was tried.** The tester's script still fails with the fix of chest-5, since the relay has forgotten that its disk had caught up. Two rules were weighed and not built, since each could give a sure bill that is low.
 
 - Only disks that know themselves to be emptied could record the loss, as in 0.4.0. That release does not count a retired disk, and always takes one empty disk for a new site's.
 - A hello that names our earlier life seems to show a disk that was kept. But an emptied relay learns such lives from any survivor.

@@ -143,6 +143,33 @@ TEST(LateWitnesses, FindOutThreeDisksThatHaveRestartedSinceTheyCaughtUp) {
   }
 }
 
+TEST(LateWitnesses, FindOutDisksThatWerePutBackSeveralLivesAndHaveRestartedInTurn) {
+  LateWitness scene(5, site(4));
+  ModelCity& city = scene.city;
+  const auto restart_in_turn = [&](int times) {
+    for (size_t i = 0; i < 4 * static_cast<size_t>(times); ++i) {
+      ASSERT_TRUE(city.start(site(i % 4)));
+      ASSERT_TRUE(comes_up(city, 5s));
+      city.run_for(100ms);
+    }
+  };
+  ASSERT_TRUE(comes_up(city, 5s));
+  std::map<SiteId, MemoryDisk> copies;
+  for (const SiteId id : first_sites(4)) copies[id] = city.nodes[id].disk;
+  restart_in_turn(2);
+  city.run_for(2s);
+  cut_off(city, site(4), true);
+  for (const auto& [id, copy] : copies) city.stop(id);
+  city.run_for(100ms);
+  for (const auto& [id, copy] : copies) city.nodes[id].disk = copy;
+  scene.restart_all_but_witness();
+  restart_in_turn(3);
+  ASSERT_THAT(scene.doubts().value().losses, IsEmpty());
+  scene.witness_returns();
+  ASSERT_TRUE(city.all_ready());
+  EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+}
+
 TEST(LateWitnesses, LeaveADiskThatAMajorityVouchedForThoughAllHaveRestartedSince) {
   LateWitness scene(5, site(4));
   scene.put_back({site(0)});

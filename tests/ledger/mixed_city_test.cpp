@@ -14,6 +14,7 @@ struct MixedCity {
       hello.takes_more &= !old.contains(from) && !old.contains(to);
       if (old.contains(from) && replaced.contains(from))
         hello.disk_lost = hello.caught_up != Layout(sites).shards_of(from);
+      if (unfilled.contains(from)) hello.filled = !hello.disk_lost;
       if (old.contains(to) && hello.disk_lost) said_lost.insert(from);
     };
     EXPECT_TRUE(comes_up(city, 5s));
@@ -39,7 +40,8 @@ struct MixedCity {
   ModelCity city;
   std::vector<SiteId> sites;
   std::set<SiteId> old;
-  std::set<SiteId> replaced;   // until it restarts, 0.4.0 calls such a disk lost whenever it is behind
+  std::set<SiteId> replaced;  // until it restarts, 0.4.0 calls such a disk lost whenever it is behind
+  std::set<SiteId> unfilled;  // and if it restarts while it is behind, it forgets that the disk had caught up
   std::set<SiteId> said_lost;  // to a relay of 0.4.0
 };
 
@@ -76,7 +78,7 @@ TEST(MixedCities, AnOldRelaysDiskThatHasCaughtUpIsNotLostAgainInAChangeOfSites) 
   EXPECT_FALSE(mixed.ends_in_doubt());
 }
 
-TEST(MixedCities, ANewSiteLearnsFromOthersThatSuchDisksHaveCaughtUp) {
+TEST(MixedCities, ANewSiteIsToldThatSuchDisksHaveCaughtUp) {
   MixedCity mixed(3, {site(0), site(1)});
   for (const SiteId id : first_sites(2)) {
     mixed.replace_disk(id);
@@ -84,6 +86,31 @@ TEST(MixedCities, ANewSiteLearnsFromOthersThatSuchDisksHaveCaughtUp) {
   }
   mixed.sites.push_back(site(3));
   give_file(mixed.city, mixed.sites);
+  EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+TEST(MixedCities, ANewSiteThatRestartsDoesNotTakeOldRelaysInTheirFirstRunForLost) {
+  MixedCity mixed(5, {site(0), site(1), site(2), site(3), site(4)});
+  mixed.replaced = mixed.old;
+  // As in 0.4.0, they pass on no sightings and say whose earlier life they knew.
+  mixed.city.rewrite_hello = [as_old = mixed.city.rewrite_hello](SiteId from, SiteId to, Hello& hello) {
+    as_old(from, to, hello);
+    hello.knew_earlier_life = to == site(5);
+  };
+  mixed.sites.push_back(site(5));
+  give_file(mixed.city, mixed.sites);
+  EXPECT_FALSE(mixed.ends_in_doubt());
+}
+
+TEST(MixedCities, ASiteThatNeverRanIsNoLostDiskWhenItsAdditionIsUndone) {
+  MixedCity mixed(5, {});
+  for (const SiteId id : mixed.sites) restart_on_a_file_of_format_4(mixed.city, id);
+  ASSERT_FALSE(mixed.ends_in_doubt());
+  give_file(mixed.city, first_sites(6));
+  mixed.city.stop(site(5));
+  mixed.city.run_for(1s);
+  give_file(mixed.city, mixed.sites);
+  for (const SiteId id : first_sites(2)) mixed.replace_disk(id);
   EXPECT_FALSE(mixed.ends_in_doubt());
 }
 
@@ -95,6 +122,7 @@ TEST(KnownBugOfMixedCities, OldRelaysInTheirFirstRunAreTakenForLostAfterAPowerCu
   give_file(mixed.city, mixed.sites);
   mixed.city.stop(site(3));
   mixed.city.run_for(1s);
+  mixed.unfilled = mixed.old;
   for (const SiteId id : mixed.sites) ASSERT_TRUE(mixed.city.start(id));
   const bool in_doubt = mixed.ends_in_doubt();
   known_bug([&] { EXPECT_FALSE(in_doubt); });

@@ -64,20 +64,27 @@ void Context::note_counted(Shard shard) {
   }
 }
 
+// A disk that was put back counts its lives again, so the stamp may lie between two later ones than the
+// first.
 void Context::check_starts(const Stamp& seen) {
-  std::erase_if(record.unwitnessed, [&](const Start& start) {
-    if (seen <= start.found_at || seen.life >= start.life) return false;
+  std::vector<Start>& starts = record.unwitnessed;
+  const auto gap = std::ranges::find_if(
+      starts, [&](const Start& start) { return start.found_at < seen && seen.life < start.life; });
+  if (gap == starts.end()) return;
+  for (const Start& start : std::ranges::subrange(starts.begin(), gap + 1)) {
     give_up(start.as_found);
     note_put_back(start.counted);
-    return true;
-  });
+  }
+  starts.erase(starts.begin(), gap + 1);
 }
 
 void Context::settle_starts(bool all_witnesses_heard) {
-  const auto is_settled = [&](const Start& start) {
-    return all_witnesses_heard || ((start.as_found | start.counted) & layout.shards_of(self)).none();
-  };
-  record_news |= std::erase_if(record.unwitnessed, is_settled) > 0;
+  std::vector<Start>& starts = record.unwitnessed;
+  const auto waits = std::ranges::find_if(starts, [&](const Start& start) {
+    return !all_witnesses_heard && ((start.as_found | start.counted) & layout.shards_of(self)).any();
+  });
+  record_news |= waits != starts.begin();
+  starts.erase(starts.begin(), waits);
 }
 
 void Context::note_put_back(const ShardSet& counted) {

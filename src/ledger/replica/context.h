@@ -91,7 +91,7 @@ class Context {
 
  private:
   static constexpr size_t kRowsWaitingMax = 250'000;
-  static constexpr size_t kStartsMax = 32;  // an absent witness can speak only of the first
+  static constexpr size_t kStartsMax = 32;
 
   struct Waiting {
     size_t weight = 0;

@@ -30,7 +30,7 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
 constexpr uint8_t kDiskLost = 1;
-constexpr uint8_t kDiskKept = 2;  // release 0.4.0 reads both
+constexpr uint8_t kFilled = 2;
 constexpr uint8_t kKnewEarlierLife = 4;
 constexpr uint8_t kTakesMore = 8;
 constexpr uint8_t kDeaf = 16;
@@ -44,7 +44,7 @@ void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put_shards(out, hello.caught_up);
-  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : kDiskKept) |
+  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : 0) | (hello.filled ? kFilled : 0) |
                                (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0) |
                                (hello.knew_earlier_life ? kKnewEarlierLife : 0)));
   if (!hello.more) return;
@@ -66,6 +66,7 @@ void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0, get_shards(in)};
   const auto flags = in.get<uint8_t>();
   hello.disk_lost = (flags & kDiskLost) != 0;
+  hello.filled = (flags & kFilled) != 0;
   hello.takes_more = (flags & kTakesMore) != 0;
   hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
   hello.deaf = (flags & kDeaf) != 0;

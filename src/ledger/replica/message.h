@@ -20,6 +20,8 @@ struct Hello {
   bool deaf = false;  // the sender has not heard the receiver lately
   // Release 0.4.0 takes no hello with more than this, and says only whether its disk was lost.
   bool disk_lost = false;
+  // Release 0.4.0 says both if a disk that was new in this run has caught up, and a change has put it behind.
+  bool filled = true;
   bool takes_more = true;
   // The sender's disk had caught up, and knew an earlier life of the receiver. It stands in for the record
   // that 0.4.0 did not keep.

@@ -135,11 +135,6 @@ void Recovery::forget_outdated_merges(Shard shard, const std::vector<SiteId>& so
   Progress& progress = progress_[shard];
   // In a new city, a home that was empty when it was merged may be one that has begun the shard since.
   if (roster_.begun(shard) && !std::exchange(progress.begun, true)) progress.merged.clear();
-  // That a relay of 0.4.0 holds the shard may be learnt only from a later source.
-  std::erase_if(progress.merged, [&](SiteId site) {
-    return !roster_.takes_more(site) && !progress.claims.at(site).held[shard] &&
-           roster_.claim_of(site).held[shard];
-  });
   std::map<SiteId, Incarnation> lives;
   for (const SiteId site : sources) {
     if (const auto incarnation = roster_.incarnation_of(site)) lives[site] = *incarnation;
@@ -210,7 +205,9 @@ void Recovery::count_empty_disks_as_lost(const Progress& progress, std::vector<H
   if (is_newcomer(context_.self)) return;
   bool spare_one = progress.moving && earlier.empty();
   for (HomeDisk& home : disks) {
-    if (home.disk == Disk::kEmpty && !is_newcomer(home.site) && !std::exchange(spare_one, false))
+    // A site whose addition was undone may never have run.
+    if (home.disk == Disk::kEmpty && context_.layout.has(home.site) && !is_newcomer(home.site) &&
+        !std::exchange(spare_one, false))
       home.disk = Disk::kLost;
   }
 }

@@ -105,7 +105,7 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
     if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, *hello.more);
   } else if (!hello.takes_more) {
     context_.sight(site, {{peer.incarnation}, hello.caught_up});
-    peer.claim = {hello.disk_lost ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
+    peer.claim = {hello.disk_lost && !hello.filled ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
   }
 }
 
@@ -178,6 +178,7 @@ void Roster::greet(SiteId site) {
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .disk_lost = disk_is_lost(),
+              .filled = !disk_is_lost(),
               .knew_earlier_life = knew_earlier_life(site, peer)};
   if (peer.takes_more)
     hello.more = {context_.claim(),
@@ -259,13 +260,7 @@ bool Roster::said_behind(SiteId site, Shard shard) const {
 Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
-  if (found == peers_.end()) return {};
-  Claim claim = found->second.claim;
-  // Until it restarts, 0.4.0 calls a new disk lost again whenever a change of sites puts it behind.
-  const Sighting& seen = context_.sightings_of(site).newest;
-  if (met(site) && !takes_more(site) && seen.stamp.life == found->second.incarnation)
-    claim.held |= seen.shards;
-  return claim;
+  return found == peers_.end() ? Claim{} : found->second.claim;
 }
 
 bool Roster::takes_more(SiteId site) const {
