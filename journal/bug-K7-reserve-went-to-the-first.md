@@ -19,8 +19,8 @@
 
 **What lost.** Saving a repair for any receiver with more misses, and not only for one with clearly more, left 55. So did refusing repairs that are likelier late than not.
 
-**Why none was kept.** The last row halves these failures, but does harm elsewhere. The scenario of the search's seed 52701761 then had a receiver with no rescue after a fault in 4 of 30 seeds, against 1, and in its own
-seed. With fades of 3%, a stream of 0.5 Mbps also missed 5.28% of frames, against 5.21%. We did not try the larger reserve or the eight misses alone in that scenario.
+**Why none was kept.** The last row halves these failures, but may do harm elsewhere. The scenario of the search's seed 52701761 then had a receiver with no rescue after a fault in 10 of 130 seeds, against 6,
+which could be chance. That scenario's own seed passes or fails with any change to the cars. With fades of 3%, a stream of 0.5 Mbps also missed 5.28% of frames, against 5.21%. We did not try the larger reserve or the eight misses alone in that scenario.
 
 **What is left.** Three receivers each have a repair about every 2 s, so one or two late ones leave 4 to 6 s without a rescue. The scenario of seed 88302114, which has young narrowed streams, fails in 10 of 60 seeds either way.
 
