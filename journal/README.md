@@ -486,6 +486,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Triggered cameras of 30 and 15 frames a second were never parted](bug-meter-4-cameras-at-multiple-rates.md)
 - [A waiting sender that the others could not hear starved](bug-meter-5-unheard-sender-starved.md)
 - [A viewer that was heard only over cellular kept the others' pictures reduced](bug-meter-6-unheard-viewer-reduced-the-others.md)
+- [At a slow camera, a viewer heard only over cellular still kept the others' pictures reduced](bug-lane-1-unheard-viewer-at-a-slow-camera.md)
 - [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)

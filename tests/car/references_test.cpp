@@ -146,6 +146,28 @@ TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularOrNotA
   }
 }
 
+// At 10 frames a second, a round of cellular has fewer frames than an encoder keeps.
+TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularIfTheCameraIsSlow) {
+  start_source({.floor_bytes_per_s = 6'000 / 0.033, .nominal_bytes_per_s = 24'000 / 0.033}, true);
+  trip->camera.period = [] { return 100ms; };
+  trip->run(4s);
+  trip->drops = [](const Datagram& datagram) {
+    return Street::car_at(datagram.from) == kFar && datagram.path == Datagram::Path::kDirect;
+  };
+  std::string frames;
+  int left = 0;
+  count(600, [&](const ReferenceState& state) {
+    const bool hard = state.key_wanted || (state.decoded & 0x7) == 0;
+    left = hard ? 11 : state.whole_wanted ? 0 : std::max(0, left - 1);
+    trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
+    frames += left > 0 ? 'r' : '-';
+    return false;
+  });
+  EXPECT_EQ(frames.find(std::string(51, 'r')), std::string::npos) << frames;
+  EXPECT_GT(std::ranges::count(frames, 'r'), 0);
+  EXPECT_LE(std::ranges::count(frames, 'r'), 150);
+}
+
 TEST_F(References, AReceiverThatJoinsIsServedAtOnceThoughAnotherHasSpentTheRation) {
   minute_with_a_bad_link(kHardScene);
   for (uint32_t car = 4; car < 8; ++car) {

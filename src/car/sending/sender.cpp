@@ -261,7 +261,9 @@ Instant Sender::review_lags(Instant capture) {
   for (Watcher& watcher : audience_.watchers()) {
     const bool sound = is_heard(watcher, capture) && watcher.state.burst_loss == 0;
     if (!sound) watcher.lag.note_excused();
-    if (watcher.lag.note(sound && has_none_of_last(watcher, frames), period, capture))
+    // Over cellular it acknowledges once a round, which at a slow camera is only a few frames.
+    const bool mute = capture - watcher.last_direct > kAcknowledgerSilenceMax;
+    if (watcher.lag.note(sound && (mute || has_none_of_last(watcher, frames)), period, capture))
       since = std::min(since, watcher.lag.since() - kRecentFrames * period);
   }
   return since;
