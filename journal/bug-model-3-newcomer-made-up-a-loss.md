@@ -14,3 +14,15 @@ without an acknowledged entry.
 **Cost.** A loss that is accepted during a change of sites may wait for one more disk than it needs.
 
 **Test.** `ANewHome.ThatReturnsMakesUpNoLossAmongTheEarlierOnes`, seen to fail without the fix. The seed passes. It was not tried on real processes.
+
+## The search
+
+It ran the models of `LedgerModel` in equal shares, on a loaded machine, while the code changed. The counts are of batches of 50 fresh seeds that passed whole. The aim of 100,000 was not met.
+
+| code | seeds that passed | failures |
+| --- | --- | --- |
+| before these fixes | 5,100 | 8 batches, of which we traced three to [a false loss in a new city](bug-model-2-loss-in-a-new-city.md) |
+| with that fix | 21,500 | none |
+| with the fixes for a half-upgraded city | 8,200 | this one |
+| with this fix | 4,600 | none |
+| with those of folio-1 to folio-3 | 1,850 | none |
