@@ -124,7 +124,7 @@ struct Car::Parts {
     context.channel.pass(context.output.direct, before, now);
   }
 
-  void on_offer(ByteView datagram, Instant arrived, Instant now) {
+  void on_offer(ByteView datagram, Instant arrived) {
     absl::InlinedVector<CarId, kWatchesMax> watched;
     absl::InlinedVector<StreamId, kWatchesMax> live;
     for (const Watch& watch : watches) {
@@ -134,7 +134,7 @@ struct Car::Parts {
     const std::optional<CarId> car = offers.on_offer(datagram, arrived, watched, live);
     Watch* watch = car ? find_watch(*car) : nullptr;
     if (watch == nullptr) return;
-    watch->note_offer(now);
+    watch->note_offer();
     waits.note_offer(*car, offers.find(*car)->offer, arrived);
   }
 
@@ -307,7 +307,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
   context.channel.overhear(*parsed, arrived);
   switch (parsed->kind) {
     case wire::Kind::kOffer:
-      return on_offer(datagram, arrived, now);
+      return on_offer(datagram, arrived);
     case wire::Kind::kRecords:
       offers.on_records(datagram, now);
       return enforce_trust(now);

@@ -202,14 +202,6 @@ int Neighbours::count_beyond(uint64_t own_bits, Hearsay hearsay, Instant now) co
   return std::popcount(((named & ~bits_off_air(now)) | reported) & ~(own_bits | bits_on_air(now)));
 }
 
-std::optional<StreamId> Neighbours::longest_waiting(Instant now) const {
-  const Neighbour* first = nullptr;
-  for (const Neighbour& each : all_) {
-    if (each.waits(now) && (first == nullptr || each.since < first->since)) first = &each;
-  }
-  return first == nullptr ? std::nullopt : std::optional(first->stream);
-}
-
 int Neighbours::count_strangers(Instant now) const {
   return static_cast<int>(
       std::ranges::count_if(strangers_, [&](const auto& each) { return now - each.second < kSilenceMin; }));

@@ -88,7 +88,6 @@ class Neighbours {
   // For so long that its place is free. None is if we seem to have gone deaf.
   bool is_silent(const Neighbour& neighbour, Instant now) const;
   size_t count_on_air(Instant now) const;
-  std::optional<StreamId> longest_waiting(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;
   uint64_t bits_off_air(Instant now) const;  // of streams that others may still name, though they have ended

@@ -92,9 +92,6 @@ class SharedChannel {
   uint32_t frames_per_feedback(Instant now) const;  // 1 while at most one stream is on the air
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
   bool hears_offers(Instant now) const;
-  bool is_first_in_queue(StreamId stream, Instant now) const {
-    return neighbours_.longest_waiting(now) == stream;
-  }
 
   ChannelStatus status(Instant now) const;
 

@@ -20,10 +20,6 @@ constexpr Duration kForgottenAfter = 2s;
 // answered.
 constexpr Duration kAnswerGrace = 250ms;
 
-// A stream that is first in the queue has a place sooner than this, if the others hear it wait.
-constexpr Duration kUnheardAfter = 40s;
-constexpr Duration kPassingOnGap = 900ms;
-
 // A join is answered with a frame, so there is no hurry while the sender says that it has none.
 Duration retry_gap(Duration waited, bool crowded, SenderTrouble trouble) {
   if (waited < kJoinHurry) return crowded ? kJoinRetryGapSlow : kJoinRetryGap;
@@ -32,27 +28,13 @@ Duration retry_gap(Duration waited, bool crowded, SenderTrouble trouble) {
 
 }  // namespace
 
-void Watch::note_offer(Instant now) {
+void Watch::note_offer() {
   wakeup_ = kLongAgo;
   const OfferBoard::Entry& entry = *offers_.find(sender_);
   // A repeated offer may be older than the last notice, which has the same news.
   if (Troubles::Watched* watched = context_.troubles.find(sender_);
       watched && (!receiver_ || entry.first_heard == entry.last_heard))
     watched->sender = {entry.offer.trouble, entry.last_heard};
-  pass_on(entry, now);
-}
-
-// A sender with a weak transmitter may reach only us, and nobody would ever yield to it. Its other viewers
-// hear these copies too, so an offer is passed on for no longer than its sender would repeat it.
-void Watch::pass_on(const OfferBoard::Entry& entry, Instant now) {
-  const Duration held = entry.last_heard - entry.first_heard;
-  const wire::Offer& offer = entry.offer;
-  if (offer.claim.standing != wire::Standing::kWaiting || offer.claim.age + held < kUnheardAfter ||
-      held > (offer.pose ? 0us : wire::kOfferSignedFor) || now - passed_on_at_ < kPassingOnGap ||
-      !context_.channel.is_first_in_queue(offer.stream, now))
-    return;
-  context_.send_in_gap(entry.datagram, kRoutineWaitMax, now);
-  passed_on_at_ = now;
 }
 
 bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }

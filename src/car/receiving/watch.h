@@ -11,7 +11,7 @@ class Watch {
   Watch(Context& context, RelayLink& link, const OfferBoard& offers, CarId sender)
       : context_(context), link_(link), offers_(offers), sender_(sender) {}
 
-  void note_offer(Instant now);
+  void note_offer();
 
   // False if the datagram belongs to none of this watch's streams.
   bool on_direct(const wire::DirectDatagram& datagram, Instant arrived, Instant now);
@@ -49,7 +49,6 @@ class Watch {
     Bytes packet;
   };
 
-  void pass_on(const OfferBoard::Entry& entry, Instant now);
   Instant keep_joining(Instant now);
   Instant grace_until(const OfferBoard::Entry& entry, Instant now);
   void begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn = false);
@@ -71,7 +70,6 @@ class Watch {
   bool channel_full_ = false;
   Instant doubted_at_ = kLongAgo;  // when the sender last began to seem to have forgotten us
   Instant refused_at_ = kLongAgo;
-  Instant passed_on_at_ = kLongAgo;
   Instant wakeup_ = kLongAgo;
 };
 

@@ -119,7 +119,7 @@ CellularKind classify(Kind kind) {
 
 }  // namespace
 
-DirectReading read_direct(CarId from, ByteView datagram) {
+DirectReading read_direct(ByteView datagram) {
   DirectReading reading;
   const auto direct = wire::parse_direct(datagram);
   if (!direct) return reading;
@@ -129,10 +129,9 @@ DirectReading read_direct(CarId from, ByteView datagram) {
       reading.video = {direct->stream, header->frame, header->index,
                        static_cast<uint16_t>(header->count_least()), datagram.size()};
   } else if (direct->kind == Kind::kOffer) {
-    const auto offer = wire::parse_offer(datagram);
-    if (offer && CarId{offer->credential.id} != from) return reading;
     reading.kind = DirectKind::kOffer;
-    if (offer) reading.standing = Standing{raw(offer->claim.standing)};
+    if (const auto offer = wire::parse_offer(datagram))
+      reading.standing = Standing{raw(offer->claim.standing)};
   } else if (direct->kind == Kind::kNotice) {
     reading.kind = DirectKind::kNotice;
     reading.to = direct->receiver;

@@ -15,8 +15,7 @@ struct DirectReading {
   std::optional<CarId> to;  // of a notice
 };
 
-// An offer that a viewer only passes on says nothing of that car.
-DirectReading read_direct(CarId from, ByteView datagram);
+DirectReading read_direct(ByteView datagram);
 
 // Fills in all that the datagram itself says. The record's direction must be set.
 void read_cellular(ByteView datagram, MeteredDatagram& record);

@@ -18,7 +18,7 @@ void Recorder::direct(Instant sent, CarId from, ByteView datagram, std::span<con
     radio.totals.lost += fate.arrival == kNever ? 1 : 0;
     radio.totals.delay_min = std::min(radio.totals.delay_min, fate.arrival - sent);
   }
-  DirectReading reading = read_direct(from, datagram);
+  DirectReading reading = read_direct(datagram);
   if (reading.video) {
     const VideoPacket& packet = *reading.video;
     const FrameFold::Place place = radio.fold.place_of(packet);

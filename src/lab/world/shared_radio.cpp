@@ -95,8 +95,7 @@ void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queu
   const uint32_t position = outcome.from % group_.cars;
   const bool video = wire::kind_of(queued.datagram) == wire::Kind::kVideo;
   if (video) census_.note_video(outcome.from, queued.datagram.size());
-  if (const std::optional<wire::Offer> offer = wire::parse_offer(queued.datagram);
-      offer && CarId{offer->credential.id} == home.plan().cars[position].id)
+  if (const std::optional<wire::Offer> offer = wire::parse_offer(queued.datagram))
     census_.note_claim(outcome.from, offer->claim);
   const double street_loss = home.loss_chance(position, outcome.start);
   const Dice dice = dice_[outcome.from][outcome.start.count()];
