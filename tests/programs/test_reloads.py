@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 
-from fleet import GENERATED, FleetTest, until, watching
+from fleet import GENERATED, FleetTest, Member, until, watching
 
 
 class Reloads(FleetTest):
@@ -20,6 +20,15 @@ class Reloads(FleetTest):
     def deliver(self, outcome: str = "reloaded") -> None:
         for relay in self.relays:
             relay.reload(outcome)
+
+    def relay_whose_disk_hangs(self) -> Member:
+        self.start_relays()
+        relay = self.relays[0]
+        relay.stop()
+        relay.let_hang(self.folder)
+        until("it is ready again", relay.start().ready)
+        (self.folder / "disk").touch()
+        return relay
 
     def test_an_older_copy_of_the_city_file_undoes_no_revocation(self) -> None:
         self.start_relays()
@@ -74,12 +83,7 @@ class Reloads(FleetTest):
 
     def test_a_relay_whose_data_disk_hangs_takes_one_revocation_after_another(self) -> None:
         self.sidelink("enrol", "operator", "2")
-        self.start_relays()
-        relay = self.relays[0]
-        relay.stop()
-        relay.let_hang(self.folder)
-        until("it is ready again", relay.start().ready)
-        (self.folder / "disk").touch()
+        relay = self.relay_whose_disk_hangs()
         for member in ("car", "1"), ("car", "2"), ("operator", "2"):
             self.sidelink("revoke", *member)
             relay.reload()
@@ -88,12 +92,7 @@ class Reloads(FleetTest):
         until("its copy catches up", lambda: kept.exists() and kept.read_text() == self.city.read_text())
 
     def test_such_a_relay_still_stops_in_time(self) -> None:
-        self.start_relays()
-        relay = self.relays[0]
-        relay.stop()
-        relay.let_hang(self.folder)
-        until("it is ready again", relay.start().ready)
-        (self.folder / "disk").touch()
+        relay = self.relay_whose_disk_hangs()
         self.sidelink("revoke", "car", "1")
         relay.reload()
         began = time.monotonic()
