@@ -12,4 +12,5 @@
 
 **What is left.** The figure lacks a stream's last second. Credit that lapses is counted as spent, and so is the largest price of a request over cellular.
 
-**Test.** `Reports.ASendersCountOfAnIdleStreamsSpendIsTheBill`, which was expected to fail. It keeps its limit of 1%, and now runs for 150 s.
+**Test.** `IdleReports.ASendersCountOfALongStreamsSpendIsTheBill` holds 1% over 150 s. The old scene of 20 s is still an expected failure,
+`KnownBugOfReports.ASendersCountOfAnIdleStreamsSpendIsTheBill`.

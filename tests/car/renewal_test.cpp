@@ -1,5 +1,6 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
 #include "ledger/standings.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -130,15 +131,24 @@ TEST_F(Reports, FramesWhoseRepairsWouldBeLateAreLaidToTheCell) {
   EXPECT_GT(video.missed_slow_cell, (video.due - video.shown) * 2 / 3);
 }
 
-// The sender's count is up to a second older than the relay's, so the stream must be long for that to vanish.
-TEST_F(Reports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
-  begin();
-  trip->run(150s);
-  const ledger::Grouping all{false, false, false, false, false};
-  const ledger::BillLine total =
-      ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
-  EXPECT_NEAR(static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total()), 1,
-              0.01);
+struct IdleReports : Reports {
+  double counted_over_billed(Duration span) {
+    begin();
+    trip->run(span);
+    const ledger::Grouping all{false, false, false, false, false};
+    const ledger::BillLine total = ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
+    return static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total());
+  }
+};
+
+TEST_F(IdleReports, ASendersCountOfALongStreamsSpendIsTheBill) { EXPECT_NEAR(counted_over_billed(150s), 1, 0.01); }
+
+using KnownBugOfReports = IdleReports;
+
+// The sender's count is up to a second older than the relay's.
+TEST_F(KnownBugOfReports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
+  const double ratio = counted_over_billed(20s);
+  known_bug([&] { EXPECT_NEAR(ratio, 1, 0.01); });
 }
 
 TEST_F(Reports, ASendersCountOfItsStreamsSpendIsCloseToTheBill) {

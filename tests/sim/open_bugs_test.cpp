@@ -74,6 +74,16 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
                       "failover.no_path_before_joining", 20);
 }
 
+TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
+  expect_known_breach(R"(
+    duration_s = 25
+    city.sites = 9
+    video.bitrate_mbps = 0.5
+    direct.fade_loss = 0.15
+    convoys = [{count = 4, sites = [4], start_s = [0, 3]}])",
+                      "failover.rescues_stopped", 80);
+}
+
 TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
   expect_known_breach(R"(
     duration_s = 10
