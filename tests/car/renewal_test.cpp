@@ -136,12 +136,15 @@ struct IdleReports : Reports {
     begin();
     trip->run(span);
     const ledger::Grouping all{false, false, false, false, false};
-    const ledger::BillLine total = ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
+    const ledger::BillLine total =
+        ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
     return static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total());
   }
 };
 
-TEST_F(IdleReports, ASendersCountOfALongStreamsSpendIsTheBill) { EXPECT_NEAR(counted_over_billed(150s), 1, 0.01); }
+TEST_F(IdleReports, ASendersCountOfALongStreamsSpendIsTheBill) {
+  EXPECT_NEAR(counted_over_billed(150s), 1, 0.01);
+}
 
 using KnownBugOfReports = IdleReports;
 
