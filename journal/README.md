@@ -508,6 +508,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A sender's count of its stream's spending read high](bug-J45-senders-count-read-high.md)
 - [A relay's memory seemed to grow under a long flood](bug-J27-memory-under-a-flood.md)
 - [What 3,000 fresh seeds still break](search-after-0.4.0.md)
+- [What the fixes since 0.4.0 cost together](costs-0.5.0.md)
 - [The checker owed a thin stream fewer rescues than before](bug-replaced-room-for-a-rescue.md)
 - [A swamped road shows nothing](bug-K9-what-is-left.md)
 - [An altered or recorded join was acted on](bug-replaced-1-altered-joins.md)
