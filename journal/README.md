@@ -369,6 +369,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`reconcile` still added next month's rows unasked](bug-chest-3-dates-in-other-forms.md)
 - [`reconcile` added a SIM's subtotal to its records](bug-chest-4-subtotal-added-to-records.md)
 - [`reconcile` missed a range of dates, and stamps among zeros](bug-latch-5-ranges-of-dates.md)
+- [Every guess at dates left `reconcile` a form that it missed](bug-chest-3-no-guess-at-dates.md)
 - [Some subtotals were still added to their records](bug-latch-6-subtotals-still-added.md)
 - [`reconcile` refused sound files](bug-latch-7-sound-files-refused.md)
 - [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)

@@ -14,4 +14,4 @@ digits have a guess, and the file is refused if a guess lies outside the period.
 
 **What lost.** Refusing at the first cell with a guess would take one price such as `11.2027` for a month.
 
-**Test.** `Reconcile.ADateInAnyCommonFormIsNeverAddedUnaskedUnderAnyHeading` failed before. `Reconcile.OtherCellsWithNumbersAreNotTakenForDates` guards the other side.
+**Test.** [One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess. `Reconcile.NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod` has the forms that failed before.

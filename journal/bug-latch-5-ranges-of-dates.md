@@ -8,6 +8,6 @@
 
 **Fix.** Every date in a cell is guessed at. Half of a column is enough for stamps, as it is for written dates.
 
-**Still missed.** Months' names in other languages, `08022027`, and a spreadsheet's day with a decimal comma, unless the heading names a date.
+**What was still missed.** Months' names in other languages, `08022027`, and a spreadsheet's day with a decimal comma. [One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess.
 
-**Test.** `Reconcile.ADateInAnyCommonFormIsNeverAddedUnaskedUnderAnyHeading` has these forms, and failed with them before.
+**Test.** `Reconcile.NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod` has these forms.

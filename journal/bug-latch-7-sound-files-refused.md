@@ -11,4 +11,5 @@ address never does.
 
 **Cost.** A file is still refused if its only SIM that changed plans used as much under each.
 
-**Test.** `Reconcile.APlanMayHaveTheWordTotalInItsName` and `Reconcile.OtherCellsWithNumbersAreNotTakenForDates` failed before.
+**Test.** `Reconcile.APlanMayHaveTheWordTotalInItsName` failed before. [One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess at dates, so a file with such
+columns now needs `--date-column`, as `Reconcile.OtherColumnsNeedTheDateColumnOrNone` shows.

@@ -19,3 +19,5 @@ still day first, which is how every country that writes points reads it.
 
 **Test.** `Reconcile.ADateOfAnUnknownFormIsNeverAddedUnasked`, `Reconcile.TheOrderThatIsGivenHoldsForDatesWithPoints` and
 `Reconcile.BadFilesGetTheLineAndTheCause`, seen to fail on the old sources.
+
+[One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess at dates, and `Reconcile.NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod` the first of those tests.

@@ -19,3 +19,5 @@ way out in the message.
 **Cost.** None.
 
 **Test.** `Reconcile.ADateOfAnUnknownFormIsNeverAddedUnasked` and `TypedValues.ALeadingZeroChangesNothing`, seen to fail without the fix.
+
+[One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess at dates, and `Reconcile.NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod` the first of those tests.

@@ -19,3 +19,5 @@ number.
 **Cost.** A column of amounts that all lie between 1.75 and 1.87 thousand million is refused until `--date-column none` is given.
 
 **Test.** `Reconcile.ADateThatIsABareNumberIsNeverAddedUnaskedUnderAnyHeading` and `Reconcile.NoColumnCountsTwice`, both seen to fail without the fix.
+
+[One rule](bug-chest-3-no-guess-at-dates.md) has since replaced the guess at dates, and `Reconcile.NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod` the first of those tests.

@@ -71,7 +71,8 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
       ->allow_extra_args(false)
       ->capture_default_str();
   app->add_option("--date-column", options.columns.date,
-                  "The carrier's column of dates, by which rows outside the period are left out; or none");
+                  "The carrier's column of dates, by which rows outside the period are left out; or none. "
+                  "A file with other columns needs it");
   add_choice(*app, "--date-order", options.columns.date_order, "How 01/02/2027 is read, in both files",
              {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}});
   add_choice(*app, "--decimal-mark", options.columns.decimal_mark,

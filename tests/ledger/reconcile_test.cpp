@@ -1,5 +1,6 @@
 #include "ledger/billing/reconcile.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -7,10 +8,12 @@ namespace sidelink::ledger {
 namespace {
 
 using namespace std::chrono;
+using testing::AllOf;
 using testing::HasSubstr;
 
 constexpr Period kMarch{2027y / 3 / 1, 2027y / 3 / 31};
 const std::string kIccid = "89014103211118510720";  // its last digit is the check digit
+const CarrierColumns kUndated{.date = "none"};
 
 Result<SimMap> sims_in(const std::string& text) {
   CsvFile file = CsvFile::parse(text, "f.csv", "sim").value();
@@ -91,90 +94,71 @@ TEST(Reconcile, ADateThatCouldBeEitherOfTwoNeedsTheOrder) {
   EXPECT_EQ(used(file, {.date = "day", .date_order = DateOrder::kDayFirst}), "0");
 }
 
-TEST(Reconcile, ADateOfAnUnknownFormIsNeverAddedUnasked) {
-  for (const std::string date : {"2027-04-21 12:00:00 CET", "2027-04-21 12:00 UTC", "20270421120000",
-                                 "Apr-27", "21.04.2027 kl 12", "04.21.2027"}) {
-    const std::string file = "sim,when,bytes\na," + date + ",5\n";
-    EXPECT_THAT(used(file), HasSubstr("f.csv:2: when: '" + date + "' may be a date outside")) << date;
-    EXPECT_EQ(used(file, {.date = "none"}), "5");
+TEST(Reconcile, NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod) {
+  const std::vector<std::string> dates = absl::StrSplit(
+      "8. Okt 2026|8 févr. 2027|08-dic-26|08022027|46426,43|270208 101500|/Date(1802081700000)/|Februar|W14|"
+      "2027-04-21 12:00:00 CET|2027-04-21 12:00 UTC|20270421120000|Apr-27|21.04.2027 kl 12|04.21.2027|202704|"
+      "46498|46446.99|1808000000|1803000000123|1.808e9|20270401|08-04-27 10:15|27-04-08|Apr 8 2027 10:15AM|"
+      "Thu, 08 Apr 2027 10:15:00 GMT|Thursday, April 8, 2027|8. 4. 2027|08.04.2027.|20270408T101500Z|"
+      "202704081015|270408101500|2027-04-08-10.15.00|2027-04-08+01:00|08APR2027:10:15:00|'2027-04-08|2027/04|"
+      "04.2027|2027-03-31 23:30 EST|2019-03-08 10:15 CET|2027-03-15 - 2027-04-14|Mar 15, 2027 to Apr 14, "
+      "2027",
+      '|');
+  for (const std::string heading : {"start", "Usage date", "BillingPeriod"}) {
+    for (const std::string& date : dates) {
+      for (const std::string before : {"", "2027-03-08", "20270308"}) {
+        const std::string file = fmt::format(
+            "sim;invoiced;{};bytes\na;2027-03-31;{};5\na;2027-03-31;{};100\n", heading, before, date);
+        EXPECT_THAT(used(file), AllOf(HasSubstr("f.csv:3: " + heading), HasSubstr(date),
+                                      HasSubstr("--date-column none")));
+        EXPECT_EQ(used(file, kUndated), "105") << date;
+      }
+      EXPECT_THAT(used(fmt::format("sim;{};bytes\na;{};5\n", heading, date)),
+                  HasSubstr("give --date-column"));
+    }
   }
-  for (const std::string date : {"202704", "46498", "1808000000"})
-    EXPECT_THAT(used("sim,Usage date,bytes\na," + date + ",5\n"), HasSubstr("may be a date")) << date;
-  for (const std::string heading : {"UsageDay", "BillingPeriod", "billingmonth"})
-    EXPECT_THAT(used("sim," + heading + ",bytes\na,202704,5\n"), HasSubstr("may be a date")) << heading;
-  EXPECT_EQ(used("sim,asset tag,last_updated_by,validated,bytes\na,T-17,u4,1,5\n"), "5");
-  EXPECT_EQ(used("sim,bytes\na,300.000\na,0.5\n", {.unit_bytes = 1e9}), "300500000000");
-  std::string late = "sim,date,bytes\n";
+  std::string late = "sim,start,bytes\n";
   for (int row = 0; row < 200; ++row) late += "a,,1\n";
   EXPECT_THAT(used(late + "a,2027-04-01,1"), HasSubstr("may be outside the period"));
-  EXPECT_EQ(used("sim,data plan,data_up,invoice,bytes\na,5 GB,46498,20270421,5\n"), "5");
 }
 
-TEST(Reconcile, ADateThatIsABareNumberIsNeverAddedUnaskedUnderAnyHeading) {
-  const std::vector<std::pair<std::string, std::string>> inside_and_outside{
-      {"1805000000", "1808000000"}, {"1805000000123", "1803000000123"}, {"1805000000.5", "1.808e9"},
-      {"46460", "46498"},           {"46460.25", "46446.99"},           {"202703", "202704"},
-      {"20270331", "20270401"}};
-  for (const auto& [inside, outside] : inside_and_outside) {
-    const std::string file = "sim,start,bytes\na," + inside + ",5\na,,1\n";
-    const std::string both = fmt::format("{}a,{},100\n", file, outside);
-    EXPECT_EQ(used(file), "6") << inside;
-    EXPECT_THAT(used(both), HasSubstr("f.csv:4: start: '" + outside + "' may be a date outside"));
-    EXPECT_EQ(used(both, {.date = "none"}), "106") << outside;
-    EXPECT_EQ(used(both + "a,812,1000\n"), "1106") << "a column of amounts";
-  }
-  EXPECT_THAT(used("sim,start,bytes\na,1808000000,5\n"), HasSubstr("may be a date"));
-  EXPECT_EQ(used("sim,invoice,bytes\na,20270421,5\na,20270421,6\n"), "11");
+TEST(Reconcile, OtherColumnsNeedTheDateColumnOrNone) {
+  const std::string file =
+      "sim,plan,address,invoice,day,cost,bytes\n"
+      "a,IoT 2024-03,10.1.26.5,INV-2027-04-0001,2027-03-08,11.2027,5\n";
+  EXPECT_THAT(used(file), HasSubstr("f.csv:2: plan: nothing says whether 'IoT 2024-03' dates this row"));
+  EXPECT_EQ(used(file, {.date = "day"}), "5");
+  EXPECT_EQ(used(file, kUndated), "5");
 }
 
-TEST(Reconcile, ADateInAnyCommonFormIsNeverAddedUnaskedUnderAnyHeading) {
-  for (const std::string date : {"08-04-27 10:15",
-                                 "27-04-08",
-                                 "Apr 8 2027 10:15AM",
-                                 "Thu, 08 Apr 2027 10:15:00 GMT",
-                                 "Thursday, April 8, 2027",
-                                 "8. 4. 2027",
-                                 "08.04.2027.",
-                                 "20270408T101500Z",
-                                 "202704081015",
-                                 "270408101500",
-                                 "2027-04-08-10.15.00",
-                                 "2027-04-08+01:00",
-                                 "08APR2027:10:15:00",
-                                 "'2027-04-08",
-                                 "2027/04",
-                                 "04.2027",
-                                 "2027-03-31 23:30 EST",
-                                 "2019-03-08 10:15 CET",
-                                 "2027-03-15 - 2027-04-14",
-                                 "Mar 15, 2027 to Apr 14, 2027"})
-    EXPECT_THAT(used("sim;start;bytes\na;" + date + ";5\na;n/a;1\n"), HasSubstr("may be a date")) << date;
-  EXPECT_THAT(used("sim;start;bytes\na;20270408101500;5\na;0;1\n"), HasSubstr("may be a date"));
-}
-
-TEST(Reconcile, OtherCellsWithNumbersAreNotTakenForDates) {
-  for (const std::string cell :
-       {"Fleet 2048 5G", "172.25.3.7", "10.1.26.5", "INV-2027-04-0001", "IoT 2024-03", "10.64.3.7", "1.2027",
-        "10:04:27", "46701234567", "INV-2027-03-0042", "356938035643809", "May", "v1.4.2",
-        "Mon, 08 Mar 2027 10:15:00 GMT"})
-    EXPECT_EQ(used("sim;note;bytes\na;" + cell + ";5\n"), "5") << cell;
-  EXPECT_EQ(used("sim;cost;bytes\na;11.2027;5\na;0.1200;5\na;3.5000;5\n"), "15");
+TEST(Reconcile, NoDateColumnIsAskedForWhereItCouldChangeNothing) {
+  EXPECT_EQ(used("sim,bytes\na,5\na,6\n"), "11");
+  EXPECT_EQ(used("sim,from,to,note,bytes\na,2027-03-01,31.03.2027,,5\na,2027-03,,,6\n"), "11");
+  const auto reads = [](Period period) {
+    CsvFile file = CsvFile::parse("sim,start,bytes\na,8. Okt 2026,5\n", "f.csv", "sim").value();
+    return read_carrier_usage(file, {}, {}, period).has_value();
+  };
+  const Filter all_time;
+  EXPECT_TRUE(reads({all_time.day_first, all_time.day_last}));
+  EXPECT_FALSE(reads({all_time.day_first, kMarch.last}));
+  EXPECT_FALSE(reads({kMarch.first, all_time.day_last}));
 }
 
 TEST(Reconcile, ASimsSubtotalIsNeverAddedToItsRecords) {
   for (const std::string word : {"Subtotal", "Total(MB)", "** Total **", "Zwischensumme"}) {
-    EXPECT_THAT(used("sim,kind,bytes\na,data,2\na,data,3\na," + word + ",5\n"),
+    EXPECT_THAT(used("sim,kind,bytes\na,data,2\na,data,3\na," + word + ",5\n", kUndated),
                 HasSubstr("f.csv:4: kind: this SIM has both records and a total"));
   }
-  EXPECT_THAT(used("sim,kind,bytes\na,Total,5\na,data,5\n"), HasSubstr("both records and a total"));
-  EXPECT_THAT(used("sim,plan,kind,bytes\na,M2M Total,data,5\na,M2M Total,Sum,5\n"), HasSubstr("and a total"));
-  EXPECT_THAT(used(fmt::format("sim,kind,bytes\n{0},data,5\n{0},Sum,5\n", kIccid.substr(0, 19))),
+  EXPECT_THAT(used("sim,kind,bytes\na,Total,5\na,data,5\n", kUndated), HasSubstr("both records and a total"));
+  EXPECT_THAT(used("sim,plan,kind,bytes\na,M2M Total,data,5\na,M2M Total,Sum,5\n", kUndated),
+              HasSubstr("and a total"));
+  EXPECT_THAT(used(fmt::format("sim,kind,bytes\n{0},data,5\n{0},Sum,5\n", kIccid.substr(0, 19)), kUndated),
               HasSubstr("and a total"));
 }
 
 TEST(Reconcile, APlanMayHaveTheWordTotalInItsName) {
-  EXPECT_EQ(used("sim,plan,bytes\na,Total Connect,2\na,Total Connect,3\n"), "5");
-  EXPECT_EQ(used("sim,plan,bytes\na,Basic,20\na,Total Connect,30\n"), "50");
+  EXPECT_EQ(used("sim,plan,bytes\na,Total Connect,2\na,Total Connect,3\n", kUndated), "5");
+  EXPECT_EQ(used("sim,plan,bytes\na,Basic,20\na,Total Connect,30\n", kUndated), "50");
 }
 
 TEST(Reconcile, NoColumnCountsTwice) {
@@ -204,6 +188,7 @@ TEST(Reconcile, AnAmountThatCouldBeThousandsNeedsAnotherCellToSettleIt) {
   }
   EXPECT_THAT(used("sim;bytes\na;750.000\na;1.5\na;1,5\n"), HasSubstr("could be thousands"));
   EXPECT_EQ(used("sim;bytes\na;1.0\na;2,0\n"), "3");
+  EXPECT_EQ(used("sim,bytes\na,300.000\na,0.5\n", {.unit_bytes = 1e9}), "300500000000");
 }
 
 TEST(Reconcile, TotalsHeadersAndFootersAreLeftOutAndCreditsSubtracted) {

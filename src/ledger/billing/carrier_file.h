@@ -11,7 +11,8 @@ struct CarrierColumns {
   std::string sim = "sim";
   std::vector<std::string> usage = {"bytes"};  // summed
   double unit_bytes = 1;
-  // Empty: none was named, so a date outside the period in any column is refused. "none": they do not count.
+  // Empty: none was named, so every other cell must be empty or a date within the period. "none": they do not
+  // count.
   std::string date;
   DateOrder date_order = DateOrder::kUnknown;
   DecimalMark decimal_mark = DecimalMark::kUnknown;
