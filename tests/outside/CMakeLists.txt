@@ -7,6 +7,7 @@ set_tests_properties(outside.promises PROPERTIES TIMEOUT 600)
 foreach(scene weeks pictures channel slews rejoins ahead lags)
   sidelink_python_test(outside.${scene} 4 ${PROJECT_SOURCE_DIR}/tests outside.test_${scene})
 endforeach()
+sidelink_python_test(outside.displays 4 ${PROJECT_SOURCE_DIR}/tests outside.test_displays)
 
 # The check compiles these itself, so that it needs no build tree. The target holds them to our warnings and linter.
 add_library(outside_preloads OBJECT wrong_date.cpp scenes/freezing_camera.cpp scenes/slewed_clock.cpp)

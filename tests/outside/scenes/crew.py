@@ -5,11 +5,9 @@ import random
 import socket
 from bisect import bisect_right
 from collections import defaultdict
-from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.process import BaseProcess
-from pathlib import Path
 from typing import NamedTuple
 
 from .. import machine, video
@@ -46,13 +44,13 @@ class Footage:
     screens: dict[int, list[Screened]]
 
 
-def _port(first: int, car: int) -> int:
-    return first + 2 * car
+def _camera_port(car: int) -> int:
+    return video.CAMERA_PORT + 2 * car
 
 
 def set_up(town: Town, stream: Stream, site: int, direct: str = "") -> None:
     sender, *viewers = stream.cars
-    town.set_up_car(sender, site, f'[video]\nrtp = "{HOST}:{_port(video.CAMERA_PORT, sender)}"\n'
+    town.set_up_car(sender, site, f'[video]\nrtp = "{HOST}:{_camera_port(sender)}"\n'
                     f'rtcp = "{HOST}:{UNHEARD_PORT}"\nrequire_reports = false\n'
                     f"capture_delay_ms = {CAPTURE_DELAY * 1000:.0f}\nbitrate_mbps = {stream.mbps}\n"
                     f"autostart = true\nreencode = {str(stream.encoded).lower()}\n"
@@ -60,25 +58,24 @@ def set_up(town: Town, stream: Stream, site: int, direct: str = "") -> None:
                        % (*video.PICTURE_SIZE, *video.HORIZON)) * stream.encoded, direct)
     for car in viewers:
         town.set_up_car(car, site, f'[[outputs]]\nname = "ahead"\nwatch = {sender}\n'
-                        f'rtp = "{HOST}:{_port(video.DISPLAY_PORT, car)}"\n'
+                        f'rtp = "{town.add_display(car)}"\n'
                         f'codec = "{"vp8" if stream.encoded else "h264"}"\n', direct)
 
 
-def _work(streams: list[Stream], filming: Span, clock: machine.Clock, folder: Path) -> None:
+def _work(town: Town, streams: list[Stream], filming: Span) -> None:
     machine.prioritise(machine.PROBE_PRIORITY)
-    logs = [machine.Log(folder / f"stream-{stream.cars[0]}.jsonl") for stream in streams]
-    with ExitStack() as sockets:
-        out = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    clock = town.clock
+    logs = [machine.Log(town.fleet / f"stream-{stream.cars[0]}.jsonl") for stream in streams]
+    with socket.socket(type=socket.SOCK_DGRAM) as out:
         cameras, displays = [], []
         for place, (stream, log) in enumerate(zip(streams, logs)):
             spans = [(filming[0] + place / FPS / len(streams), filming[1])]
             convoy = Convoy(ENCODED if stream.encoded else PARKED, stream.cars, spans, [], {}, [], [], [], [],
                             round(stream.mbps * 125_000))
             cameras.append(video.Camera(convoy, random.Random(place), out, clock, log,
-                                        _port(video.CAMERA_PORT, stream.cars[0])))
+                                        _camera_port(stream.cars[0])))
             displays.append([(video.Vp8Display if stream.encoded else video.H264Display)(
-                car, sockets.enter_context(machine.stamped_socket((HOST, _port(video.DISPLAY_PORT, car)))),
-                clock, log) for car in stream.cars[1:]])
+                car, town.displays[car], clock, log) for car in stream.cars[1:]])
         for at, place in heapq.merge(*([(at, place) for at, _ in camera.times()]
                                        for place, camera in enumerate(cameras))):
             clock.sleep_until(at)
@@ -95,7 +92,7 @@ def _work(streams: list[Stream], filming: Span, clock: machine.Clock, folder: Pa
 
 def film(town: Town, streams: list[Stream], filming: Span) -> BaseProcess:
     """In a process of its own, so that the links never wait for it."""
-    return machine.fork(partial(_work, streams, filming, town.clock, town.fleet))
+    return machine.fork(partial(_work, town, streams, filming))
 
 
 def footage(town: Town, streams: list[Stream]) -> Footage:

@@ -8,7 +8,6 @@ from .. import machine, video
 from ..plan import FPS
 from ..record import LIFE
 from ..verdict import Verdict
-from .links import HOST
 from .town import Status, founded
 
 _SENDER, _VIEWER = _CONVOY = [1, 2]
@@ -33,12 +32,12 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Frozen:
         library = machine.compile_preload(Path(__file__).with_name("freezing_camera.cpp"), folder)
         town.set_up_car(_SENDER, 0, '[video]\nsource = "/dev/zero"\nautostart = true\ncapture_delay_ms = 0\n')
         town.set_up_car(_VIEWER, 0, f'[[outputs]]\nname = "ahead"\nwatch = {_SENDER}\n'
-                        f'rtp = "{HOST}:{video.DISPLAY_PORT}"\ncodec = "vp8"\n')
+                        f'rtp = "{town.add_display(_VIEWER)}"\ncodec = "vp8"\n')
         start = town.clock.now() + _LIVE
         times = " ".join(str(round((town.clock.start + at) * 1000)) for at in (start, start + _FROZEN))
         town.cars[_SENDER].prefix = ["env", f"LD_PRELOAD={library}", f"FROZEN={times}"]
-        with machine.stamped_socket((HOST, video.DISPLAY_PORT)) as source, town.in_real_time():
-            display = video.Vp8Display(_VIEWER, source, town.clock, machine.Log(Path(os.devnull)))
+        display = video.Vp8Display(_VIEWER, town.displays[_VIEWER], town.clock, machine.Log(Path(os.devnull)))
+        with town.in_real_time():
             town.start_cars(_CONVOY)
             statuses = []
             while town.clock.now() < start + _FROZEN + 2 * _NEWS:

@@ -82,9 +82,8 @@ def run(program: str, folder: Path, seed: int, long: bool) -> Lags:
                             f"counted_timestamps = {str(CAMERAS[number].counted).lower()}\n"
                             "bitrate_mbps = 1\nautostart = true\n")
             town.set_up_car(viewer, 0, f'[[outputs]]\nname = "ahead"\nwatch = {sender}\n'
-                            f'rtp = "{HOST}:{video.DISPLAY_PORT + 2 * number}"\ncodec = "h264"\n')
-            screen = sockets.enter_context(machine.stamped_socket((HOST, video.DISPLAY_PORT + 2 * number)))
-            displays.append(video.H264Display(number, screen, town.clock, log))
+                            f'rtp = "{town.add_display(viewer)}"\ncodec = "h264"\n')
+            displays.append(video.H264Display(number, town.displays[viewer], town.clock, log))
         town.start_cars(list(town.cars))
         out, start = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)), town.clock.now() + 1
         for at, port, datagrams in schedule:

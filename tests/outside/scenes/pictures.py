@@ -119,13 +119,12 @@ class _Showing:
                 if not film.is_blank(picture)
                 and (number := self._number_of(film.read_label(picture), at)) is not None]
 
-    def watch_rtp(self) -> list[Shown]:
+    def watch_rtp(self, source: socket.socket) -> list[Shown]:
         machine.prioritise(machine.HARNESS_PRIORITY)
-        with machine.stamped_socket((HOST, video.DISPLAY_PORT)) as source:
-            display = video.Vp8Display(RTP_VIEWER, source, self._clock, machine.Log(Path(os.devnull)))
-            while self._clock.now() < self.stop + 0.5:
-                time.sleep(0.02)
-                display.read()
+        display = video.Vp8Display(RTP_VIEWER, source, self._clock, machine.Log(Path(os.devnull)))
+        while self._clock.now() < self.stop + 0.5:
+            time.sleep(0.02)
+            display.read()
         machine.stop_prioritising()
         path, samples = self._folder / "rtp.ivf", dict[str, bytes]()
         path.write_bytes(video.ivf([frame for *_, frame in display.frames]))
@@ -183,7 +182,7 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
         output = f'[[outputs]]\nname = "ahead"\nwatch = {SENDER}\n'
         town.set_up_car(RAW_VIEWER, 0, output + f'raw = "{pipe}"\n')
         town.set_up_car(SECOND_RAW_VIEWER, 0, output + f'raw = "{second_pipe}"\n')
-        town.set_up_car(RTP_VIEWER, 0, output + f'rtp = "{HOST}:{video.DISPLAY_PORT}"\ncodec = "vp8"\n')
+        town.set_up_car(RTP_VIEWER, 0, output + f'rtp = "{town.add_display(RTP_VIEWER)}"\ncodec = "vp8"\n')
         town.start_cars(CONVOY)
         start = town.clock.now() + 2
         showing = _Showing(truths, reels, town.clock, start, folder)
@@ -191,7 +190,8 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
             reels, town.clock.now() - start, listener)
         with ProcessPoolExecutor(4, get_context("fork")) as pool, town.in_real_time():
             camera = pool.submit(showing.run_camera)
-            raw, rtp = pool.submit(showing.watch_pipe, pipe), pool.submit(showing.watch_rtp)
+            raw = pool.submit(showing.watch_pipe, pipe)
+            rtp = pool.submit(showing.watch_rtp, town.displays[RTP_VIEWER])
             second = pool.submit(showing.digest_pipe, second_pipe)
             statuses = town.poll_until(showing.stop)
             camera.result()

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -15,7 +16,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from .. import dates, machine
+from .. import dates, machine, video
 from .links import AERIAL_PORTS, HOST, MAST_PORTS, MODEM_PORTS, RADIO_PORTS, RELAY_PORTS, Links
 
 _RELAY_HTTP_PORTS, _CAR_HTTP_PORTS = 9500, 9600
@@ -127,12 +128,27 @@ class Town:
         self.cars = {car: Member(program, fleet, "car", car) for car in cars}
         self.clock = machine.Clock(time.time())
         self.links = Links(ranges, sites, self.clock)
+        self.displays: dict[int, socket.socket] = {}
 
     def set_up_car(self, car: int, site: int, tables: str, direct: str = "") -> None:
         self.cars[car].configure(
             f'city = "city-of-cars.toml"\nsite = {site}\n[cellular]\nlisten = "{HOST}:{MODEM_PORTS + car}"\n'
             f'[direct]\nlisten = "{HOST}:{RADIO_PORTS + car}"\npeers = ["{HOST}:{AERIAL_PORTS + car}"]\n'
             f"{direct}\n{tables}")
+
+    def add_display(self, car: int) -> str:
+        """Returns its address for the car's config, so that it listens before the car can send to it.
+
+        One that began to listen later could get the tail of a picture without its head.
+        """
+        port = video.DISPLAY_PORT + 2 * car
+        self.displays[car] = machine.stamped_socket((HOST, port))
+        return f"{HOST}:{port}"
+
+    def close(self) -> None:
+        self.links.close()
+        for display in self.displays.values():
+            display.close()
 
     def start_cars(self, cars: list[int]) -> None:
         for car in cars:
@@ -192,7 +208,7 @@ def founded(program: str, folder: Path, sites: int, ranges: list[list[int]]) -> 
             with suppress(PermissionError):
                 stack.enter_context(machine.Namespace().entered())
         town = Town(program, folder / "fleet", sites, ranges)
-        stack.callback(town.links.close)
+        stack.callback(town.close)
         for member in (*town.relays, *town.cars.values()):
             stack.callback(member.stop)
         town.start_relays()
