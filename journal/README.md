@@ -491,6 +491,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [At a slow camera, a viewer heard only over cellular still kept the others' pictures reduced](bug-lane-1-unheard-viewer-at-a-slow-camera.md)
 - [Offers that a viewer passed on cut off a stream on an empty channel](bug-lane-2-passed-on-offers-reach-too-far.md)
 - [A blind viewer's failover is late among many slow neighbours](bug-lane-3-blind-viewer-among-slow-neighbours.md)
+- [A test's display began to listen in the middle of a picture](bug-ci-1-display-that-listened-late.md)
+- [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
 - [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)

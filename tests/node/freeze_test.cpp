@@ -2,6 +2,7 @@
 
 #include "car/common/troubles.h"
 #include "node/car/freeze_judge.h"
+#include "node/car/frozen_warning.h"
 #include "wire/piece.h"
 
 namespace sidelink::node {
@@ -47,6 +48,25 @@ TEST(FrozenWarning, OfAnOlderSenderLastsForAsLongAsItsVideo) {
                                     .video_at = Instant{10s}};
   EXPECT_EQ(link.senders(Instant{10s}), SenderTrouble::kRepeatedPictures);
   EXPECT_EQ(link.senders(Instant{11s}), SenderTrouble::kNone);
+}
+
+TEST(FrozenWarning, FollowsTheWordOfASenderThatMarksNoFrame) {
+  FrozenWarning warning;
+  warning.note_frame(false, Instant{1s});
+  EXPECT_TRUE(warning.stands(SenderTrouble::kRepeatedPictures));
+  EXPECT_FALSE(warning.stands(SenderTrouble::kNone));
+}
+
+TEST(FrozenWarning, EndsAtAFixedTimeAfterTheLastMarkedFrameWhateverTheSendersWord) {
+  for (const SenderTrouble word : {SenderTrouble::kNone, SenderTrouble::kRepeatedPictures}) {
+    FrozenWarning warning;
+    std::string warned;
+    for (Instant at; const char frame : std::string_view("S..S.....S")) {
+      warning.note_frame(frame == 'S', at += 60ms);
+      warned += warning.stands(word) ? 'W' : '.';
+    }
+    EXPECT_EQ(warned, "WWWWWWW..W");
+  }
 }
 
 }  // namespace

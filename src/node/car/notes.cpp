@@ -14,9 +14,9 @@ std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahe
 }
 
 // No warning hides another.
-std::string warning_for(SenderTrouble trouble, bool still, car::Whereabouts::Turn turn) {
+std::string warning_for(SenderTrouble trouble, bool frozen, car::Whereabouts::Turn turn) {
   std::vector<std::string_view> all;
-  if (still || trouble == SenderTrouble::kRepeatedPictures) all.push_back(kMayBeFrozen);
+  if (frozen) all.push_back(kMayBeFrozen);
   if (turn == car::Whereabouts::Turn::kLeft) all.emplace_back("THIS CAR HAS TURNED LEFT");
   if (turn == car::Whereabouts::Turn::kRight) all.emplace_back("THIS CAR HAS TURNED RIGHT");
   if (trouble == SenderTrouble::kYielding) all.emplace_back("CHANNEL FULL: THIS VIEW IS ABOUT TO END");
@@ -45,8 +45,8 @@ std::string lost_reason_for(SenderTrouble trouble) {
 
 }  // namespace
 
-Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool still) {
-  return {caption_for(sender, ahead), warning_for(trouble, still, ahead.value_or(car::Whereabouts{}).turn),
+Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool frozen) {
+  return {caption_for(sender, ahead), warning_for(trouble, frozen, ahead.value_or(car::Whereabouts{}).turn),
           lost_reason_for(trouble)};
 }
 

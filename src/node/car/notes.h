@@ -10,9 +10,9 @@
 namespace sidelink::node {
 
 // `ahead` is given if the screen shows whichever car is ahead, and so must say which that is.
-// `still` is what its last frame said of itself.
+// `frozen` is whether the warning of a frozen camera stands.
 Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble,
-                bool still = false);
+                bool frozen = false);
 
 // For such a screen while it has no car.
 Notes notes_for(car::CarAhead::Doubt doubt, bool radio_in_trouble);

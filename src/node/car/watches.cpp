@@ -101,6 +101,7 @@ void Watches::deliver(ReceivedFrame frame) {
   for (auto& [as, viewing] : watch.viewings) {
     if (watch.unfit(viewing)) continue;
     viewing.coverage = frame.coverage;
+    viewing.frozen.note_frame(frame.coverage.still, frame.deadline);
     annotate(sender, viewing);
     if (key_due && viewing.screen->wants_regular_keys()) car_.change().ask_for_key_frame(sender);
     spent = std::max(spent, viewing.view->decode_time());
@@ -168,12 +169,13 @@ void Watches::follow_offers() {
 
 void Watches::annotate(CarId sender, Viewing& viewing) {
   const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
-  if (Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.coverage.still); notes != viewing.notes)
+  if (Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.frozen.stands(trouble));
+      notes != viewing.notes)
     viewing.view->annotate(viewing.notes = std::move(notes));
 }
 
 ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) {
-  if (viewing.view->lost()) viewing.coverage.still = false;
+  if (viewing.view->lost()) viewing.frozen = {};
   annotate(sender, viewing);
   const WatchStatus status = status_of(sender, watch, viewing);
   const Instant now = system_now();

@@ -5,6 +5,7 @@
 
 #include "car/ahead/car_ahead.h"
 #include "node/car/car_process.h"
+#include "node/car/frozen_warning.h"
 #include "node/car/view.h"
 
 namespace sidelink::node {
@@ -59,6 +60,7 @@ class Watches {
     RepeatFilter logged;
     std::optional<car::Whereabouts> ahead;
     Coverage coverage;
+    FrozenWarning frozen;
     Notes notes;
   };
   struct Watch {
