@@ -532,6 +532,10 @@ struct ManySlowNeighbours : Recovery {
     return used;
   }
 
+  void blind_from(Instant from) {
+    trip->hears = [this, from](CarId car, const Datagram&) { return car != kNear || trip->now() < from; };
+  }
+
   Duration time_to_leave(SiteId site) {
     const Instant began = trip->now();
     while (trip->car(kFar).relay().value_or(site) == site && trip->now() < began + 6s) trip->run(1ms);
@@ -561,6 +565,35 @@ TEST_F(ManySlowNeighbours, ARelayThatDropsRepairsIsLeftInTime) {
     while (trip->sent[Kind::kUpload] == 0) trip->run(1ms);
     EXPECT_LE(time_to_leave(used), 2s) << relays;
   }
+}
+
+// It asks for every frame over cellular, so its sender doubts the relay at once and leads in the search.
+TEST_F(ManySlowNeighbours, AReceiverThatIsBlindAtTheFaultOrSoonAfterMeetsItsSenderInTime) {
+  for (const Duration blind_after : {-800ms, 1200ms}) {
+    const SiteId used = begin_among(24);
+    const Instant fault = trip->now() + 2500ms;
+    blind_from(fault + blind_after);
+    trip->run(fault - trip->now());
+    trip->stop_relay(used);
+    EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(blind_after);
+  }
+}
+
+using KnownBugOfManySlowNeighbours = ManySlowNeighbours;
+
+// The sender of a slow relay keeps trying the others, and its auditions take the blind receiver's credit.
+TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
+  Duration took{};
+  for (Duration blind = 1s; blind < 3s && took <= 2s; blind += 100ms) {
+    const SiteId used = begin_among(30);
+    lag = 32ms;
+    trip->run(4360ms);
+    blind_from(trip->now());
+    trip->run(blind);
+    trip->stop_relay(trip->car(kSender).relay().value_or(used));
+    took = time_to_round_trip(kNear);
+  }
+  known_bug([&] { EXPECT_LE(took, 2s); });
 }
 
 // Each try waits for the frames that pay for it.

@@ -9,6 +9,10 @@ using std::views::values;
 
 constexpr double kLongSearchShare = 0.2;  // of the income
 
+// A blind receiver hears no summons. It tries the relays in its sender's order, but begins up to a round
+// later, so only this many are sure to have its try in time.
+constexpr size_t kFoundBlind = 9;
+
 bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
 
 }  // namespace
@@ -132,8 +136,10 @@ void SenderPath::on_winner(const Answer& winner, Instant now) {
     return std::tuple(!answer.fit, -search_.reach(answer.site), answer.trip.took + handicap);
   };
   // A standby may die unseen, so of two that are alike the newer is taken, unless the older is our own
-  // site's.
-  const Duration handicap = standby_ && standby_->site == link_.home() ? kClearlySooner : -kClearlySooner / 2;
+  // site's. In a long order it is not, since any receiver may be blind by the time of the move.
+  const bool keeps_older =
+      standby_ && (standby_->site == link_.home() || link_.candidates(stream_).size() > kFoundBlind);
+  const Duration handicap = keeps_older ? kClearlySooner : -kClearlySooner / 2;
   if (!standby_ || rank(winner, handicap) < rank(*standby_, 0us)) standby_ = winner;
   trouble_ = std::max(trouble_, kDoubted);
 }
