@@ -179,6 +179,30 @@ TEST_F(Sharing, AnOverfullChannelThatSeemsToHaveRoomNowAndThenIsStillLeftAfterOn
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
 }
 
+// Stream 1 has the lower name, and warns without having heard that ours does.
+struct TwoWarnings : Sharing {
+  void run_past_ours(Duration younger_by) {
+    channel.note_offered(kOwn);
+    run(1s, [] {});
+    const Instant began = now - channel.claim(now).age;
+    run(began + kTenure + kYieldWarning + 400ms - now, [&] {
+      const Duration age = now - began - younger_by;
+      hear_offers(1, 1, age < kTenure ? Standing::kSending : Standing::kYielding, age);
+      hear_offers(2, kPlaces - 1, Standing::kSending, 1s);
+    });
+  }
+};
+
+TEST_F(TwoWarnings, AnOverfullChannelDoesNotWaitForTheLaterOne) {
+  run_past_ours(500ms);
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(TwoWarnings, ThatBeginTogetherGoByTheirNames) {
+  run_past_ours(100ms);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, AStreamDoesNotYieldIfTheLastWaitEndsJustBeforeItsWarningDoes) {
   const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending); };
   run(1s, [] {});

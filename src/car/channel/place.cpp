@@ -213,8 +213,14 @@ int Place::places_wanted_by(const Neighbour& waiting, const wire::Need& need, In
   return std::max(1, static_cast<int>(std::ceil((staying + leaving - share_) / need.load_least)));
 }
 
-// Each stream that waits, and each that is one too many, needs a stream to yield. The oldest go first. If too
-// many have warned, their names say which of them go, since that is the one order on which all cars agree.
+// If too many have warned, their names say which of them go, since that is the one order on which all cars
+// agree. But an overfull channel does not wait for a warning that must end later than ours.
+bool Place::goes_first(const Neighbour& yielding, bool overfull, Instant now) const {
+  if (standing_ != Standing::kYielding) return yielding.stream < offered_ || is_older(yielding, now);
+  return yielding.stream < offered_ && !(overfull && yielding.since > warned_at_ + kSameAge - kTenure);
+}
+
+// Each stream that waits, and each that is one too many, needs a stream to yield. The oldest go first.
 bool Place::must_make_way(const wire::Need& need, Instant now) {
   const int places = places_free(need, now);
   int wanting = std::max(0, -places);
@@ -224,7 +230,7 @@ bool Place::must_make_way(const wire::Need& need, Instant now) {
     if (!each.on_air(now)) continue;
     if (each.standing != Standing::kYielding) {
       elders += is_older(each, now) ? size_in_places(each, need) : 0;
-    } else if (each.stream < offered_ || (standing_ != Standing::kYielding && is_older(each, now))) {
+    } else if (goes_first(each, places < 0, now)) {
       wanting -= size_in_places(each, need);
     }
   }

@@ -50,6 +50,7 @@ class Place {
   bool is_unsettled(const wire::Need& need, int places, Instant now) const;
   void review_wait(const wire::Need& need, Duration room_lasts, Instant now);
   int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
+  bool goes_first(const Neighbour& yielding, bool overfull, Instant now) const;
   bool must_make_way(const wire::Need& need, Instant now);
   void warn_or_yield(Instant now);
   void become(wire::Standing standing, Instant now);
