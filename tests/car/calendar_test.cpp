@@ -45,6 +45,18 @@ TEST(Calendar, AClockThatStepsGivesWayToTheTimeLastAgreedAndNotToARelaysOldReadi
   EXPECT_EQ(calendar.error(), -9600h);
 }
 
+TEST(Calendar, APeersReadingThatWasOnItsWayWhenOurClockSteppedStillGivesTheDay) {
+  for (const Duration after : {15ms, 15'000ms}) {
+    Calendar calendar;
+    calendar.update(kTruth, kNow);
+    calendar.update(kTruth + 24h, kNow + 1ms);
+    const auto passed = std::chrono::floor<std::chrono::seconds>(after);
+    calendar.note_witness(kTruth + passed, kNow + after);
+    calendar.update(kTruth + 24h + passed, kNow + after);
+    EXPECT_EQ(calendar.today(), after < 1s ? day_of(kTruth) : kNoDay);
+  }
+}
+
 TEST(Calendar, TwoClocksThatAgreeOutweighTheTimeLastAgreed) {
   Calendar calendar = calendar_with(kTruth - 72h, kTruth - 72h, kTruth);
   calendar.update(kTruth + 2min, kNow + 2min);
