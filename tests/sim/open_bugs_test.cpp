@@ -40,6 +40,15 @@ TEST(KnownBug, FramesThatAViewerNeverHeardOfAreNotCountedAsDue) {
   known_bug([&] { EXPECT_GT(counted, 0.9 * judgement.summary["frames"]["due"].get<double>()); });
 }
 
+TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
+  expect_known_breach(R"(
+    duration_s = 12
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0], session_s = [4, 4], idle_s = [1, 1]}]
+    events = [{at_s = 4.5, do = "pause_car", convoy = 0, car = 1, for_s = 5}])",
+                      "ledger.video_figures");
+}
+
 TEST(KnownBug, UplinksToDeadRelaysGoUnbilledIfTheirCarForgetsThemBeforeOneIsBack) {
   expect_known_breach(R"(
     duration_s = 10
