@@ -23,6 +23,15 @@ inline bool touches(const Datagram& datagram, SiteId site) {
   return datagram.to == Street::address_of(site) || datagram.from == Street::address_of(site);
 }
 
+inline Plan thin_plan(double mbps, double floor_share) {
+  Plan plan = Trip::plan();
+  plan.relays = 5;
+  plan.camera.bytes = [=](FrameNumber) { return static_cast<size_t>(mbps * 1e6 / 8 * 0.033); };
+  plan.camera.fixed_bytes_per_s = mbps * 1e6 / 8;
+  plan.camera.floor_bytes_per_s = floor_share * plan.camera.fixed_bytes_per_s;
+  return plan;
+}
+
 struct Recovery : TripTest {
   static constexpr SiteId kMiddle{4};  // of nine sites, so that all are in reach
 

@@ -1,0 +1,104 @@
+// Failovers among more slow relays than a sender has time to try.
+#include "car/recovery.h"
+#include "support/known_bug.h"
+
+namespace sidelink::test {
+namespace {
+
+// With frames to repair, the sender doubts its relay at once, and the first answer comes before it is silent.
+TEST_F(Recovery, AFailoverDoesNotWaitForEachOfManySlowNeighbours) {
+  Plan plan = Trip::plan();
+  plan.relays = 40;
+  plan.all_neighbours = true;
+  begin(plan);
+  lose_a_packet_of_every(1);
+  trip->run(200ms);
+  const SiteId used = trip->car(kSender).relay().value();
+  trip->extra_delay = [=](const Datagram& datagram) {
+    return is_cellular(datagram) && !touches(datagram, used) ? 25ms : 0ms;
+  };
+  trip->stop_relay(used);
+  EXPECT_LE(time_to_round_trip(kNear), 2s);
+}
+
+struct ManySlowNeighbours : Recovery {
+  // Gives the relay in use, which is the only quick one.
+  SiteId begin_among(size_t relays) {
+    Plan plan = Trip::plan();
+    plan.relays = relays;
+    plan.all_neighbours = true;
+    begin(plan);
+    const SiteId used = trip->car(kSender).relay().value();
+    trip->extra_delay = [this, used](const Datagram& datagram) {
+      return !is_cellular(datagram) ? 0ms : touches(datagram, used) ? lag : 32ms;
+    };
+    lag = 0ms;
+    return used;
+  }
+
+  void blind_from(Instant from) {
+    trip->hears = [this, from](CarId car, const Datagram&) { return car != kNear || trip->now() < from; };
+  }
+
+  Duration time_to_leave(SiteId site) {
+    const Instant began = trip->now();
+    while (trip->car(kFar).relay().value_or(site) == site && trip->now() < began + 6s) trip->run(1ms);
+    return trip->now() - began;
+  }
+
+  std::chrono::milliseconds lag{};
+};
+
+TEST_F(ManySlowNeighbours, ARelayThatDiesOrLagsJustAfterARoundIsLeftInTime) {
+  for (const bool dies : {false, true}) {
+    const SiteId used = begin_among(30);
+    const size_t rounds = trip->sent[Kind::kAnswerDown];
+    while (trip->sent[Kind::kAnswerDown] == rounds) trip->run(1ms);
+    if (dies) trip->stop_relay(used);
+    lag = 60ms;
+    EXPECT_LE(time_to_leave(used), 2s) << dies;
+  }
+}
+
+TEST_F(ManySlowNeighbours, ARelayThatDropsRepairsIsLeftInTime) {
+  for (const size_t relays : {9, 30}) {
+    const SiteId used = begin_among(relays);
+    trip->run(1s);
+    trip->drops = [](const Datagram& datagram) { return datagram.kind() == Kind::kRepair; };
+    lose_a_packet_of_every(5);
+    while (trip->sent[Kind::kUpload] == 0) trip->run(1ms);
+    EXPECT_LE(time_to_leave(used), 2s) << relays;
+  }
+}
+
+// It asks for every frame over cellular, so its sender doubts the relay at once and leads in the search.
+TEST_F(ManySlowNeighbours, AReceiverThatIsBlindAtTheFaultOrSoonAfterMeetsItsSenderInTime) {
+  for (const Duration blind_after : {-800ms, 1200ms}) {
+    const SiteId used = begin_among(24);
+    const Instant fault = trip->now() + 2500ms;
+    blind_from(fault + blind_after);
+    trip->run(fault - trip->now());
+    trip->stop_relay(used);
+    EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(blind_after);
+  }
+}
+
+using KnownBugOfManySlowNeighbours = ManySlowNeighbours;
+
+// The sender of a slow relay keeps trying the others, and its auditions take the blind receiver's credit.
+TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
+  Duration took{};
+  for (Duration blind = 1s; blind < 3s && took <= 2s; blind += 100ms) {
+    const SiteId used = begin_among(30);
+    lag = 32ms;
+    trip->run(4360ms);
+    blind_from(trip->now());
+    trip->run(blind);
+    trip->stop_relay(trip->car(kSender).relay().value_or(used));
+    took = time_to_round_trip(kNear);
+  }
+  known_bug([&] { EXPECT_LE(took, 2s); });
+}
+
+}  // namespace
+}  // namespace sidelink::test

@@ -1,0 +1,176 @@
+// The repair path of a stream that can hardly pay for one.
+#include "car/recovery.h"
+#include "support/known_bug.h"
+
+namespace sidelink::test {
+namespace {
+
+TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
+  for (Duration blind = 3s; blind < 9s; blind += 700ms) {
+    trip.emplace(thin_plan(0.7, 0.25));
+    trip->add_car(CarId{4}, kSender, SiteId{0});
+    trip->run(12s);
+    black_out();
+    trip->run(blind);
+    trip->stop_relay(trip->car(kSender).relay().value());
+    EXPECT_LE(time_to_round_trip(kNear), 2s) << to_ms(blind);
+  }
+}
+
+TEST_F(Recovery, AThinStreamLendsAReceiverThatItCannotHearEnoughToAsk) {
+  trip.emplace(thin_plan(0.8, 0.9));
+  trip->add_car(CarId{4}, kSender, SiteId{0});
+  trip->run(6s);
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    if (listener == kSender) return Street::car_at(datagram.from) != kFar;
+    return listener != kFar || !packet || packet->frame % 30 != 0 || packet->index != 0;
+  };
+  expect_repairs_to_resume_for(15s);
+}
+
+// It hears every summons, and each answer to a try puts its next probe off.
+TEST_F(Recovery, AReceiverThatItsSenderCannotHearIsNotSummonedWithoutEnd) {
+  begin(thin_plan(0.55, 0.9));
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    return listener != kSender || Street::car_at(datagram.from) != kFar;
+  };
+  trip->run(1s);
+  trip->start_relay(SiteId{0});
+  trip->run(3s);
+  const size_t probes = trip->sent[Kind::kProbeUp];
+  const uint64_t moved = moves();
+  EXPECT_EQ(trip->run_counting_missed(17s), 0);
+  EXPECT_LT(trip->sent[Kind::kProbeUp] - probes, 2 * 2 * 17);
+  EXPECT_LE(moves(), moved + 1);  // home
+}
+
+TEST_F(Recovery, AThinStreamDoesNotSpendItsRescuesOnFollowingItsSenderHome) {
+  std::array<size_t, 2> repairs{};
+  for (const bool moving : {false, true}) {
+    begin(thin_plan(0.5, 0.9));
+    lose_a_packet_of_every(5);
+    for (uint16_t second = 1; second <= 30; ++second) {
+      if (moving) trip->hand_off(kSender, SiteId(second % 2));
+      trip->run(1s);
+    }
+    repairs.at(moving ? 1 : 0) = trip->repairs.size();
+  }
+  EXPECT_GT(repairs[1], repairs[0] * 4 / 5);
+}
+
+TEST_F(Recovery, AReceiverWithNoDownlinkLeavesAThinStreamsBudgetToTheOthers) {
+  std::array<size_t, 2> repairs{};
+  for (const bool deaf : {false, true}) {
+    begin(thin_plan(0.6, 0.9));
+    trip->drops = [=](const Datagram& datagram) { return deaf && goes_down(datagram, kFar); };
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return listener != kNear || !packet || packet->frame % 5 != 0 || packet->index != 0;
+    };
+    trip->run(30s);
+    repairs.at(deaf ? 1 : 0) = trip->repairs.size();
+    EXPECT_EQ(moves(), 0);
+  }
+  EXPECT_GT(repairs[1], repairs[0] / 2);
+  known_bug([&] { EXPECT_GT(repairs[1], repairs[0] * 2 / 3); });
+}
+
+TEST_F(Recovery, AStreamPassesOverASlowRelayThatAnswersFirst) {
+  for (const uint16_t quick : {1, 3, 4}) {
+    begin(thin_plan(0.5, 0.9));
+    size_t invited = 0;
+    const auto is_slow = [=](const Datagram& datagram) {
+      return is_cellular(datagram) && !touches(datagram, SiteId(quick));
+    };
+    trip->stop_relay(SiteId{0});
+    trip->extra_delay = [&](const Datagram& datagram) {
+      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}))
+        invited += datagram.kind() != Kind::kAttach;
+      return is_slow(datagram) ? 20ms : 0ms;
+    };
+    trip->run(2s);
+    EXPECT_EQ(trip->car(kFar).relay(), SiteId(quick));
+    EXPECT_EQ(invited, 0);
+  }
+}
+
+// Each try waits for the frames that pay for it.
+TEST_F(Recovery, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
+  Duration longest{};
+  for (const uint16_t quick : {0, 1, 2, 3, 5, 6, 7, 8}) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    trip.emplace(plan);
+    trip->add_car(CarId{4}, kSender, kMiddle);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->extra_delay = [=](const Datagram& datagram) {
+      return is_cellular(datagram) && !touches(datagram, SiteId(quick)) ? 25ms : 0ms;
+    };
+    while (trip->frames_shown(kFar) == 0) trip->run(1ms);
+    const Instant began = trip->now();
+    while (trip->car(kFar).relay() != SiteId(quick) && trip->now() < began + 6s) trip->run(1ms);
+    longest = std::max(longest, trip->now() - began);
+  }
+  EXPECT_LE(longest, 2s);
+}
+
+// Each receiver loses a packet of every third frame, and no two lose the same. So twenty chances take 2 s,
+// and a rescue is owed every 4 s. The stream can pay for about one a second.
+struct KnownBugOfThinStreams : Recovery {
+  void SetUp() override {
+    begin(thin_plan(0.5, 0.9));
+    trip->add_car(CarId{4}, kSender, SiteId{0});
+    trip->run(1s);
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return !packet || packet->index != 0 || packet->frame % 3 != raw(listener) % 3;
+    };
+    trip->run(12s);
+    time_to_repair(repairs() + 1);
+  }
+
+  int64_t repairs() { return std::ranges::count(trip->repairs, kFar, &Trip::Repair::car); }
+  Duration time_to_repair(int64_t count) {
+    const Instant began = trip->now();
+    while (repairs() < count && trip->now() < began + 20s) trip->run(1ms);
+    return trip->now() - began;
+  }
+  Duration time_to_rescue_after(int64_t late) {
+    const int64_t last_late = repairs() + late;
+    trip->extra_delay = [this, last_late](const Datagram& datagram) {
+      return datagram.kind() == Kind::kRepair && goes_down(datagram, kFar) && repairs() <= last_late ? 45ms
+                                                                                                     : 0ms;
+    };
+    return time_to_repair(last_late + 1);
+  }
+};
+
+TEST_F(KnownBugOfThinStreams, OneOfTheReceiversGoesSecondsWithoutARescue) {
+  const Duration took = time_to_rescue_after(3);
+  EXPECT_LT(took, 20s);
+  known_bug([&] { EXPECT_LE(took, 4s); });
+}
+
+using KnownBugOfRepairs = Recovery;
+
+TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepairs) {
+  std::array<size_t, 2> repairs{};
+  for (const bool deaf : {false, true}) {
+    Plan plan = thin_plan(0.6, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    lose_a_packet_of_every(5);
+    trip->run(12s);
+    trip->drops = [=](const Datagram& datagram) { return deaf && goes_down(datagram, kFar); };
+    trip->run(1s);
+    trip->repairs.clear();
+    trip->run(5s);
+    repairs.at(deaf ? 1 : 0) = std::ranges::count(trip->repairs, kNear, &Trip::Repair::car);
+  }
+  known_bug([&] { EXPECT_GE(repairs[1], repairs[0]); });
+}
+
+}  // namespace
+}  // namespace sidelink::test
